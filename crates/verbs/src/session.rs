@@ -1,0 +1,96 @@
+//! What every transport provides.
+
+use std::future::Future;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use crate::{Batch, Replies};
+
+/// With the keep-alive on, a node executes nothing from a session this long after it issued the
+/// newest [`Challenge`] that was echoed, or the [`Greeting`] if none was.
+pub const KEEP_ALIVE: Duration = Duration::from_secs(3);
+
+/// A session ends when one of its queues has had verbs outstanding, and no progress, for this
+/// long. Time in which the client itself was not running does not count.
+pub const SILENCE_MAX: Duration = Duration::from_secs(1);
+
+/// A result that is still to come. Transports live on one thread.
+pub type Pending<'a, T> = Pin<Box<dyn Future<Output = T> + 'a>>;
+
+/// One client's way to one memory node.
+pub trait Fabric {
+    /// Opens a session, or fails within about [`SILENCE_MAX`].
+    ///
+    /// If the greeting says that the keep-alive is on, the node has ended all earlier sessions of
+    /// this fabric: each of their verbs has run or never will.
+    fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>>;
+}
+
+/// A session's two queues, so that small verbs never wait behind bulk transfers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Queue {
+    /// For the allocator's own verbs.
+    Control,
+    /// For the contents of pages.
+    Data,
+}
+
+/// A connection to a memory node. Its queues live and end together, and dropping it ends it.
+pub trait Session {
+    /// What the node said when the session began.
+    fn greeting(&self) -> Greeting;
+
+    /// Posts a batch now, behind the queue's earlier batches. Many may be outstanding.
+    ///
+    /// Dropping the result does not recall the verbs. After one [`InDoubt`] the session has ended,
+    /// and every outstanding and later batch fails too.
+    fn post(&self, queue: Queue, batch: Batch) -> Pending<'_, Result<Replies, InDoubt>>;
+
+    /// The newest timestamp that the node has sent.
+    fn challenge(&self) -> Challenge;
+
+    /// Extends the session's life to [`KEEP_ALIVE`] after the node issued `challenge`. The echo
+    /// leaves no later than the next batch.
+    fn echo(&self, challenge: Challenge);
+
+    /// Ends the session. Outstanding verbs are in doubt.
+    fn end(&self);
+}
+
+/// What a node says about itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Greeting {
+    /// The size of its region in bytes.
+    pub region_len: u64,
+    /// Differs for each start of the node, as a remote key does.
+    pub registration: u64,
+    /// How long ago it started.
+    pub uptime: Duration,
+    /// Whether it ends sessions that stop echoing, and those that a newer one replaces.
+    pub keep_alive: bool,
+}
+
+/// A timestamp on the node's clock. Only the node can interpret it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Challenge(pub u64);
+
+/// The session ended before the replies came. Each verb may have run, may never run, or may still
+/// run at any later time, within the ordering rules.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the connection broke: {0}")]
+pub struct InDoubt(pub String);
+
+/// Why no session began.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConnectError {
+    /// Nothing answered. Trying again may help.
+    #[error("{0}; check that the memory node is running and that its address is right")]
+    Unreachable(String),
+    /// The node has another key.
+    #[error("the memory node has another key; use the pool file that it was started with")]
+    WrongKey,
+    /// The peer or this machine cannot do what is needed. The text names the remedy.
+    #[error("{0}")]
+    Unsuitable(String),
+}
