@@ -21,10 +21,15 @@
 //! [fenced]: Batch::fence
 
 mod batch;
+mod dial;
+pub mod handshake;
+pub mod keep_alive;
 mod key;
 mod session;
+pub mod tcp;
 
 pub use batch::{BATCH_BYTES_MAX, BATCH_VERBS_MAX, Batch, Bytes, Op, Replies, Verb, Word};
+pub use dial::Dialer;
 pub use key::Key;
 pub use session::{
     Challenge, ConnectError, Fabric, Greeting, InDoubt, KEEP_ALIVE, Pending, Queue, SILENCE_MAX,

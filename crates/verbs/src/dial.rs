@@ -1,0 +1,125 @@
+//! From an address to a stream on which the handshake has succeeded.
+
+use std::cell::Cell;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::future::{select_all, select_ok};
+use tokio::net::TcpStream;
+use tokio::sync::{Mutex, oneshot};
+use tokio::time::{sleep, timeout};
+
+use crate::handshake::{self, Hello, Purpose, SessionId};
+use crate::{Challenge, ConnectError, Greeting, Key, SILENCE_MAX};
+
+/// The kernel repeats a lost SYN only after a second, which is all the time that a server gets to
+/// come back into use. So we send our own, on a fresh socket, this often.
+const REDIAL: Duration = Duration::from_millis(250);
+const DIALS: u32 = (SILENCE_MAX.as_millis() / REDIAL.as_millis()) as u32;
+
+type Lookup = oneshot::Receiver<io::Result<Vec<SocketAddr>>>;
+
+/// The part of a fabric that every transport shares: its identity, and its way to the node.
+#[derive(Debug)]
+pub struct Dialer {
+    address: String,
+    key: Key,
+    newest: Cell<SessionId>,
+    /// A lookup that outlasts one attempt serves the next, so a dead resolver costs one thread.
+    lookup: Mutex<Option<Lookup>>,
+}
+
+impl Dialer {
+    /// A new identity, for the node at `host:port`.
+    pub fn new(address: String, key: Key) -> Self {
+        let newest = SessionId { fabric: u128::from_le_bytes(handshake::random()), attempt: 0 };
+        Self { address, key, newest: Cell::new(newest), lookup: Mutex::default() }
+    }
+
+    /// The name of a session that is newer than all before it.
+    pub fn next_session(&self) -> SessionId {
+        let last = self.newest.get();
+        self.newest.set(SessionId { attempt: last.attempt + 1, ..last });
+        self.newest.get()
+    }
+
+    /// Connects and shakes hands. Either step fails after [`SILENCE_MAX`].
+    pub async fn dial(
+        &self,
+        purpose: Purpose,
+        session: SessionId,
+    ) -> Result<(TcpStream, Greeting, Challenge), ConnectError> {
+        let mut stream = patiently(async { reach(&self.resolve().await?).await }).await??;
+        stream.set_nodelay(true)?;
+        let hello = Hello { purpose, session };
+        let (greeting, challenge) =
+            patiently(handshake::introduce(&mut stream, &self.key, hello)).await??;
+        Ok((stream, greeting, challenge))
+    }
+
+    async fn resolve(&self) -> io::Result<Vec<SocketAddr>> {
+        if let Ok(literal) = self.address.parse() {
+            return Ok(vec![literal]);
+        }
+        let mut running = self.lookup.lock().await;
+        let lookup = match &mut *running {
+            Some(lookup) => lookup,
+            None => {
+                let (sender, lookup) = oneshot::channel();
+                let name = self.address.clone();
+                std::thread::Builder::new().name("keelring-lookup".into()).spawn(move || {
+                    let _ = sender.send(name.to_socket_addrs().map(Iterator::collect));
+                })?;
+                running.insert(lookup)
+            }
+        };
+        let found = lookup.await;
+        *running = None;
+        found.map_err(io::Error::other)?
+    }
+}
+
+/// The first answer to any of several staggered attempts, each at all of the addresses.
+async fn reach(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    if addresses.is_empty() {
+        return Err(io::Error::other("the host name has no address"));
+    }
+    let attempts = (0..DIALS).map(|earlier| {
+        Box::pin(async move {
+            if earlier > 0 {
+                sleep(REDIAL * earlier).await;
+            }
+            select_ok(addresses.iter().map(|address| Box::pin(TcpStream::connect(address)))).await
+        })
+    });
+    let (stream, _) = select_all(attempts).await.0?;
+    // Dialling a closed port of this machine can connect a socket to itself, which would keep the
+    // node from binding that port when it restarts.
+    if stream.local_addr()? == stream.peer_addr()? {
+        rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO))?;
+        return Err(io::ErrorKind::ConnectionRefused.into());
+    }
+    Ok(stream)
+}
+
+/// Waits for [`SILENCE_MAX`] in steps, so that a pause of this process uses up only one of them.
+async fn patiently<T>(step: impl Future<Output = T>) -> Result<T, ConnectError> {
+    let mut step = pin!(step);
+    for _ in 0..DIALS {
+        if let Ok(done) = timeout(REDIAL, &mut step).await {
+            return Ok(done);
+        }
+    }
+    Err(ConnectError::Unreachable(format!("no answer within {SILENCE_MAX:?}")))
+}
+
+impl From<io::Error> for ConnectError {
+    fn from(error: io::Error) -> Self {
+        Self::Unreachable(match error.kind() {
+            io::ErrorKind::UnexpectedEof => "the peer hung up during the handshake".into(),
+            _ => error.to_string(),
+        })
+    }
+}

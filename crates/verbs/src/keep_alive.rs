@@ -1,0 +1,98 @@
+//! A node's books on its sessions: which may still execute verbs, and which replace which.
+//!
+//! Stopping a session's verbs is up to the transport. This module only says when.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::handshake::SessionId;
+use crate::{Challenge, KEEP_ALIVE};
+
+const KEEP_ALIVE_NS: u64 = KEEP_ALIVE.as_nanos() as u64;
+
+/// The node's clock, in nanoseconds. It counts suspended time, and a [`Challenge`] is its reading.
+pub fn now() -> u64 {
+    let time = clock_gettime(ClockId::Boottime);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+/// The time at which a session dies. Once it has been seen dead, no echo revives it.
+#[derive(Debug)]
+pub struct Lifeline(AtomicU64);
+
+impl Lifeline {
+    /// For a session whose greeting carried this challenge.
+    pub fn new(greeted: Challenge, keep_alive: bool) -> Self {
+        Self(AtomicU64::new(if keep_alive { greeted.0 + KEEP_ALIVE_NS } else { u64::MAX }))
+    }
+
+    /// The time from which nothing may execute, unless an echo comes first.
+    pub fn deadline(&self) -> u64 {
+        self.0.load(SeqCst)
+    }
+
+    /// Takes in an echo. One from the future was never issued, and counts for nothing.
+    pub fn echo(&self, challenge: Challenge, now: u64) {
+        if challenge.0 <= now {
+            let extended = challenge.0 + KEEP_ALIVE_NS;
+            let _ = self.0.fetch_update(SeqCst, SeqCst, |deadline| {
+                (now < deadline && deadline < extended).then_some(extended)
+            });
+        }
+    }
+
+    /// Whether the session is dead, for good.
+    pub fn is_dead(&self, now: u64) -> bool {
+        self.0.fetch_update(SeqCst, SeqCst, |deadline| (deadline <= now).then_some(0)).is_ok()
+    }
+
+    /// Kills the session.
+    pub fn cut(&self) {
+        self.0.store(0, SeqCst);
+    }
+}
+
+/// A node's sessions by name. `S` is the transport's handle on one.
+#[derive(Debug)]
+pub struct Roster<S> {
+    sessions: BTreeMap<SessionId, S>,
+    keep_alive: bool,
+}
+
+impl<S> Roster<S> {
+    /// An empty roster. Without the keep-alive, no session replaces another.
+    pub fn new(keep_alive: bool) -> Self {
+        Self { sessions: BTreeMap::new(), keep_alive }
+    }
+
+    /// Enters a session and hands over those that it replaces, which must have ended before it is
+    /// greeted. `None` refuses a handshake that a newer one of its fabric has overtaken.
+    #[must_use]
+    pub fn admit(&mut self, id: SessionId, session: S) -> Option<Vec<S>> {
+        if self.sessions.range(id..=SessionId { attempt: u64::MAX, ..id }).next().is_some() {
+            return None;
+        }
+        let mut replaced = Vec::new();
+        if self.keep_alive {
+            let earlier = self.sessions.range(SessionId { attempt: 0, ..id }..id);
+            let earlier: Vec<SessionId> = earlier.map(|(id, _)| *id).collect();
+            replaced.extend(earlier.iter().filter_map(|id| self.sessions.remove(id)));
+        }
+        self.sessions.insert(id, session);
+        Some(replaced)
+    }
+
+    /// The session of this name.
+    pub fn get(&self, id: SessionId) -> Option<&S> {
+        self.sessions.get(&id)
+    }
+
+    /// Forgets the sessions that `keep` rejects. None of their verbs may execute any more, since a
+    /// successor will not wait for them.
+    pub fn retain(&mut self, mut keep: impl FnMut(&mut S) -> bool) {
+        self.sessions.retain(|_, session| keep(session));
+    }
+}

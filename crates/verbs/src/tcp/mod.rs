@@ -1,0 +1,140 @@
+//! The verbs over TCP, for machines without an RDMA NIC. This is the client's end.
+//!
+//! Each queue of a session has a socket, and a task that moves its bytes. Posting only queues a
+//! batch and wakes that task, so all batches of one executor turn leave in one system call.
+
+mod pipeline;
+mod pump;
+mod silence;
+pub mod wire;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use tokio::net::TcpStream;
+use tokio::task::{AbortHandle, spawn_local};
+
+use crate::handshake::{Purpose, SessionId};
+use crate::{
+    Batch, Challenge, ConnectError, Dialer, Fabric, Greeting, InDoubt, Key, Pending, Queue,
+    Replies, Session,
+};
+use pipeline::Pipeline;
+
+/// The way to one memory node over TCP. It must be used inside a [`tokio::task::LocalSet`].
+#[derive(Debug)]
+pub struct TcpFabric(Rc<Dialer>);
+
+impl TcpFabric {
+    /// For the node at `host:port`. Nothing is sent yet.
+    pub fn new(address: String, key: Key) -> Self {
+        Self(Rc::new(Dialer::new(address, key)))
+    }
+}
+
+impl Fabric for TcpFabric {
+    fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
+        Box::pin(async {
+            let id = self.0.next_session();
+            let (stream, greeting, challenge) = self.0.dial(Purpose::TcpControl, id).await?;
+            let shared = Rc::new(Shared { challenge: Cell::new(challenge), ..Shared::default() });
+            shared.spawn_pump(Queue::Control, async { Ok(stream) });
+            let (echo, has_data_socket) = Default::default();
+            let dialer = self.0.clone();
+            Ok(Rc::new(TcpSession { dialer, id, greeting, echo, has_data_socket, shared }) as _)
+        })
+    }
+}
+
+struct TcpSession {
+    dialer: Rc<Dialer>,
+    id: SessionId,
+    greeting: Greeting,
+    echo: Cell<Challenge>,
+    /// Many clients never touch a page's contents, so that socket is opened on first use.
+    has_data_socket: Cell<bool>,
+    shared: Rc<Shared>,
+}
+
+/// What a session shares with the tasks of its sockets.
+#[derive(Default)]
+struct Shared {
+    pipelines: [RefCell<Pipeline>; 2],
+    challenge: Cell<Challenge>,
+    pumps: RefCell<Vec<AbortHandle>>,
+    ended: RefCell<Option<InDoubt>>,
+}
+
+impl Shared {
+    fn spawn_pump(
+        self: &Rc<Self>,
+        queue: Queue,
+        stream: impl Future<Output = Result<TcpStream, ConnectError>> + 'static,
+    ) {
+        let shared = self.clone();
+        let task = spawn_local(async move {
+            let why = match stream.await {
+                Ok(stream) => {
+                    pump::run(stream, &shared.pipelines[queue as usize], &shared.challenge).await
+                }
+                Err(error) => InDoubt(error.to_string()),
+            };
+            shared.end(why);
+        });
+        self.pumps.borrow_mut().push(task.abort_handle());
+    }
+
+    fn end(&self, why: InDoubt) {
+        self.ended.borrow_mut().get_or_insert(why);
+        self.pumps.take().iter().for_each(AbortHandle::abort);
+        for pipeline in &self.pipelines {
+            pipeline.take();
+        }
+    }
+}
+
+impl Session for TcpSession {
+    fn greeting(&self) -> Greeting {
+        self.greeting
+    }
+
+    fn post(&self, queue: Queue, batch: Batch) -> Pending<'_, Result<Replies, InDoubt>> {
+        let shared = &*self.shared;
+        let head = wire::request_head(&batch, self.echo.get())
+            .inspect_err(|fault| shared.end(InDoubt(format!("the client posted {fault}"))));
+        let replies = head.ok().filter(|_| shared.ended.borrow().is_none()).map(|head| {
+            if queue == Queue::Data && !self.has_data_socket.replace(true) {
+                let (dialer, id) = (self.dialer.clone(), self.id);
+                let stream = async move { Ok(dialer.dial(Purpose::TcpData, id).await?.0) };
+                self.shared.spawn_pump(queue, stream);
+            }
+            shared.pipelines[queue as usize].borrow_mut().post(head, batch)
+        });
+        Box::pin(async move {
+            if let Some(replies) = replies
+                && let Ok(replies) = replies.await
+            {
+                return Ok(replies);
+            }
+            Err(shared.ended.borrow().clone().expect("only an ended session drops a batch"))
+        })
+    }
+
+    fn challenge(&self) -> Challenge {
+        self.shared.challenge.get()
+    }
+
+    fn echo(&self, challenge: Challenge) {
+        self.echo.set(self.echo.get().max(challenge));
+    }
+
+    fn end(&self) {
+        self.shared.end(InDoubt("the client ended the session".into()));
+    }
+}
+
+impl Drop for TcpSession {
+    fn drop(&mut self) {
+        self.end();
+    }
+}

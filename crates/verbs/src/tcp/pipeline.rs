@@ -1,0 +1,106 @@
+//! One queue's outstanding batches: which bytes go out next, and whose bytes come in. No I/O.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::task::Waker;
+
+use tokio::sync::oneshot;
+
+use super::wire::{self, HEADER_LEN};
+use crate::{Batch, Challenge, InDoubt, Replies};
+
+#[derive(Default)]
+pub(super) struct Pipeline {
+    /// Heads and their batches, which hold the payloads. These are the last of `awaited`.
+    unsent: VecDeque<(Vec<u8>, Batch)>,
+    /// How much of the first unsent request has left.
+    sent: usize,
+    awaited: VecDeque<(usize, oneshot::Sender<Replies>)>,
+    /// What has come of the first awaited reply.
+    header: Vec<u8>,
+    body: Vec<u8>,
+    /// Wakes the socket's task.
+    pub(super) pump: Option<Waker>,
+}
+
+impl Pipeline {
+    pub(super) fn post(&mut self, head: Vec<u8>, batch: Batch) -> oneshot::Receiver<Replies> {
+        let (sender, receiver) = oneshot::channel();
+        self.awaited.push_back((batch.reply_len(), sender));
+        self.unsent.push_back((head, batch));
+        if let Some(pump) = self.pump.take() {
+            pump.wake();
+        }
+        receiver
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.awaited.is_empty()
+    }
+
+    pub(super) fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    /// Whether a whole request has left and is still unanswered.
+    pub(super) fn is_owed_a_reply(&self) -> bool {
+        self.awaited.len() > self.unsent.len()
+    }
+
+    /// The bytes that are to leave, in order and in pieces that are not empty.
+    pub(super) fn unsent(&self) -> impl Iterator<Item = &[u8]> {
+        let mut gone = self.sent;
+        let pieces = self.unsent.iter().flat_map(|(head, batch)| [head, batch.payload()]);
+        pieces.filter_map(move |piece| {
+            let skip = gone.min(piece.len());
+            gone -= skip;
+            (skip < piece.len()).then(|| &piece[skip..])
+        })
+    }
+
+    pub(super) fn mark_sent(&mut self, len: usize) {
+        self.sent += len;
+        while let Some((head, batch)) = self.unsent.front()
+            && let Some(beyond) = self.sent.checked_sub(head.len() + batch.payload().len())
+        {
+            self.sent = beyond;
+            self.unsent.pop_front();
+        }
+    }
+
+    /// Takes in bytes from the node, and completes the batches that they answer.
+    pub(super) fn receive(
+        &mut self,
+        mut bytes: &[u8],
+        newest: &Cell<Challenge>,
+    ) -> Result<(), InDoubt> {
+        while !bytes.is_empty() {
+            fill(&mut self.header, HEADER_LEN, &mut bytes);
+            let Some(header) = self.header.first_chunk() else { break };
+            let (challenge, len) = wire::parse_reply_header(header)
+                .map_err(|fault| InDoubt(format!("the memory node refused {fault}")))?;
+            if !self.is_owed_a_reply() || len != self.awaited[0].0 {
+                return Err(InDoubt("the memory node sent a reply that fits no request".into()));
+            }
+            newest.set(newest.get().max(challenge));
+            fill(&mut self.body, len, &mut bytes);
+            if self.body.len() == len
+                && let Some((_, sender)) = self.awaited.pop_front()
+            {
+                self.header.clear();
+                // The poster may have dropped its result.
+                let _ = sender.send(Replies(std::mem::take(&mut self.body)));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Moves bytes from `source` until `buffer` has `len` of them.
+fn fill(buffer: &mut Vec<u8>, len: usize, source: &mut &[u8]) {
+    let missing = len - buffer.len();
+    let (taken, rest) = source.split_at(missing.min(source.len()));
+    buffer.reserve_exact(missing);
+    buffer.extend_from_slice(taken);
+    *source = rest;
+}

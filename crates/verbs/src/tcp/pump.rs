@@ -1,0 +1,128 @@
+//! The task that moves one queue's bytes through its socket.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, recv, sendmsg};
+use tokio::io::{AsyncRead, Interest, ReadBuf};
+use tokio::net::TcpStream;
+
+use super::pipeline::Pipeline;
+use super::silence::Silence;
+use crate::{Challenge, InDoubt, SILENCE_MAX};
+
+/// A queue moves this much each way before the thread's other tasks get a turn.
+const TURN_BYTES: usize = 128 << 10;
+const TURN_PIECES: usize = 64;
+
+thread_local! {
+    /// All sockets of a thread read into this, so an idle one has no buffer.
+    static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; TURN_BYTES]);
+}
+
+/// Runs until the connection breaks, and says why it did.
+pub(super) async fn run(
+    stream: TcpStream,
+    pipeline: &RefCell<Pipeline>,
+    challenge: &Cell<Challenge>,
+) -> InDoubt {
+    let mut pump = Pump { stream, challenge, silence: Silence::new() };
+    loop {
+        if let Err(why) = poll_fn(|cx| pump.turn(&mut pipeline.borrow_mut(), cx)).await {
+            return why;
+        }
+        tokio::task::yield_now().await;
+    }
+}
+
+struct Pump<'a> {
+    stream: TcpStream,
+    challenge: &'a Cell<Challenge>,
+    silence: Silence,
+}
+
+impl Pump<'_> {
+    /// Ready when the turn is used up and there may be more to move.
+    fn turn(&mut self, pipeline: &mut Pipeline, cx: &mut Context<'_>) -> Poll<Result<(), InDoubt>> {
+        let sent = self.send(pipeline, cx)?;
+        let received = SCRATCH.with_borrow_mut(|scratch| self.receive(pipeline, scratch, cx))?;
+        if sent.max(received) >= TURN_BYTES {
+            return Poll::Ready(Ok(()));
+        }
+        if !pipeline.is_idle() && self.silence.is_too_long(cx) {
+            // Just after a pause the runtime may not know yet what the socket holds.
+            if recv(&self.stream, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT).is_err() {
+                return Poll::Ready(Err(InDoubt(format!("no answer within {SILENCE_MAX:?}"))));
+            }
+            return Poll::Ready(Ok(()));
+        }
+        pipeline.pump = Some(cx.waker().clone());
+        Poll::Pending
+    }
+
+    fn send(&mut self, pipeline: &mut Pipeline, cx: &mut Context<'_>) -> Result<usize, InDoubt> {
+        let mut total = 0;
+        while total < TURN_BYTES
+            && pipeline.has_unsent()
+            && self.stream.poll_write_ready(cx).map_err(broke)?.is_ready()
+        {
+            match self.stream.try_io(Interest::WRITABLE, || send_some(&self.stream, pipeline)) {
+                Ok(len) => {
+                    // Our own kernel accepts later requests whether or not the node is there.
+                    if !pipeline.is_owed_a_reply() {
+                        self.silence.broken();
+                    }
+                    pipeline.mark_sent(len);
+                    total += len;
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                Err(error) => return Err(broke(error)),
+            }
+        }
+        Ok(total)
+    }
+
+    /// A short read tells the runtime that the socket is drained, so the loop's second round
+    /// makes no system call.
+    fn receive(
+        &mut self,
+        pipeline: &mut Pipeline,
+        scratch: &mut [u8],
+        cx: &mut Context<'_>,
+    ) -> Result<usize, InDoubt> {
+        let mut total = 0;
+        while total < TURN_BYTES {
+            let mut buffer = ReadBuf::new(scratch);
+            if Pin::new(&mut self.stream).poll_read(cx, &mut buffer).map_err(broke)?.is_pending() {
+                break;
+            }
+            if buffer.filled().is_empty() {
+                return Err(InDoubt("the memory node hung up".into()));
+            }
+            self.silence.broken();
+            pipeline.receive(buffer.filled(), self.challenge)?;
+            total += buffer.filled().len();
+        }
+        Ok(total)
+    }
+}
+
+/// One `sendmsg`. A plain `writev` would raise SIGPIPE in a host that does not ignore it.
+fn send_some(stream: &TcpStream, pipeline: &Pipeline) -> io::Result<usize> {
+    let mut pieces = [IoSlice::new(&[]); TURN_PIECES];
+    let (mut count, mut room) = (0, TURN_BYTES);
+    for piece in pipeline.unsent().take(TURN_PIECES) {
+        let piece = &piece[..piece.len().min(room)];
+        pieces[count] = IoSlice::new(piece);
+        count += 1;
+        room -= piece.len();
+    }
+    Ok(sendmsg(stream, &pieces[..count], &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?)
+}
+
+fn broke(error: io::Error) -> InDoubt {
+    InDoubt(error.to_string())
+}

@@ -1,0 +1,188 @@
+//! The bytes on a queue's socket after the handshake. Numbers are little-endian.
+//!
+//! ```text
+//! request   echo: u64, verbs_len: u32, payload_len: u32, verbs, payload
+//! verb      0 READ   address: u64, len: u32
+//!           1 WRITE  address: u64, len: u32
+//!           2 CAS    address: u64, expect: u64, swap: u64
+//!           3 FAA    address: u64, add: u64
+//! reply     challenge: u64, len: u32, fault: u32, what the verbs fetched
+//! ```
+//!
+//! Replies come in the order of their requests. The node executes a queue's verbs strictly in
+//! order, so fences need not be sent.
+
+use crate::{BATCH_BYTES_MAX, BATCH_VERBS_MAX, Batch, Challenge, Op};
+
+/// The length of a request's header, and of a reply's.
+pub const HEADER_LEN: usize = 16;
+
+const VERB_LEN_MAX: usize = 25;
+
+/// Why a node ends a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    /// The bytes are not a request.
+    #[error("a malformed frame")]
+    Malformed = 1,
+    /// The batch is beyond [`BATCH_VERBS_MAX`] or [`BATCH_BYTES_MAX`].
+    #[error("a batch that is too large")]
+    TooLarge = 2,
+    /// A verb reaches past the region.
+    #[error("a verb outside the region")]
+    OutOfRange = 3,
+    /// An atomic's address is not a multiple of eight.
+    #[error("a misaligned atomic")]
+    Misaligned = 4,
+    /// The keep-alive ran out, a newer session took over, or the other queue broke.
+    #[error("a session that had expired or was replaced")]
+    Dead = 5,
+}
+
+/// A request without its payload, which the sender takes straight from the batch.
+pub fn request_head(batch: &Batch, echo: Challenge) -> Result<Vec<u8>, Fault> {
+    let bytes = batch.payload().len().max(batch.reply_len());
+    if batch.verbs().len() > BATCH_VERBS_MAX || bytes > BATCH_BYTES_MAX {
+        return Err(Fault::TooLarge);
+    }
+    let mut head = Vec::with_capacity(HEADER_LEN + batch.verbs().len() * VERB_LEN_MAX);
+    head.resize(HEADER_LEN, 0);
+    for verb in batch.verbs() {
+        let mut put = |tag: u8, operand: &[u8]| {
+            head.push(tag);
+            head.extend(verb.address.to_le_bytes());
+            head.extend(operand);
+        };
+        match verb.op {
+            Op::Read { len } => put(0, &len.to_le_bytes()),
+            Op::Write { len } => put(1, &len.to_le_bytes()),
+            Op::Cas { expect, swap } => put(2, [expect, swap].map(u64::to_le_bytes).as_flattened()),
+            Op::Faa { add } => put(3, &add.to_le_bytes()),
+        }
+    }
+    let header = pack(echo, (head.len() - HEADER_LEN) as u32, batch.payload().len() as u32);
+    head[..HEADER_LEN].copy_from_slice(&header);
+    Ok(head)
+}
+
+/// A whole request, every verb of which is fit to execute.
+#[derive(Clone, Copy, Debug)]
+pub struct Request<'a> {
+    /// The newest challenge that the client has echoed.
+    pub echo: Challenge,
+    /// How many of the verbs are atomics.
+    pub atomics: u64,
+    /// How many bytes the verbs fetch.
+    pub reply_len: usize,
+    /// The bytes of all WRITEs, one after another.
+    pub payload: &'a [u8],
+    verbs: &'a [u8],
+}
+
+impl<'a> Request<'a> {
+    /// Checks the request at the start of `bytes`. `None` means that more of it is to come.
+    pub fn parse(bytes: &'a [u8], region_len: u64) -> Result<Option<Self>, Fault> {
+        let Some((header, body)) = bytes.split_first_chunk() else { return Ok(None) };
+        let (echo, verbs_len, payload_len) = unpack(header);
+        let (verbs_len, payload_len) = (verbs_len as usize, payload_len as usize);
+        if verbs_len > BATCH_VERBS_MAX * VERB_LEN_MAX || payload_len > BATCH_BYTES_MAX {
+            return Err(Fault::TooLarge);
+        }
+        let Some(body) = body.get(..verbs_len + payload_len) else { return Ok(None) };
+        let (verbs, payload) = body.split_at(verbs_len);
+
+        let (mut count, mut atomics, mut fetched, mut stored) = (0, 0, 0, 0);
+        let mut rest = verbs;
+        while !rest.is_empty() {
+            let (address, op) = take_verb(&mut rest).ok_or(Fault::Malformed)?;
+            check_address(address, op, region_len)?;
+            count += 1;
+            atomics += u64::from(op.is_atomic());
+            fetched += op.reply_len() as u64;
+            if let Op::Write { len } = op {
+                stored += u64::from(len);
+            }
+        }
+        if count > BATCH_VERBS_MAX || fetched > BATCH_BYTES_MAX as u64 {
+            return Err(Fault::TooLarge);
+        }
+        if stored != payload_len as u64 {
+            return Err(Fault::Malformed);
+        }
+        Ok(Some(Self { echo, atomics, reply_len: fetched as usize, payload, verbs }))
+    }
+
+    /// How many bytes the request took.
+    pub fn wire_len(&self) -> usize {
+        HEADER_LEN + self.verbs.len() + self.payload.len()
+    }
+
+    /// Each verb's address and operation, in order.
+    pub fn verbs(&self) -> impl Iterator<Item = (u64, Op)> + 'a {
+        let mut rest = self.verbs;
+        std::iter::from_fn(move || take_verb(&mut rest))
+    }
+}
+
+/// The start of a reply that is followed by so many bytes, or of the last reply of a session.
+pub fn reply_header(challenge: Challenge, outcome: Result<usize, Fault>) -> [u8; HEADER_LEN] {
+    match outcome {
+        Ok(len) => pack(challenge, len as u32, 0),
+        Err(fault) => pack(challenge, 0, fault as u32),
+    }
+}
+
+/// The inverse of [`reply_header`].
+pub fn parse_reply_header(header: &[u8; HEADER_LEN]) -> Result<(Challenge, usize), Fault> {
+    match unpack(header) {
+        (challenge, len, 0) => Ok((challenge, len as usize)),
+        (_, _, 2) => Err(Fault::TooLarge),
+        (_, _, 3) => Err(Fault::OutOfRange),
+        (_, _, 4) => Err(Fault::Misaligned),
+        (_, _, 5) => Err(Fault::Dead),
+        _ => Err(Fault::Malformed),
+    }
+}
+
+fn check_address(address: u64, op: Op, region_len: u64) -> Result<(), Fault> {
+    let len = match op {
+        Op::Read { len } | Op::Write { len } => u64::from(len),
+        Op::Cas { .. } | Op::Faa { .. } if address.is_multiple_of(8) => 8,
+        Op::Cas { .. } | Op::Faa { .. } => return Err(Fault::Misaligned),
+    };
+    match address.checked_add(len) {
+        Some(end) if end <= region_len => Ok(()),
+        _ => Err(Fault::OutOfRange),
+    }
+}
+
+fn take_verb(bytes: &mut &[u8]) -> Option<(u64, Op)> {
+    let [tag] = take(bytes)?;
+    let address = u64::from_le_bytes(take(bytes)?);
+    let op = match tag {
+        0 => Op::Read { len: u32::from_le_bytes(take(bytes)?) },
+        1 => Op::Write { len: u32::from_le_bytes(take(bytes)?) },
+        2 => Op::Cas {
+            expect: u64::from_le_bytes(take(bytes)?),
+            swap: u64::from_le_bytes(take(bytes)?),
+        },
+        3 => Op::Faa { add: u64::from_le_bytes(take(bytes)?) },
+        _ => return None,
+    };
+    Some((address, op))
+}
+
+fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    let (taken, rest) = bytes.split_first_chunk()?;
+    *bytes = rest;
+    Some(*taken)
+}
+
+fn pack(time: Challenge, first: u32, second: u32) -> [u8; HEADER_LEN] {
+    (u128::from(time.0) | u128::from(first) << 64 | u128::from(second) << 96).to_le_bytes()
+}
+
+fn unpack(header: &[u8; HEADER_LEN]) -> (Challenge, u32, u32) {
+    let bits = u128::from_le_bytes(*header);
+    (Challenge(bits as u64), (bits >> 64) as u32, (bits >> 96) as u32)
+}
