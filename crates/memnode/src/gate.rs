@@ -1,0 +1,124 @@
+//! Keeps a dead session's verbs from ever landing after anyone else's.
+//!
+//! Checking the clock is not enough, because a thread can be stopped between the check and the
+//! store for as long as it takes another client to be given that page. So a worker announces the
+//! deadline under which it executes, and no batch starts while one from before a deadline that has
+//! since passed is still running. To every observer, that batch ran before its session died.
+
+use std::sync::RwLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use keelring_verbs::keep_alive::{Lifeline, now};
+
+const IDLE: u64 = u64::MAX;
+
+/// A session, as its two connections and the door share it.
+pub(crate) struct Session {
+    pub(crate) lifeline: Lifeline,
+    executing: RwLock<()>,
+}
+
+impl Session {
+    pub(crate) fn new(lifeline: Lifeline) -> Self {
+        Self { lifeline, executing: RwLock::new(()) }
+    }
+
+    /// On return, each of the session's verbs has run or never will.
+    pub(crate) fn end(&self) {
+        self.lifeline.cut();
+        drop(self.executing.write());
+    }
+}
+
+/// A worker's announcement, on a cache line of its own.
+#[repr(align(128))]
+struct Deadline(AtomicU64);
+
+pub(crate) struct Gate(Vec<Deadline>);
+
+impl Gate {
+    pub(crate) fn new(workers: usize) -> Self {
+        Self((0..workers).map(|_| Deadline(AtomicU64::new(IDLE))).collect())
+    }
+
+    /// Runs a batch on this worker, unless its session is dead.
+    pub(crate) fn pass<T>(
+        &self,
+        worker: usize,
+        session: &Session,
+        batch: impl FnOnce() -> T,
+    ) -> Option<T> {
+        let _executing = session.executing.read();
+        let announced = &self.0[worker].0;
+        let start = loop {
+            // Announcing comes first: whoever misses it has read the clock before we do.
+            let deadline = session.lifeline.deadline();
+            announced.store(deadline, SeqCst);
+            let start = now();
+            if start < deadline {
+                break Some(start);
+            }
+            if session.lifeline.is_dead(start) {
+                break None;
+            }
+        };
+        let result = start.map(|start| {
+            // Our deadline is later than any that we wait for, so waits form no cycle.
+            while self.0.iter().any(|other| other.0.load(SeqCst) <= start) {
+                std::thread::sleep(Duration::from_micros(100));
+            }
+            batch()
+        });
+        announced.store(IDLE, SeqCst);
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicBool;
+    use std::sync::mpsc;
+    use std::thread;
+
+    use keelring_verbs::{Challenge, KEEP_ALIVE};
+
+    use super::*;
+
+    fn session() -> Session {
+        Session::new(Lifeline::new(Challenge(now()), true))
+    }
+
+    /// Stalls a batch in mid-flight, and checks that `wait` does not return before the batch does.
+    fn outlasts_a_stalled_batch(stall: Duration, wait: impl FnOnce(&Gate, &Session)) {
+        let (gate, stalled, landed) = (Gate::new(2), session(), AtomicBool::new(false));
+        let (entered, has_entered) = mpsc::channel();
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                gate.pass(0, &stalled, || {
+                    entered.send(()).unwrap();
+                    thread::sleep(stall);
+                    landed.store(true, SeqCst);
+                })
+            });
+            has_entered.recv().unwrap();
+            wait(&gate, &stalled);
+            assert!(landed.load(SeqCst));
+        });
+        assert_eq!(gate.pass(0, &stalled, || ()), None);
+    }
+
+    #[test]
+    fn no_batch_overtakes_one_that_stalled_past_its_deadline() {
+        outlasts_a_stalled_batch(KEEP_ALIVE + Duration::from_millis(500), |gate, _| {
+            thread::sleep(KEEP_ALIVE);
+            assert_eq!(gate.pass(1, &session(), || ()), Some(()));
+        });
+    }
+
+    #[test]
+    fn ending_a_session_waits_for_its_running_batch() {
+        outlasts_a_stalled_batch(Duration::from_millis(300), |_, stalled| stalled.end());
+    }
+}

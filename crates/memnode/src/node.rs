@@ -1,0 +1,151 @@
+//! Starts and stops a node's threads, and turns proven connections into sessions.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use futures_util::future::select;
+use keelring_verbs::handshake::{self, Hello, Purpose, Verdict};
+use keelring_verbs::keep_alive::{Lifeline, Roster, now};
+use keelring_verbs::{Challenge, Greeting, KEEP_ALIVE};
+use tokio::net::TcpStream;
+use tokio::sync::oneshot;
+
+use crate::connection::Connection;
+use crate::gate::{Gate, Session};
+use crate::nic::Nic;
+use crate::worker::Worker;
+use crate::{Config, Door, Error, Origin, Region};
+
+/// What all workers share.
+pub(crate) struct Machine {
+    pub(crate) region: Region,
+    pub(crate) nic: Nic,
+    pub(crate) gate: Gate,
+}
+
+/// A running memory node on TCP. Dropping it stops it, and leaves the region for the next one.
+#[derive(Debug)]
+pub struct Node {
+    address: SocketAddr,
+    origin: Origin,
+    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Node {
+    /// Opens the region and starts serving it.
+    pub fn start(config: Config) -> Result<Self, Error> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (ready, is_ready) = std::sync::mpsc::channel();
+        let (stop, stopped) = oneshot::channel();
+        let thread = thread::Builder::new().name("memnode-door".into()).spawn(move || {
+            runtime.block_on(async {
+                match Reception::open(config) {
+                    Ok(mut reception) => {
+                        let _ = ready.send(Ok((reception.door.address(), reception.origin)));
+                        select(stopped, pin!(reception.serve())).await;
+                    }
+                    Err(error) => drop(ready.send(Err(error))),
+                }
+            })
+        })?;
+        let (address, origin) = is_ready.recv().map_err(io::Error::other)??;
+        Ok(Self { address, origin, running: Some((stop, thread)) })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Whether it kept the region's contents.
+    pub fn origin(&self) -> Origin {
+        self.origin
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            let _ = thread.join();
+        }
+    }
+}
+
+/// The state of the thread that keeps the door.
+struct Reception {
+    door: Door,
+    origin: Origin,
+    workers: Vec<Worker>,
+    admitted: usize,
+    roster: Roster<Arc<Session>>,
+    tidied: Instant,
+    greeting: Greeting,
+    started: Instant,
+}
+
+impl Reception {
+    fn open(config: Config) -> Result<Self, Error> {
+        let door = Door::open(config.listen, config.key)?;
+        let region = Region::open(&config.region_path, config.region_len)?;
+        let origin = region.origin();
+        let greeting = Greeting {
+            region_len: region.len(),
+            registration: u64::from_le_bytes(handshake::random()),
+            uptime: Duration::ZERO,
+            keep_alive: config.keep_alive,
+        };
+        let threads = config.threads.max(1);
+        let nic = Nic::new(config.latency, config.atomics_per_s);
+        let machine = Arc::new(Machine { region, nic, gate: Gate::new(threads) });
+        let workers = (0..threads).map(|index| Worker::start(index, machine.clone()));
+        let workers = workers.collect::<io::Result<_>>()?;
+        let (roster, started) = (Roster::new(config.keep_alive), Instant::now());
+        Ok(Self { door, origin, workers, admitted: 0, roster, tidied: started, greeting, started })
+    }
+
+    async fn serve(&mut self) {
+        loop {
+            let (stream, hello) = self.door.next().await;
+            if let Err(error) = self.admit(stream, hello).await {
+                log::debug!("lost a client while greeting it: {error}");
+            }
+            if self.tidied.elapsed() > KEEP_ALIVE {
+                self.tidied = Instant::now();
+                // A session that no connection refers to has nothing left to execute.
+                self.roster.retain(|session| Arc::strong_count(session) > 1);
+            }
+        }
+    }
+
+    /// An answer always fits the empty send buffer, so no client can hold up the next one here.
+    async fn admit(&mut self, mut stream: TcpStream, hello: Hello) -> io::Result<()> {
+        let challenge = Challenge(now());
+        let session = match hello.purpose {
+            Purpose::TcpControl => self.begin(hello, challenge),
+            Purpose::TcpData => self.roster.get(hello.session).cloned(),
+            Purpose::Rdma => return handshake::answer(&mut stream, Verdict::WrongTransport).await,
+        };
+        let Some(session) = session else {
+            return handshake::answer(&mut stream, Verdict::Stale).await;
+        };
+        let greeting = Greeting { uptime: self.started.elapsed(), ..self.greeting };
+        handshake::answer(&mut stream, Verdict::Welcome(greeting, challenge)).await?;
+        self.admitted += 1;
+        let worker = &self.workers[self.admitted % self.workers.len()];
+        worker.hand(Connection::new(stream.into_std()?, session));
+        Ok(())
+    }
+
+    fn begin(&mut self, hello: Hello, challenge: Challenge) -> Option<Arc<Session>> {
+        let session = Arc::new(Session::new(Lifeline::new(challenge, self.greeting.keep_alive)));
+        for replaced in self.roster.admit(hello.session, session.clone())? {
+            replaced.end();
+        }
+        Some(session)
+    }
+}
