@@ -21,6 +21,8 @@
 //! [fenced]: Batch::fence
 
 mod batch;
+#[cfg(feature = "conformance")]
+pub mod conformance;
 mod dial;
 pub mod handshake;
 pub mod keep_alive;
