@@ -3,6 +3,8 @@
 //! Each queue of a session has a socket, and a task that moves its bytes. Posting only queues a
 //! batch and wakes that task, so all batches of one executor turn leave in one system call.
 
+#[cfg(any(test, fuzzing))]
+pub mod fuzz;
 mod pipeline;
 mod pump;
 mod silence;

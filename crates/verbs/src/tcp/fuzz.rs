@@ -1,0 +1,110 @@
+//! What must hold for any bytes on the wire. The tests below and `fuzz/` both feed it.
+
+use std::cell::Cell;
+
+use super::pipeline::Pipeline;
+use super::wire::{self, Request};
+use crate::{Batch, Challenge, Op};
+
+const REGION_LEN: u64 = 1 << 22;
+
+/// A node accepts only what a client could have sent, within the region. Says whether it did.
+pub fn request(bytes: &[u8]) -> bool {
+    let Ok(Some(request)) = Request::parse(bytes, REGION_LEN) else { return false };
+    let (mut batch, mut payload) = (Batch::new(), request.payload);
+    for (address, op) in request.verbs() {
+        let mut len = op.reply_len();
+        match op {
+            Op::Read { .. } => _ = batch.read(address, len),
+            Op::Write { len: stored } => {
+                len = stored as usize;
+                batch.write(address, payload.split_off(..len).unwrap());
+            }
+            Op::Cas { expect, swap } => _ = batch.cas(address, expect, swap),
+            Op::Faa { add } => _ = batch.faa(address, add),
+        }
+        assert!(u128::from(address) + len as u128 <= REGION_LEN.into());
+        assert!(!op.is_atomic() || address % 8 == 0);
+    }
+    let head = wire::request_head(&batch, request.echo).unwrap();
+    assert_eq!([&head, batch.payload()].concat(), bytes[..request.wire_len()]);
+    assert_eq!(request.reply_len, batch.reply_len());
+    assert!(matches!(Request::parse(&bytes[..request.wire_len() - 1], REGION_LEN), Ok(None)));
+    true
+}
+
+/// A client hands over only replies of the right length, and the same ones however the bytes are
+/// cut up. Says how many of its three batches were answered.
+pub fn replies(bytes: &[u8]) -> usize {
+    let answers = |piece_len: usize| {
+        let (mut pipeline, newest) = (Pipeline::default(), Cell::new(Challenge(0)));
+        let posted = [8, 0, 20].map(|len| {
+            let mut batch = Batch::new();
+            batch.read(0, len);
+            (len, pipeline.post(vec![0], batch))
+        });
+        pipeline.mark_sent(posted.len());
+        let outcome =
+            bytes.chunks(piece_len).try_for_each(|piece| pipeline.receive(piece, &newest));
+        let answers = posted.into_iter().filter_map(|(len, mut result)| {
+            result.try_recv().ok().inspect(|replies| assert_eq!(replies.0.len(), len))
+        });
+        (answers.collect::<Vec<_>>(), outcome)
+    };
+    let whole = answers(usize::MAX);
+    assert!(answers(1) == whole && answers(7) == whole);
+    whole.0.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use fastrand::Rng;
+
+    use super::*;
+
+    fn damage(rng: &mut Rng, bytes: &mut Vec<u8>) {
+        let at = rng.usize(..bytes.len());
+        match rng.u8(..4) {
+            0 => bytes[at] ^= 1 << rng.u8(..8),
+            1 => bytes[at..].iter_mut().take(8).for_each(|byte| *byte = 0xff),
+            2 => bytes.insert(at, rng.u8(..)),
+            _ => bytes.truncate(at + 1),
+        }
+    }
+
+    #[test]
+    fn damaged_requests() {
+        let mut accepted = 0;
+        for seed in 0..100_000 {
+            let mut rng = Rng::with_seed(seed);
+            let mut batch = Batch::new();
+            for _ in 0..rng.usize(..6) {
+                let address = REGION_LEN - 8 * rng.u64(2..100);
+                match rng.u8(..4) {
+                    0 => _ = batch.read(address, rng.usize(..=16)),
+                    1 => batch.write(address, &vec![rng.u8(..); rng.usize(..=16)]),
+                    2 => _ = batch.cas(address, rng.u64(..), rng.u64(..)),
+                    _ => _ = batch.faa(address, rng.u64(..)),
+                }
+            }
+            let mut bytes = wire::request_head(&batch, Challenge(seed)).unwrap();
+            bytes.extend(batch.payload());
+            assert!(request(&bytes), "seed {seed}");
+            (0..rng.u8(1..4)).for_each(|_| damage(&mut rng, &mut bytes));
+            accepted += usize::from(request(&bytes));
+        }
+        assert!((5_000..95_000).contains(&accepted), "both outcomes must occur");
+    }
+
+    #[test]
+    fn damaged_replies() {
+        let reply = |len| [&wire::reply_header(Challenge(1), Ok(len))[..], &vec![9; len]].concat();
+        let whole = [8, 0, 20].map(reply).concat();
+        assert_eq!(replies(&whole), 3);
+        for seed in 0..20_000 {
+            let mut bytes = whole.clone();
+            damage(&mut Rng::with_seed(seed), &mut bytes);
+            replies(&bytes);
+        }
+    }
+}
