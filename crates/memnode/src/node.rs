@@ -12,7 +12,9 @@ use keelring_verbs::handshake::{self, Hello, Purpose, Verdict};
 use keelring_verbs::keep_alive::{Lifeline, Roster, now};
 use keelring_verbs::{Challenge, Greeting, KEEP_ALIVE};
 use tokio::net::TcpStream;
+use tokio::runtime::Builder;
 use tokio::sync::oneshot;
+use tokio::task::LocalSet;
 
 use crate::connection::Connection;
 use crate::gate::{Gate, Session};
@@ -27,7 +29,7 @@ pub(crate) struct Machine {
     pub(crate) gate: Gate,
 }
 
-/// A running memory node on TCP. Dropping it stops it, and leaves the region for the next one.
+/// A running memory node. Dropping it stops it, and leaves the region for the next one.
 #[derive(Debug)]
 pub struct Node {
     address: SocketAddr,
@@ -36,23 +38,36 @@ pub struct Node {
 }
 
 impl Node {
-    /// Opens the region and starts serving it.
+    /// Opens the region and starts serving it over TCP.
     pub fn start(config: Config) -> Result<Self, Error> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Self::start_with(|| {
+            let mut reception = Reception::open(config)?;
+            Ok((reception.door.address(), reception.origin, async move { reception.serve().await }))
+        })
+    }
+
+    /// Starts a node of any transport. `open` runs on the node's thread, inside a [`LocalSet`],
+    /// and gives its address, its region's origin, and the future that serves until it is dropped.
+    pub fn start_with<F: Future, E: From<Error> + Send + 'static>(
+        open: impl FnOnce() -> Result<(SocketAddr, Origin, F), E> + Send + 'static,
+    ) -> Result<Self, E> {
+        let runtime = Builder::new_current_thread().enable_all().build().map_err(Error::from)?;
         let (ready, is_ready) = std::sync::mpsc::channel();
         let (stop, stopped) = oneshot::channel();
         let thread = thread::Builder::new().name("memnode-door".into()).spawn(move || {
-            runtime.block_on(async {
-                match Reception::open(config) {
-                    Ok(mut reception) => {
-                        let _ = ready.send(Ok((reception.door.address(), reception.origin)));
-                        select(stopped, pin!(reception.serve())).await;
+            LocalSet::new().block_on(&runtime, async {
+                match open() {
+                    Ok((address, origin, serving)) => {
+                        let _ = ready.send(Ok((address, origin)));
+                        select(stopped, pin!(serving)).await;
                     }
                     Err(error) => drop(ready.send(Err(error))),
                 }
             })
-        })?;
-        let (address, origin) = is_ready.recv().map_err(io::Error::other)??;
+        });
+        let thread = thread.map_err(Error::from)?;
+        let (address, origin) =
+            is_ready.recv().map_err(io::Error::other).map_err(Error::from)??;
         Ok(Self { address, origin, running: Some((stop, thread)) })
     }
 

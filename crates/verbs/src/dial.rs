@@ -105,7 +105,7 @@ async fn reach(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
 }
 
 /// Waits for [`SILENCE_MAX`] in steps, so that a pause of this process uses up only one of them.
-async fn patiently<T>(step: impl Future<Output = T>) -> Result<T, ConnectError> {
+pub async fn patiently<T>(step: impl Future<Output = T>) -> Result<T, ConnectError> {
     let mut step = pin!(step);
     for _ in 0..DIALS {
         if let Ok(done) = timeout(REDIAL, &mut step).await {

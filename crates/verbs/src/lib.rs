@@ -31,7 +31,7 @@ mod session;
 pub mod tcp;
 
 pub use batch::{BATCH_BYTES_MAX, BATCH_VERBS_MAX, Batch, Bytes, Op, Replies, Verb, Word};
-pub use dial::Dialer;
+pub use dial::{Dialer, patiently};
 pub use key::Key;
 pub use session::{
     Challenge, ConnectError, Fabric, Greeting, InDoubt, KEEP_ALIVE, Pending, Queue, SILENCE_MAX,

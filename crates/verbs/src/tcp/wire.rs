@@ -39,12 +39,15 @@ pub enum Fault {
     Dead = 5,
 }
 
+/// What a node would say to this batch, for a transport whose node sees only single verbs.
+pub fn check(batch: &Batch, region_len: u64) -> Result<(), Fault> {
+    check_size(batch)?;
+    batch.verbs().iter().try_for_each(|verb| check_address(verb.address, verb.op, region_len))
+}
+
 /// A request without its payload, which the sender takes straight from the batch.
 pub fn request_head(batch: &Batch, echo: Challenge) -> Result<Vec<u8>, Fault> {
-    let bytes = batch.payload().len().max(batch.reply_len());
-    if batch.verbs().len() > BATCH_VERBS_MAX || bytes > BATCH_BYTES_MAX {
-        return Err(Fault::TooLarge);
-    }
+    check_size(batch)?;
     let mut head = Vec::with_capacity(HEADER_LEN + batch.verbs().len() * VERB_LEN_MAX);
     head.resize(HEADER_LEN, 0);
     for verb in batch.verbs() {
@@ -142,6 +145,14 @@ pub fn parse_reply_header(header: &[u8; HEADER_LEN]) -> Result<(Challenge, usize
         (_, _, 5) => Err(Fault::Dead),
         _ => Err(Fault::Malformed),
     }
+}
+
+fn check_size(batch: &Batch) -> Result<(), Fault> {
+    let bytes = batch.payload().len().max(batch.reply_len());
+    if batch.verbs().len() > BATCH_VERBS_MAX || bytes > BATCH_BYTES_MAX {
+        return Err(Fault::TooLarge);
+    }
+    Ok(())
 }
 
 fn check_address(address: u64, op: Op, region_len: u64) -> Result<(), Fault> {

@@ -1,0 +1,107 @@
+//! How a client opens a session.
+
+use std::cell::RefCell;
+use std::net::IpAddr;
+use std::rc::Rc;
+
+use keelring_verbs::handshake::Purpose;
+use keelring_verbs::{
+    Batch, ConnectError, Dialer, Fabric, Key, Pending, Queue, Session, patiently,
+};
+use tokio::io::AsyncWriteExt;
+use zerocopy::IntoBytes;
+
+use super::nic::{Nic, check_present};
+use super::requester::Requester;
+use super::session::RdmaSession;
+use super::wire::{Offer, receive};
+use crate::{Device, Error};
+
+/// The way to one memory node over RDMA. It must be used inside a [`tokio::task::LocalSet`], and
+/// starts no thread.
+pub struct RdmaFabric {
+    dialer: Dialer,
+    device: Device,
+    /// Kept from the last session that began, since opening a device takes milliseconds.
+    nic: RefCell<Option<Nic>>,
+}
+
+impl RdmaFabric {
+    /// For the node that listens at `host:port`. Nothing is opened yet.
+    pub fn new(address: String, key: Key, device: Device) -> Self {
+        Self { dialer: Dialer::new(address, key), device, nic: RefCell::default() }
+    }
+
+    async fn open(&self) -> Result<RdmaSession, ConnectError> {
+        if self.nic.borrow().is_none() {
+            check_present(&self.device)?;
+        }
+        let id = self.dialer.next_session();
+        let (mut stream, greeting, challenge) = self.dialer.dial(Purpose::Rdma, id).await?;
+        let nic = self.nic_at(stream.local_addr()?.ip())?;
+        let mut requester = Requester::new(&nic)?;
+        stream.write_all(requester.pairs.endpoint().as_bytes()).await?;
+        let offer: Offer = patiently(receive(&mut stream)).await??;
+        requester.pairs.connect(&offer.endpoint)?;
+
+        let session = RdmaSession::start(requester, stream, greeting, challenge)?;
+        session.aim(offer.probe);
+        probe(&session).await?;
+        session.aim(offer.region);
+        self.nic.replace(Some(nic));
+        Ok(session)
+    }
+
+    /// A failed attempt does not put the device back, so one that was reset is opened afresh.
+    fn nic_at(&self, address: IpAddr) -> Result<Nic, Error> {
+        match self.nic.take() {
+            Some(nic) if nic.address == address => Ok(nic),
+            _ => Nic::open(&self.device, address),
+        }
+    }
+}
+
+impl Fabric for RdmaFabric {
+    fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
+        Box::pin(async { Ok(Rc::new(self.open().await?) as _) })
+    }
+}
+
+/// Shows that verbs get through, which a working TCP stream does not, and that atomics add and
+/// answer in the byte order in which READs see the word.
+async fn probe(session: &RdmaSession) -> Result<(), ConnectError> {
+    let mut batch = Batch::new();
+    let before = batch.read_word(0);
+    batch.fence();
+    let fetched = batch.faa(0, 1);
+    batch.fence();
+    let after = batch.read_word(0);
+    let replies = session.post(Queue::Control, batch).await.map_err(|why| {
+        ConnectError::Unreachable(format!(
+            "the memory node answers over TCP but not over RDMA ({why}); try `ib_atomic_lat` with \
+             the same devices and GID indexes"
+        ))
+    })?;
+    let counts = [before, fetched, after].map(|word| replies.word(word));
+    if counts_up(counts) { Ok(()) } else { Err(Error::ByteOrder.into()) }
+}
+
+/// Other clients add to the word meanwhile, but only a few.
+fn counts_up([before, fetched, after]: [u64; 3]) -> bool {
+    before <= fetched && fetched < after && after - before < 1 << 24
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::responder::PROBE_START as START;
+    use super::*;
+
+    #[test]
+    fn the_probe_tells_byte_orders_apart() {
+        assert!(counts_up([START, START, START + 1]));
+        assert!(counts_up([START, START + 3, START + 9]), "with other clients connecting");
+        assert!(!counts_up([START, START.swap_bytes(), START + 1]), "a big-endian reply");
+        let added_at_the_wrong_end = (START.swap_bytes() + 1).swap_bytes();
+        assert!(!counts_up([START, START, added_at_the_wrong_end]));
+    }
+}

@@ -1,0 +1,162 @@
+//! All that a node's CPU does: it connects queue pairs, and destroys those whose session is over.
+//!
+//! Everything runs on one thread and a queue pair is destroyed without waiting for anything, so
+//! whatever this thread says next, it says after the device has stopped serving that pair.
+
+use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::io;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use keelring_memnode::{Config, Door, Node};
+use keelring_verbs::handshake::{self, Hello, Purpose, Verdict};
+use keelring_verbs::keep_alive::{Lifeline, Roster, now};
+use keelring_verbs::{Challenge, Greeting};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+use zerocopy::IntoBytes;
+
+use super::pairs::Pairs;
+use super::responder::Responder;
+use super::wire::receive;
+use crate::{Device, Error};
+
+/// How often the node looks for sessions to end.
+const ROUND: Duration = Duration::from_millis(25);
+
+/// Starts a memory node on RDMA, and pins all of its region. The parts of `config` that describe
+/// the emulated NIC do not apply.
+pub fn start_node(config: Config, device: Device) -> Result<Node, Error> {
+    Node::start_with(move || {
+        // Pinning a large region takes a while. Until then clients are refused, not kept waiting.
+        let responder = Responder::open(&config, &device)?;
+        let door = Door::open(config.listen, config.key)?;
+        let (address, origin) = (door.address(), responder.region.origin());
+        Ok((address, origin, Reception::new(responder, config.keep_alive).serve(door)))
+    })
+}
+
+struct Reception {
+    roster: RefCell<Roster<Rc<Session>>>,
+    /// No session that is still connected falls due before this time.
+    clear_until: Cell<u64>,
+    responder: Responder,
+    greeting: Greeting,
+    started: Instant,
+}
+
+struct Session {
+    lifeline: Lifeline,
+    pairs: RefCell<Option<Pairs>>,
+    ended: Notify,
+}
+
+impl Session {
+    fn end(&self) {
+        self.lifeline.cut();
+        self.pairs.take();
+        self.ended.notify_one();
+    }
+}
+
+impl Reception {
+    fn new(responder: Responder, keep_alive: bool) -> Rc<Self> {
+        let greeting = Greeting {
+            region_len: responder.region.len(),
+            registration: u64::from_le_bytes(handshake::random()),
+            uptime: Duration::ZERO,
+            keep_alive,
+        };
+        let (roster, started) = (RefCell::new(Roster::new(keep_alive)), Instant::now());
+        Rc::new(Self { roster, clear_until: Cell::new(0), responder, greeting, started })
+    }
+
+    async fn serve(self: Rc<Self>, mut door: Door) {
+        spawn_local(self.clone().do_rounds());
+        loop {
+            let (stream, hello) = door.next().await;
+            let reception = self.clone();
+            spawn_local(async move {
+                if let Err(error) = reception.attend(stream, hello).await {
+                    log::debug!("a session ended: {error}");
+                }
+            });
+        }
+    }
+
+    async fn do_rounds(self: Rc<Self>) {
+        loop {
+            self.end_overdue();
+            // The device does not tell us when it writes, so we assume that it always does.
+            self.responder.region.note_change();
+            sleep(ROUND).await;
+        }
+    }
+
+    /// A device cannot be given a deadline, so a session ends a little early rather than late.
+    fn end_overdue(&self) {
+        let horizon = now() + 2 * ROUND.as_nanos() as u64;
+        self.roster.borrow_mut().retain(|session| {
+            let dead = session.lifeline.is_dead(horizon);
+            if dead {
+                session.end();
+            }
+            !dead
+        });
+        self.clear_until.set(horizon);
+    }
+
+    /// One session, from its greeting to its end.
+    async fn attend(&self, mut stream: TcpStream, hello: Hello) -> io::Result<()> {
+        if hello.purpose != Purpose::Rdma {
+            return handshake::answer(&mut stream, Verdict::WrongTransport).await;
+        }
+        let challenge = Challenge(now());
+        let lifeline = Lifeline::new(challenge, self.greeting.keep_alive);
+        let session =
+            Rc::new(Session { lifeline, pairs: RefCell::default(), ended: Notify::new() });
+        let Some(replaced) = self.roster.borrow_mut().admit(hello.session, session.clone()) else {
+            return handshake::answer(&mut stream, Verdict::Stale).await;
+        };
+        replaced.iter().for_each(|earlier| earlier.end());
+
+        // The end is looked at first, so that an ended session never gets queue pairs.
+        let outcome = tokio::select! {
+            biased;
+            () = session.ended.notified() => Ok(()),
+            Err(error) = self.converse(&mut stream, &session, challenge) => Err(error),
+        };
+        session.end();
+        outcome
+    }
+
+    async fn converse(
+        &self,
+        stream: &mut TcpStream,
+        session: &Session,
+        challenge: Challenge,
+    ) -> io::Result<Infallible> {
+        let greeting = Greeting { uptime: self.started.elapsed(), ..self.greeting };
+        handshake::answer(stream, Verdict::Welcome(greeting, challenge)).await?;
+        let (pairs, offer) = (self.responder.connect(&receive(stream).await?))
+            .inspect_err(|error| log::warn!("cannot connect a client's queue pairs: {error}"))
+            .map_err(io::Error::other)?;
+        session.pairs.replace(Some(pairs));
+        stream.write_all(offer.as_bytes()).await?;
+        loop {
+            let echo = Challenge(stream.read_u64_le().await?);
+            let heard = now();
+            session.lifeline.echo(echo, heard);
+            // The answer vouches that no overdue session is left. After a pause of this process,
+            // the echo may be here before the next round is.
+            if heard >= self.clear_until.get() {
+                self.end_overdue();
+            }
+            stream.write_u64_le(heard).await?;
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Streams one queue's batches through a few registered buffers.
+//!
+//! A device touches only pinned memory, and a client may pin little. So long READs and WRITEs are
+//! cut into pieces, and each piece on the wire has one of [`DEPTH`] buffers. A reliable connection
+//! completes in the order of posting, which makes all of the bookkeeping first in, first out.
+
+use std::collections::VecDeque;
+use std::io::Read;
+
+use keelring_verbs::{Batch, Op, Replies, Verb};
+use tokio::sync::oneshot;
+
+/// The most pieces that one queue has on the wire.
+pub const DEPTH: usize = 64;
+
+/// The size of a buffer: a page moves in one piece.
+pub const PIECE_LEN_MAX: usize = 4096;
+
+/// One queue's unfinished batches.
+#[derive(Default)]
+pub struct Pipeline {
+    batches: VecDeque<Unfinished>,
+    /// The pieces that have not completed. The first `posted` of them are on the wire.
+    pieces: VecDeque<Verb>,
+    posted: usize,
+    /// What the WRITEs among the other pieces will write.
+    payload: VecDeque<u8>,
+    /// The buffer of the oldest piece.
+    oldest: usize,
+}
+
+struct Unfinished {
+    pieces_left: usize,
+    replies: Vec<u8>,
+    done: oneshot::Sender<Replies>,
+}
+
+impl Pipeline {
+    /// Queues a batch. Its replies arrive on the result, which fails if the pipeline is dropped.
+    pub fn push(&mut self, batch: &Batch) -> oneshot::Receiver<Replies> {
+        let before = self.pieces.len();
+        batch.verbs().iter().for_each(|verb| cut(*verb, &mut self.pieces));
+        self.payload.extend(batch.payload());
+        let (done, replies) = oneshot::channel();
+        self.batches.push_back(Unfinished {
+            pieces_left: self.pieces.len() - before,
+            replies: Vec::with_capacity(batch.reply_len()),
+            done,
+        });
+        self.deliver();
+        replies
+    }
+
+    /// Whether every batch has finished.
+    pub fn is_idle(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// The next piece to post and the number of its buffer, if a buffer is free.
+    pub fn next(&mut self) -> Option<(Verb, usize)> {
+        let piece = *self.pieces.get(self.posted).filter(|_| self.posted < DEPTH)?;
+        let buffer = (self.oldest + self.posted) % DEPTH;
+        self.posted += 1;
+        Some((piece, buffer))
+    }
+
+    /// Copies out the bytes of the WRITE that [`Self::next`] gave last.
+    pub fn fill(&mut self, buffer: &mut [u8]) {
+        self.payload.read_exact(buffer).expect("a batch's payload matches its WRITEs");
+    }
+
+    /// Retires the oldest piece, given what is in its buffer.
+    pub fn complete(&mut self, buffer: &[u8]) {
+        let (piece, batch) = (self.pieces.pop_front().zip(self.batches.front_mut()))
+            .expect("only posted pieces complete");
+        batch.replies.extend_from_slice(&buffer[..piece.op.reply_len()]);
+        batch.pieces_left -= 1;
+        self.posted -= 1;
+        self.oldest = (self.oldest + 1) % DEPTH;
+        self.deliver();
+    }
+
+    fn deliver(&mut self) {
+        while self.batches.front().is_some_and(|batch| batch.pieces_left == 0) {
+            let batch = self.batches.pop_front().expect("there is a first batch");
+            // Whoever posted it may have stopped waiting.
+            let _ = batch.done.send(Replies(batch.replies));
+        }
+    }
+}
+
+/// Cuts a verb into pieces that fit a buffer, never inside an aligned word.
+fn cut(mut verb: Verb, pieces: &mut VecDeque<Verb>) {
+    let (mut left, op): (u32, fn(u32) -> Op) = match verb.op {
+        Op::Read { len } => (len, |len| Op::Read { len }),
+        Op::Write { len } => (len, |len| Op::Write { len }),
+        Op::Cas { .. } | Op::Faa { .. } => return pieces.push_back(verb),
+    };
+    // A verb of no bytes is still one piece, because it may carry a fence.
+    loop {
+        let len = left.min(PIECE_LEN_MAX as u32 - (verb.address % 8) as u32);
+        pieces.push_back(Verb { op: op(len), ..verb });
+        left -= len;
+        if left == 0 {
+            return;
+        }
+        // Pieces start in order, so the first one's fence holds back the others.
+        verb = Verb { address: verb.address + u64::from(len), fenced: false, ..verb };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_verb_is_cut_between_words_and_fenced_once() {
+        let mut pieces = VecDeque::new();
+        cut(Verb { address: 3, op: Op::Write { len: 9000 }, fenced: true }, &mut pieces);
+        let piece = |address, len, fenced| Verb { address, op: Op::Write { len }, fenced };
+        assert_eq!(
+            pieces,
+            [piece(3, 4093, true), piece(4096, 4096, false), piece(8192, 811, false)]
+        );
+    }
+
+    #[test]
+    fn a_buffer_is_reused_only_after_its_piece_completed() {
+        let mut pipeline = Pipeline::default();
+        let mut batch = Batch::new();
+        batch.read(0, (DEPTH + 1) * PIECE_LEN_MAX);
+        let _replies = pipeline.push(&batch);
+        let buffers = std::iter::from_fn(|| pipeline.next()).map(|(_, buffer)| buffer);
+        assert!(buffers.eq(0..DEPTH));
+        pipeline.complete(&[0; PIECE_LEN_MAX]);
+        assert_eq!(pipeline.next().map(|(_, buffer)| buffer), Some(0));
+    }
+}

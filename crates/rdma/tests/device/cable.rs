@@ -1,0 +1,133 @@
+//! What a bad link does to real verbs. These tamper with the guest's first cable (see
+//! `scripts/guest/cables`), so they run only there, one at a time.
+
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use keelring_verbs::Queue::{Control, Data};
+use keelring_verbs::conformance::{KEY, Rig, batch_of, connect, load, run, store};
+use keelring_verbs::{Batch, ConnectError, SILENCE_MAX, Session};
+
+use super::RdmaRig;
+
+/// What leaves one end of the cable suffers as `netem` is told, until this is dropped.
+struct Damage(&'static str);
+
+impl Damage {
+    fn at(end: &'static str, netem: &str) -> Self {
+        let damage = Self(end);
+        damage.set(netem);
+        damage
+    }
+
+    fn set(&self, netem: &str) {
+        let arguments = format!("qdisc replace dev {} root netem {netem}", self.0);
+        assert!(Command::new("tc").args(arguments.split(' ')).status().unwrap().success());
+    }
+}
+
+impl Drop for Damage {
+    fn drop(&mut self) {
+        self.set("delay 200us");
+    }
+}
+
+/// In how many of 100 tries a READ saw the WRITE that was posted after it.
+async fn overtaken(session: &dyn Session, read_len: usize, fenced: bool) -> usize {
+    let last = read_len as u64 - 8;
+    let mut count = 0;
+    for _ in 0..100 {
+        let mut batch = store(last, 0);
+        let read = batch.read(0, read_len);
+        if fenced {
+            batch.fence();
+        }
+        batch.write(last, &[1]);
+        let replies = session.post(Control, batch).await.unwrap();
+        count += usize::from(replies.words(read).last() != Some(0));
+    }
+    count
+}
+
+/// A READ whose reply is lost reads the memory again, after whatever was posted behind it.
+#[test]
+fn only_a_fence_keeps_a_write_behind_a_read() {
+    run(async {
+        let rig = RdmaRig::start(false);
+        let session = connect(&rig).await;
+        let clean = overtaken(&*session, 4096, false).await;
+        let _lossy = Damage::at("node0", "delay 200us loss 10%");
+        let unfenced = overtaken(&*session, 4096, false).await;
+        let fenced = overtaken(&*session, 4096, true).await;
+        println!("overtaken: {clean} without loss, {unfenced} unfenced, {fenced} fenced");
+        assert!(unfenced > 0, "this cable would hide a missing fence");
+        assert_eq!(fenced, 0);
+    });
+}
+
+#[test]
+fn an_atomic_runs_once_however_often_it_is_sent() {
+    run(async {
+        let rig = RdmaRig::start(false);
+        let session = connect(&rig).await;
+        let _lossy = Damage::at("node0", "delay 200us loss 2%");
+        let _echoing = Damage::at("client0", "delay 200us duplicate 5%");
+        let mut batch = Batch::new();
+        let tickets: Vec<_> = (0..2000).map(|_| batch.faa(0, 1)).collect();
+        let replies = session.post(Control, batch).await.unwrap();
+        assert!(tickets.into_iter().map(|ticket| replies.word(ticket)).eq(0..2000));
+        assert_eq!(load(&*session, Control, 0).await, Ok(2000));
+    });
+}
+
+/// The same error, whether the verb was lost on its way there or ran and lost its reply.
+#[test]
+fn a_cut_link_is_in_doubt_within_the_silence() {
+    run(async {
+        for (end, ran) in [("client0", 0), ("node0", 1)] {
+            let rig = RdmaRig::start(true);
+            let fabric = rig.fabric(KEY);
+            let session = fabric.connect().await.unwrap();
+            let (cut, posted) = (Damage::at(end, "loss 100%"), Instant::now());
+            let why = session.post(Control, batch_of(|batch| batch.faa(0, 1))).await.unwrap_err();
+            println!("cut at {end}, after {:?}: {why}", posted.elapsed());
+            assert!(posted.elapsed() < SILENCE_MAX + Duration::from_millis(200));
+            assert!(session.post(Data, store(0, 9)).await.is_err());
+            assert!(matches!(fabric.connect().await, Err(ConnectError::Unreachable(_))));
+            drop(cut);
+            assert_eq!(load(&*fabric.connect().await.unwrap(), Control, 0).await, Ok(ran));
+        }
+    });
+}
+
+#[test]
+fn a_short_cut_only_delays() {
+    run(async {
+        let rig = RdmaRig::start(true);
+        let session = connect(&rig).await;
+        let cut = Damage::at("node0", "loss 100%");
+        let added = session.post(Control, batch_of(|batch| batch.faa(0, 1)));
+        tokio::time::sleep(SILENCE_MAX / 3).await;
+        drop(cut);
+        added.await.unwrap();
+        assert_eq!(load(&*session, Control, 0).await, Ok(1));
+    });
+}
+
+/// A WRITE that the network holds back outlives its sender's queue pair. Only the node can stop it.
+#[test]
+fn the_keep_alive_stops_a_write_that_the_network_held_back() {
+    run(async {
+        for (keep_alive, landed) in [(false, 1), (true, 0)] {
+            let rig = RdmaRig::start(keep_alive);
+            let fabric = rig.fabric(KEY);
+            let earlier = fabric.connect().await.unwrap();
+            let slow = Damage::at("client0", "delay 600ms");
+            drop(earlier.post(Data, store(0, 1)));
+            drop(slow);
+            let later = fabric.connect().await.unwrap();
+            tokio::time::sleep(SILENCE_MAX).await;
+            assert_eq!(load(&*later, Control, 0).await, Ok(landed));
+        }
+    });
+}

@@ -1,0 +1,71 @@
+//! Tests that need an RDMA device. `scripts/soft-roce` finds or emulates one, and runs them.
+
+mod cable;
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use keelring_memnode::{Config, Node};
+use keelring_rdma::{Device, RdmaFabric, start_node};
+use keelring_verbs::conformance::{KEY, REGION_LEN, Rig, run};
+use keelring_verbs::tcp::TcpFabric;
+use keelring_verbs::{ConnectError, Fabric, Key};
+use tempfile::TempDir;
+
+struct RdmaRig {
+    node: Option<Node>,
+    config: Config,
+    _directory: TempDir,
+}
+
+impl Rig for RdmaRig {
+    /// The node listens on `$NODE_IP`, which also chooses both ends' devices.
+    fn start(keep_alive: bool) -> Self {
+        let ip = std::env::var("NODE_IP").map(|ip| ip.parse::<IpAddr>().unwrap());
+        let directory = TempDir::new().unwrap();
+        let config = Config {
+            listen: (ip.unwrap_or(Ipv4Addr::LOCALHOST.into()), 0).into(),
+            keep_alive,
+            ..Config::new(directory.path().join("region"), REGION_LEN, KEY)
+        };
+        let mut rig = Self { node: None, config, _directory: directory };
+        rig.resume();
+        rig
+    }
+
+    fn fabric(&self, key: Key) -> Box<dyn Fabric> {
+        Box::new(RdmaFabric::new(self.config.listen.to_string(), key, Device::default()))
+    }
+
+    fn stop(&mut self) {
+        self.node = None;
+    }
+
+    fn resume(&mut self) {
+        let node = start_node(self.config.clone(), Device::default()).unwrap();
+        self.config.listen = node.address();
+        self.node = Some(node);
+    }
+}
+
+mod conformance {
+    keelring_verbs::conformance_tests!(super::RdmaRig);
+}
+
+#[test]
+fn an_unsuitable_client_is_told_the_remedy() {
+    let rig = RdmaRig::start(true);
+    let address = rig.config.listen.to_string();
+    let with = |device| Box::new(RdmaFabric::new(address.clone(), KEY, device));
+    let cases: [(Box<dyn Fabric>, _); 4] = [
+        (with(Device { name: Some("absent".into()), ..Device::default() }), "choose from"),
+        (with(Device { port: 200, ..Device::default() }), "lists its ports"),
+        (with(Device { gid_index: Some(200), ..Device::default() }), "choose an index"),
+        (Box::new(TcpFabric::new(address.clone(), KEY)), "another transport"),
+    ];
+    for (fabric, remedy) in cases {
+        match run(fabric.connect()).err() {
+            Some(ConnectError::Unsuitable(why)) => assert!(why.contains(remedy), "{why}"),
+            other => panic!("expected {remedy:?}, got {other:?}"),
+        }
+    }
+}
