@@ -4,13 +4,12 @@ use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
+use keelring_verbs::Challenge;
 use keelring_verbs::keep_alive::now;
 use keelring_verbs::tcp::wire::{self, Fault, Request};
-use keelring_verbs::{Challenge, Op};
 
-use crate::Region;
+use crate::execute::{Reads, execute};
 use crate::gate::Session;
 use crate::node::Machine;
 
@@ -47,12 +46,13 @@ pub(crate) struct Connection {
     waiting: VecDeque<u64>,
     waiting_len: usize,
     outbound: Buffer,
+    executed: u64,
 }
 
 impl Connection {
     pub(crate) fn new(socket: TcpStream, session: Arc<Session>) -> Self {
         let (inbound, waiting, outbound) = Default::default();
-        Self { socket, session, inbound, waiting, waiting_len: 0, outbound }
+        Self { socket, session, inbound, waiting, waiting_len: 0, outbound, executed: 0 }
     }
 
     pub(crate) fn wants_to_read(&self) -> bool {
@@ -92,9 +92,11 @@ impl Connection {
             let request = Request::parse(self.inbound.pending(), machine.region.len())?
                 .expect("a waiting request is whole");
             let replies = self.outbound.append();
+            self.executed += 1;
+            let reads = Reads::of_request(self.executed);
             let reply = || {
                 replies.extend(wire::reply_header(Challenge(time), Ok(request.reply_len)));
-                execute(&request, &machine.region, replies);
+                execute(&request, reads, &machine.region, replies);
             };
             machine.gate.pass(worker, &self.session, reply).ok_or(Fault::Dead)?;
             let len = request.wire_len();
@@ -130,36 +132,6 @@ impl Connection {
             self.outbound.append().extend(wire::reply_header(Challenge::default(), Err(fault)));
             // A courtesy: the client learns of the end from the closed socket in any case.
             let _ = self.socket.write(self.outbound.pending());
-        }
-    }
-}
-
-/// The four verbs.
-fn execute(request: &Request<'_>, region: &Region, replies: &mut Vec<u8>) {
-    if request.atomics > 0 || !request.payload.is_empty() {
-        region.note_change();
-    }
-    let mut payload = request.payload;
-    for (address, op) in request.verbs() {
-        match op {
-            Op::Read { len } => {
-                let start = replies.len();
-                replies.resize(start + len as usize, 0);
-                region.read(address, &mut replies[start..]);
-            }
-            Op::Write { len } => {
-                let bytes;
-                (bytes, payload) = payload.split_at(len as usize);
-                region.write(address, bytes);
-            }
-            Op::Cas { expect, swap } => {
-                let (Ok(old) | Err(old)) =
-                    region.word(address).compare_exchange(expect, swap, SeqCst, SeqCst);
-                replies.extend(old.to_le_bytes());
-            }
-            Op::Faa { add } => {
-                replies.extend(region.word(address).fetch_add(add, SeqCst).to_le_bytes());
-            }
         }
     }
 }

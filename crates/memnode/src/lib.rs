@@ -6,6 +6,7 @@
 
 mod connection;
 mod door;
+mod execute;
 mod gate;
 mod nic;
 mod node;

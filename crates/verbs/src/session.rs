@@ -47,11 +47,11 @@ pub trait Session {
     /// and every outstanding and later batch fails too.
     fn post(&self, queue: Queue, batch: Batch) -> Pending<'_, Result<Replies, InDoubt>>;
 
-    /// The newest timestamp that the node has sent.
+    /// The newest timestamp that the node has sent. It may be 100 ms older than the newest reply.
     fn challenge(&self) -> Challenge;
 
     /// Extends the session's life to [`KEEP_ALIVE`] after the node issued `challenge`. The echo
-    /// leaves no later than the next batch.
+    /// leaves with the next batch, or on a channel of its own within a round trip.
     fn echo(&self, challenge: Challenge);
 
     /// Ends the session. Outstanding verbs are in doubt.

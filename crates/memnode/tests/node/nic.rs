@@ -73,3 +73,24 @@ fn a_silent_node_ends_the_session_although_posting_goes_on() {
         assert!((SILENCE_MAX..3 * SILENCE_MAX).contains(&start.elapsed()));
     });
 }
+
+#[test]
+fn a_missing_fence_shows() {
+    let rig = TcpRig::with(|_| {});
+    run(async {
+        let session = connect(&rig).await;
+        for fenced in [false, true] {
+            let mut overtaken = 0;
+            for _ in 0..32 {
+                let mut batch = store(0, 0);
+                let read = batch.read_word(0);
+                if fenced {
+                    batch.fence();
+                }
+                batch.write(0, &[1]);
+                overtaken += session.post(Control, batch).await.unwrap().word(read);
+            }
+            assert_eq!(overtaken == 0, fenced);
+        }
+    });
+}

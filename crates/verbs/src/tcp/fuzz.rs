@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use super::pipeline::Pipeline;
 use super::wire::{self, Request};
-use crate::{Batch, Challenge, Op};
+use crate::{Batch, Challenge, Op, Verb};
 
 const REGION_LEN: u64 = 1 << 22;
 
@@ -12,7 +12,10 @@ const REGION_LEN: u64 = 1 << 22;
 pub fn request(bytes: &[u8]) -> bool {
     let Ok(Some(request)) = Request::parse(bytes, REGION_LEN) else { return false };
     let (mut batch, mut payload) = (Batch::new(), request.payload);
-    for (address, op) in request.verbs() {
+    for Verb { address, op, fenced } in request.verbs() {
+        if fenced {
+            batch.fence();
+        }
         let mut len = op.reply_len();
         match op {
             Op::Read { .. } => _ = batch.read(address, len),

@@ -9,15 +9,15 @@
 //! reply     challenge: u64, len: u32, fault: u32, what the verbs fetched
 //! ```
 //!
-//! Replies come in the order of their requests. The node executes a queue's verbs strictly in
-//! order, so fences need not be sent.
+//! A fenced verb has 128 added to its tag. Replies come in the order of their requests.
 
-use crate::{BATCH_BYTES_MAX, BATCH_VERBS_MAX, Batch, Challenge, Op};
+use crate::{BATCH_BYTES_MAX, BATCH_VERBS_MAX, Batch, Challenge, Op, Verb};
 
 /// The length of a request's header, and of a reply's.
 pub const HEADER_LEN: usize = 16;
 
 const VERB_LEN_MAX: usize = 25;
+const FENCED: u8 = 128;
 
 /// Why a node ends a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -52,7 +52,7 @@ pub fn request_head(batch: &Batch, echo: Challenge) -> Result<Vec<u8>, Fault> {
     head.resize(HEADER_LEN, 0);
     for verb in batch.verbs() {
         let mut put = |tag: u8, operand: &[u8]| {
-            head.push(tag);
+            head.push(if verb.fenced { tag | FENCED } else { tag });
             head.extend(verb.address.to_le_bytes());
             head.extend(operand);
         };
@@ -97,7 +97,7 @@ impl<'a> Request<'a> {
         let (mut count, mut atomics, mut fetched, mut stored) = (0, 0, 0, 0);
         let mut rest = verbs;
         while !rest.is_empty() {
-            let (address, op) = take_verb(&mut rest).ok_or(Fault::Malformed)?;
+            let Verb { address, op, .. } = take_verb(&mut rest).ok_or(Fault::Malformed)?;
             check_address(address, op, region_len)?;
             count += 1;
             atomics += u64::from(op.is_atomic());
@@ -120,8 +120,8 @@ impl<'a> Request<'a> {
         HEADER_LEN + self.verbs.len() + self.payload.len()
     }
 
-    /// Each verb's address and operation, in order.
-    pub fn verbs(&self) -> impl Iterator<Item = (u64, Op)> + 'a {
+    /// The verbs, in order.
+    pub fn verbs(&self) -> impl Iterator<Item = Verb> + 'a {
         let mut rest = self.verbs;
         std::iter::from_fn(move || take_verb(&mut rest))
     }
@@ -167,10 +167,10 @@ fn check_address(address: u64, op: Op, region_len: u64) -> Result<(), Fault> {
     }
 }
 
-fn take_verb(bytes: &mut &[u8]) -> Option<(u64, Op)> {
+fn take_verb(bytes: &mut &[u8]) -> Option<Verb> {
     let [tag] = take(bytes)?;
     let address = u64::from_le_bytes(take(bytes)?);
-    let op = match tag {
+    let op = match tag & !FENCED {
         0 => Op::Read { len: u32::from_le_bytes(take(bytes)?) },
         1 => Op::Write { len: u32::from_le_bytes(take(bytes)?) },
         2 => Op::Cas {
@@ -180,7 +180,7 @@ fn take_verb(bytes: &mut &[u8]) -> Option<(u64, Op)> {
         3 => Op::Faa { add: u64::from_le_bytes(take(bytes)?) },
         _ => return None,
     };
-    Some((address, op))
+    Some(Verb { address, op, fenced: tag & FENCED != 0 })
 }
 
 fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
