@@ -1,0 +1,11 @@
+//! What an operator does to a server, with the same four verbs as everyone else.
+
+mod audit;
+mod format;
+mod repair;
+mod survey;
+
+pub use audit::{Audit, Holder, Whereabouts, audit};
+pub use format::{Format, format};
+pub use repair::repair;
+pub use survey::{SeatSurvey, Survey, survey};

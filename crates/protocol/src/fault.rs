@@ -1,0 +1,92 @@
+//! Why work on a server stops.
+
+use keelring_verbs::{ConnectError, InDoubt};
+
+/// What interrupts the protocol.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    /// The server does not answer. Verbs that were outstanding are in doubt.
+    #[error("{0}")]
+    Unreachable(String),
+    /// The seat now belongs to somebody else.
+    #[error("the lease expired and another client took the pages back")]
+    Fenced,
+    /// The server answers, but must not be used.
+    #[error(transparent)]
+    Unusable(#[from] Unusable),
+}
+
+/// Why a server that answers is refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Unusable {
+    /// No session can be opened, for a reason that waiting will not mend.
+    #[error(transparent)]
+    Refused(ConnectError),
+    /// It was never formatted, or it lost its memory.
+    #[error("its region is blank; run `keelring format`")]
+    Blank,
+    /// A format began and has not ended.
+    #[error("its format is unfinished; wait for it, or run `keelring format` again")]
+    Unfinished,
+    /// It was formatted again while we used it.
+    #[error("it was formatted again; connect again")]
+    Reformatted,
+    /// It holds something else.
+    #[error("its region is not a Keelring pool; check the address, or `keelring format --force`")]
+    Alien,
+    /// Another release formatted it.
+    #[error(
+        "it has format version {0}; use the release that wrote it, or `keelring format --force`"
+    )]
+    Version(u32),
+    /// It belongs to another pool, or to another place in this one.
+    #[error("it is server {server} of pool {pool:?}; check the pool file's name and server order")]
+    Foreign {
+        /// The pool that it belongs to.
+        pool: String,
+        /// Its place there.
+        server: u32,
+    },
+    /// Its header fails its checksum, or describes something impossible.
+    #[error("its header is damaged; run `keelring format --force`")]
+    Damaged,
+    /// A client saw its memory go back in time.
+    #[error("its memory went back in time; run `keelring format --force`")]
+    Condemned,
+    /// The geometry does not fit.
+    #[error("it offers {offered} bytes of {needed}; give it a larger --size or use fewer pages")]
+    TooSmall {
+        /// The region's size.
+        offered: u64,
+        /// What the geometry needs.
+        needed: u64,
+    },
+    /// Every seat is taken.
+    #[error(
+        "all {0} seats are taken; run `keelring warden` to free those of dead clients, \
+         or format with more --seats"
+    )]
+    NoSeat(u32),
+    /// Its only free pages are in batches that fail their checksums.
+    #[error("its last free pages failed their checksum; run `keelring audit --repair`")]
+    Spoiled,
+    /// A command needs the pool to itself.
+    #[error("{0} of its seats are in use; stop the clients, and let a warden clear dead ones")]
+    InUse(usize),
+}
+
+impl From<InDoubt> for Fault {
+    fn from(doubt: InDoubt) -> Fault {
+        Fault::Unreachable(doubt.to_string())
+    }
+}
+
+impl From<ConnectError> for Fault {
+    fn from(error: ConnectError) -> Fault {
+        match error {
+            ConnectError::Unreachable(_) => Fault::Unreachable(error.to_string()),
+            _ => Unusable::Refused(error).into(),
+        }
+    }
+}

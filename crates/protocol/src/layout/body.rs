@@ -1,0 +1,56 @@
+//! A slot's body: a checksum, a count, and that many page ids.
+
+use super::{Layout, Reader, Stamp, checksum, put_ids};
+
+pub(super) fn len(batch: u32) -> usize {
+    (8 + 4 * batch as usize).next_multiple_of(8)
+}
+
+impl Layout {
+    /// The bytes that a body has room for.
+    pub fn body_len(&self) -> usize {
+        len(self.geometry.batch)
+    }
+
+    /// The body that holds `ids` in one slot under one stamp.
+    pub fn encode_body(&self, slot: u32, stamp: Stamp, ids: &[u32]) -> Vec<u8> {
+        assert!((1..=self.geometry.batch as usize).contains(&ids.len()));
+        let mut body = Vec::with_capacity(self.body_len());
+        put_ids(&mut body, &[0, ids.len() as u32]);
+        put_ids(&mut body, ids);
+        let sum = checksum([self.epoch, slot.into(), stamp.0.into()], &body[4..]);
+        body[..4].copy_from_slice(&sum.to_le_bytes());
+        body
+    }
+
+    /// The ids in a body, or `None` if it was not written whole for this slot and stamp.
+    pub fn decode_body(&self, slot: u32, stamp: Stamp, body: &[u8]) -> Option<Vec<u32>> {
+        let mut reader = Reader(body);
+        let sum = reader.u32()?;
+        let count = reader.u32().filter(|count| (1..=self.geometry.batch).contains(count))?;
+        let ids = reader.ids(count, self.geometry.pages)?;
+        let covered = &body[4..8 + 4 * ids.len()];
+        (sum == checksum([self.epoch, slot.into(), stamp.0.into()], covered)).then_some(ids)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::Geometry;
+
+    #[test]
+    fn a_body_is_valid_only_whole_and_in_its_own_place() {
+        let layout = Layout::new(Geometry::new(4096), 7);
+        let body = layout.encode_body(3, Stamp(9), &[5, 4095, 0]);
+        assert_eq!(layout.decode_body(3, Stamp(9), &body), Some(vec![5, 4095, 0]));
+        assert_eq!(layout.decode_body(4, Stamp(9), &body), None);
+        assert_eq!(layout.decode_body(3, Stamp(10), &body), None);
+        assert_eq!(Layout::new(layout.geometry, 8).decode_body(3, Stamp(9), &body), None);
+        for bit in 0..8 * body.len() {
+            let mut flipped = body.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(layout.decode_body(3, Stamp(9), &flipped), None);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! The choices that a format fixes.
+
+use std::time::Duration;
+
+use serde::Serialize;
+
+use super::Layout;
+use crate::timing::{LEASE, QUARANTINE};
+
+/// The size of a page in bytes.
+pub const PAGE_SIZE: usize = 4096;
+
+/// The shape of one server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Geometry {
+    /// Pages to lend.
+    pub pages: u32,
+    /// The most page ids in one slot.
+    pub batch: u32,
+    /// Independent rings, each with a head and a tail.
+    pub lanes: u32,
+    /// The most clients, counting dead ones that are still in quarantine.
+    pub seats: u32,
+    /// The bytes in which ledger space is handed out.
+    pub segment_len: u32,
+    /// How long a silent client keeps its pages.
+    pub lease: Duration,
+    /// How long memory that a fenced WRITE could still hit is set aside.
+    pub quarantine: Duration,
+}
+
+impl Geometry {
+    /// The most pages on one server: 2 TiB.
+    pub const PAGES_MAX: u32 = 1 << 29;
+    /// The most seats on one server.
+    pub const SEATS_MAX: u32 = 1 << 14;
+
+    /// The defaults. A small pool gets smaller batches, so that it still has many.
+    pub fn new(pages: u32) -> Geometry {
+        Geometry {
+            pages,
+            batch: (pages / 256).clamp(1, 1024),
+            lanes: 8,
+            seats: 4096,
+            segment_len: 8192,
+            lease: LEASE,
+            quarantine: QUARANTINE,
+        }
+    }
+
+    /// The textbook ring: one lane, and one page id a slot.
+    pub fn plain(pages: u32) -> Geometry {
+        Geometry::new(pages).with_batch(1).with_lanes(1)
+    }
+
+    /// The same with another batch size.
+    pub fn with_batch(self, batch: u32) -> Geometry {
+        Geometry { batch, ..self }
+    }
+
+    /// The same with another number of lanes.
+    pub fn with_lanes(self, lanes: u32) -> Geometry {
+        Geometry { lanes, ..self }
+    }
+
+    /// The same with another number of seats.
+    pub fn with_seats(self, seats: u32) -> Geometry {
+        Geometry { seats, ..self }
+    }
+
+    /// The same with another quarantine.
+    pub fn with_quarantine(self, quarantine: Duration) -> Geometry {
+        Geometry { quarantine, ..self }
+    }
+
+    /// Says which field is out of range, if one is.
+    pub fn check(&self) -> Result<(), String> {
+        let millis = |span: Duration| u32::try_from(span.as_millis()).unwrap_or(u32::MAX);
+        let day = 86_400_000;
+        let ranges = [
+            ("pages", self.pages, 1, Self::PAGES_MAX),
+            ("batch", self.batch, 1, 4096),
+            ("lanes", self.lanes, 1, 64),
+            ("seats", self.seats, 1, Self::SEATS_MAX),
+            ("segment length", self.segment_len, 256, 1 << 16),
+            ("lease in ms", millis(self.lease), millis(LEASE), day),
+            ("quarantine in ms", millis(self.quarantine), millis(LEASE), day),
+        ];
+        for (name, value, min, max) in ranges {
+            if !(min..=max).contains(&value) {
+                return Err(format!("{name} is {value}; choose from {min} to {max}"));
+            }
+        }
+        if !self.segment_len.is_power_of_two() {
+            return Err(format!("segment length is {}; choose a power of two", self.segment_len));
+        }
+        Ok(())
+    }
+
+    /// The bytes that the allocator itself uses. The geometry must pass [`check`](Self::check).
+    pub fn metadata_len(&self) -> u64 {
+        Layout::new(*self, 0).page(0)
+    }
+
+    /// The bytes that a memory node must offer. The geometry must pass [`check`](Self::check).
+    pub fn region_len(&self) -> u64 {
+        Layout::new(*self, 0).page(self.pages)
+    }
+
+    /// The most pages for which `shape` fits in a region; zero if none does.
+    pub fn pages_fitting(region_len: u64, shape: impl Fn(u32) -> Geometry) -> u32 {
+        let fits = |pages| shape(pages).check().is_ok() && shape(pages).region_len() <= region_len;
+        let (mut low, mut high) = (0, Self::PAGES_MAX + 1);
+        while high - low > 1 {
+            let middle = low.midpoint(high);
+            *if fits(middle) { &mut low } else { &mut high } = middle;
+        }
+        low
+    }
+
+    /// Whether so few pages would fill less than half a slot.
+    pub(crate) fn is_short(&self, pages: usize) -> bool {
+        2 * pages < self.batch as usize
+    }
+}

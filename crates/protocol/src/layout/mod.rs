@@ -1,0 +1,192 @@
+//! What a server's memory holds. Only clients understand it.
+//!
+//! | part        | content                                   | changed by |
+//! |-------------|-------------------------------------------|------------|
+//! | header      | version, pool, geometry                   | format |
+//! | seal        | the format's epoch, while it may be used  | format, last; CAS to condemn |
+//! | lanes       | a head and a tail each                    | FAA, CAS |
+//! | roots       | one [`Root`] a seat                       | CAS |
+//! | nameplates  | a name and figures a seat, for operators  | WRITE; nothing depends on them |
+//! | slot words  | one [`Slot`] a slot                       | CAS |
+//! | owner words | one [`Mark`] a segment, or zero           | CAS |
+//! | slot bodies | a batch of page ids                       | WRITE, by the FILLING claimer |
+//! | segments    | ledgers                                   | WRITE, by the owner |
+//! | pages       | the users' data                           | WRITE, by the holder |
+//!
+//! After formatting, no word that an atomic touches is the target of a WRITE.
+
+mod body;
+mod codec;
+mod geometry;
+mod header;
+mod nameplate;
+mod words;
+
+pub(crate) use codec::{Reader, checksum, put_ids};
+pub use geometry::{Geometry, PAGE_SIZE};
+pub use header::{HEADER_LEN, Header, NAME_LEN_MAX, SEAL_CONDEMNED};
+pub use nameplate::Nameplate;
+pub use words::{Mark, Root, SeatState, Slot, SlotState, Stamp};
+
+/// The address of the seal. The lanes' counters follow it, so one READ fetches them all, and no
+/// two of them share their low 12 address bits, by which a NIC serialises atomics.
+pub const SEAL: u64 = HEADER_LEN as u64;
+
+/// Ledger fragments start at multiples of this, so that a root has room for the address of one.
+pub(crate) const FRAGMENT_ALIGN: usize = 64;
+
+/// The most batches that one commit moves each way.
+pub(crate) const MOVES_MAX: usize = 32;
+
+/// The sizes and addresses that follow from a [`Header`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layout {
+    /// What was asked for.
+    pub geometry: Geometry,
+    /// Differs for each format. Every checksum covers it.
+    pub epoch: u64,
+    /// Slots in each lane.
+    pub lane_len: u32,
+    /// A short batch may enter a lane only while it has fewer batches than this.
+    pub shallow: u32,
+    /// Ledger segments.
+    pub segments: u32,
+    nameplates: u64,
+    slot_words: u64,
+    owner_words: u64,
+    bodies: u64,
+    ledgers: u64,
+    pages: u64,
+}
+
+impl Layout {
+    const ROOTS: u64 = PAGE_SIZE as u64;
+
+    /// Lays out a geometry that has passed [`Geometry::check`].
+    pub fn new(geometry: Geometry, epoch: u64) -> Layout {
+        let Geometry { pages, batch, lanes, seats, segment_len, .. } = geometry;
+        // Batches are at least half full, but for those that entered a shallow lane. The rest of
+        // the slack is for slots that are claimed or set aside.
+        let half_batches = (2 * pages.div_ceil(batch)).div_ceil(lanes);
+        let slack = half_batches / 16 + seats / (2 * lanes) + 4;
+        let lane_len = half_batches + slack;
+        let segments = ledger_segments(geometry);
+
+        let slots = u64::from(lane_len) * u64::from(lanes);
+        let nameplates = Self::ROOTS + 8 * u64::from(seats);
+        let slot_words = nameplates + Nameplate::LEN as u64 * u64::from(seats);
+        let owner_words = slot_words + 8 * slots;
+        let bodies = owner_words + 8 * u64::from(segments);
+        let ledgers = (bodies + body::len(batch) as u64 * slots).next_multiple_of(PAGE_SIZE as u64);
+        let end = ledgers + u64::from(segments) * u64::from(segment_len);
+        Layout {
+            geometry,
+            epoch,
+            lane_len,
+            shallow: slack / 2,
+            segments,
+            nameplates,
+            slot_words,
+            owner_words,
+            bodies,
+            ledgers,
+            pages: end.next_multiple_of(PAGE_SIZE as u64),
+        }
+    }
+
+    /// Slots in all lanes.
+    pub fn slots(&self) -> u32 {
+        self.lane_len * self.geometry.lanes
+    }
+
+    /// The slot that a ticket names, and the stamp of the ticket's lap.
+    pub fn locate(&self, lane: u32, ticket: u64) -> (u32, Stamp) {
+        let len = u64::from(self.lane_len);
+        (lane * self.lane_len + (ticket % len) as u32, Stamp::of_lap(ticket / len))
+    }
+
+    /// Whether a mark that was read from remote memory names a seat that exists.
+    pub fn has_seat_of(&self, mark: Mark) -> bool {
+        u32::from(mark.seat) < self.geometry.seats
+    }
+
+    /// The address of a lane's head.
+    pub fn head(&self, lane: u32) -> u64 {
+        SEAL + 8 + 16 * u64::from(lane)
+    }
+
+    /// The address of a lane's tail.
+    pub fn tail(&self, lane: u32) -> u64 {
+        self.head(lane) + 8
+    }
+
+    /// The address of a seat's root.
+    pub fn root(&self, seat: u16) -> u64 {
+        Self::ROOTS + 8 * u64::from(seat)
+    }
+
+    /// The address of a seat's nameplate.
+    pub fn nameplate(&self, seat: u16) -> u64 {
+        self.nameplates + Nameplate::LEN as u64 * u64::from(seat)
+    }
+
+    /// The address of a slot's word.
+    pub fn slot(&self, slot: u32) -> u64 {
+        self.slot_words + 8 * u64::from(slot)
+    }
+
+    /// The address of a slot's body.
+    pub fn body(&self, slot: u32) -> u64 {
+        self.bodies + self.body_len() as u64 * u64::from(slot)
+    }
+
+    /// The address of a segment's owner word.
+    pub fn owner(&self, segment: u32) -> u64 {
+        self.owner_words + 8 * u64::from(segment)
+    }
+
+    /// The address of a segment.
+    pub fn segment(&self, segment: u32) -> u64 {
+        self.ledgers + u64::from(self.geometry.segment_len) * u64::from(segment)
+    }
+
+    /// The address of a page.
+    pub fn page(&self, page: u32) -> u64 {
+        self.pages + PAGE_SIZE as u64 * u64::from(page)
+    }
+}
+
+/// A ledger needs about 6 bytes for each page held (see `ledger`), and gets 8. Each seat also has
+/// two partly used segments, two spare ones and a small ledger's overheads, and a few of the
+/// largest records must fit on top, so that somebody can always commit.
+fn ledger_segments(geometry: Geometry) -> u32 {
+    let [pages, batch, seats, segment_len] =
+        [geometry.pages, geometry.batch, geometry.seats, geometry.segment_len].map(u64::from);
+    let record_max = 12 * pages.min(2 * MOVES_MAX as u64 * batch) + 2 * pages.min(1 << 16) + 1024;
+    let bytes = 8 * pages + seats * 12 * pages.min(1024) + 4 * record_max;
+    (bytes.div_ceil(segment_len - FRAGMENT_ALIGN as u64) + 5 * seats) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn metadata_is_under_half_a_percent_of_a_full_size_server() {
+        let geometry = Geometry::new(1 << 26);
+        assert!(geometry.metadata_len() * 200 < (1 << 26) * PAGE_SIZE as u64);
+    }
+
+    #[test]
+    fn the_largest_geometry_fits_the_packed_fields() {
+        for segment_len in [256, 1 << 16] {
+            let largest = Geometry::new(Geometry::PAGES_MAX).with_seats(Geometry::SEATS_MAX);
+            let geometry = Geometry { segment_len, ..largest.with_batch(1) };
+            geometry.check().unwrap();
+            let layout = Layout::new(geometry, 1);
+            let ledgers = layout.segment(layout.segments) - layout.segment(0);
+            assert!(ledgers / (FRAGMENT_ALIGN as u64) < u64::from(Root::NEWEST_MAX));
+            assert!(layout.slots() > 2 * geometry.pages);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! A set of page ids that is cheap to change and is only ever read in order.
+//!
+//! A seat takes and gives any one page by turns, so it holds the pages that it has moved an odd
+//! number of times. A move just appends to a bucket; pairs cancel when the bucket is next read.
+
+/// The ids that were toggled an odd number of times.
+pub(crate) struct IdSet {
+    /// An id's bucket is `id >> shift`, and the rest fits in 16 bits.
+    shift: u32,
+    buckets: Vec<Vec<u16>>,
+    /// A bit for each id of one bucket. All zero between calls.
+    scratch: Vec<u64>,
+}
+
+impl IdSet {
+    /// An empty set, for ids below `pages`.
+    pub fn new(pages: u32) -> IdSet {
+        // About as many buckets as ids in each, up to 1,024: few enough to stay in the cache.
+        let bits = pages.next_power_of_two().ilog2();
+        let shift = bits.div_ceil(2).max(bits.saturating_sub(10)).min(16);
+        IdSet {
+            shift,
+            buckets: vec![Vec::new(); pages.div_ceil(1 << shift) as usize],
+            scratch: vec![0; (1usize << shift).div_ceil(64)],
+        }
+    }
+
+    pub fn buckets(&self) -> u32 {
+        self.buckets.len() as u32
+    }
+
+    /// The id at an offset in a bucket, if a bucket has that offset.
+    pub fn id(&self, bucket: u32, offset: u16) -> Option<u32> {
+        (u32::from(offset) >> self.shift == 0).then_some(bucket << self.shift | u32::from(offset))
+    }
+
+    /// Adds those ids that are absent, and removes those that are present.
+    pub fn toggle(&mut self, ids: &[u32]) {
+        let mask = (1 << self.shift) - 1;
+        for &id in ids {
+            self.buckets[(id >> self.shift) as usize].push((id & mask) as u16);
+        }
+    }
+
+    /// Replaces a bucket's contents.
+    pub fn replace(&mut self, bucket: u32, offsets: Vec<u16>) {
+        self.buckets[bucket as usize] = offsets;
+    }
+
+    /// The offsets of a bucket's ids, in order.
+    pub fn offsets(&mut self, bucket: u32) -> &[u16] {
+        let offsets = &mut self.buckets[bucket as usize];
+        if offsets.is_empty() {
+            return offsets;
+        }
+        // A bit for each word of `scratch`, so that a sparse bucket costs only what it holds.
+        let mut touched = [0u64; 16];
+        for offset in offsets.drain(..).map(usize::from) {
+            self.scratch[offset / 64] ^= 1 << (offset % 64);
+            touched[offset / 4096] |= 1 << (offset / 64 % 64);
+        }
+        for (group, touched) in touched.into_iter().enumerate() {
+            for word in bits(touched).map(|bit| 64 * group + bit) {
+                let present = bits(std::mem::take(&mut self.scratch[word]));
+                offsets.extend(present.map(|bit| (64 * word + bit) as u16));
+            }
+        }
+        if offsets.capacity() > 4 * offsets.len() + 16 {
+            offsets.shrink_to(2 * offsets.len());
+        }
+        offsets
+    }
+
+    /// Appends a bucket's ids to `out`, in order.
+    pub fn list(&mut self, bucket: u32, out: &mut Vec<u32>) {
+        let base = bucket << self.shift;
+        out.extend(self.offsets(bucket).iter().map(|&offset| base | u32::from(offset)));
+    }
+}
+
+/// The positions of a word's set bits.
+fn bits(mut word: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let bit = (word != 0).then(|| word.trailing_zeros() as usize);
+        word &= word.wrapping_sub(1);
+        bit
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn agrees_with_a_plain_set() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for pages in [1, 2, 63, 1000, 1 << 20, (1 << 26) + 5] {
+            let (mut set, mut model) = (IdSet::new(pages), BTreeSet::new());
+            let mut universe: Vec<u32> = (0..500).map(|_| random.u32(..pages)).collect();
+            universe.push(pages - 1);
+            for _ in 0..20 {
+                let ids: Vec<u32> = (0..300).map(|_| universe[random.usize(..501)]).collect();
+                set.toggle(&ids);
+                for id in ids {
+                    _ = model.insert(id) || model.remove(&id);
+                }
+                let mut listed = Vec::new();
+                (0..set.buckets()).for_each(|bucket| set.list(bucket, &mut listed));
+                assert!(listed.iter().eq(&model));
+            }
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! A seat's ledger: the log, in the server's memory, of the pages that it holds.
+//!
+//! Each commit appends one record, which names the slots that it moved and lists their page ids.
+//! Each record also restates a slice of the whole set, as many ids as it moved, and the slices go
+//! round and round the range of ids. Once they have been all the way round, older records say
+//! nothing new and their segments are reused. So there is no compaction pause, and a ledger stays
+//! at about 6 bytes a page held: 2 for its place in a slice, and 4 for one move.
+
+mod fragment;
+mod id_set;
+mod read;
+mod record;
+mod segments;
+
+use std::collections::VecDeque;
+
+use keelring_verbs::Batch;
+
+use fragment::Fragment;
+pub(crate) use fragment::Segment;
+use id_set::IdSet;
+pub(crate) use read::{Recovered, segments_by_seat};
+use record::Cover;
+pub(crate) use segments::Spares;
+
+use crate::Instant;
+use crate::layout::{FRAGMENT_ALIGN, Layout};
+use crate::ring::Place;
+
+/// Ids that each record restates for its own headers' sake.
+const RESTATE_MIN: usize = 16;
+
+/// Ids that a record restates when it is written only to shorten the ledger.
+const RESTATE_TIDY: usize = 16 << 10;
+
+/// A segment that has committed records.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Used {
+    pub segment: Segment,
+    /// Until then, a WRITE of an earlier tenure may still land in its unused part.
+    pub quiet_at: Instant,
+}
+
+/// What the writer remembers of a committed record.
+struct Entry {
+    buckets: u32,
+    /// How many segments the ledger had ever begun before the one in which this record starts.
+    first_segment: u64,
+}
+
+/// A record that is not committed yet.
+pub(crate) struct Draft {
+    bytes: Vec<u8>,
+    cover: Cover,
+    toggles: Vec<u32>,
+    held: usize,
+}
+
+/// A draft whose WRITEs have been added to a batch.
+pub(crate) struct Staged {
+    draft: Draft,
+    /// What the root must name to commit it.
+    pub newest: u32,
+    /// The segments that it begins.
+    pub fresh: Vec<Segment>,
+    offset: usize,
+}
+
+/// The writer's copy of a committed ledger.
+pub(crate) struct Ledger {
+    set: IdSet,
+    held: usize,
+    /// The bucket that the next record restates first.
+    cursor: u32,
+    entries: VecDeque<Entry>,
+    /// The sum of the entries' buckets.
+    covered: u32,
+    chain: VecDeque<Used>,
+    /// How many segments have left the front of `chain`.
+    dropped: u64,
+    /// Where the next fragment goes in the last segment, if more may be written there.
+    offset: Option<usize>,
+}
+
+impl Ledger {
+    pub fn new(layout: &Layout) -> Ledger {
+        Ledger {
+            set: IdSet::new(layout.geometry.pages),
+            held: 0,
+            cursor: 0,
+            entries: VecDeque::new(),
+            covered: 0,
+            chain: VecDeque::new(),
+            dropped: 0,
+            offset: None,
+        }
+    }
+
+    /// How many pages the seat holds.
+    pub fn held(&self) -> usize {
+        self.held
+    }
+
+    /// The pages are listed in this many parts.
+    pub fn buckets(&self) -> u32 {
+        self.set.buckets()
+    }
+
+    /// Appends one part of the pages to `out`.
+    pub fn list(&mut self, bucket: u32, out: &mut Vec<u32>) {
+        self.set.list(bucket, out);
+    }
+
+    /// Whether the ledger is much longer than what it holds, as it is after a bulk return.
+    pub fn is_bloated(&self, layout: &Layout) -> bool {
+        let fair = 7 * self.held + 8 * self.held.min(self.buckets() as usize);
+        let room = layout.geometry.segment_len as usize - FRAGMENT_ALIGN;
+        self.chain.len() > fair.div_ceil(room) + 2
+    }
+
+    /// The record of some moves, or with none, a record that only shortens the ledger.
+    pub fn draft(&mut self, layout: &Layout, moves: &[Place], took: &[u32], gave: &[u32]) -> Draft {
+        let toggles = [took, gave].concat();
+        let held = (self.held + took.len()).saturating_sub(gave.len());
+        let budget = match toggles.len() {
+            0 => RESTATE_TIDY,
+            moved if self.is_bloated(layout) => 2 * (moved + RESTATE_MIN),
+            moved => moved + RESTATE_MIN,
+        };
+        let (bytes, cover) =
+            record::encode(&mut self.set, self.cursor, budget, held, moves, &toggles);
+        Draft { bytes, cover, toggles, held }
+    }
+
+    /// How many fresh segments a draft needs.
+    pub fn segments_for(&self, layout: &Layout, draft: &Draft) -> usize {
+        let len = layout.geometry.segment_len as usize;
+        let room = |offset| len - offset - fragment::HEADER_LEN;
+        draft.bytes.len().saturating_sub(self.offset.map_or(0, room)).div_ceil(room(0))
+    }
+
+    /// Adds the WRITEs that append a draft to the ledger that ends at `newest`.
+    pub fn stage(
+        &self,
+        layout: &Layout,
+        batch: &mut Batch,
+        draft: Draft,
+        fresh: Vec<Segment>,
+        (mut newest, tenure): (u32, u16),
+    ) -> Staged {
+        let open = self.chain.back().map(|used| used.segment).zip(self.offset);
+        let (mut rest, mut end) = (&draft.bytes[..], 0);
+        for (segment, offset) in open.into_iter().chain(fresh.iter().map(|&segment| (segment, 0))) {
+            let room = layout.geometry.segment_len as usize - offset - fragment::HEADER_LEN;
+            let starts_record = rest.len() == draft.bytes.len();
+            let (bytes, after) = rest.split_at(room.min(rest.len()));
+            let fragment = Fragment { previous: newest, tenure, starts_record, bytes };
+            let encoded = fragment.encode(layout, segment, offset);
+            batch.write(layout.segment(segment.index) + offset as u64, &encoded);
+            newest = fragment::pointer(layout, segment.index, offset);
+            (rest, end) = (after, offset + encoded.len());
+        }
+        assert!(rest.is_empty(), "`fresh` has as many segments as `segments_for` asked for");
+        Staged { draft, newest, fresh, offset: end.next_multiple_of(FRAGMENT_ALIGN) }
+    }
+
+    /// Books a record whose commit won, and gives back the segments that are no longer needed.
+    pub fn commit(&mut self, layout: &Layout, staged: Staged) -> Vec<Used> {
+        let Staged { draft, fresh, offset, .. } = staged;
+        self.set.toggle(&draft.toggles);
+        self.held = draft.held;
+        let begun = self.dropped + self.chain.len() as u64;
+        self.push_entry(draft.cover, begun - u64::from(self.offset.is_some()));
+        self.chain.extend(fresh.into_iter().map(|segment| Used { segment, quiet_at: Instant(0) }));
+        self.offset = Some(offset).filter(|&end| end < layout.geometry.segment_len as usize);
+
+        while self.covered - self.entries[0].buckets >= self.buckets() {
+            self.covered -= self.entries[0].buckets;
+            self.entries.pop_front();
+        }
+        let unneeded = self.entries[0].first_segment - self.dropped;
+        self.dropped += unneeded;
+        self.chain.drain(..unneeded as usize).collect()
+    }
+
+    fn push_entry(&mut self, cover: Cover, first_segment: u64) {
+        self.entries.push_back(Entry { buckets: cover.count, first_segment });
+        self.covered += cover.count;
+        self.cursor = (cover.first + cover.count) % self.buckets();
+    }
+
+    /// Writes no more in the last segment, which a WRITE in doubt may hit until `quiet_at`.
+    pub fn close_segment(&mut self, quiet_at: Instant) {
+        if let (Some(_), Some(last)) = (self.offset.take(), self.chain.back_mut()) {
+            last.quiet_at = quiet_at;
+        }
+    }
+
+    /// Forgets a ledger that the root no longer names, and gives back its segments.
+    pub fn discard(&mut self, layout: &Layout) -> Vec<Used> {
+        std::mem::replace(self, Ledger::new(layout)).chain.into()
+    }
+}

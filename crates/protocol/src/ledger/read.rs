@@ -1,0 +1,135 @@
+//! Reading another client's ledger back from the server.
+
+use std::collections::BTreeMap;
+
+use keelring_verbs::Batch;
+
+use super::fragment::{self, Fragment, Segment};
+use super::record::Record;
+use super::{Ledger, Used};
+use crate::layout::{FRAGMENT_ALIGN, Layout, Mark};
+use crate::remote::CHUNK;
+use crate::ring::Place;
+use crate::{Fault, Instant, Remote};
+
+/// Reads the owner words, and lists each seat's segments.
+pub(crate) async fn segments_by_seat(
+    remote: &Remote,
+    step: &'static str,
+    wanted: impl Fn(u16) -> bool,
+) -> Result<BTreeMap<u16, Vec<Segment>>, Fault> {
+    let words = remote.read_words(step, remote.layout.owner(0), remote.layout.segments).await?;
+    let mut by_seat = BTreeMap::<u16, Vec<Segment>>::new();
+    for (index, word) in (0..).zip(words) {
+        if let Some(owner) = Mark::from_owner(word).filter(|owner| wanted(owner.seat)) {
+            by_seat.entry(owner.seat).or_default().push(Segment { index, owner });
+        }
+    }
+    Ok(by_seat)
+}
+
+/// A ledger that was read back.
+pub(crate) struct Recovered {
+    pub ledger: Ledger,
+    /// The claims of its newest record. A seat finishes one record's moves before it commits the
+    /// next, so these are the only committed moves that can still be marked.
+    pub moves: Vec<Place>,
+}
+
+impl Recovered {
+    /// Reads the ledger that ends at `newest` from a seat's segments, or gives `None` if it fails
+    /// a check. The result counts only if the root still names `newest` afterwards, since the
+    /// segments may have been reused meanwhile. `pace` runs between the steps of a long read.
+    pub async fn read(
+        remote: &Remote,
+        newest: u32,
+        segments: &[Segment],
+        mut pace: impl AsyncFnMut() -> Result<(), Fault>,
+    ) -> Result<Option<Recovered>, Fault> {
+        let layout = &remote.layout;
+        let mut ledger = Ledger::new(layout);
+        let len = layout.geometry.segment_len as usize;
+        let mut walk = Walk {
+            contents: BTreeMap::new(),
+            next: newest,
+            steps_left: segments.len() * (len / FRAGMENT_ALIGN),
+            chain: Vec::new(),
+            later_tenure: None,
+        };
+        for segments in segments.chunks((CHUNK / len).min(1024)).take_while(|_| newest != 0) {
+            let mut batch = Batch::new();
+            batch.label("adopt.read");
+            let reads: Vec<_> =
+                segments.iter().map(|at| batch.read(layout.segment(at.index), len)).collect();
+            let replies = remote.post(batch).await?;
+            for (&segment, read) in segments.iter().zip(reads) {
+                walk.contents.insert(segment.index, (segment, replies.bytes(read).to_vec()));
+            }
+            pace().await?;
+        }
+
+        // Backwards, until the records have restated every bucket or the ledger begins.
+        let (mut records, mut covered) = (Vec::new(), 0);
+        while walk.next != 0 && covered < ledger.buckets() {
+            let Some(record) = walk.record(layout, ledger.buckets()) else { return Ok(None) };
+            covered += record.cover.count;
+            records.push((record, walk.chain.len()));
+            pace().await?;
+        }
+
+        ledger.chain = walk.chain.into_iter().rev().collect();
+        let mut moves = Vec::new();
+        for (record, from_end) in records.into_iter().rev() {
+            if record.replay(&mut ledger.set, layout.geometry.pages).is_none() {
+                return Ok(None);
+            }
+            ledger.push_entry(record.cover, (ledger.chain.len() - from_end) as u64);
+            (ledger.held, moves) = (record.held, record.moves);
+            pace().await?;
+        }
+
+        let mut counted = 0;
+        for bucket in 0..ledger.buckets() {
+            counted += ledger.set.offsets(bucket).len();
+            pace().await?;
+        }
+        Ok((counted == ledger.held).then_some(Recovered { ledger, moves }))
+    }
+}
+
+/// A walk along the fragments, from the newest back.
+struct Walk {
+    contents: BTreeMap<u32, (Segment, Vec<u8>)>,
+    next: u32,
+    /// Ends a walk that damaged pointers lead in a circle.
+    steps_left: usize,
+    /// The segments passed so far.
+    chain: Vec<Used>,
+    later_tenure: Option<u16>,
+}
+
+impl Walk {
+    fn record(&mut self, layout: &Layout, buckets: u32) -> Option<Record> {
+        let mut parts = Vec::new();
+        loop {
+            self.steps_left = self.steps_left.checked_sub(1)?;
+            let (index, offset) = fragment::follow(layout, self.next)?;
+            let (segment, contents) = self.contents.get(&index)?;
+            let fragment = Fragment::decode(layout, *segment, offset, contents)?;
+            if self.chain.last().is_none_or(|used| used.segment != *segment) {
+                self.chain.push(Used { segment: *segment, quiet_at: Instant(0) });
+            }
+            // A tenure's last WRITE in doubt lies just behind its last committed fragment. That
+            // segment is left to the seat's quarantine.
+            if self.later_tenure.replace(fragment.tenure) != Some(fragment.tenure) {
+                self.chain.last_mut()?.quiet_at = Instant::NEVER;
+            }
+            self.next = fragment.previous;
+            parts.push(fragment.bytes);
+            if fragment.starts_record {
+                parts.reverse();
+                return Record::decode(layout, buckets, &parts.concat());
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! What one commit adds to a ledger.
+//!
+//! ```text
+//! held, first bucket, buckets, moves, toggles    five u32
+//! moves      (slot u32, the word that claims it u64) each
+//! toggles    a page id u32 each
+//! runs       (bucket u16, count - 1 u16, that many offsets u16) for each bucket that has ids
+//! ```
+//!
+//! To replay it, set the buckets that it covers to its runs, and then toggle its ids.
+
+use super::id_set::IdSet;
+use crate::layout::{Layout, Reader, Slot, put_ids};
+use crate::ring::Place;
+
+/// The buckets that a record restates: `count` of them from `first`, wrapping around.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Cover {
+    pub first: u32,
+    pub count: u32,
+}
+
+/// Encodes a record that restates whole buckets from `cursor` on, until it has `budget` ids.
+pub(super) fn encode(
+    set: &mut IdSet,
+    cursor: u32,
+    budget: usize,
+    held_after: usize,
+    moves: &[Place],
+    toggles: &[u32],
+) -> (Vec<u8>, Cover) {
+    let mut out = Vec::with_capacity(4 * toggles.len() + 3 * budget + 512);
+    put_ids(&mut out, &[held_after as u32, cursor, 0, moves.len() as u32, toggles.len() as u32]);
+    for place in moves {
+        out.extend(place.slot.to_le_bytes());
+        out.extend(place.word.word().to_le_bytes());
+    }
+    put_ids(&mut out, toggles);
+
+    let (mut count, mut restated) = (0, 0);
+    while count < set.buckets() && restated < budget {
+        let bucket = (cursor + count) % set.buckets();
+        let offsets = set.offsets(bucket);
+        if let Some(last) = offsets.len().checked_sub(1) {
+            out.extend([bucket as u16, last as u16].map(u16::to_le_bytes).as_flattened());
+            out.extend(offsets.iter().flat_map(|offset| offset.to_le_bytes()));
+        }
+        restated += offsets.len();
+        count += 1;
+    }
+    out[8..12].copy_from_slice(&count.to_le_bytes());
+    (out, Cover { first: cursor, count })
+}
+
+/// A record that was read back.
+pub(super) struct Record {
+    /// Pages in the ledger after this record.
+    pub held: usize,
+    pub cover: Cover,
+    pub moves: Vec<Place>,
+    toggles: Vec<u32>,
+    runs: Vec<u8>,
+}
+
+impl Record {
+    /// Reads a record for a set with this many buckets.
+    pub fn decode(layout: &Layout, buckets: u32, bytes: &[u8]) -> Option<Record> {
+        let mut reader = Reader(bytes);
+        let held = reader.u32()? as usize;
+        let first = reader.u32().filter(|&first| first < buckets)?;
+        let count = reader.u32().filter(|&count| count <= buckets)?;
+        let (moves, toggles) = (reader.u32()?, reader.u32()?);
+        let place = |_| {
+            let slot = reader.u32().filter(|&slot| slot < layout.slots())?;
+            Some(Place { slot, word: Slot::from_word(reader.u64()?) })
+        };
+        Some(Record {
+            held,
+            cover: Cover { first, count },
+            moves: (0..moves).map(place).collect::<Option<_>>()?,
+            toggles: reader.ids(toggles, layout.geometry.pages)?,
+            runs: reader.0.to_vec(),
+        })
+    }
+
+    /// Applies the record to `set`, or fails if a run names a page that does not exist.
+    pub fn replay(&self, set: &mut IdSet, pages: u32) -> Option<()> {
+        for step in 0..self.cover.count {
+            set.replace((self.cover.first + step) % set.buckets(), Vec::new());
+        }
+        let mut reader = Reader(&self.runs);
+        while !reader.0.is_empty() {
+            let bucket = reader.u16().map(u32::from).filter(|&bucket| bucket < set.buckets())?;
+            let count = usize::from(reader.u16()?) + 1;
+            let bytes = reader.bytes(2 * count)?.as_chunks().0;
+            let offsets: Vec<u16> = bytes.iter().map(|bytes| u16::from_le_bytes(*bytes)).collect();
+            set.id(bucket, *offsets.iter().max()?).filter(|&id| id < pages)?;
+            set.replace(bucket, offsets);
+        }
+        set.toggle(&self.toggles);
+        Some(())
+    }
+}

@@ -1,0 +1,91 @@
+//! The counter between a link and the client's workers.
+
+use std::rc::Rc;
+
+use keelring_verbs::Pending;
+
+use super::DataPath;
+use crate::{Fault, Instant};
+
+/// One server's reserve and outbox, as the link sees them. The workers are on the other side.
+pub trait Desk {
+    /// How things stand.
+    fn tally(&self) -> Tally;
+
+    /// Waits until the tally may have changed in a way that matters: a worker is waiting, the
+    /// reserve has fallen below [`Outlook::refill_below`], or returns should be given.
+    fn bell(&self) -> Pending<'_, ()>;
+
+    /// Adds pages to the reserve. They fit in [`Tally::room`].
+    fn stock(&self, pages: &[u32]);
+
+    /// Moves up to `count` pages from the reserve to `out`.
+    fn unstock(&self, count: usize, out: &mut Vec<u32>);
+
+    /// Moves the oldest `count` pages from the outbox to `out`.
+    fn collect(&self, count: usize, out: &mut Vec<u32>);
+
+    /// Hears that every page collected so far is in the ring.
+    fn delivered(&self);
+
+    /// Hears what workers can expect.
+    fn publish(&self, outlook: Outlook);
+
+    /// Hears that the seat is ours under a new session, and how to reach pages through it.
+    fn open(&self, path: Rc<DataPath>);
+
+    /// Hears that workers may be given this server's pages until then.
+    fn extend_reach(&self, until: Instant);
+
+    /// Hears that the server cannot be used for now. The reach ends at once.
+    fn shut(&self, why: &Fault);
+
+    /// Hears that every page of this server is gone: held, reserved and returned ones alike.
+    fn lose_lease(&self);
+}
+
+/// The state of a [`Desk`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    /// Pages in the reserve.
+    pub reserve: usize,
+    /// How many more it has room for.
+    pub room: usize,
+    /// Pages that workers have ever taken from it.
+    pub handed_out: u64,
+    /// Pages that workers are waiting for.
+    pub wanted: usize,
+    /// Pages in the outbox.
+    pub outbox: usize,
+    /// The oldest of them was returned no earlier than this.
+    pub outbox_since: Instant,
+    /// Whether a worker is waiting for the outbox to be delivered.
+    pub flushing: bool,
+    /// Whether the client is closing. Workers can then no longer use any page.
+    pub closing: bool,
+}
+
+/// What a link tells the workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outlook {
+    /// Whether waiting for this server's pages is worth while.
+    pub supply: Supply,
+    /// Ring the bell when the reserve falls below this.
+    pub refill_below: usize,
+    /// Ring the bell when the outbox has this many pages.
+    pub give_at: usize,
+}
+
+/// Whether a server has free pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Supply {
+    /// Its ring had batches when last seen.
+    Stocked,
+    /// It had none, but pages may be on their way there.
+    Dry,
+    /// No page was free at some moment after this. Workers may be told so for
+    /// [`EMPTY_AGE_MAX`](crate::timing::EMPTY_AGE_MAX).
+    Empty(Instant),
+    /// The same, but for batches that fail their checksums.
+    Spoiled(Instant),
+}

@@ -1,0 +1,190 @@
+//! The loop that serves a client's workers from its seat.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::select;
+
+use super::refill::{Plan, Planner, RingView};
+use super::{DataPath, Desk, Outlook, Policy, Supply, Tally};
+use crate::ring::{Finding, Place, Sweeper};
+use crate::seat::Seat;
+use crate::timing::REACH;
+use crate::{Branch, Fault, Instant, Remote};
+
+/// The shortest and longest time between looks at a dry ring while workers wait.
+const POLL: [Duration; 2] = [Duration::from_micros(250), Duration::from_millis(16)];
+
+/// The time between looks at a dry ring while nobody waits.
+const POLL_AHEAD: Duration = Duration::from_millis(32);
+
+/// The pause after a trade that moved nothing although it should have.
+const BACK_OFF: Duration = Duration::from_millis(1);
+
+/// A seat at work under one session.
+pub(super) struct Service<'a> {
+    remote: &'a Remote,
+    seat: &'a mut Seat,
+    desk: &'a dyn Desk,
+    path: Rc<DataPath>,
+    planner: Planner,
+    sweeper: Sweeper,
+    /// What the last sweep found, and when it began.
+    swept: (Supply, Instant),
+    poll: Duration,
+    tidied_at: Instant,
+}
+
+impl<'a> Service<'a> {
+    pub fn new(remote: &'a Remote, seat: &'a mut Seat, desk: &'a dyn Desk, policy: Policy) -> Self {
+        Service {
+            path: Rc::new(DataPath::new(remote)),
+            planner: Planner::new(policy, remote.layout.geometry, remote.now(), &desk.tally()),
+            sweeper: Sweeper::default(),
+            swept: (Supply::Dry, Instant(0)),
+            poll: Duration::ZERO,
+            tidied_at: Instant(0),
+            remote,
+            seat,
+            desk,
+        }
+    }
+
+    /// Serves until the client closes, and then leaves the seat.
+    pub async fn run(mut self) -> Result<(), Fault> {
+        let remote = self.remote;
+        self.seat.renew(remote).await?;
+        self.desk.open(self.path.clone());
+        loop {
+            self.seat.pace(remote).await?;
+            self.hand_over();
+            if self.seat.leaving.is_empty() {
+                self.desk.delivered();
+            }
+            let tally = self.desk.tally();
+            if tally.closing {
+                break;
+            }
+            self.step(tally).await?;
+        }
+
+        // A write that is still on its way must land before its page changes hands.
+        self.path.set_renewed_at(None);
+        while !self.path.is_idle() {
+            remote.sleep(BACK_OFF).await;
+            self.seat.pace(remote).await?;
+        }
+        self.seat.vacate(remote).await
+    }
+
+    /// Does the next thing that needs doing, or waits for one.
+    async fn step(&mut self, tally: Tally) -> Result<(), Fault> {
+        let (remote, now) = (self.remote, self.remote.now());
+        let ring = RingView { depth: remote.depth() as usize, clients: remote.clients.get() };
+        let plan = self.planner.plan(now, &tally, ring);
+        if self.seat.leaving.is_empty() {
+            self.load(&plan);
+        }
+        self.seat.has_spare = tally.reserve + tally.outbox + self.seat.leaving.len() > 0;
+
+        let poll = if tally.wanted > 0 { self.poll } else { self.poll.max(POLL_AHEAD) };
+        let poll_at = if plan.takes > 0 { self.swept.1 + poll } else { Instant::NEVER };
+        let mut stragglers = Vec::new();
+        if ring.depth == 0 && now >= poll_at {
+            stragglers = self.search().await?;
+            stragglers.truncate(plan.takes);
+        }
+        let takes = if remote.depth() > 0 { plan.takes - stragglers.len() } else { 0 };
+        let supply = if takes > 0 || remote.depth() > 0 || !stragglers.is_empty() {
+            self.swept.0 = Supply::Dry;
+            Supply::Stocked
+        } else {
+            self.swept.0
+        };
+        let Plan { refill_below, give_at, .. } = plan;
+        self.desk.publish(Outlook { supply, refill_below, give_at });
+
+        if takes > 0 || !stragglers.is_empty() || !self.seat.leaving.is_empty() {
+            self.trade(takes, stragglers).await
+        } else if self.tidied_at != self.seat.renewed_at {
+            self.tidied_at = self.seat.renewed_at;
+            self.seat.tidy(remote).await
+        } else {
+            if now < poll_at {
+                let wake_at = self.seat.renewal_at(remote).min(plan.review_at).min(poll_at);
+                select(self.desk.bell(), remote.host.sleep_until(wake_at)).await;
+            }
+            Ok(())
+        }
+    }
+
+    /// Moves pages from the desk to the seat's list of those to give.
+    fn load(&mut self, plan: &Plan) {
+        let (remote, leaving) = (self.remote, &mut self.seat.leaving);
+        self.desk.collect(plan.give, leaving);
+        if plan.shed > 0 {
+            remote.took(Branch::ReserveShed);
+            self.desk.unstock(plan.shed, leaving);
+        }
+        let (geometry, before) = (remote.layout.geometry, leaving.len());
+        if before > 0 && geometry.is_short(before) && !remote.has_shallow_lane() {
+            self.desk.unstock(geometry.batch.div_ceil(2) as usize - before, leaving);
+            if leaving.len() > before {
+                remote.took(Branch::ToppedUp);
+            }
+        }
+    }
+
+    async fn trade(&mut self, takes: usize, stragglers: Vec<Place>) -> Result<(), Fault> {
+        let remote = self.remote;
+        let moved = self.seat.trade(remote, takes, stragglers).await?;
+        if !self.seat.arrived.is_empty() {
+            self.poll = Duration::ZERO;
+            self.planner.restocked(remote.now());
+        }
+        // The commit has won, so workers need not wait for the last round trip.
+        self.hand_over();
+        self.seat.finish(remote).await?;
+        if !moved && (remote.depth() > 0 || !self.seat.leaving.is_empty()) {
+            remote.sleep(BACK_OFF).await;
+        }
+        Ok(())
+    }
+
+    /// Passes the lease and the pages that have arrived on to the workers.
+    fn hand_over(&mut self) {
+        self.path.set_renewed_at(Some(self.seat.renewed_at));
+        self.desk.extend_reach(self.seat.renewed_at + REACH);
+        if !self.seat.arrived.is_empty() {
+            self.desk.stock(&self.seat.arrived);
+            self.seat.arrived.clear();
+        }
+    }
+
+    /// Looks again at a ring that was dry, with READs, and sweeps it if it still is.
+    async fn search(&mut self) -> Result<Vec<Place>, Fault> {
+        let (remote, began) = (self.remote, self.remote.now());
+        self.poll = (2 * self.poll).clamp(POLL[0], POLL[1]);
+        self.swept = (Supply::Dry, began);
+        remote.look().await?;
+        if remote.depth() > 0 {
+            return Ok(Vec::new());
+        }
+        self.sweeper.spoiled.append(&mut self.seat.spoiled);
+        match self.sweeper.sweep(remote, async || self.seat.pace(remote).await).await? {
+            Finding::Stragglers(stragglers) => return Ok(stragglers),
+            // The sweep leaves our own seat out, so our own returns must not be waiting.
+            _ if !self.seat.leaving.is_empty() || self.desk.tally().outbox > 0 => {}
+            Finding::Unsure => {}
+            Finding::Empty => self.swept.0 = Supply::Empty(began),
+            Finding::Spoiled => self.swept.0 = Supply::Spoiled(began),
+        }
+        Ok(Vec::new())
+    }
+}
+
+impl Drop for Service<'_> {
+    fn drop(&mut self) {
+        self.path.set_renewed_at(None);
+    }
+}

@@ -1,0 +1,39 @@
+//! The ring of free batches.
+//!
+//! A ticket only says where to look. A batch changes hands by one CAS on its slot's word, which
+//! leaves the claimer's mark there, so nobody ever waits for a slot: others pass it now, and can
+//! finish or undo the move later.
+
+mod claim;
+mod sweep;
+mod ticket;
+
+pub(crate) use claim::{Claims, Wish};
+pub(crate) use sweep::{Finding, Sweeper};
+
+use crate::layout::{Layout, Slot};
+use crate::remote::Swap;
+
+/// A slot, and a word that it was seen or made to have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Place {
+    pub slot: u32,
+    pub word: Slot,
+}
+
+impl Place {
+    /// The CAS that completes this claim's move, once that is committed.
+    pub fn finish(self, layout: &Layout) -> Swap {
+        let step = if self.word.is_filling() { "give.finish" } else { "take.finish" };
+        self.swap(layout, step, self.word.finished())
+    }
+
+    /// The CAS that withdraws this claim, once its move can never be committed.
+    pub fn undo(self, layout: &Layout) -> Swap {
+        self.swap(layout, "undo", self.word.undone())
+    }
+
+    pub fn swap(self, layout: &Layout, step: &'static str, to: Slot) -> Swap {
+        Swap { step, address: layout.slot(self.slot), from: self.word.word(), to: to.word() }
+    }
+}

@@ -1,0 +1,106 @@
+//! Recovering a dead client's seat. Whoever dies on the way is recovered by the same steps.
+
+use std::collections::BTreeMap;
+
+use super::{Seat, labelled};
+use crate::layout::{Mark, Root, SeatState, Slot};
+use crate::ledger::{Recovered, segments_by_seat};
+use crate::ring::Place;
+use crate::{Branch, Event, Fault, Remote};
+
+/// Adopts a seat whose root has stood still at `root` for its whole lease, and gives its pages
+/// back. Losing the seat to another adopter is not an error.
+pub(crate) async fn adopt(remote: &Remote, index: u16, root: Root) -> Result<(), Fault> {
+    // Adopt 1, the fence: the old holder can commit nothing more. A crash from here on leaves a
+    // root that stands still, and is adopted again after a short lease.
+    let mut seat = Seat::seen(remote, index, root);
+    let fence = root.next_tenure(SeatState::Settling);
+    if seat.try_swing(remote, labelled("adopt.fence"), fence).await?.is_err() {
+        remote.took(Branch::AdoptionRaceLost);
+        return Ok(());
+    }
+    match seat.settle_and_vacate(remote).await {
+        Err(Fault::Fenced) => {
+            remote.took(Branch::AdopterSuperseded);
+            Ok(())
+        }
+        outcome => outcome,
+    }
+}
+
+impl Seat {
+    async fn settle_and_vacate(&mut self, remote: &Remote) -> Result<(), Fault> {
+        // Adopt 2: read the ledger. Had we been superseded meanwhile, its segments might have
+        // been reused, so it counts only once a renewal has won.
+        let (index, newest) = (self.index, self.root.newest);
+        let owned = segments_by_seat(remote, "adopt.read", |seat| seat == index).await?;
+        let segments = owned.into_values().next().unwrap_or_default();
+        let read = Recovered::read(remote, newest, &segments, async || self.pace(remote).await);
+        let recovered = read.await?;
+        self.renew(remote).await?;
+        let Some(Recovered { ledger, moves }) = recovered else {
+            let damaged = self.root.next_tenure(SeatState::Damaged);
+            self.swing(remote, labelled("adopt.close"), damaged).await?;
+            remote.host.report(Event::DamagedLedger { seat: index });
+            return Ok(());
+        };
+
+        // Adopt 3: finish the committed moves. Each CAS expects the very word of the claim, kind
+        // and all, since one seat can give a slot and take it back under the same stamp.
+        let finishes: Vec<_> = moves.iter().map(|place| place.finish(&remote.layout)).collect();
+        if remote.swap_all(&finishes).await? > 0 {
+            remote.took(Branch::MoveFinished);
+        }
+
+        // Adopt 4: close the older tenures. Their remaining claims were never committed, and
+        // anyone may now undo the takes among them.
+        let adopted = Root { state: SeatState::Adopted, ..self.root.renewed() };
+        self.swing(remote, labelled("adopt.close"), adopted).await?;
+
+        // Adopt 5: give everything back.
+        let pages = ledger.held();
+        (self.ledger, self.nameplate.held) = (ledger, pages as u64);
+        self.vacate(remote).await?;
+        remote.host.report(Event::Reclaimed { seat: index, pages });
+        Ok(())
+    }
+}
+
+/// Ends the quarantine of seats whose roots have stood still, RESTING, for all of it: removes
+/// every mark that they left, and makes them vacant.
+pub(crate) async fn clean(remote: &Remote, seats: Vec<(u16, Root)>) -> Result<(), Fault> {
+    // Raising the beat restarts the other watchers' clocks, so that only one of us does the work.
+    // A crash after it costs another quarantine.
+    let mut ours = BTreeMap::new();
+    for (index, root) in seats {
+        let mut seat = Seat::seen(remote, index, root);
+        if seat.try_swing(remote, labelled("clean"), root.renewed()).await?.is_ok() {
+            ours.insert(index, seat);
+        }
+    }
+    if ours.is_empty() {
+        return Ok(());
+    }
+
+    let layout = &remote.layout;
+    let slots = remote.read_words("clean", layout.slot(0), layout.slots()).await?;
+    let segments = segments_by_seat(remote, "clean", |seat| ours.contains_key(&seat)).await?;
+    // If we were slow, a seat may have a new holder by now, whose marks we must not touch.
+    let roots = remote.read_roots("clean").await?;
+    ours.retain(|&index, seat| roots[usize::from(index)] == seat.root);
+    let is_ours = |mark: Mark| ours.contains_key(&mark.seat);
+
+    let places = (0..).zip(slots).map(|(slot, word)| Place { slot, word: Slot::from_word(word) });
+    let undos = places.filter(|at| at.word.mark().is_some_and(is_ours)).map(|at| at.undo(layout));
+    let segments = segments.into_values().flatten().filter(|at| is_ours(at.owner));
+    let swaps: Vec<_> = undos.chain(segments.map(|at| at.release(layout))).collect();
+    remote.swap_all(&swaps).await?;
+
+    for mut seat in ours.into_values() {
+        let vacant = seat.root.next_tenure(SeatState::Vacant);
+        if seat.try_swing(remote, labelled("clean"), vacant).await?.is_ok() {
+            remote.took(Branch::SeatCleaned);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,50 @@
+//! The periods on which the promises rest, and the sums that relate them.
+
+use std::time::Duration;
+
+use keelring_verbs::KEEP_ALIVE;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// How often a seat's holder renews its lease. After a commit, which also renews it, the next
+/// renewal may be a third later.
+pub const RENEWAL: Duration = ms(150);
+
+/// A client hands out or touches a server's pages only this long after it *posted* its last
+/// successful renewal. This is what refuses the pages of an unreachable server.
+pub const REACH: Duration = ms(500);
+
+/// The default lease, and the shortest.
+pub const LEASE: Duration = ms(4_000);
+
+/// An adopter protects no workers, so its seat may be adopted again after this much stillness.
+pub const ADOPTER_LEASE: Duration = ms(500);
+
+/// How often a client looks at other seats.
+pub const WATCH: Duration = ms(300);
+
+/// How long, by default, memory that a fenced WRITE could still hit is set aside.
+pub const QUARANTINE: Duration = ms(30_000);
+
+/// The longest that a returned page may wait for its batch to fill.
+pub const LINGER_MAX: Duration = ms(400);
+
+/// How long the finding that a server has no free page may be passed on to workers.
+pub const EMPTY_AGE_MAX: Duration = ms(300);
+
+/// How long a client waits before it connects again.
+pub const RECONNECT: Duration = ms(50);
+
+/// The pause that must cost a client nothing.
+const PAUSE: Duration = ms(2_000);
+
+// An echo trails its challenge by up to three renewals, or four periods, and must survive a pause on top.
+const _: () = assert!(4 * RENEWAL.as_millis() + PAUSE.as_millis() < KEEP_ALIVE.as_millis());
+// A session is dead well before its lease is, however the clocks drift.
+const _: () = assert!(KEEP_ALIVE.as_millis() + REACH.as_millis() < LEASE.as_millis());
+// One late renewal does not close the reach.
+const _: () = assert!(3 * RENEWAL.as_millis() < REACH.as_millis());
+// A returned page is in the ring, and an older "empty" is forgotten, within the promised second.
+const _: () = assert!(LINGER_MAX.as_millis() + EMPTY_AGE_MAX.as_millis() < 1_000);

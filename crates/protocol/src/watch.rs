@@ -1,0 +1,183 @@
+//! Watching other seats, and adopting those that stand still.
+//!
+//! In quiet times a client looks only at the few seats after its own. That is enough as long as
+//! one of them has a running client, which watches those after it in turn. When none has, or one
+//! misses a renewal, it looks at every seat until all is well again. A warden always does.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::{Either, select};
+use futures_util::stream::FuturesUnordered;
+use keelring_verbs::{Batch, Pending};
+
+use crate::layout::{Root, SeatState};
+use crate::seat::{adopt, clean};
+use crate::timing::{ADOPTER_LEASE, WATCH};
+use crate::{Fault, Instant, Remote};
+
+/// The seats that a client watches in quiet times.
+const NEIGHBOURS: u32 = 16;
+
+/// Between two looks further apart than this, we or the server may have been away, so that time
+/// counts against nobody's lease.
+const GAP_MAX: Duration = Duration::from_millis(750);
+
+/// A running holder renews more often than this.
+const OVERDUE: Duration = Duration::from_millis(250);
+
+/// A client counts the fleet at least once in this many looks.
+const CENSUS_LOOKS: u32 = 16;
+
+/// Adoptions that a warden runs at once, and that a client does, which has workers to serve.
+const ADOPTIONS_MAX: [usize; 2] = [8, 2];
+
+/// One client's watch over one server. It outlives sessions.
+#[derive(Default)]
+pub(crate) struct Watcher {
+    epoch: u64,
+    seats: Vec<Option<Sighting>>,
+    looks: u32,
+    calm: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Sighting {
+    root: Root,
+    at: Instant,
+    /// How long we have watched the root have this value.
+    still: Duration,
+    /// Whether we have ever seen it change.
+    moved: bool,
+}
+
+impl Sighting {
+    fn is_overdue(&self) -> bool {
+        self.root.state.is_leased() && (self.still >= OVERDUE || self.root.state != SeatState::Live)
+    }
+
+    fn is_running(&self) -> bool {
+        self.root.state == SeatState::Live && self.moved && self.still < OVERDUE
+    }
+}
+
+impl Watcher {
+    /// Watches and adopts until the session fails.
+    pub async fn run(&mut self, remote: &Remote) -> Result<Infallible, Fault> {
+        if self.epoch != remote.layout.epoch {
+            let seats = vec![None; remote.layout.geometry.seats as usize];
+            *self = Watcher { epoch: remote.layout.epoch, seats, ..Watcher::default() };
+        }
+        let mut jobs = FuturesUnordered::<Pending<Result<(), Fault>>>::new();
+        loop {
+            let seen = alongside(&mut jobs, self.look(remote)).await?;
+            let seated = remote.own_seat.get().is_some();
+            let (rested, mut dead): (Vec<_>, Vec<_>) = (seen.into_iter())
+                .filter_map(|seat| Some((seat, self.expired(remote, seat)?)))
+                .partition(|(_, root)| root.state == SeatState::Resting);
+            if !rested.is_empty() {
+                jobs.push(Box::pin(clean(remote, rested)));
+            }
+
+            let period = if seated { WATCH } else { WATCH / 2 };
+            let mut tick = remote.host.sleep_until(remote.host.next_tick(remote.now(), period));
+            loop {
+                while jobs.len() < ADOPTIONS_MAX[usize::from(seated)] && !dead.is_empty() {
+                    let (seat, root) = dead.swap_remove(remote.pick(dead.len()));
+                    jobs.push(Box::pin(adopt(remote, seat, root)));
+                }
+                match select(&mut tick, jobs.next()).await {
+                    Either::Left(_) => break,
+                    Either::Right((Some(outcome), _)) => outcome?,
+                    Either::Right((None, _)) => break tick.await,
+                }
+            }
+        }
+    }
+
+    /// Reads the roots that need watching, and lists the seats among them that are not vacant.
+    async fn look(&mut self, remote: &Remote) -> Result<Vec<u16>, Fault> {
+        let count = remote.layout.geometry.seats;
+        let own = remote.own_seat.get();
+        let next = own.map_or(0, |own| (u32::from(own) + 1) % count);
+        let neighbours = NEIGHBOURS.min(count - 1);
+        self.looks = self.looks.wrapping_add(1);
+        // A new client counts more often: the fleet may be starting around it.
+        let census = self.looks.is_power_of_two() || self.looks.is_multiple_of(CENSUS_LOOKS);
+        let wide = census || !self.calm || own.is_none();
+        let (first, len) = if wide { (0, count) } else { (next, neighbours) };
+
+        let mut batch = Batch::new();
+        batch.label("watch");
+        let before_wrap = len.min(count - first);
+        let reads = [(first, before_wrap), (0, len - before_wrap)].into_iter();
+        let reads: Vec<_> = (reads.filter(|(_, len)| *len > 0))
+            .map(|(from, len)| {
+                (from, batch.read(remote.layout.root(from as u16), 8 * len as usize))
+            })
+            .collect();
+        let replies = remote.post_and_look(batch).await?;
+
+        let (now, mut seen) = (remote.now(), Vec::new());
+        for (from, read) in reads {
+            for (seat, word) in (from as u16..).zip(replies.words(read)) {
+                let root = Root::from_word(word);
+                let watched =
+                    root.state != SeatState::Vacant && Some(seat) != remote.own_seat.get();
+                let sighting = &mut self.seats[usize::from(seat)];
+                *sighting = watched.then(|| sight(*sighting, root, now));
+                seen.extend(watched.then_some(seat));
+            }
+        }
+
+        let sightings = || seen.iter().filter_map(|&seat| self.seats[usize::from(seat)]);
+        if wide {
+            remote.clients.set(1 + sightings().filter(|s| s.root.state == SeatState::Live).count());
+        }
+        let mut near = (0..neighbours).filter_map(|i| self.seats[((next + i) % count) as usize]);
+        self.calm = near.any(|s| s.is_running()) && !sightings().any(|s| s.is_overdue());
+        Ok(seen)
+    }
+
+    /// The seat's root, if it has stood still for as long as its state allows.
+    fn expired(&self, remote: &Remote, seat: u16) -> Option<Root> {
+        let Sighting { root, still, .. } = self.seats[usize::from(seat)]?;
+        let geometry = &remote.layout.geometry;
+        let allowed = match root.state {
+            SeatState::Live | SeatState::Resuming => geometry.lease,
+            SeatState::Settling | SeatState::Adopted => ADOPTER_LEASE,
+            SeatState::Resting => geometry.quarantine,
+            SeatState::Vacant | SeatState::Damaged => return None,
+        };
+        // The margin is for clocks that drift. A client also gives a warden the first chance.
+        let courtesy = remote.own_seat.get().map_or(Duration::ZERO, |_| WATCH / 2);
+        (still >= allowed + allowed / 100 + courtesy).then_some(root)
+    }
+}
+
+fn sight(before: Option<Sighting>, root: Root, now: Instant) -> Sighting {
+    let Some(before) = before.filter(|before| before.root == root) else {
+        return Sighting { root, at: now, still: Duration::ZERO, moved: before.is_some() };
+    };
+    // A quarantine only waits for time to pass, whoever was running.
+    let gap = now - before.at;
+    let counts = gap <= GAP_MAX || root.state == SeatState::Resting;
+    Sighting { at: now, still: before.still + if counts { gap } else { Duration::ZERO }, ..before }
+}
+
+/// Runs `main` to its end, and the jobs meanwhile.
+async fn alongside<T>(
+    jobs: &mut FuturesUnordered<Pending<'_, Result<(), Fault>>>,
+    main: impl Future<Output = Result<T, Fault>>,
+) -> Result<T, Fault> {
+    let mut main = pin!(main);
+    loop {
+        match select(&mut main, jobs.next()).await {
+            Either::Left((outcome, _)) => return outcome,
+            Either::Right((Some(outcome), _)) => outcome?,
+            Either::Right((None, _)) => return main.await,
+        }
+    }
+}
