@@ -1,0 +1,180 @@
+//! Whether pages came back in time: `late_reclaim`, `late_return` and `false_empty`.
+//!
+//! A client cannot see a page enter the ring. It can only see that nobody held the page for a
+//! while, and that proves nothing as long as other pages were ahead of it. So each of these needs
+//! a *witness* inside that absence: an Empty, or a stretch in which a hungry client ran dry. And
+//! the page may have been in a struck client's reserve, so the witness must come from a *calm*
+//! time, when whatever any struck client had was due back.
+
+use std::collections::BTreeMap;
+
+use crate::leases::Leases;
+use crate::terms::{IDLE, LEASE, OUTAGE, PAUSE, RECLAIM, RETURN};
+use crate::{Blow, ClientId, Event, Fault, History, Seen, Span, Verdict, Violation};
+
+pub(crate) fn judge(
+    history: &History,
+    custody: &[Event],
+    leases: &Leases<'_>,
+    verdict: &mut Verdict,
+) {
+    let witnesses = Witnesses::of(history);
+    let crashes = || history.faults.iter().filter(|fault| matches!(fault.blow, Blow::Crash(_)));
+    for event in custody {
+        let Seen::Unheld(server) = event.seen else { continue };
+        let absence = event.span;
+        if !witnesses.empties.is_empty() {
+            verdict.checked(Violation::FalseEmpty);
+        }
+        if witnesses.dry.iter().any(|dry| dry.contains(absence)) {
+            verdict.checked(Violation::LateReturn);
+            raise(&mut verdict.return_s_max, absence.seconds());
+        }
+        let (by_empty, by_drought) =
+            witnesses.against(Span::new(absence.from + RETURN, absence.to));
+        let Span { from, to } = absence;
+        let finding =
+            format_args!("a page of server {server} was nobody's from {from:.3} to {to:.3} s");
+        if crashes().any(|crash| Span::new(from, to - LEASE).overlaps(crash.possible)) {
+            // It may have been reserved or half moved when that client crashed.
+            if by_empty || by_drought {
+                verdict.found(Violation::LateReclaim, 1, finding);
+            }
+            continue;
+        }
+        if by_empty {
+            verdict.found(Violation::FalseEmpty, 1, finding);
+        }
+        if by_drought {
+            verdict.found(Violation::LateReturn, 1, finding);
+        }
+    }
+    let last_takings = last_takings(custody, leases);
+    for crash in crashes() {
+        if let Blow::Crash(client) = crash.blow
+            && let Some(&last) = last_takings.get(&client)
+        {
+            judge_reclaim(history, &witnesses, crash, last, verdict);
+        }
+    }
+}
+
+/// For each client, the last grab that got a page which was on record as that client's.
+fn last_takings(custody: &[Event], leases: &Leases<'_>) -> BTreeMap<ClientId, Span> {
+    let mut last = BTreeMap::<ClientId, Span>::new();
+    for event in custody {
+        // A lease that may have ended earlier can have stale claims on record.
+        if let Seen::Took { from, .. } = event.seen
+            && !leases.is_excused(from, f64::MAX)
+        {
+            let span = last.entry(from.client).or_insert(event.span);
+            *span = Span::new(span.from.max(event.span.from), span.to.max(event.span.to));
+        }
+    }
+    last
+}
+
+fn judge_reclaim(
+    history: &History,
+    witnesses: &Witnesses,
+    crash: &Fault,
+    last: Span,
+    verdict: &mut Verdict,
+) {
+    let expiry = crash.possible.to + LEASE;
+    let (by_empty, by_drought) = witnesses.against(Span::new(expiry, last.from));
+    let late = by_empty || by_drought;
+    let took_s = (last.to - expiry).max(0.0);
+    if late {
+        let finding = format_args!(
+            "{:?} at {:.3} s was made good at {:.3} s",
+            crash.blow, crash.possible.to, last.to
+        );
+        verdict.found(Violation::LateReclaim, 1, finding);
+    } else if took_s <= RECLAIM {
+        verdict.checked(Violation::LateReclaim);
+    }
+    // The time says something about this crash only if no other fault can have held the pages up,
+    // and if they did not merely lie in the ring with nobody asking.
+    let recovery = Span::new(expiry - OUTAGE, last.to);
+    let mut others =
+        history.faults.iter().filter(|other| *other != crash).filter_map(|other| other.certain);
+    let alone = !others.any(|other| other.overlaps(recovery));
+    if alone && (late || took_s <= RECLAIM) && crash.certain.is_some() {
+        verdict.reclaims_measured += 1;
+        raise(&mut verdict.reclaim_s_max, took_s);
+    }
+}
+
+fn raise(max: &mut Option<f64>, value: f64) {
+    *max = Some(max.map_or(value, |max| max.max(value)));
+}
+
+/// The evidence from calm times that no page was to be had.
+struct Witnesses {
+    /// Grabs that were answered Empty after at least `IDLE` of calm, in order.
+    empties: Vec<Span>,
+    dry: Vec<Span>,
+    clock_error: f64,
+}
+
+impl Witnesses {
+    fn of(history: &History) -> Self {
+        let calms = calms(history);
+        let spans_of = |seen| {
+            history.events.iter().filter(move |event| event.seen == seen).map(|event| event.span)
+        };
+        let is_calm = |span: &Span| {
+            calms.iter().any(|calm| calm.contains(Span::new(span.from - IDLE, span.to)))
+        };
+        let mut empties: Vec<Span> = spans_of(Seen::Empty).filter(is_calm).collect();
+        empties.sort_by(|a, b| a.from.total_cmp(&b.from));
+        let droughts = Span::union(spans_of(Seen::Dry), 0.0);
+        let dry = droughts
+            .iter()
+            .flat_map(|drought| calms.iter().map(|calm| calm.intersection(*drought)));
+        Self {
+            empties,
+            dry: dry.filter(|dry| dry.seconds() > 0.0).collect(),
+            clock_error: history.clock_error,
+        }
+    }
+
+    /// For a page that should have been grabbable throughout `free`: whether Empty was said after
+    /// it had been free for too long, and whether a hungry client went without it for too long.
+    fn against(&self, free: Span) -> (bool, bool) {
+        let free = free.widened(-self.clock_error);
+        let later =
+            &self.empties[self.empties.partition_point(|empty| empty.from < free.from + IDLE)..];
+        let by_empty = later.first().is_some_and(|empty| empty.to < free.to);
+        (by_empty, self.dry.iter().any(|dry| dry.intersection(free).seconds() > IDLE))
+    }
+}
+
+/// The times at which no fault excuses any page's absence.
+fn calms(history: &History) -> Vec<Span> {
+    let is_stoppage =
+        |fault: &&Fault| matches!(fault.blow, Blow::Outage(_) | Blow::Wipe(_) | Blow::Blind);
+    let stoppages =
+        Span::union(history.faults.iter().filter(is_stoppage).map(|fault| fault.possible), 0.0);
+    let disturbances = history.faults.iter().map(|fault| {
+        let span = fault.possible;
+        let recovery = match fault.blow {
+            Blow::Crash(_) | Blow::Wipe(_) => LEASE + RECLAIM,
+            Blow::Cut(..) => RECLAIM,
+            Blow::Pause(_) if span.seconds() > PAUSE => RECLAIM,
+            Blow::Pause(_) | Blow::Outage(_) | Blow::Blind => {
+                return Span::new(span.from, span.to + OUTAGE);
+            }
+        };
+        // Recovery needs a running client and a reachable server, and may start over without.
+        stoppages.iter().fold(Span::new(span.from, span.to + recovery), |due, stoppage| {
+            let restarted = Span::new(due.from, due.to.max(stoppage.to + LEASE + RECLAIM));
+            if stoppage.overlaps(due) { restarted } else { due }
+        })
+    });
+    let disturbances = Span::union(disturbances.map(|span| span.widened(history.clock_error)), 0.0);
+    let starts = std::iter::once(f64::MIN).chain(disturbances.iter().map(|span| span.to));
+    let ends = disturbances.iter().map(|span| span.from).chain([f64::MAX]);
+    starts.zip(ends).map(|(from, to)| Span::new(from, to)).collect()
+}
