@@ -1,0 +1,152 @@
+//! One server's desk: what its link sees of the workers.
+
+use std::rc::Rc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::time::Duration;
+
+use keelring_protocol::{DataPath, Desk, Fault, Instant, Outlook, Tally};
+use keelring_verbs::Pending;
+
+use super::office::{Counter, Office};
+use crate::clock;
+use crate::page::Handle;
+use crate::shared::Shelf;
+
+/// The chutes are emptied when a worker rings, and otherwise at most this often.
+const GATHER_AGE: Duration = Duration::from_millis(10);
+
+/// A grab that was refused counts as a waiting worker for this long.
+const REFUSAL_AGE: Duration = Duration::from_millis(20);
+
+pub(super) struct Clerk {
+    pub office: Rc<Office>,
+    pub server: usize,
+}
+
+impl Clerk {
+    fn shelf(&self) -> &Shelf {
+        &self.office.shared.shelves[self.server]
+    }
+
+    fn counter(&self) -> &Counter {
+        &self.office.counters[self.server]
+    }
+
+    fn tell_workers(&self) {
+        self.office.shared.news.notify();
+    }
+}
+
+impl Desk for Clerk {
+    fn tally(&self) -> Tally {
+        let (shelf, now) = (self.shelf(), clock::now());
+        if now - self.office.gathered_at.get() >= GATHER_AGE {
+            self.office.gather();
+        }
+        let outbox = self.counter().outbox.borrow();
+        let refused = now - Instant(shelf.refused_at.load(Relaxed)) < REFUSAL_AGE;
+        Tally {
+            reserve: shelf.reserve.len(),
+            room: shelf.reserve.room(),
+            handed_out: shelf.handed_out(),
+            wanted: shelf.wanted.load(SeqCst).max(refused.into()),
+            outbox: outbox.pages.len(),
+            outbox_since: outbox.since,
+            flushing: !outbox.flushes.is_empty(),
+            closing: self.office.shared.closing.load(Acquire),
+        }
+    }
+
+    fn bell(&self) -> Pending<'_, ()> {
+        self.office.ask_for_returns();
+        Box::pin(self.counter().bell.notified())
+    }
+
+    fn stock(&self, pages: &[u32]) {
+        let (shelf, lease) = (self.shelf(), self.shelf().lease());
+        let fitted = shelf.reserve.push(pages.iter().map(|&index| Handle::new(lease, index).0));
+        if fitted < pages.len() {
+            self.counter().outbox.borrow_mut().pages.extend(&pages[fitted..]);
+        }
+        self.tell_workers();
+    }
+
+    fn unstock(&self, count: usize, out: &mut Vec<u32>) {
+        let shelf = self.shelf();
+        let mut popped = vec![0; count.min(shelf.reserve.len())];
+        let (count, _) = shelf.reserve.pop(&mut popped);
+        shelf.unstocked.add(count);
+        out.extend(popped[..count].iter().map(|&page| Handle(page).index()));
+    }
+
+    fn collect(&self, count: usize, out: &mut Vec<u32>) {
+        let mut outbox = self.counter().outbox.borrow_mut();
+        out.extend(outbox.pages.drain(..count));
+        let left = outbox.pages.len();
+        outbox.collected += count as u64;
+        if outbox.pages.capacity() > 4 * left + (1 << 16) {
+            outbox.pages.shrink_to(2 * left);
+        }
+    }
+
+    fn delivered(&self) {
+        let mut outbox = self.counter().outbox.borrow_mut();
+        if outbox.delivered < outbox.collected {
+            self.office
+                .shared
+                .figures
+                .delivered
+                .add((outbox.collected - outbox.delivered) as usize);
+            outbox.delivered = outbox.collected;
+            self.office.settle(self.server, &mut outbox);
+        }
+    }
+
+    fn publish(&self, outlook: Outlook) {
+        let shelf = self.shelf();
+        self.counter().give_at.set(outlook.give_at);
+        shelf.refill_below.store(outlook.refill_below, Relaxed);
+        if shelf.supply() != outlook.supply {
+            shelf.set_supply(outlook.supply);
+            self.tell_workers();
+        }
+    }
+
+    fn open(&self, path: Rc<DataPath>) {
+        self.counter().path.replace(Some(path));
+        self.shelf().activity.set_problem(self.server, None);
+    }
+
+    fn extend_reach(&self, until: Instant) {
+        let shelf = self.shelf();
+        let was_in_reach = shelf.in_reach(clock::now());
+        shelf.set_reach(until);
+        if !was_in_reach {
+            shelf.tried.store(true, Release);
+            self.tell_workers();
+        }
+    }
+
+    fn shut(&self, why: &Fault) {
+        let shelf = self.shelf();
+        shelf.set_reach(Instant(0));
+        shelf.activity.set_problem(self.server, Some(why));
+        shelf.tried.store(true, Release);
+        self.tell_workers();
+    }
+
+    fn lose_lease(&self) {
+        let shelf = self.shelf();
+        log::warn!("server {}: the lease is lost, and with it every page there", self.server);
+        self.office.shared.lose_lease(self.server);
+        self.counter().path.take();
+        self.unstock(usize::MAX, &mut Vec::new());
+        shelf.not_held.set(shelf.handed_out());
+
+        let mut outbox = self.counter().outbox.borrow_mut();
+        outbox.collected += std::mem::take(&mut outbox.pages).len() as u64;
+        outbox.delivered = outbox.collected;
+        self.office.settle(self.server, &mut outbox);
+        self.tell_workers();
+    }
+}

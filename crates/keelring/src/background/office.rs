@@ -1,0 +1,144 @@
+//! The background thread's side of the hand-off: it gathers the workers' returns into an outbox
+//! for each server, and keeps track of flushes.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+
+use keelring_protocol::{DataPath, Instant};
+use tokio::sync::Notify;
+
+use super::transfer;
+use crate::clock;
+use crate::page::Handle;
+use crate::shared::Shared;
+
+pub(super) struct Office {
+    pub shared: Arc<Shared>,
+    pub counters: Box<[Counter]>,
+    pub gathered_at: Cell<Instant>,
+}
+
+/// What the thread keeps for one server.
+#[derive(Default)]
+pub(super) struct Counter {
+    pub outbox: RefCell<Outbox>,
+    /// The link wants to hear when the outbox has this many pages.
+    pub give_at: Cell<usize>,
+    /// The way to the pages, from the first session of a lease on.
+    pub path: RefCell<Option<Rc<DataPath>>>,
+    pub bell: Notify,
+}
+
+impl Counter {
+    pub fn is_seated(&self) -> bool {
+        self.path.borrow().is_some()
+    }
+}
+
+/// Returned pages on their way to the ring, in order.
+#[derive(Default)]
+pub(super) struct Outbox {
+    /// Those that the link has not collected.
+    pub pages: VecDeque<u32>,
+    /// The oldest of those was returned no earlier than this.
+    pub since: Instant,
+    /// Pages that ever left `pages`, and how many of those have since reached the ring.
+    pub collected: u64,
+    pub delivered: u64,
+    /// Flushes in progress, and the value of `delivered` that completes each.
+    pub flushes: VecDeque<(u64, u64)>,
+    last_flush: u64,
+}
+
+impl Office {
+    pub fn new(shared: Arc<Shared>) -> Office {
+        let counters = shared.shelves.iter().map(|_| Counter::default()).collect();
+        Office { shared, counters, gathered_at: Cell::new(clock::now()) }
+    }
+
+    /// Does whatever a worker may have rung for.
+    pub fn answer(self: &Rc<Self>) {
+        if self.shared.transfer_waiting.swap(false, Acquire) {
+            for transfer in self.shared.transfers.iter().filter_map(|mailbox| mailbox.swap(None)) {
+                tokio::task::spawn_local(transfer::run(self.clone(), transfer));
+            }
+        }
+        self.gather();
+        self.counters.iter().for_each(|counter| counter.bell.notify_one());
+    }
+
+    /// Empties the chutes into the outboxes.
+    pub fn gather(&self) {
+        let (shared, now) = (&*self.shared, clock::now());
+        // A flush covers what was returned before it was asked for, so read the requests first.
+        let mut books: Vec<_> = (shared.shelves.iter().zip(&self.counters))
+            .map(|(shelf, counter)| {
+                let outbox = counter.outbox.borrow_mut();
+                (shelf.lease(), shelf.flushes_asked.load(SeqCst), outbox.pages.len(), outbox)
+            })
+            .collect();
+        shared.in_chutes.store(0, Relaxed);
+        for end in shared.chute_ends.iter() {
+            end.lock().expect("only this thread locks it").drain(|page| {
+                let page = Handle(page);
+                if let Some((lease, .., outbox)) = books.get_mut(page.lease().server())
+                    && *lease == page.lease()
+                {
+                    outbox.pages.push_back(page.index());
+                }
+            });
+        }
+
+        let since = self.gathered_at.replace(now);
+        for (server, (_, asked, before, mut outbox)) in books.into_iter().enumerate() {
+            shared.shelves[server].not_held.add(outbox.pages.len() - before);
+            if before == 0 {
+                outbox.since = since;
+            }
+            if asked > std::mem::replace(&mut outbox.last_flush, asked) {
+                let end = outbox.collected + outbox.pages.len() as u64;
+                outbox.flushes.push_back((asked, end));
+            }
+            self.settle(server, &mut outbox);
+        }
+    }
+
+    /// Completes the flushes whose pages have been delivered.
+    pub fn settle(&self, server: usize, outbox: &mut Outbox) {
+        let shelf = &self.shared.shelves[server];
+        shelf.outbox.set(outbox.pages.len() as u64 + outbox.collected - outbox.delivered);
+        let done = outbox.flushes.partition_point(|(_, end)| *end <= outbox.delivered);
+        if let Some((flush, _)) = outbox.flushes.drain(..done).next_back() {
+            shelf.flushes_done.store(flush, Release);
+            self.shared.news.notify();
+        }
+    }
+
+    /// Tells the workers after how many more returns some link is likely to want them.
+    pub fn ask_for_returns(&self) {
+        let lacking = |counter: &Counter| {
+            counter
+                .give_at
+                .get()
+                .checked_sub(counter.outbox.borrow().pages.len())
+                .filter(|&n| n > 0)
+        };
+        let gather_at = match self.counters.iter().filter_map(lacking).min() {
+            None => usize::MAX,
+            Some(1) => 1,
+            Some(pages) => pages * self.counters.len(),
+        };
+        // A return that came while nobody was asked to ring would wait for the next renewal.
+        if self.shared.gather_at.load(Relaxed) != gather_at {
+            self.shared.gather_at.store(gather_at, SeqCst);
+            if gather_at == 1 {
+                self.gather();
+                let waiting = |counter: &&Counter| !counter.outbox.borrow().pages.is_empty();
+                self.counters.iter().filter(waiting).for_each(|counter| counter.bell.notify_one());
+            }
+        }
+    }
+}

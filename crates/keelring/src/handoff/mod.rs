@@ -1,0 +1,20 @@
+//! How pages and wake-ups pass between workers and the background thread.
+//!
+//! Nothing here has a lock or a claimed cell, so a thread that stalls at any instruction holds up
+//! no other. That rules out the usual queues, whose consumers wait for a producer that has claimed
+//! a cell and not yet filled it.
+
+mod bell;
+mod chute;
+mod reserve;
+mod signal;
+
+pub(crate) use bell::Bell;
+pub(crate) use chute::{ChuteEnd, ChuteTop, chute};
+pub(crate) use reserve::Reserve;
+pub(crate) use signal::Signal;
+
+/// The model checker compiles `chute` and `reserve` against its own versions of these.
+mod sync {
+    pub use std::sync::atomic::{AtomicU64, AtomicUsize};
+}

@@ -1,0 +1,43 @@
+//! Borrow 4 KiB pages from a pool of remote memory whose servers run no allocator logic.
+//!
+//! ```no_run
+//! # fn main() -> keelring::Result<()> {
+//! let client = keelring::Client::open("pool.toml")?;
+//! let mut page = client.grab()?;
+//! page.write(0, b"spilled rows")?;
+//!
+//! let mut rows = [0; 12];
+//! page.read(0, &mut rows)?;
+//! drop(page); // It goes back to the pool, as it would if this process were killed.
+//! client.close()
+//! # }
+//! ```
+//!
+//! One [`Client`] serves all the threads of a process. Grabs and returns touch only local memory;
+//! one background thread talks to the servers.
+
+pub mod admin;
+mod background;
+mod client;
+mod clock;
+mod error;
+mod handoff;
+mod options;
+mod page;
+mod pool;
+mod shared;
+mod stats;
+mod warden;
+mod worker;
+
+pub use client::Client;
+pub use error::{Busy, Error, Result};
+pub use keelring_protocol::layout::PAGE_SIZE;
+pub use keelring_protocol::{Policy, Unusable};
+pub use keelring_rdma::Device as RdmaDevice;
+pub use keelring_verbs::Key;
+pub use options::{Intercept, Options};
+pub use page::{LeaseId, Page};
+pub use pool::{Pool, Transport};
+pub use stats::{ServerStats, Stats};
+pub use warden::Warden;

@@ -1,0 +1,38 @@
+//! How a client or a warden behaves.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelring_verbs::Fabric;
+
+use crate::Policy;
+
+/// Wraps the way to each server. It is called on the background thread, once for each, with the
+/// server's place in the pool file. Tests use it to cut a link, or to stop between two verbs.
+pub type Intercept = Arc<dyn Fn(usize, Box<dyn Fabric>) -> Box<dyn Fabric> + Send + Sync>;
+
+/// How a client or a warden behaves.
+#[derive(Clone)]
+pub struct Options {
+    /// What `keelring status` calls this client. By default, its program and process id.
+    pub name: String,
+    /// How long [`Client::grab`](crate::Client::grab) may take. By default, 5 ms.
+    pub deadline: Duration,
+    /// How much to keep at hand.
+    pub policy: Policy,
+    /// A hook for tests.
+    pub intercept: Option<Intercept>,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        let path = std::env::current_exe().unwrap_or_default();
+        let program = path.file_name().unwrap_or_default().to_string_lossy();
+        Options {
+            name: format!("{program}[{}]", std::process::id()),
+            deadline: Duration::from_millis(5),
+            policy: Policy::default(),
+            intercept: None,
+        }
+    }
+}

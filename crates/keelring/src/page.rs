@@ -1,0 +1,133 @@
+//! A borrowed page, and the name of the lease that it is held under.
+
+use std::fmt;
+use std::mem::ManuallyDrop;
+
+use crate::shared::{self, Shared};
+use crate::{Error, Pool, Result};
+
+/// One client's one lease on one server. A process repeats an id only after 131,072 later leases
+/// of the same client, or 134 million later clients.
+///
+/// The client's number in its process is in bits 31..22, the server in 21..17, and a serial number
+/// in 16..0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LeaseId(pub u32);
+
+impl LeaseId {
+    pub(crate) const CLIENTS_MAX: usize = 1 << 10;
+    pub(crate) const SERIAL_MASK: u32 = (1 << 17) - 1;
+
+    pub(crate) fn new(client: usize, server: usize, serial: u32) -> LeaseId {
+        LeaseId((client as u32) << 22 | (server as u32) << 17 | serial & LeaseId::SERIAL_MASK)
+    }
+
+    pub(crate) fn client(self) -> usize {
+        (self.0 >> 22) as usize
+    }
+
+    /// The server's place in the pool file.
+    pub fn server(self) -> usize {
+        (self.0 >> 17) as usize % Pool::SERVERS_MAX
+    }
+}
+
+/// A page's name without its ownership: the lease in the high half and the index in the low.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Handle(pub u64);
+
+impl Handle {
+    pub fn new(lease: LeaseId, index: u32) -> Handle {
+        Handle(u64::from(lease.0) << 32 | u64::from(index))
+    }
+
+    pub fn lease(self) -> LeaseId {
+        LeaseId((self.0 >> 32) as u32)
+    }
+
+    pub fn index(self) -> u32 {
+        self.0 as u32
+    }
+}
+
+/// A 4 KiB page of remote memory that this process holds.
+///
+/// Any thread may use it. Dropping it is the *deferred* return: that costs no round trip, and the
+/// page is in the ring within a second. See also
+/// [`Client::return_confirmed`](crate::Client::return_confirmed).
+///
+/// A fresh page holds whatever its last holder left there.
+#[repr(transparent)]
+pub struct Page(pub(crate) Handle);
+
+impl Page {
+    /// Its server's place in the pool file.
+    #[inline]
+    pub fn server(&self) -> usize {
+        self.lease().server()
+    }
+
+    /// Its number on that server.
+    #[inline]
+    pub fn index(&self) -> u32 {
+        self.0.index()
+    }
+
+    /// The lease that it is held under.
+    #[inline]
+    pub fn lease(&self) -> LeaseId {
+        self.0.lease()
+    }
+
+    /// Whether its client is open and has not learnt that the lease is lost.
+    pub fn is_held(&self) -> bool {
+        shared::client_of(self.lease()).as_ref().is_some_and(|shared| shared.holds(self.lease()))
+    }
+
+    /// Fills `into` from the page, starting at `offset`.
+    pub fn read(&self, offset: usize, into: &mut [u8]) -> Result<()> {
+        self.shared()?.read(std::slice::from_ref(self), offset, into.len(), into)
+    }
+
+    /// Copies `from` into the page, starting at `offset`. If this fails, any part of it may have
+    /// happened.
+    pub fn write(&mut self, offset: usize, from: &[u8]) -> Result<()> {
+        self.shared()?.write(std::slice::from_ref(self), offset, from.len(), from)
+    }
+
+    fn shared(&self) -> Result<std::sync::Arc<Shared>> {
+        shared::client_of(self.lease()).clone().ok_or(Error::Closed)
+    }
+
+    /// Turns the page into a number, without returning it.
+    #[inline]
+    pub fn into_raw(self) -> u64 {
+        ManuallyDrop::new(self).0.0
+    }
+
+    /// Turns a number back into its page.
+    ///
+    /// # Safety
+    ///
+    /// `raw` must come from [`into_raw`](Self::into_raw) in this process, and at most one of the
+    /// pages made from it may be dropped or returned. Otherwise two holders get the same memory.
+    #[inline]
+    pub unsafe fn from_raw(raw: u64) -> Page {
+        Page(Handle(raw))
+    }
+}
+
+impl Drop for Page {
+    #[inline]
+    fn drop(&mut self) {
+        if let Some(shared) = &*shared::client_of(self.lease()) {
+            shared.send_back(self.0);
+        }
+    }
+}
+
+impl fmt::Debug for Page {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Page({}:{})", self.server(), self.index())
+    }
+}

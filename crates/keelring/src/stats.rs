@@ -1,0 +1,139 @@
+//! What a client or a warden has done.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arc_swap::ArcSwapOption;
+use keelring_protocol::{Event, Fault};
+use serde::Serialize;
+
+/// A client's figures since it connected. They are read one by one while work goes on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Stats {
+    /// Pages that workers received.
+    pub grabbed: u64,
+    /// Pages that workers returned, and that are in the ring.
+    pub returned: u64,
+    /// Pages that workers returned, and that went straight to the reserve; see `Policy::reuse`.
+    pub reused: u64,
+    /// Pages in the reserve now.
+    pub reserved: u64,
+    /// Returned pages that are not in the ring yet.
+    pub outbox: u64,
+    /// Pages that workers have now. A return shows here within a quarter of a second.
+    pub held: u64,
+    /// Grabs that the reserve could not serve at once.
+    pub cold_grabs: u64,
+    /// Grabs refused because no page was free.
+    pub refused_empty: u64,
+    /// Grabs refused because pages did not arrive in time.
+    pub refused_contention: u64,
+    /// Grabs refused while a server was unreachable.
+    pub refused_unreachable: u64,
+    /// All-or-nothing grabs refused because too few pages were free.
+    pub refused_too_few: u64,
+    /// Leases lost, on any server.
+    pub leases_lost: u64,
+    /// CASes and FAAs posted.
+    pub atomics: u64,
+    /// Round trips for the allocator's own verbs.
+    pub round_trips: u64,
+    /// Dead clients' seats that this one emptied.
+    pub adoptions: u64,
+    /// The pages that it found there.
+    pub pages_reclaimed: u64,
+    /// Batches and ledgers that failed their checksums. `keelring audit --repair` mends them.
+    pub spoiled: u64,
+    /// Each server, in the pool file's order.
+    pub servers: Vec<ServerStats>,
+}
+
+/// How one server stands with a client.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ServerStats {
+    /// Its address.
+    pub address: String,
+    /// Whether it has answered lately and may be used.
+    pub reachable: bool,
+    /// If not, the last thing that went wrong.
+    pub problem: Option<String>,
+    /// Its pages in the reserve.
+    pub reserved: u64,
+    /// Its pages that workers have.
+    pub held: u64,
+}
+
+/// A figure that is only ever read for statistics.
+#[derive(Default)]
+pub(crate) struct Figure(AtomicU64);
+
+impl Figure {
+    pub fn add(&self, count: usize) {
+        self.0.fetch_add(count as u64, Relaxed);
+    }
+
+    pub fn set(&self, value: u64) {
+        self.0.store(value, Relaxed);
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+/// What the protocol has reported about one server, to a client or a warden.
+#[derive(Default)]
+pub(crate) struct Activity {
+    atomics: Figure,
+    round_trips: Figure,
+    adoptions: Figure,
+    pages_reclaimed: Figure,
+    spoiled: Figure,
+    /// Why the server cannot be used, while it cannot.
+    pub problem: ArcSwapOption<Fault>,
+}
+
+impl Activity {
+    pub fn record(&self, server: usize, event: Event) {
+        match event {
+            Event::RoundTrip { atomics } => {
+                self.round_trips.add(1);
+                self.atomics.add(atomics);
+            }
+            Event::Reclaimed { seat, pages } => {
+                self.adoptions.add(1);
+                self.pages_reclaimed.add(pages);
+                log::info!("server {server}: took back {pages} pages from dead seat {seat}");
+            }
+            Event::SpoiledBatch { .. } | Event::DamagedLedger { .. } => {
+                self.spoiled.add(1);
+                log::error!("server {server}: {event:?}; run `keelring audit --repair`");
+            }
+            Event::Took(branch) => log::trace!("server {server}: {branch:?}"),
+        }
+    }
+
+    /// Notes why the server cannot be used, or that it can again.
+    pub fn set_problem(&self, server: usize, problem: Option<&Fault>) {
+        let before = self.problem.swap(problem.cloned().map(Into::into));
+        match (before.as_deref(), problem) {
+            (Some(_), None) => log::info!("server {server} is in use again"),
+            (Some(Fault::Unreachable(_)), Some(Fault::Unreachable(_))) => {}
+            (before, Some(fault)) if before != problem => log::warn!("server {server}: {fault}"),
+            _ => {}
+        }
+    }
+
+    /// Adds this server to `stats`.
+    pub fn add_to(&self, stats: &mut Stats, server: ServerStats) {
+        stats.atomics += self.atomics.get();
+        stats.round_trips += self.round_trips.get();
+        stats.adoptions += self.adoptions.get();
+        stats.pages_reclaimed += self.pages_reclaimed.get();
+        stats.spoiled += self.spoiled.get();
+        stats.reserved += server.reserved;
+        stats.held += server.held;
+        let problem = self.problem.load().as_deref().map(Fault::to_string);
+        stats.servers.push(ServerStats { problem, ..server });
+    }
+}

@@ -1,0 +1,77 @@
+//! A process that only watches, so that dead clients' pages come back even if no client is left.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::JoinHandle;
+
+use keelring_protocol::run_warden;
+use tokio::sync::oneshot;
+
+use crate::background::{Runtime, server};
+use crate::stats::Activity;
+use crate::{Error, Options, Pool, Result, ServerStats, Stats};
+
+/// Watches every seat of a pool and adopts the dead ones. It holds no seat and no page, and any
+/// number may run. Dropping it stops it; another watcher finishes what it was doing.
+pub struct Warden {
+    pool: Pool,
+    servers: Vec<(Arc<Activity>, Arc<AtomicBool>)>,
+    thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Warden {
+    /// Starts watching, on one background thread. Servers that cannot be used yet are tried again,
+    /// and [`stats`](Self::stats) says why.
+    pub fn start(pool: &Pool, options: Options) -> Result<Warden> {
+        pool.check()?;
+        let servers = pool.servers.iter().map(|_| Default::default()).collect();
+        let mut warden = Warden { pool: pool.clone(), servers, thread: None };
+        let (pool, servers) = (pool.clone(), warden.servers.clone());
+        let (stop, stopped) = oneshot::channel();
+        let (started, start) = std::sync::mpsc::channel();
+        let watch = move || {
+            let runtime = match Runtime::new() {
+                Ok(runtime) => runtime,
+                Err(error) => return drop(started.send(Err(error))),
+            };
+            _ = started.send(Ok(()));
+            runtime.block_on(async {
+                let phase = fastrand::u64(..);
+                for (index, (activity, reachable)) in servers.into_iter().enumerate() {
+                    let server = server(&pool, index, &options, phase, activity.clone());
+                    tokio::task::spawn_local(async move {
+                        run_warden(&server, |problem| {
+                            reachable.store(problem.is_none(), Relaxed);
+                            activity.set_problem(index, problem);
+                        })
+                        .await
+                    });
+                }
+                _ = stopped.await;
+            });
+        };
+        let thread = std::thread::Builder::new().name("keelring".into()).spawn(watch);
+        warden.thread = Some((stop, thread.map_err(Error::io("start the warden's thread"))?));
+        start.recv().unwrap_or(Err(Error::Closed)).map(|()| warden)
+    }
+
+    /// What it has done so far.
+    pub fn stats(&self) -> Stats {
+        let mut stats = Stats::default();
+        for ((activity, reachable), address) in self.servers.iter().zip(&self.pool.servers) {
+            let (address, reachable) = (address.clone(), reachable.load(Relaxed));
+            activity.add_to(&mut stats, ServerStats { address, reachable, ..Default::default() });
+        }
+        stats
+    }
+}
+
+impl Drop for Warden {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.thread.take() {
+            drop(stop);
+            _ = thread.join();
+        }
+    }
+}

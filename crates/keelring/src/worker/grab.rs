@@ -1,0 +1,246 @@
+//! Grabs: a pop from a reserve, or else a wait for the background thread.
+
+use std::cell::Cell;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
+
+use keelring_protocol::timing::EMPTY_AGE_MAX;
+use keelring_protocol::{Fault, Instant, Supply, Unusable};
+
+use crate::page::Handle;
+use crate::shared::{Shared, Shelf};
+use crate::{Busy, Error, Page, Pool, Result, clock};
+
+/// A thread grabs about this many pages from one server before it turns to the next.
+const RUN: usize = 64;
+
+/// The most pages in one pop.
+const POP_MAX: usize = 256;
+
+/// A waiting worker asks one more server each time that this much time has passed.
+const PATIENCE: Duration = Duration::from_millis(1);
+
+/// A waiting worker spreads a large wish over the servers in parts of this size.
+const WISH_PART: usize = 1024;
+
+impl Shared {
+    /// Grabs one page.
+    #[inline]
+    pub fn grab_one(&self, deadline: Duration) -> Result<Page> {
+        self.tell_loss()?;
+        let now = clock::now();
+        let mut one = [0];
+        if self.in_turn().any(|(_, shelf)| self.pop(shelf, now, &mut one) == 1) {
+            return Ok(Page(Handle(one[0])));
+        }
+        let mut pages = Vec::with_capacity(1);
+        self.grab_cold(1, 1, now, deadline, &mut pages).map_err(|refusal| self.refuse(refusal))?;
+        Ok(pages.pop().expect("a grab that succeeds has its least number of pages"))
+    }
+
+    /// Appends from `least` to `most` pages to `into`, or none.
+    pub fn grab_many(
+        &self,
+        least: usize,
+        most: usize,
+        deadline: Duration,
+        into: &mut Vec<Page>,
+    ) -> Result<usize> {
+        self.tell_loss()?;
+        let (now, start) = (clock::now(), into.len());
+        let got = self.pop_all(now, most, into);
+        if got < least
+            && let Err(refusal) = self.grab_cold(least - got, most - got, now, deadline, into)
+        {
+            let partial = into.len() > start;
+            into.drain(start..).for_each(|page| self.put_back(Handle(page.into_raw())));
+            return Err(match refusal {
+                Error::Empty if partial => self.refuse(Error::Busy(Busy::TooFew)),
+                other => self.refuse(other),
+            });
+        }
+        Ok(into.len() - start)
+    }
+
+    /// The shelves, starting with the one whose turn it is on this thread.
+    #[inline]
+    fn in_turn(&self) -> impl Iterator<Item = (usize, &Shelf)> + Clone {
+        // A thread's turn starts from its own address, so that threads differ.
+        let turn = TURN.with(|turn| turn.get().wrapping_add(std::ptr::from_ref(turn).addr() >> 6));
+        let hash = ((turn / RUN) as u32).wrapping_mul(0x9e37_79b9);
+        let first = ((u64::from(hash) * self.shelves.len() as u64) >> 32) as usize;
+        (first..self.shelves.len()).chain(0..first).map(|server| (server, &self.shelves[server]))
+    }
+
+    /// Pops pages that a worker may have. This is the fast path.
+    #[inline]
+    fn pop(&self, shelf: &Shelf, now: Instant, out: &mut [u64]) -> usize {
+        if !shelf.in_reach(now) {
+            return 0;
+        }
+        let (count, left) = shelf.reserve.pop(out);
+        if left < shelf.refill_below.load(Relaxed) && shelf.refill_below.swap(0, Relaxed) != 0 {
+            self.bell.ring();
+        }
+        // We may have stalled since the check above. The oldest page tells for all of them.
+        if count > 0 && (shelf.has_untold_loss() || Handle(out[0]).lease() != shelf.lease()) {
+            out[..count].iter().for_each(|&page| self.put_back(Handle(page)));
+            return 0;
+        }
+        TURN.set(TURN.get().wrapping_add(count));
+        count
+    }
+
+    /// Pops up to `most` pages from all the reserves.
+    fn pop_all(&self, now: Instant, most: usize, into: &mut Vec<Page>) -> usize {
+        let (mut popped, mut got) = ([0; POP_MAX], 0);
+        for (_, shelf) in self.in_turn() {
+            while got < most {
+                let count = self.pop(shelf, now, &mut popped[..POP_MAX.min(most - got)]);
+                if count == 0 {
+                    break;
+                }
+                into.extend(popped[..count].iter().map(|&page| Page(Handle(page))));
+                got += count;
+            }
+        }
+        got
+    }
+
+    /// Waits for `least` more pages. On failure, those that came are left in `into`.
+    #[cold]
+    fn grab_cold(
+        &self,
+        least: usize,
+        most: usize,
+        began: Instant,
+        deadline: Duration,
+        into: &mut Vec<Page>,
+    ) -> Result<()> {
+        self.figures.cold_grabs.add(1);
+        let mut wish = Wish { shared: self, asked: [0; _] };
+        let mut got = 0;
+        loop {
+            let (news, now) = (self.news.count(), clock::now());
+            self.tell_loss()?;
+            got += self.pop_all(now, most - got, into);
+            if got >= least {
+                return Ok(());
+            }
+            let is_widest = wish.ask(now, most - got, now - began);
+            // Finding every server empty ends the wait, if it was found during this very call.
+            let expired = now >= began + deadline;
+            let empty_since = self.empty_since(now);
+            if expired || empty_since.is_some_and(|since| since >= began) {
+                wish.leave_word();
+                return Err(self.refusal(now, empty_since.is_some()));
+            }
+            let left = (began + deadline) - now;
+            self.news.wait(news, if is_widest { left } else { left.min(PATIENCE) });
+        }
+    }
+
+    /// When the oldest of the servers' findings was made, if all are recent and say "no pages".
+    fn empty_since(&self, now: Instant) -> Option<Instant> {
+        self.shelves.iter().try_fold(now, |oldest, shelf| {
+            let (Supply::Empty(at) | Supply::Spoiled(at)) = shelf.supply() else { return None };
+            let stands =
+                now - at < EMPTY_AGE_MAX && shelf.in_reach(now) && shelf.reserve.len() == 0;
+            stands.then_some(oldest.min(at))
+        })
+    }
+
+    fn refusal(&self, now: Instant, empty: bool) -> Error {
+        let unreachable = self.unreachable(now, |_| true);
+        let none_left = unreachable.len() == self.shelves.len();
+        let unusable = |(server, shelf): (usize, &Shelf)| {
+            let fault = match shelf.activity.problem.load().as_deref() {
+                Some(fault @ Fault::Unusable(_)) if none_left => fault.clone(),
+                _ if empty && matches!(shelf.supply(), Supply::Spoiled(_)) => {
+                    Unusable::Spoiled.into()
+                }
+                _ => return None,
+            };
+            Some(self.pool.explain(server, fault))
+        };
+        self.in_turn().find_map(unusable).unwrap_or(match unreachable.is_empty() {
+            false => Error::Busy(Busy::Unreachable(unreachable)),
+            true if empty => Error::Empty,
+            true => Error::Busy(Busy::Contention),
+        })
+    }
+
+    /// Counts a refusal.
+    fn refuse(&self, refusal: Error) -> Error {
+        let figures = &self.figures;
+        match refusal {
+            Error::Empty => figures.refused_empty.add(1),
+            Error::Busy(Busy::Contention) => figures.refused_contention.add(1),
+            Error::Busy(Busy::Unreachable(_)) => figures.refused_unreachable.add(1),
+            Error::Busy(Busy::TooFew) => figures.refused_too_few.add(1),
+            _ => {}
+        }
+        refusal
+    }
+}
+
+thread_local! {
+    /// Pages that this thread has grabbed.
+    static TURN: Cell<usize> = const { Cell::new(0) };
+}
+
+/// What a waiting worker has asked of each server. Dropping it withdraws the wish.
+struct Wish<'a> {
+    shared: &'a Shared,
+    asked: [usize; Pool::SERVERS_MAX],
+}
+
+impl Wish<'_> {
+    /// Asks servers that have pages, more of them the longer we have waited; or all, if none has.
+    /// Says whether there is nobody left to ask.
+    fn ask(&mut self, now: Instant, pages: usize, waited: Duration) -> bool {
+        let shared = self.shared;
+        let pages = pages.min(u32::MAX as usize);
+        let stocked = |shelf: &Shelf| shelf.in_reach(now) && shelf.supply() == Supply::Stocked;
+        let choice = shared.shelves.iter().filter(|shelf| stocked(shelf)).count();
+        let parts = pages.div_ceil(WISH_PART).min(choice).max(1);
+        let width = parts + (waited.as_nanos() / PATIENCE.as_nanos()) as usize;
+
+        let (mut chosen, mut more) = (0, false);
+        for (server, shelf) in shared.in_turn() {
+            let ask = choice == 0 || chosen < width && stocked(shelf);
+            chosen += usize::from(ask);
+            more |= self.set(server, if ask { pages.div_ceil(parts) } else { 0 });
+        }
+        if more {
+            shared.bell.ring();
+        }
+        width >= choice
+    }
+
+    /// Leaves a wish for one page behind, so that a caller whose deadline is shorter than a refill
+    /// finds a page, or the truth, when it tries again.
+    fn leave_word(&self) {
+        for (shelf, _) in self.shared.shelves.iter().zip(self.asked).filter(|(_, asked)| *asked > 0)
+        {
+            shelf.refused_at.store(clock::now().0, Relaxed);
+        }
+    }
+
+    /// Changes what is asked of one server, and says whether that is more than before.
+    fn set(&mut self, server: usize, pages: usize) -> bool {
+        let before = std::mem::replace(&mut self.asked[server], pages);
+        if pages != before {
+            self.shared.shelves[server].wanted.fetch_add(pages.wrapping_sub(before), SeqCst);
+        }
+        pages > before
+    }
+}
+
+impl Drop for Wish<'_> {
+    fn drop(&mut self) {
+        for server in 0..self.shared.shelves.len() {
+            self.set(server, 0);
+        }
+    }
+}

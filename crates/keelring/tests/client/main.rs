@@ -1,0 +1,160 @@
+//! The library's public calls, against real memory nodes.
+
+mod rig;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use keelring::admin::Geometry;
+use keelring::{Busy, Client, Error, Options, PAGE_SIZE, Page, Policy, Pool, Unusable};
+use rig::{PATIENCE, Rig, drain, eventually};
+
+fn small(pages: u32) -> Geometry {
+    Geometry::new(pages).with_seats(16)
+}
+
+fn ids(pages: &[Page]) -> BTreeSet<(usize, u32)> {
+    pages.iter().map(|page| (page.server(), page.index())).collect()
+}
+
+#[test]
+fn a_drain_gets_every_page_once_and_then_a_truthful_empty() {
+    for geometry in [small(20_000), Geometry::plain(500).with_seats(4), small(1)] {
+        let rig = Rig::new(2, geometry);
+        let (first, second) = (rig.client(), rig.client());
+        let mut pages = drain(&first);
+        assert_eq!([pages.len(), ids(&pages).len()], [2 * geometry.pages as usize; 2]);
+        assert!(matches!(second.grab(), Err(Error::Empty)));
+
+        let last = pages.split_off(pages.len() - 1);
+        let expected = ids(&last);
+        first.return_confirmed(last, PATIENCE).unwrap();
+        assert_eq!(ids(&[second.grab().unwrap()]), expected);
+        drop((first, second));
+        rig.assert_all_free();
+    }
+}
+
+#[test]
+fn pages_keep_what_was_written() {
+    let rig = Rig::new(3, small(1000));
+    let client = rig.client();
+    let mut pages = Vec::new();
+    client.grab_exact(700, PATIENCE, &mut pages).unwrap();
+    let written: Vec<u8> = (0..700 * PAGE_SIZE).map(|at| (at % 251) as u8).collect();
+    client.write_pages(&mut pages, &written).unwrap();
+    let mut read = vec![0; written.len()];
+    client.read_pages(&pages, &mut read).unwrap();
+    assert!(read == written);
+
+    pages[1].write(PAGE_SIZE - 3, b"end").unwrap();
+    let mut tail = [0; 4];
+    pages[1].read(PAGE_SIZE - 4, &mut tail).unwrap();
+    assert_eq!(tail, [written[2 * PAGE_SIZE - 4], b'e', b'n', b'd']);
+    assert!(matches!(pages[1].write(PAGE_SIZE - 2, b"end"), Err(Error::Invalid(_))));
+    assert!(matches!(client.read_pages(&pages, &mut tail), Err(Error::Invalid(_))));
+}
+
+#[test]
+fn an_all_or_nothing_grab_that_fails_keeps_nothing() {
+    let rig = Rig::new(1, small(3000));
+    let (client, mut pages) = (rig.client(), Vec::new());
+    let refusal = client.grab_exact(3001, PATIENCE, &mut pages);
+    assert!(matches!(refusal, Err(Error::Busy(Busy::TooFew))), "{refusal:?}");
+    assert!(pages.is_empty());
+    client.grab_exact(3000, PATIENCE, &mut pages).unwrap();
+    assert_eq!(client.stats().grabbed, 3000);
+}
+
+#[test]
+fn a_caller_that_never_waits_still_gets_pages() {
+    let rig = Rig::new(2, small(1000));
+    let options = Options { policy: Policy::PLAIN, ..Options::default() };
+    let client = Client::connect(&rig.pool, options).unwrap();
+    eventually(|| client.grab_within(Duration::ZERO).ok());
+}
+
+#[test]
+fn threads_churn_and_a_flush_covers_all_of_them() {
+    let rig = Rig::new(2, small(50_000));
+    let client = rig.client();
+    std::thread::scope(|scope| {
+        for seed in 0..4 {
+            let (client, mut random) = (&client, fastrand::Rng::with_seed(seed));
+            scope.spawn(move || {
+                let mut pages = Vec::new();
+                for _ in 0..500 {
+                    client.grab_exact(random.usize(..200), PATIENCE, &mut pages).unwrap();
+                    while pages.len() > 5000 {
+                        pages.swap_remove(random.usize(..pages.len()));
+                    }
+                }
+            });
+        }
+    });
+    client.flush(PATIENCE).unwrap();
+    let stats = client.stats();
+    assert_eq!((stats.returned, stats.outbox, stats.held), (stats.grabbed, 0, 0));
+    client.close().unwrap();
+    rig.assert_all_free();
+}
+
+#[test]
+fn closing_takes_back_pages_that_are_still_held() {
+    let rig = Rig::new(1, small(100));
+    let client = rig.client();
+    let mut stale = client.grab().unwrap();
+    client.close().unwrap();
+    rig.assert_all_free();
+
+    let client = rig.client();
+    let pages = drain(&client);
+    assert!(!stale.is_held() && matches!(stale.write(0, b"x"), Err(Error::Closed)));
+    drop(stale);
+    client.flush(PATIENCE).unwrap();
+    assert_eq!(rig.audit(0).held, pages.len() as u64);
+}
+
+#[test]
+fn a_server_that_is_down_is_named_and_used_when_it_returns() {
+    let mut rig = Rig::new(2, small(500));
+    rig.stop(1);
+    let (client, mut pages) = (rig.client(), Vec::new());
+    client.grab_exact(500, PATIENCE, &mut pages).unwrap();
+    let refusal = client.grab_within(Duration::from_millis(20));
+    assert!(matches!(refusal, Err(Error::Busy(Busy::Unreachable(servers))) if servers == [1]));
+    rig.restart(1);
+    assert_eq!(client.grab().unwrap().server(), 1);
+}
+
+#[test]
+fn a_forced_format_ends_the_lease_and_the_client_rejoins() {
+    let rig = Rig::new(1, small(500));
+    let client = rig.client();
+    let old = client.grab().unwrap();
+    let refusal = rig.format(0, false);
+    assert!(matches!(refusal, Err(Error::Unusable { reason: Unusable::InUse(1), .. })));
+    rig.format(0, true).unwrap();
+
+    assert!(matches!(client.grab(), Err(Error::LeaseLost { lease, .. }) if lease == old.lease()));
+    let pages = drain(&client);
+    assert!(matches!(old.read(0, &mut [0]), Err(Error::LeaseLost { .. })));
+    assert!(matches!(client.return_confirmed([old], PATIENCE), Err(Error::LeaseLost { .. })));
+    assert_eq!((pages.len(), rig.audit(0).held), (500, 500));
+}
+
+#[test]
+fn a_pool_that_cannot_be_used_says_why() {
+    let reason = |pool: &Pool| match Client::connect(pool, Options::default()) {
+        Err(Error::Unusable { reason, .. }) => reason,
+        other => panic!("{:?}", other.map(|client| client.stats())),
+    };
+    let rig = Rig::blank(1, small(100).with_seats(1));
+    assert_eq!(reason(&rig.pool), Unusable::Blank);
+    rig.format(0, false).unwrap();
+    assert!(matches!(reason(&Pool::new("test", rig.pool.servers.clone())), Unusable::Refused(_)));
+    let renamed = Pool { name: "other".into(), ..rig.pool.clone() };
+    assert!(matches!(reason(&renamed), Unusable::Foreign { .. }));
+    let _seated = rig.client();
+    assert_eq!(reason(&rig.pool), Unusable::NoSeat(1));
+}
