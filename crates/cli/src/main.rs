@@ -1,5 +1,6 @@
 //! The `keelring` command. Each subcommand has a file of its own.
 
+mod bench;
 mod common;
 mod memnode;
 mod warden;
@@ -16,6 +17,10 @@ enum Command {
     Memnode(memnode::Args),
     /// Watch the clients' leases, and take back the pages of those that die
     Warden(warden::Args),
+    /// Run a workload on a cluster of its own, and check the promises
+    Bench(Box<bench::Args>),
+    #[command(name = keelring_bench::agent::SUBCOMMAND, hide = true)]
+    BenchAgent,
 }
 
 fn main() -> ExitCode {
@@ -23,6 +28,8 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Memnode(args) => memnode::run(args),
         Command::Warden(args) => warden::run(args),
+        Command::Bench(args) => bench::run(*args),
+        Command::BenchAgent => keelring_bench::agent::main(),
     };
     if let Err(error) = outcome {
         eprintln!("error: {error:#}");

@@ -1,0 +1,108 @@
+//! A client that wants every page there is.
+//!
+//! The ring hands pages out in turn, so in a well-stocked pool a page that came back late looks
+//! like one that waited. Only while the pool is dry does a page's absence prove anything.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use keelring::{Busy, Error};
+use keelring_check::{Seen, Span};
+
+use super::contents::Contents;
+use super::custody::Custody;
+use super::recorder::Notes;
+use super::{Allocator, Site};
+
+const GRAB_PAGES: usize = 4096;
+const DEADLINE: Duration = Duration::from_millis(25);
+/// The pool stays dry for as long as refusals are no further apart than this.
+const REFUSAL_GAP_S_MAX: f64 = 0.25;
+/// How often a drought is reported while it lasts.
+const REPORT_S: f64 = 0.1;
+
+/// Holds all free pages during each of the workload's probes.
+pub(super) fn probe<A: Allocator>(site: Site<'_, A>) -> Result<()> {
+    let (agent, clock) = (site.agent, site.agent.clock());
+    agent.await_start()?;
+    let mut probes = agent.assignment.workload.probes.clone();
+    probes.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+    for probe in probes {
+        let begin = (agent.start.wait() + probe.at_s).min(agent.end());
+        let end = (begin + probe.for_s).min(agent.end());
+        site.recorder.tick_until(begin);
+        let (mut held, mut notes) = (Vec::new(), Notes::default());
+        let mut contents = Contents::new(site);
+        let keep = |pages: &mut Vec<A::Page>, asked, notes: &mut Notes| {
+            contents.mark(pages, asked, notes);
+            held.append(pages);
+        };
+        hunger(site, || clock.now() < end, keep);
+        for _ in 0..held.len().div_ceil(GRAB_PAGES) {
+            let pages = held.split_off(held.len().saturating_sub(GRAB_PAGES));
+            contents.retire(&pages, &mut notes);
+            Custody::new(site.registry).release::<A>(&pages, clock.now(), &mut notes);
+            site.allocator.return_deferred(pages.into_iter());
+        }
+        site.recorder.add(&mut notes);
+    }
+    site.recorder.tick_until(agent.end() + 0.01);
+    agent.idle(|| {})
+}
+
+/// Takes every page that is or becomes free, until it is told to close.
+pub(super) fn drain<A: Allocator>(site: Site<'_, A>) -> Result<()> {
+    let is_open = AtomicBool::new(true);
+    std::thread::scope(|scope| {
+        // Closing gives the pages back, so their handles need no room meanwhile.
+        let forget =
+            |pages: &mut Vec<A::Page>, _, _: &mut Notes| pages.drain(..).for_each(std::mem::forget);
+        let is_open = &is_open;
+        scope.spawn(move || hunger(site, || is_open.load(Ordering::Relaxed), forget));
+        let result = site.agent.idle(|| site.recorder.flush());
+        is_open.store(false, Ordering::Relaxed);
+        result
+    })
+}
+
+fn hunger<A: Allocator>(
+    site: Site<'_, A>,
+    goes_on: impl Fn() -> bool,
+    mut keep: impl FnMut(&mut Vec<A::Page>, f64, &mut Notes),
+) {
+    let clock = site.agent.clock();
+    let (mut custody, mut notes, mut pages) =
+        (Custody::new(site.registry), Notes::default(), Vec::new());
+    let mut fed = clock.now();
+    // The part of the drought that has not been reported. It ends with the last refusal.
+    let mut drought: Option<Span> = None;
+    while goes_on() {
+        let result = site
+            .call(&mut notes, |allocator| allocator.grab_up_to(GRAB_PAGES, DEADLINE, &mut pages));
+        let now = clock.now();
+        drought = drought.filter(|drought| now - drought.to < REFUSAL_GAP_S_MAX);
+        match result {
+            Ok((call, _)) => {
+                fed = now;
+                custody.claim::<A>(&pages, call.from, &mut notes);
+                keep(&mut pages, call.from, &mut notes);
+            }
+            Err(error) => {
+                // One Busy may only mean that a refill was slow, so it cannot begin a drought.
+                let is_starved =
+                    now - fed > REFUSAL_GAP_S_MAX && matches!(error, Error::Busy(Busy::Contention));
+                if drought.is_some() || is_starved || matches!(error, Error::Empty) {
+                    let dry = Span::new(drought.map_or(now, |drought| drought.from), now);
+                    drought = Some(dry);
+                    if dry.seconds() > REPORT_S {
+                        notes.seen.push((dry, Seen::Dry));
+                        drought = Some(Span::at(now));
+                    }
+                }
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+        site.recorder.add(&mut notes);
+    }
+}

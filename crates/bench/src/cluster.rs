@@ -1,0 +1,164 @@
+//! A pool on this machine: one memory node process for each server.
+
+use std::io::{BufRead, BufReader};
+use std::net::{IpAddr, Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+use keelring::Pool;
+use keelring::admin::{self, Format};
+
+use crate::process::{Process, Scratch};
+use crate::workload::PoolSpec;
+
+/// Room beyond the allocator's metadata, for the pages that get written.
+const SPARE_BYTES: u64 = 1 << 30;
+
+/// A running, formatted pool. Its processes and files go when this is dropped or we die.
+#[derive(Debug)]
+pub struct Cluster {
+    // The processes are dropped before their files.
+    nodes: Vec<Option<Process>>,
+    wardens: Vec<Process>,
+    scratch: Scratch,
+    program: PathBuf,
+    spec: PoolSpec,
+    seed: u64,
+    pool: Pool,
+    killed_cpu_s: f64,
+}
+
+impl Cluster {
+    /// Starts and formats the servers. `program` is the `keelring` binary, and `seed` shuffles the
+    /// ids of an aged pool. It starts no warden; see [`Cluster::start_warden`].
+    pub fn start(program: &Path, spec: &PoolSpec, seed: u64) -> Result<Self> {
+        let scratch =
+            Scratch::new(spec.geometry().metadata_len() * spec.servers as u64 + SPARE_BYTES)?;
+        let addresses =
+            (0..spec.servers).map(|_| free_address(spec.host)).collect::<Result<_>>()?;
+        let mut pool = Pool::new("local", addresses);
+        pool.transport = spec.transport();
+        let mut cluster = Self {
+            nodes: (0..spec.servers).map(|_| None).collect(),
+            wardens: Vec::new(),
+            scratch,
+            program: program.into(),
+            spec: spec.clone(),
+            seed,
+            pool,
+            killed_cpu_s: 0.0,
+        };
+        cluster.pool.save(cluster.pool_file())?;
+        for server in 0..spec.servers {
+            cluster.restart(server)?;
+        }
+        std::thread::scope(|scope| {
+            let cluster = &cluster;
+            let formats: Vec<_> = (0..spec.servers)
+                .map(|server| scope.spawn(move || cluster.format(server)))
+                .collect();
+            formats
+                .into_iter()
+                .try_for_each(|format| format.join().expect("formatting does not panic"))
+        })?;
+        Ok(cluster)
+    }
+
+    /// The pool.
+    pub fn pool(&self) -> &Pool {
+        &self.pool
+    }
+
+    /// Its pool file.
+    pub fn pool_file(&self) -> PathBuf {
+        self.scratch.path().join("pool.toml")
+    }
+
+    /// The file that holds a server's memory.
+    pub fn region(&self, server: usize) -> PathBuf {
+        self.scratch.path().join(format!("server-{server}"))
+    }
+
+    /// Starts a `keelring warden` that lasts as long as the cluster.
+    pub fn start_warden(&mut self) -> Result<()> {
+        let mut command = self.command("warden");
+        command.stdout(Stdio::null());
+        self.wardens.push(Process::spawn(command)?);
+        Ok(())
+    }
+
+    /// A server's process, to pause or resume, unless it has been killed.
+    pub fn node(&mut self, server: usize) -> Option<&mut Process> {
+        self.nodes[server].as_mut()
+    }
+
+    /// Kills a server's process and waits until it is gone. Its region stays.
+    pub fn kill(&mut self, server: usize) {
+        self.killed_cpu_s += self.nodes[server].take().map_or(0.0, |node| node.cpu_s());
+    }
+
+    /// Starts a server's process, killing any earlier one, and waits until it listens.
+    pub fn restart(&mut self, server: usize) -> Result<()> {
+        self.kill(server);
+        let mut command = self.command("memnode");
+        command.arg("--region").arg(self.region(server)).stdout(Stdio::piped());
+        command.args(["--server", &server.to_string(), "--listen", &self.pool.servers[server]]);
+        command.args(["--size", &self.spec.geometry().region_len().to_string()]);
+        command.args(self.spec.latency_us.map(|us| format!("--latency-us={us}")));
+        command.args(self.spec.atomics_per_s.map(|rate| format!("--atomics-per-s={rate}")));
+        command.args((!self.spec.keep_alive).then_some("--no-keep-alive"));
+        let mut node = Process::spawn(command)?;
+        let mut line = String::new();
+        BufReader::new(node.child().stdout.as_mut().expect("it is piped")).read_line(&mut line)?;
+        ensure!(
+            line.starts_with("listening on"),
+            "memory node {server} did not start; see its message above"
+        );
+        self.nodes[server] = Some(node);
+        Ok(())
+    }
+
+    /// Formats a server, whatever it holds.
+    pub fn format(&self, server: usize) -> Result<()> {
+        let shuffle = self.spec.aged.then_some(self.seed.wrapping_add(server as u64));
+        let format = Format { geometry: self.spec.geometry(), shuffle, force: true };
+        admin::format(&self.pool, server, &format)
+            .with_context(|| format!("cannot format server {server}"))
+    }
+
+    /// Fails if a process has ended that nobody killed.
+    pub fn check(&mut self) -> Result<()> {
+        for (server, node) in self.nodes.iter_mut().enumerate() {
+            if let Some(status) = node.as_mut().and_then(Process::exited) {
+                bail!("memory node {server} ended ({status})");
+            }
+        }
+        match self.wardens.iter_mut().find_map(Process::exited) {
+            Some(status) => bail!("a warden ended ({status})"),
+            None => Ok(()),
+        }
+    }
+
+    /// The processor time that all memory nodes have used, in seconds.
+    pub fn cpu_s(&self) -> f64 {
+        self.killed_cpu_s + self.nodes.iter().flatten().map(Process::cpu_s).sum::<f64>()
+    }
+
+    fn command(&self, name: &str) -> Command {
+        let mut command = Command::new(&self.program);
+        command.arg(name).arg("--pool").arg(self.pool_file()).stdin(Stdio::null());
+        command
+    }
+}
+
+/// Each server gets a loopback address of its own, so that no other socket takes its port while it
+/// is down, and a large fleet does not run out of ports.
+fn free_address(host: Option<IpAddr>) -> Result<String> {
+    let loopback =
+        || Ipv4Addr::new(127, fastrand::u8(1..255), fastrand::u8(..), fastrand::u8(1..255));
+    let host = host.unwrap_or_else(|| loopback().into());
+    let listener = TcpListener::bind((host, 0))
+        .with_context(|| format!("cannot listen on {host}; set pool.host"))?;
+    Ok(listener.local_addr()?.to_string())
+}

@@ -1,0 +1,195 @@
+//! Carries out a workload's faults, and records when each was really in force.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result};
+use keelring_check::{Blow, ClientId, Fault, Span};
+
+use crate::agent::Role;
+use crate::fleet::{Fleet, Hit};
+use crate::workload::{Kind, Strike, Target, Victim};
+use crate::{Cluster, Mark, Process, Workload};
+
+pub(crate) struct Director {
+    start: f64,
+    strikes: Vec<Strike>,
+    /// How many of them have begun, or been left to the agents to aim.
+    begun: usize,
+    lasting: Vec<Lasting>,
+    /// How many strikes have each paused client in their grip.
+    pauses: HashMap<ClientId, u32>,
+    /// Since when no agent has been running.
+    blind_since: Option<f64>,
+}
+
+/// A strike that has yet to be undone.
+struct Lasting {
+    strike: Strike,
+    undo: Undo,
+    /// It took effect at some moment of this.
+    onset: Span,
+}
+
+enum Undo {
+    Resume(ClientId),
+    Replace(Role),
+    ResumeServer,
+    RestartServer,
+}
+
+impl Director {
+    /// For a run whose measured seconds begin at `start`.
+    pub(crate) fn new(workload: &Workload, start: f64) -> Result<Self> {
+        Ok(Self {
+            start,
+            strikes: workload.strikes()?,
+            begun: 0,
+            lasting: Vec::new(),
+            pauses: HashMap::new(),
+            blind_since: None,
+        })
+    }
+
+    /// Whether every strike has begun and ended.
+    pub(crate) fn is_done(&self, now: f64) -> bool {
+        let mut cuts = self.strikes.iter().filter(|strike| strike.kind == Kind::Cut);
+        self.begun == self.strikes.len()
+            && self.lasting.is_empty()
+            && cuts.all(|cut| self.start + cut.span().to < now)
+    }
+
+    /// Does what is due. Servers can be killed and paused only if they are a local `cluster`.
+    pub(crate) fn act(
+        &mut self,
+        fleet: &mut Fleet,
+        mut cluster: Option<&mut Cluster>,
+    ) -> Result<()> {
+        let now = fleet.clock.now();
+        let is_over = |lasting: &mut Lasting| {
+            lasting.strike.for_s.is_some_and(|for_s| lasting.onset.from + for_s <= now)
+        };
+        for lasting in self.lasting.extract_if(.., is_over).collect::<Vec<_>>() {
+            self.undo(lasting, fleet, cluster.as_deref_mut())?;
+        }
+        for Hit { client, strike, at } in std::mem::take(&mut fleet.hits) {
+            self.strike_agent(self.strikes[strike].clone(), client, at, fleet);
+        }
+        while let Some(strike) =
+            self.strikes.get(self.begun).filter(|strike| self.start + strike.at_s <= now).cloned()
+        {
+            self.begun += 1;
+            let role = match (strike.target, &strike.victim) {
+                (_, Victim::At(_)) => continue,
+                (Target::Server, _) => {
+                    self.strike_server(strike, fleet, cluster.as_deref_mut())?;
+                    continue;
+                }
+                (Target::Client, &Victim::Number(number)) => Role::Load(number),
+                (Target::Warden, &Victim::Number(number)) => Role::Warden(number),
+            };
+            // The victim may be on another machine, or have fallen to an aimed strike.
+            let victim = fleet.clients().find(|&(_, other)| other == role);
+            if let Some((client, _)) = victim {
+                self.strike_agent(strike, client, fleet.clock.now(), fleet);
+            }
+        }
+        if fleet.clients().all(|(client, _)| self.pauses.contains_key(&client)) {
+            self.blind_since.get_or_insert(now);
+        } else {
+            self.end_blindness(fleet);
+        }
+        Ok(())
+    }
+
+    /// Records the time in which nobody could have recovered anything, if there was one.
+    pub(crate) fn end_blindness(&mut self, fleet: &mut Fleet) {
+        if let Some(since) = self.blind_since.take() {
+            fleet
+                .record
+                .history
+                .faults
+                .push(Fault::suspected(Blow::Blind, Span::new(since, fleet.clock.now())));
+        }
+    }
+
+    fn strike_agent(&mut self, strike: Strike, client: ClientId, since: f64, fleet: &mut Fleet) {
+        let Some((_, role)) = fleet.clients().find(|&(other, _)| other == client) else { return };
+        let undo = match strike.kind {
+            Kind::Cut => return self.record_cut(&strike, Blow::Cut(client, strike.server), fleet),
+            Kind::Kill => {
+                fleet.kill(client, since, strike.name());
+                Undo::Replace(role)
+            }
+            Kind::Pause => {
+                fleet.process(client).map(Process::pause);
+                *self.pauses.entry(client).or_default() += 1;
+                Undo::Resume(client)
+            }
+        };
+        if strike.for_s.is_some() {
+            self.lasting.push(Lasting { strike, undo, onset: Span::new(since, fleet.clock.now()) });
+        }
+    }
+
+    fn strike_server(
+        &mut self,
+        strike: Strike,
+        fleet: &mut Fleet,
+        cluster: Option<&mut Cluster>,
+    ) -> Result<()> {
+        let (server, since) = (strike.server as usize, fleet.clock.now());
+        if strike.kind == Kind::Cut {
+            self.record_cut(&strike, Blow::Outage(strike.server), fleet);
+            return Ok(());
+        }
+        let cluster = cluster.context("only a local server can be killed or paused")?;
+        let undo = if strike.kind == Kind::Kill {
+            cluster.kill(server);
+            Undo::RestartServer
+        } else {
+            cluster.node(server).map(Process::pause);
+            Undo::ResumeServer
+        };
+        self.lasting.push(Lasting { strike, undo, onset: Span::new(since, fleet.clock.now()) });
+        Ok(())
+    }
+
+    /// The agents cut their own links, by the same clock and the same list.
+    fn record_cut(&self, strike: &Strike, blow: Blow, fleet: &mut Fleet) {
+        let span = strike.span().shifted(self.start);
+        fleet.record.history.faults.push(Fault::exact(blow, span));
+        fleet.record.marks.push(Mark { kind: strike.name(), span });
+    }
+
+    fn undo(
+        &mut self,
+        Lasting { strike, undo, onset }: Lasting,
+        fleet: &mut Fleet,
+        cluster: Option<&mut Cluster>,
+    ) -> Result<()> {
+        let (server, certain) = (strike.server as usize, Span::new(onset.to, fleet.clock.now()));
+        let blow = match undo {
+            Undo::Replace(role) => return fleet.spawn(role).map(drop),
+            Undo::Resume(client) => {
+                self.pauses.entry(client).and_modify(|grips| *grips -= 1);
+                if self.pauses[&client] == 0 {
+                    self.pauses.remove(&client);
+                    fleet.process(client).map(Process::resume);
+                }
+                Blow::Pause(client)
+            }
+            Undo::ResumeServer => {
+                cluster.and_then(|cluster| cluster.node(server)).map(Process::resume);
+                Blow::Outage(strike.server)
+            }
+            Undo::RestartServer => {
+                cluster.map(|cluster| cluster.restart(server)).transpose()?;
+                Blow::Outage(strike.server)
+            }
+        };
+        let possible = Span::new(onset.from, fleet.clock.now());
+        fleet.record.history.faults.push(Fault { blow, possible, certain: Some(certain) });
+        fleet.record.marks.push(Mark { kind: strike.name(), span: possible });
+        Ok(())
+    }
+}

@@ -1,0 +1,172 @@
+//! Child processes and scratch files that never outlive us, however we end.
+
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock, mpsc};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{
+    Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal,
+};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use tempfile::TempDir;
+
+static INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+
+/// Makes Ctrl-C and SIGTERM fail the next [`check_interrupt`], so that everything is dropped in
+/// order before we exit. A second signal ends the process at once.
+pub fn catch_interrupts() -> io::Result<()> {
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register_conditional_default(signal, INTERRUPTED.clone())?;
+        signal_hook::flag::register(signal, INTERRUPTED.clone())?;
+    }
+    Ok(())
+}
+
+/// Fails once a signal has been caught; see [`catch_interrupts`].
+pub fn check_interrupt() -> Result<()> {
+    ensure!(!INTERRUPTED.load(Ordering::Relaxed), "interrupted");
+    Ok(())
+}
+
+/// A child that is killed when this is dropped, and by the kernel if we die first.
+#[derive(Debug)]
+pub struct Process(Child);
+
+impl Process {
+    /// Starts `command` in a process group of its own, where the terminal's Ctrl-C does not go.
+    pub fn spawn(mut command: Command) -> Result<Self> {
+        let parent = getpid();
+        let die_with_parent = move || {
+            set_parent_process_death_signal(Some(Signal::KILL))?;
+            if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
+        };
+        // SAFETY: between fork and exec the closure makes two system calls and allocates nothing.
+        unsafe { command.process_group(0).pre_exec(die_with_parent) };
+        let program = PathBuf::from(command.get_program());
+        let child = on_lasting_thread(command).with_context(|| {
+            format!(
+                "cannot start {}; if processes have run out, see kernel.pid_max and `ulimit -u`",
+                program.display()
+            )
+        })?;
+        Ok(Self(child))
+    }
+
+    /// The child, for its pipes.
+    pub fn child(&mut self) -> &mut Child {
+        &mut self.0
+    }
+
+    /// Freezes it with SIGSTOP.
+    pub fn pause(&mut self) {
+        self.signal(Signal::STOP);
+    }
+
+    /// Wakes it with SIGCONT.
+    pub fn resume(&mut self) {
+        self.signal(Signal::CONT);
+    }
+
+    /// Sends SIGKILL, without waiting.
+    pub fn kill(&mut self) {
+        self.signal(Signal::KILL);
+    }
+
+    /// How it ended, if it has.
+    pub fn exited(&mut self) -> Option<ExitStatus> {
+        self.0.try_wait().ok().flatten()
+    }
+
+    /// The processor time that it has used, in seconds.
+    pub fn cpu_s(&self) -> f64 {
+        cpu_s(format!("/proc/{}/stat", self.0.id()))
+    }
+
+    fn signal(&mut self, signal: Signal) {
+        // Once the child has been reaped, its id may be somebody else's.
+        if self.exited().is_none() {
+            let _ = kill_process(Pid::from_child(&self.0), signal);
+        }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// The kernel kills a child when the *thread* that started it ends, so one that never does starts all.
+fn on_lasting_thread(command: Command) -> io::Result<Child> {
+    type Request = (Command, mpsc::Sender<io::Result<Child>>);
+    static REQUESTS: LazyLock<mpsc::Sender<Request>> = LazyLock::new(|| {
+        let (requests, queue) = mpsc::channel::<Request>();
+        std::thread::spawn(move || {
+            for (mut command, reply) in queue {
+                let _ = reply.send(command.spawn());
+            }
+        });
+        requests
+    });
+    let (reply, child) = mpsc::channel();
+    REQUESTS.send((command, reply)).map_err(io::Error::other)?;
+    child.recv().map_err(io::Error::other)?
+}
+
+/// User and system time from a `stat` file of /proc, or zero if it is gone.
+fn cpu_s(stat: impl AsRef<Path>) -> f64 {
+    let stat = std::fs::read_to_string(stat).unwrap_or_default();
+    let after_name = stat.rsplit(')').next().unwrap_or_default();
+    let ticks: u64 =
+        after_name.split_whitespace().skip(11).take(2).flat_map(str::parse::<u64>).sum();
+    ticks as f64 / rustix::param::clock_ticks_per_second() as f64
+}
+
+/// A directory that is removed when this is dropped, or by a janitor process if we are killed.
+#[derive(Debug)]
+pub struct Scratch {
+    dir: TempDir,
+    janitor: Child,
+}
+
+impl Scratch {
+    /// Makes one in /dev/shm if that has room for `bytes`, and otherwise in the temporary directory.
+    pub fn new(bytes: u64) -> Result<Self> {
+        let fits =
+            rustix::fs::statvfs("/dev/shm").is_ok_and(|shm| shm.f_bavail * shm.f_frsize > bytes);
+        let make = |parent: &Path| tempfile::Builder::new().prefix("keelring-").tempdir_in(parent);
+        let dir = match fits.then(|| make(Path::new("/dev/shm"))) {
+            Some(Ok(dir)) => dir,
+            _ => make(&std::env::temp_dir())
+                .context("cannot make a scratch directory; set TMPDIR")?,
+        };
+        // Its input ends when we do.
+        let janitor = Command::new("sh")
+            .args(["-c", r#"trap '' HUP INT TERM; read -r _; rm -rf -- "$0""#])
+            .arg(dir.path())
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .process_group(0)
+            .spawn()
+            .context("cannot start sh")?;
+        Ok(Self { dir, janitor })
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        self.dir.path()
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        // Waiting closes the janitor's input first.
+        let _ = self.janitor.wait();
+    }
+}

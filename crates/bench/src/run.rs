@@ -1,0 +1,147 @@
+//! A whole run on this machine, from formatting the pool to draining it.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use keelring_check::terms::{LEASE, RECLAIM};
+use keelring_check::{ClientId, Seen};
+
+use crate::agent::{Order, Role};
+use crate::clock::Clock;
+use crate::director::Director;
+use crate::fleet::Fleet;
+use crate::{Cluster, Report, Workload};
+
+/// How long agents may all stay silent about an order.
+const STUCK_S: f64 = 300.0;
+/// How long the drain goes on without finding a page: longer than any page may take to come back.
+const DRAIN_PATIENCE_S: f64 = LEASE + RECLAIM + 3.0;
+
+/// How far a run has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    /// What it is doing.
+    pub phase: &'static str,
+    /// How much of that is done, from 0 to 1.
+    pub done: f64,
+}
+
+pub(crate) type Watcher<'a> = &'a mut dyn FnMut(Progress);
+
+/// Runs a workload on a cluster of its own. `program` is the `keelring` binary.
+pub fn run(
+    program: &Path,
+    workload: &Workload,
+    progress: &mut dyn FnMut(Progress),
+) -> Result<Report> {
+    workload.validate()?;
+    progress(Progress { phase: "formatting", done: 0.0 });
+    let mut cluster = Cluster::start(program, &workload.pool, workload.seed)?;
+    let mut fleet = Fleet::new(program, workload, &cluster.pool_file(), Clock::zero_in(0.0), None)?;
+    for role in roles(workload) {
+        fleet.spawn(role)?;
+    }
+    await_agents(&mut fleet, "filling", progress)?;
+
+    // All threads wake once to learn the time, and must be asleep again by then.
+    let threads = f64::from(workload.clients.count * workload.clients.threads);
+    let start = fleet.clock.now() + 0.1 + threads * 30e-6 + workload.warm_up_s;
+    let end = start + f64::from(workload.seconds);
+    fleet.tell(Order::Start(start));
+    let mut director = Director::new(workload, start)?;
+    let (mut cpu_at_start, mut cpu_at_end) = (None, None);
+    while cpu_at_end.is_none() || !director.is_done(fleet.clock.now()) {
+        fleet.poll()?;
+        director.act(&mut fleet, Some(&mut cluster))?;
+        cluster.check()?;
+        let now = fleet.clock.now();
+        cpu_at_start = cpu_at_start.or_else(|| (now >= start).then(|| cluster.cpu_s()));
+        cpu_at_end = cpu_at_end.or_else(|| (now >= end).then(|| cluster.cpu_s()));
+        progress(load_progress(workload, now - start));
+    }
+    await_agents(&mut fleet, "stopping", progress)?;
+    director.end_blindness(&mut fleet);
+
+    // The clients keep their pages and their seats, so the drain must also get idle reserves.
+    let drainer = fleet.spawn(Role::Drain)?;
+    if drain(&mut fleet, drainer, progress)? == 0 {
+        // The hardest return: a single page, from a client that stays idle.
+        fleet.tell(Order::ReturnOne);
+        await_agents(&mut fleet, "draining", progress)?;
+        drain(&mut fleet, drainer, progress)?;
+    }
+    cluster.check()?;
+
+    let server_cpu_s = cpu_at_end.zip(cpu_at_start).map(|(end, start)| end - start);
+    Ok(Report::new(workload, std::mem::take(&mut fleet.record), start, server_cpu_s))
+}
+
+/// Every agent that a workload begins with.
+pub(crate) fn roles(workload: &Workload) -> impl Iterator<Item = Role> {
+    let probe = (!workload.probes.is_empty()).then_some(Role::Probe);
+    (0..workload.clients.count)
+        .map(Role::Load)
+        .chain((0..workload.pool.wardens).map(Role::Warden))
+        .chain(probe)
+}
+
+pub(crate) fn load_progress(workload: &Workload, time: f64) -> Progress {
+    match time < 0.0 {
+        true => Progress {
+            phase: "warming up",
+            done: (1.0 + time / workload.warm_up_s).clamp(0.0, 1.0),
+        },
+        false => {
+            Progress { phase: "measuring", done: (time / f64::from(workload.seconds)).min(1.0) }
+        }
+    }
+}
+
+/// Waits until every agent has done what it was told.
+pub(crate) fn await_agents(
+    fleet: &mut Fleet,
+    phase: &'static str,
+    progress: Watcher<'_>,
+) -> Result<()> {
+    let (mut least_busy, mut progressed) = (usize::MAX, 0.0);
+    loop {
+        let ((busy, all), now) = (fleet.busy(), fleet.clock.now());
+        if busy == 0 {
+            return Ok(());
+        }
+        if busy < least_busy {
+            (least_busy, progressed) = (busy, now);
+        }
+        ensure!(now - progressed < STUCK_S, "{busy} clients have been {phase} for {STUCK_S} s");
+        progress(Progress { phase, done: 1.0 - busy as f64 / all as f64 });
+        fleet.poll()?;
+    }
+}
+
+/// Lets the drainer work until every page is accounted for or no more turn up, and the pool has
+/// been dry since. Records how many are missing, and returns that.
+pub(crate) fn drain(fleet: &mut Fleet, drainer: ClientId, progress: Watcher<'_>) -> Result<u64> {
+    let at_first = fleet.missing();
+    let (mut missing, mut progressed) = (at_first, fleet.clock.now());
+    let mut count_at = progressed;
+    loop {
+        fleet.poll()?;
+        let now = fleet.clock.now();
+        if missing > 0 && now > count_at {
+            let before = std::mem::replace(&mut missing, fleet.missing());
+            if missing < before {
+                progressed = fleet.clock.now();
+            }
+            // A count reads the whole table, so it gets at most a third of a core.
+            count_at = now + 0.1 + 3.0 * (fleet.clock.now() - now);
+            progress(Progress { phase: "draining", done: 1.0 - missing as f64 / at_first as f64 });
+        }
+        let mut latest =
+            fleet.record.history.events.iter().rev().take_while(|event| event.client == drainer);
+        let is_dry = latest.any(|event| event.seen == Seen::Dry && event.span.to > progressed);
+        if (missing == 0 && is_dry) || now - progressed > DRAIN_PATIENCE_S {
+            fleet.record.history.missing = Some(missing);
+            return Ok(missing);
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! A report for people to read.
+
+use std::fmt::{self, Display, Formatter};
+
+use crate::{Percentiles, Report};
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.setting(f)?;
+        writeln!(f)?;
+        self.measurements(f)?;
+        writeln!(f)?;
+        self.promises(f)
+    }
+}
+
+impl Report {
+    fn setting(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let (pool, load) = (&self.workload.pool, &self.workload.load);
+        let fabric = if pool.rdma.is_some() { "RDMA" } else { "RDMA emulated over TCP" };
+        let Self { clients, threads_per_client: threads, seconds, run_pages, .. } = self;
+        writeln!(
+            f,
+            "{}: {clients} clients x {threads} threads for {seconds} s, on {fabric}",
+            self.workload.name
+        )?;
+        let (pages, held) = (count(pool.pages_per_server.into()), percent(self.held_share_min));
+        row(f, "pool", format_args!("{} x {pages} pages, at least {held} held", pool.servers))?;
+        let pace = match load.flat_out {
+            true => "flat out".into(),
+            false => format!("open loop at {} pages/s", count(load.pages_per_s)),
+        };
+        row(f, "load", format_args!("{pace}, in runs of {run_pages} pages a wake-up"))?;
+        if !self.faults.is_empty() {
+            let faults: Vec<_> =
+                self.faults.iter().map(|(kind, count)| format!("{count} {kind}")).collect();
+            list(f, "faults", &faults)?;
+        }
+        Ok(())
+    }
+
+    fn measurements(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        row(
+            f,
+            "pages/s",
+            format_args!(
+                "{} grabbed, {} returned",
+                count(self.grabs_per_s),
+                count(self.returns_per_s)
+            ),
+        )?;
+        row(f, "grab time", self.grab_us)?;
+        let [all, client, second] =
+            [self.miss_share, self.miss_share_worst_client, self.miss_share_worst_second]
+                .map(percent);
+        row(f, "misses", format_args!("{all}; worst client {client}, worst second {second}"))?;
+        let [scheduled, slow, refused, dropped] = ["scheduled", "slow", "refused", "dropped"]
+            .map(|outcome| count(self.calls[outcome] as f64));
+        let cold = count(self.cold_grabs as f64);
+        row(
+            f,
+            "",
+            format_args!(
+                "of {scheduled} calls: {slow} slow, {refused} refused, {dropped} dropped; {cold} cold"
+            ),
+        )?;
+        if !self.workload.load.flat_out {
+            row(f, "load late by", self.late_us)?;
+        }
+        row(f, "atomics", format_args!("{:.4} a page", self.atomics_per_page))?;
+        if self.bulk_pages_per_s > 0.0 {
+            row(f, "data", format_args!("{:.0} MiB/s each way", self.bulk_pages_per_s / 256.0))?;
+        }
+        let servers = self
+            .cores_servers
+            .map_or(String::new(), |cores| format!(", {cores:.1} in memory nodes"));
+        let (total, background) = (self.cores_total, self.cores_background);
+        row(
+            f,
+            "cores",
+            format_args!("{total:.1}: {background:.1} in clients' background threads{servers}"),
+        )?;
+        let (mib, held) = (
+            self.client_rss_bytes_max as f64 / f64::from(1 << 20),
+            count(self.client_rss_held_pages as f64),
+        );
+        let (reserves, metadata) = (percent(self.reserve_share_max), percent(self.metadata_share));
+        row(
+            f,
+            "memory",
+            format_args!(
+                "largest client {mib:.1} MiB for {held} pages; reserves {reserves}, metadata {metadata}"
+            ),
+        )
+    }
+
+    fn promises(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let verdict = &self.verdict;
+        if let Some(reclaim_s) = verdict.reclaim_s_max {
+            let crashes = verdict.reclaims_measured;
+            row(
+                f,
+                "reclaim",
+                format_args!("within {reclaim_s:.2} s of expiry, in {crashes} crashes"),
+            )?;
+        }
+        if let Some(return_s) = verdict.return_s_max {
+            row(f, "return", format_args!("grabbed again within {return_s:.2} s, in a dry pool"))?;
+        }
+        let kinds = |wanted: fn(Option<u64>) -> bool| {
+            verdict.violations.iter().filter(move |(_, count)| wanted(**count))
+        };
+        let names = |wanted| kinds(wanted).map(|(kind, _)| kind.to_string()).collect::<Vec<_>>();
+        list(f, "none seen", &names(|count| count == Some(0)))?;
+        list(f, "not checked", &names(|count| count.is_none()))?;
+        let found = kinds(|count| count > Some(0))
+            .map(|(kind, count)| format!("{} {kind}", count.unwrap_or(0)));
+        list(f, "VIOLATIONS", &found.collect::<Vec<_>>())?;
+        for (kind, finding) in &verdict.findings {
+            row(f, "", format_args!("{kind}: {finding}"))?;
+        }
+        if verdict.is_clean() { write!(f, "\nNo violations.") } else { Ok(()) }
+    }
+}
+
+impl Display for Percentiles {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let [p50, p99, p999, p9999, max] =
+            [self.p50, self.p99, self.p999, self.p9999, self.max].map(time);
+        write!(f, "p50 {p50}, p99 {p99}, p99.9 {p999}, p99.99 {p9999}, max {max}")
+    }
+}
+
+fn row(f: &mut Formatter<'_>, name: &str, value: impl Display) -> fmt::Result {
+    writeln!(f, "  {name:<14}{value}")
+}
+
+fn list(f: &mut Formatter<'_>, name: &str, items: &[String]) -> fmt::Result {
+    items
+        .chunks(4)
+        .enumerate()
+        .try_for_each(|(line, items)| row(f, if line == 0 { name } else { "" }, items.join(", ")))
+}
+
+fn count(count: f64) -> String {
+    match count {
+        1e6.. => format!("{:.2} M", count / 1e6),
+        1e4.. => format!("{:.1} k", count / 1e3),
+        _ => format!("{count:.0}"),
+    }
+}
+
+fn time(us: f64) -> String {
+    match us {
+        1e6.. => format!("{:.1} s", us / 1e6),
+        1e3.. => format!("{:.1} ms", us / 1e3),
+        10.0.. => format!("{us:.0} us"),
+        _ => format!("{us:.2} us"),
+    }
+}
+
+fn percent(share: f64) -> String {
+    format!("{:.*}%", if share < 0.01 { 3 } else { 1 }, share * 100.0)
+}

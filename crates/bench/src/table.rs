@@ -1,0 +1,99 @@
+//! The shared memory behind the ownership table.
+//!
+//! The full pool needs 512 MiB, which every client touches at random. In small pages that is 1 MiB
+//! of page tables and 131,072 faults for each of 640 processes. So the memory is made of huge
+//! pages where the kernel allows, and each process maps all of it before the load begins.
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::{io, ptr, slice};
+
+use anyhow::{Context, Result};
+use keelring_check::Owners;
+use libc::{
+    MAP_ANONYMOUS, MAP_FAILED, MAP_FIXED, MAP_PRIVATE, MAP_SHARED, PROT_NONE, PROT_READ,
+    PROT_WRITE, c_void,
+};
+use rustix::fs::{MemfdFlags, memfd_create};
+
+use crate::workload::PoolSpec;
+
+const HUGE_PAGE: usize = 2 << 20;
+const LEASE_BYTES: usize = Owners::LEASE_WORDS * 8;
+/// From Linux 6.1. Unlike other ways to get huge shared pages, it needs no setting changed.
+const MADV_COLLAPSE: i32 = 25;
+
+pub(crate) struct Table {
+    file: File,
+    reservation: *mut c_void,
+    start: *mut c_void,
+    len: usize,
+    pool: PoolSpec,
+}
+
+impl Table {
+    /// A new table, in which every page has been free since time zero.
+    pub(crate) fn create(pool: &PoolSpec) -> Result<Self> {
+        let file = File::from(memfd_create("keelring-owners", MemfdFlags::CLOEXEC)?);
+        file.set_len(len(pool) as u64)?;
+        let table = Self::map(file, pool).context("cannot make the ownership table")?;
+        table.advise(MADV_COLLAPSE);
+        Ok(table)
+    }
+
+    /// Maps the table that another process created.
+    pub(crate) fn open(path: &Path, pool: &PoolSpec) -> Result<Self> {
+        let file = File::options().read(true).write(true).open(path);
+        file.and_then(|file| Self::map(file, pool)).context("cannot map the ownership table")
+    }
+
+    /// Where other processes can open it while we live.
+    pub(crate) fn path(&self) -> PathBuf {
+        format!("/proc/{}/fd/{}", std::process::id(), self.file.as_raw_fd()).into()
+    }
+
+    pub(crate) fn owners(&self) -> Owners<'_> {
+        // SAFETY: both slices are aligned, disjoint and inside the mapping, which lasts as long as
+        // `self`. Every process touches it only through these atomics.
+        let (leases, entries) = unsafe {
+            let entries = self.start.byte_add(LEASE_BYTES).cast();
+            let leases = slice::from_raw_parts(self.start.cast(), Owners::LEASE_WORDS);
+            (leases, slice::from_raw_parts(entries, self.pool.pages() as usize))
+        };
+        Owners::new(leases, entries, self.pool.pages_per_server)
+    }
+
+    fn map(file: File, pool: &PoolSpec) -> io::Result<Self> {
+        let len = len(pool);
+        let checked = |at| if at == MAP_FAILED { Err(io::Error::last_os_error()) } else { Ok(at) };
+        let (anywhere, private) = (ptr::null_mut(), MAP_PRIVATE | MAP_ANONYMOUS);
+        // SAFETY: a new mapping wherever the kernel likes changes no existing memory.
+        let reservation =
+            checked(unsafe { libc::mmap(anywhere, len + HUGE_PAGE, PROT_NONE, private, -1, 0) })?;
+        let start = reservation.map_addr(|address| address.next_multiple_of(HUGE_PAGE));
+        let table = Self { file, reservation, start, len, pool: pool.clone() };
+        let (access, fd) = (PROT_READ | PROT_WRITE, table.file.as_raw_fd());
+        // SAFETY: the range is inside our reservation, to which nothing refers yet.
+        checked(unsafe { libc::mmap(start, len, access, MAP_SHARED | MAP_FIXED, fd, 0) })?;
+        table.advise(libc::MADV_POPULATE_WRITE);
+        Ok(table)
+    }
+
+    /// A kernel that declines only makes the run slower.
+    fn advise(&self, advice: i32) {
+        // SAFETY: the range is our mapping, and neither advice that we give changes its contents.
+        unsafe { libc::madvise(self.start, self.len, advice) };
+    }
+}
+
+impl Drop for Table {
+    fn drop(&mut self) {
+        // SAFETY: the range is our reservation, and every view of it borrowed `self`.
+        unsafe { libc::munmap(self.reservation, self.len + HUGE_PAGE) };
+    }
+}
+
+fn len(pool: &PoolSpec) -> usize {
+    (LEASE_BYTES + pool.pages() as usize * 2).next_multiple_of(HUGE_PAGE)
+}

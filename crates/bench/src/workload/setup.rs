@@ -1,0 +1,158 @@
+//! The `[pool]` and `[clients]` tables.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use anyhow::{Error, Result};
+use keelring::admin::Geometry;
+use keelring::{Options, Policy, RdmaDevice, Transport};
+use serde::{Deserialize, Serialize};
+
+use super::within;
+
+/// The memory servers. What is left as `None` has the value that Keelring ships with.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PoolSpec {
+    /// How many there are.
+    pub servers: usize,
+    /// How many pages each has.
+    pub pages_per_server: u32,
+    /// The share of all pages that clients hold while the load runs.
+    pub held_share: f64,
+    /// Whether the ids start out shuffled, as after long use.
+    pub aged: bool,
+    /// Whether to start from the plain ring: one lane, and one page a slot.
+    pub plain: bool,
+    /// Pages a slot.
+    pub batch: Option<u32>,
+    /// Lanes a server.
+    pub lanes: Option<u32>,
+    /// Seats a server.
+    pub seats: Option<u32>,
+    /// The least time for a round trip in the NIC model.
+    pub latency_us: Option<u32>,
+    /// The NIC model's cap on each server's atomics.
+    pub atomics_per_s: Option<u64>,
+    /// Whether the servers stop late writes.
+    pub keep_alive: bool,
+    /// How many wardens watch the pool.
+    pub wardens: u32,
+    /// The address that the servers listen on, if not loopback.
+    pub host: Option<IpAddr>,
+    /// Real verbs on this device, instead of TCP.
+    pub rdma: Option<RdmaDevice>,
+}
+
+impl Default for PoolSpec {
+    fn default() -> Self {
+        Self {
+            servers: 4,
+            pages_per_server: 1 << 20,
+            held_share: 0.82,
+            aged: true,
+            plain: false,
+            batch: None,
+            lanes: None,
+            seats: None,
+            latency_us: None,
+            atomics_per_s: None,
+            keep_alive: true,
+            wardens: 1,
+            host: None,
+            rdma: None,
+        }
+    }
+}
+
+impl PoolSpec {
+    /// The pages of all servers.
+    pub fn pages(&self) -> u64 {
+        self.servers as u64 * u64::from(self.pages_per_server)
+    }
+
+    /// How each server is laid out.
+    pub fn geometry(&self) -> Geometry {
+        let base = if self.plain { Geometry::plain } else { Geometry::new };
+        let geometry = base(self.pages_per_server);
+        let geometry = self.batch.into_iter().fold(geometry, Geometry::with_batch);
+        let geometry = self.lanes.into_iter().fold(geometry, Geometry::with_lanes);
+        self.seats.into_iter().fold(geometry, Geometry::with_seats)
+    }
+
+    pub(crate) fn transport(&self) -> Transport {
+        self.rdma.clone().map_or(Transport::Tcp, Transport::Rdma)
+    }
+
+    pub(super) fn validate(&self) -> Result<()> {
+        within("pool.servers", self.servers as f64, 1.0, 255.0)?;
+        within("pool.pages_per_server", self.pages_per_server, 1.0, u32::MAX.into())?;
+        within("pool.held_share", self.held_share, 0.0, 1.0)?;
+        within("pool.wardens", self.wardens, 0.0, 64.0)?;
+        for (key, value) in
+            [("pool.batch", self.batch), ("pool.lanes", self.lanes), ("pool.seats", self.seats)]
+        {
+            within(key, value.unwrap_or(1), 1.0, 65_536.0)?;
+        }
+        self.geometry().check().map_err(Error::msg)
+    }
+}
+
+/// The client processes. What is left as `None` has the value that Keelring ships with.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Clients {
+    /// How many there are.
+    pub count: u32,
+    /// Worker threads in each.
+    pub threads: u32,
+    /// Whether to start from the plain policy, in which every grab and return goes to the ring.
+    pub plain: bool,
+    /// How much recent demand the reserve covers.
+    pub reserve_ms: Option<f64>,
+    /// How long a returned page may wait for company.
+    pub linger_ms: Option<f64>,
+    /// Whether a client may grab its own returned pages without sending them through the ring.
+    pub reuse: Option<bool>,
+    /// A grab's deadline.
+    pub deadline_ms: Option<f64>,
+}
+
+impl Default for Clients {
+    fn default() -> Self {
+        Self {
+            count: 8,
+            threads: 4,
+            plain: false,
+            reserve_ms: None,
+            linger_ms: None,
+            reuse: None,
+            deadline_ms: None,
+        }
+    }
+}
+
+impl Clients {
+    /// What each connects with.
+    pub fn options(&self) -> Options {
+        let or_ms =
+            |default, ms: Option<f64>| ms.map_or(default, |ms| Duration::from_secs_f64(ms / 1e3));
+        let shipped = Options::default();
+        let base = if self.plain { Policy::PLAIN } else { shipped.policy };
+        let policy = Policy {
+            reserve: or_ms(base.reserve, self.reserve_ms),
+            linger: or_ms(base.linger, self.linger_ms),
+            reuse: self.reuse.unwrap_or(base.reuse),
+        };
+        Options { deadline: or_ms(shipped.deadline, self.deadline_ms), policy, ..shipped }
+    }
+
+    pub(super) fn validate(&self) -> Result<()> {
+        within("clients.count", self.count, 1.0, 8000.0)?;
+        within("clients.threads", self.threads, 1.0, 1024.0)?;
+        within("clients.reserve_ms", self.reserve_ms.unwrap_or(0.0), 0.0, 60e3)?;
+        within("clients.linger_ms", self.linger_ms.unwrap_or(0.0), 0.0, 60e3)?;
+        within("clients.deadline_ms", self.deadline_ms.unwrap_or(0.0), 0.0, 60e3)?;
+        self.options().policy.check().map_err(Error::msg)
+    }
+}

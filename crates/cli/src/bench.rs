@@ -1,0 +1,146 @@
+//! `keelring bench`: runs a workload, on this machine or as one of many.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use keelring_bench::machines::{self, Declared, Job, Share};
+use keelring_bench::{Progress, Report, Workload, catch_interrupts};
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Args {
+    #[command(subcommand)]
+    many_machines: Option<ManyMachines>,
+    #[command(flatten)]
+    workload: WorkloadArgs,
+    /// Print the report as one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum ManyMachines {
+    /// Run this machine's share of the clients against an existing pool
+    Share {
+        #[command(flatten)]
+        job: JobArgs,
+        /// This machine's number, from 0
+        #[arg(long, value_name = "N")]
+        machine: u32,
+        /// How many machines there are
+        #[arg(long, value_name = "N")]
+        machines: u32,
+        /// When to begin measuring, in seconds since 1970; leave time to fill and warm up
+        #[arg(long, value_name = "UNIX_TIME")]
+        start_at: f64,
+    },
+    /// Account for every page of the pool, after all shares have ended
+    Drain(JobArgs),
+    /// Judge the records of the shares and the drain as one run
+    Merge {
+        /// The records, of which some may be missing or cut short
+        #[arg(required = true)]
+        records: Vec<PathBuf>,
+        /// A file that declares the faults that were caused from outside
+        #[arg(long, value_name = "FILE")]
+        faults: Option<PathBuf>,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(clap::Args)]
+struct WorkloadArgs {
+    /// A workload file [default: Tidewell's peak, scaled to this machine]
+    #[arg(value_name = "WORKLOAD.toml")]
+    file: Option<PathBuf>,
+    /// Measure for this long instead
+    #[arg(long, value_name = "N")]
+    seconds: Option<u32>,
+    /// Use this seed instead
+    #[arg(long, value_name = "N")]
+    seed: Option<u32>,
+    /// Change one key of the workload, as in `--set pool.batch=256`
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+}
+
+#[derive(clap::Args)]
+struct JobArgs {
+    #[command(flatten)]
+    workload: WorkloadArgs,
+    /// The pool file
+    #[arg(long, value_name = "FILE", env = "KEELRING_POOL")]
+    pool: PathBuf,
+    /// A new file for this machine's record
+    #[arg(long, value_name = "FILE")]
+    record: PathBuf,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    catch_interrupts()?;
+    match args.many_machines {
+        None => {
+            let report = keelring_bench::run(
+                &std::env::current_exe()?,
+                &args.workload.load()?,
+                &mut progress_bar(),
+            )?;
+            print(&report, args.json)
+        }
+        Some(ManyMachines::Share { job, machine, machines, start_at }) => job.run(|job| {
+            machines::share(job, Share { machine, machines, start_at }, &mut progress_bar())
+        }),
+        Some(ManyMachines::Drain(job)) => {
+            let missing = job.run(|job| machines::drain(job, &mut progress_bar()))?;
+            ensure!(missing == 0, "{missing} pages did not turn up");
+            println!("every page turned up");
+            Ok(())
+        }
+        Some(ManyMachines::Merge { records, faults, json }) => {
+            let declared = faults.as_deref().map(Declared::load).transpose()?.unwrap_or_default();
+            print(&machines::merge(&records, &declared)?, json)
+        }
+    }
+}
+
+impl WorkloadArgs {
+    fn load(&self) -> Result<Workload> {
+        let workload = self
+            .file
+            .as_deref()
+            .map_or_else(|| Ok(Workload::for_this_machine()), Workload::load)?;
+        let mut settings = self.set.clone();
+        settings.extend(self.seconds.map(|seconds| format!("seconds={seconds}")));
+        settings.extend(self.seed.map(|seed| format!("seed={seed}")));
+        workload.with(&settings)
+    }
+}
+
+impl JobArgs {
+    fn run<T>(&self, work: impl FnOnce(Job<'_>) -> Result<T>) -> Result<T> {
+        let (program, workload) = (&std::env::current_exe()?, &self.workload.load()?);
+        work(Job { program, workload, pool_file: &self.pool, record_file: &self.record })
+    }
+}
+
+fn print(report: &Report, json: bool) -> Result<()> {
+    println!("{}", if json { serde_json::to_string(report)? } else { report.to_string() });
+    ensure!(report.verdict.is_clean(), "promises were broken");
+    Ok(())
+}
+
+/// Draws on standard error if that is a terminal, and is wiped when dropped.
+fn progress_bar() -> impl FnMut(Progress) {
+    let style = ProgressStyle::with_template("{msg:<11} [{bar:40}] {percent:>3}% {elapsed:>4}")
+        .expect("it is valid");
+    let bar = ProgressBar::new(1000)
+        .with_style(style.progress_chars("=> "))
+        .with_finish(ProgressFinish::AndClear);
+    move |Progress { phase, done }| {
+        bar.set_position((done * 1000.0) as u64);
+        bar.set_message(phase);
+    }
+}
