@@ -1,6 +1,7 @@
 //! Tests that need an RDMA device. `scripts/soft-roce` finds or emulates one, and runs them.
 
 mod cable;
+mod stopped;
 
 use std::net::{IpAddr, Ipv4Addr};
 
