@@ -1,23 +1,30 @@
-//! The refill policy of the plain ring: take a batch for each waiting worker, and give every
-//! returned page at once.
+//! The refill policy: how many pages to take, and which to give. It only does arithmetic.
+//!
+//! The reserve follows the client's recent demand, and is refilled ahead of need so that workers
+//! do not wait. Returns wait in the outbox until they fill a batch or have lingered. When the ring
+//! runs low, both shrink to what is about to be used, so that no page idles here while another
+//! client goes without.
 
 use std::time::Duration;
 
 use super::Tally;
 use crate::Instant;
 use crate::layout::{Geometry, MOVES_MAX};
+use crate::timing::LINGER_MAX;
 
-/// How long a worker has to pick up the pages that were taken for it.
-const GRACE: Duration = Duration::from_millis(20);
+/// While the ring is low, a return lingers no longer than this, and the reserve is reviewed this
+/// often.
+const HASTE: Duration = Duration::from_millis(20);
 
-/// How much a client keeps at hand. So far, nothing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// How much a client keeps at hand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Policy {
-    /// How much recent demand the reserve holds. Only zero is supported.
+    /// The reserve holds about as many pages as workers grabbed in this much time. It should be
+    /// longer than a refill ever takes. With zero, a batch is taken only for a waiting worker.
     pub reserve: Duration,
-    /// How long a returned page may wait for its batch to fill. Only zero is supported.
+    /// How long a returned page may wait for its batch to fill; at most 400 ms.
     pub linger: Duration,
-    /// Whether returned pages may be grabbed again without going through the ring. Not supported.
+    /// Whether returned pages may refill the reserve without going through the ring.
     pub reuse: bool,
 }
 
@@ -28,7 +35,20 @@ impl Policy {
 
     /// Says which field is out of range, if one is.
     pub fn check(&self) -> Result<(), String> {
-        (*self == Policy::PLAIN).then_some(()).ok_or("only the plain policy is supported".into())
+        if self.linger > LINGER_MAX {
+            return Err(format!("linger is {:?}; choose at most {LINGER_MAX:?}", self.linger));
+        }
+        Ok(())
+    }
+}
+
+impl Default for Policy {
+    fn default() -> Policy {
+        Policy {
+            reserve: Duration::from_millis(60),
+            linger: Duration::from_millis(250),
+            reuse: false,
+        }
     }
 }
 
@@ -38,7 +58,6 @@ pub(super) struct RingView {
     /// About how many batches its ring has.
     pub depth: usize,
     /// About how many clients share it.
-    #[expect(dead_code, reason = "the plain policy has no shares")]
     pub clients: usize,
 }
 
@@ -60,13 +79,19 @@ pub(super) struct Plan {
 }
 
 pub(super) struct Planner {
-    batch: usize,
+    policy: Policy,
+    geometry: Geometry,
+    /// Pages handed out lately: each one fades over `policy.reserve`.
+    demand: f64,
+    handed_out: u64,
+    planned_at: Instant,
     restocked_at: Instant,
 }
 
 impl Planner {
-    pub fn new(_: Policy, geometry: Geometry, now: Instant, _: &Tally) -> Planner {
-        Planner { batch: geometry.batch as usize, restocked_at: now }
+    pub fn new(policy: Policy, geometry: Geometry, now: Instant, tally: &Tally) -> Planner {
+        let handed_out = tally.handed_out;
+        Planner { policy, geometry, demand: 0.0, handed_out, planned_at: now, restocked_at: now }
     }
 
     /// Hears that pages have arrived. Workers get a moment to use them before any are shed.
@@ -74,16 +99,67 @@ impl Planner {
         self.restocked_at = now;
     }
 
-    pub fn plan(&mut self, now: Instant, tally: &Tally, _: RingView) -> Plan {
-        let missing = tally.wanted.saturating_sub(tally.reserve);
-        let unwanted = tally.reserve.saturating_sub(tally.wanted);
-        Plan {
-            takes: missing.div_ceil(self.batch).min(MOVES_MAX).min(tally.room / self.batch),
-            give: tally.outbox.min(MOVES_MAX * self.batch),
-            shed: if now >= self.restocked_at + GRACE { unwanted } else { 0 },
-            refill_below: 0,
-            give_at: 1,
-            review_at: if unwanted > 0 { now + GRACE } else { Instant::NEVER },
+    pub fn plan(&mut self, now: Instant, tally: &Tally, ring: RingView) -> Plan {
+        let batch = self.geometry.batch as usize;
+        let low = ring.depth < self.geometry.lanes as usize;
+        let demand = self.follow_demand(now, tally);
+        let target = demand.max(self.idle_share(ring)).min((tally.reserve + tally.room) / 2);
+        let refill_below = target - target / 4;
+
+        let linger = if low { self.policy.linger.min(HASTE) } else { self.policy.linger };
+        // A waiting worker may be waiting for these very pages.
+        let overdue =
+            tally.flushing || low && tally.wanted > 0 || now >= tally.outbox_since + linger;
+        let must_give = tally.outbox >= batch || tally.outbox > 0 && overdue;
+        let must_take = tally.reserve < refill_below.max(tally.wanted);
+
+        // A take and a give share their round trips, so one is a good moment for the other.
+        let give = if overdue || must_take && !self.geometry.is_short(tally.outbox) {
+            tally.outbox
+        } else {
+            tally.outbox - tally.outbox % batch
+        };
+        let missing = (target + tally.wanted).saturating_sub(tally.reserve);
+        let takes = if must_take || must_give { missing.div_ceil(batch) } else { 0 };
+
+        let keep = tally.wanted + 2 * target + if low { 0 } else { batch };
+        let idle = tally.reserve > keep && now >= self.restocked_at + HASTE;
+        let mut review_at = Instant::NEVER;
+        if tally.outbox > 0 {
+            review_at = tally.outbox_since + linger;
         }
+        if tally.reserve > 0 && low {
+            review_at = review_at.min(now + HASTE);
+        }
+        Plan {
+            takes: takes.min(MOVES_MAX).min(tally.room / batch),
+            give: give.min(MOVES_MAX * batch),
+            shed: if idle { tally.reserve - tally.wanted - target } else { 0 },
+            refill_below,
+            give_at: if linger <= HASTE && tally.outbox == 0 { 1 } else { batch },
+            review_at,
+        }
+    }
+
+    /// About how many pages workers grab in `policy.reserve`.
+    fn follow_demand(&mut self, now: Instant, tally: &Tally) -> usize {
+        let grabbed = (tally.handed_out - self.handed_out) as f64;
+        let faded = (now - self.planned_at).div_duration_f64(self.policy.reserve);
+        (self.handed_out, self.planned_at) = (tally.handed_out, now);
+        if self.policy.reserve.is_zero() {
+            return 0;
+        }
+        self.demand = self.demand * (1.0 - faded).max(0.0) + grabbed / faded.max(1.0);
+        self.demand as usize
+    }
+
+    /// What even an idle client keeps, so that a burst does not start cold: its share of a
+    /// hundredth of the server, or of a quarter of the free pages if that is less.
+    fn idle_share(&self, ring: RingView) -> usize {
+        let (pages, batch) = (self.geometry.pages as usize, self.geometry.batch as usize);
+        let share = (pages / 100).min(ring.depth * batch / 4) / ring.clients.max(1);
+        // Pages come by the batch, so a small share would be overdrawn many times over.
+        let none = self.policy.reserve.is_zero() || self.geometry.is_short(share);
+        if none { 0 } else { share.min(4 * batch) }
     }
 }
