@@ -116,6 +116,8 @@ impl Fleet {
         check_interrupt()?;
         let mut command = Command::new(&self.program);
         command.arg(SUBCOMMAND).stdin(Stdio::piped()).stdout(Stdio::null());
+        // Hundreds of clients that warn of faults which we caused would bury the report.
+        command.env("KEELRING_LOG", std::env::var_os("KEELRING_LOG").unwrap_or("error".into()));
         let mut member =
             Member { role, process: Process::spawn(command)?, owes: 0, is_leaving: false };
         let start = self.start.filter(|_| role != Role::Drain);

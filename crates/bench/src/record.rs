@@ -32,6 +32,19 @@ impl Record {
         }
         self.lateness.add(&other.lateness);
     }
+
+    /// Moves it to a clock that reads `offset` more.
+    pub(crate) fn shift(&mut self, offset: f64) {
+        let events = self.history.events.iter_mut().map(|event| &mut event.span);
+        let faults = self
+            .history
+            .faults
+            .iter_mut()
+            .flat_map(|fault| std::iter::once(&mut fault.possible).chain(&mut fault.certain));
+        for span in events.chain(faults).chain(self.marks.iter_mut().map(|mark| &mut mark.span)) {
+            *span = span.shifted(offset);
+        }
+    }
 }
 
 /// One fault, as the report shows it.

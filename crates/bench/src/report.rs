@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use keelring_check::{Blow, ClientId, Verdict, judge};
+use keelring_check::{Blow, ClientId, History, Verdict, judge};
 use serde::{Deserialize, Serialize};
 
 use crate::Workload;
@@ -74,6 +74,9 @@ pub struct Report {
     pub grab_ns_distribution: Distribution,
     /// The workload, with every default filled in.
     pub workload: Workload,
+    /// What was judged, in measured seconds.
+    #[serde(skip)]
+    pub history: History,
 }
 
 /// Microseconds, each rounded up by at most 6%.
@@ -115,13 +118,8 @@ pub struct Second {
 }
 
 impl Report {
-    /// Measures and judges a record whose measured seconds begin at `start`.
-    pub(crate) fn new(
-        workload: &Workload,
-        mut record: Record,
-        start: f64,
-        server_cpu_s: Option<f64>,
-    ) -> Self {
+    /// Measures and judges a record whose measured seconds begin at zero.
+    pub(crate) fn new(workload: &Workload, mut record: Record, server_cpu_s: Option<f64>) -> Self {
         record.history.late_writes = !workload.pool.keep_alive;
         record.ticks.sort_by_key(|tick| (tick.client, tick.second));
         let (ticks, seconds) = (&record.ticks, f64::from(workload.seconds));
@@ -142,19 +140,12 @@ impl Report {
         let mut faults = BTreeMap::new();
         record.marks.iter().for_each(|mark| *faults.entry(mark.kind.clone()).or_default() += 1);
         let mut marks = record.marks.clone();
-        marks.iter_mut().for_each(|mark| mark.span = mark.span.shifted(-start));
+
         marks.sort_by(|a, b| a.span.from.total_cmp(&b.span.from));
         let Calls { scheduled, slow, refused, dropped, .. } = of_spared;
         let calls =
             [("scheduled", scheduled), ("slow", slow), ("refused", refused), ("dropped", dropped)];
         let geometry = workload.pool.geometry();
-        let mut verdict = judge(&record.history);
-        if start != 0.0 && !verdict.findings.is_empty() {
-            verdict
-                .findings
-                .iter_mut()
-                .for_each(|(_, text)| *text += &format!(" (the load began at {start:.3} s)"));
-        }
         Self {
             clients: workload.clients.count,
             threads_per_client: workload.clients.threads,
@@ -184,12 +175,13 @@ impl Report {
             reserve_share_max: worst(|second| second.reserve_share),
             metadata_share: geometry.metadata_len() as f64 / geometry.region_len() as f64,
             faults,
-            verdict,
+            verdict: judge(&record.history),
             clock_error_s: record.history.clock_error,
             series,
             marks,
             grab_ns_distribution: grabs,
             workload: workload.clone(),
+            history: record.history,
         }
     }
 }

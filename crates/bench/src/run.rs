@@ -73,7 +73,8 @@ pub fn run(
     cluster.check()?;
 
     let server_cpu_s = cpu_at_end.zip(cpu_at_start).map(|(end, start)| end - start);
-    Ok(Report::new(workload, std::mem::take(&mut fleet.record), start, server_cpu_s))
+    fleet.record.shift(-start);
+    Ok(Report::new(workload, std::mem::take(&mut fleet.record), server_cpu_s))
 }
 
 /// Every agent that a workload begins with.

@@ -1,8 +1,9 @@
 //! `keelring bench`: runs a workload, on this machine or as one of many.
 
+use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use keelring_bench::machines::{self, Declared, Job, Share};
 use keelring_bench::{Progress, Report, Workload, catch_interrupts};
@@ -14,9 +15,8 @@ pub struct Args {
     many_machines: Option<ManyMachines>,
     #[command(flatten)]
     workload: WorkloadArgs,
-    /// Print the report as one JSON object
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    output: Output,
 }
 
 #[derive(clap::Subcommand)]
@@ -45,9 +45,8 @@ enum ManyMachines {
         /// A file that declares the faults that were caused from outside
         #[arg(long, value_name = "FILE")]
         faults: Option<PathBuf>,
-        /// Print the report as one JSON object
-        #[arg(long)]
-        json: bool,
+        #[command(flatten)]
+        output: Output,
     },
 }
 
@@ -79,6 +78,16 @@ struct JobArgs {
     record: PathBuf,
 }
 
+#[derive(clap::Args)]
+struct Output {
+    /// Print the report as one JSON object
+    #[arg(long)]
+    json: bool,
+    /// Also write what clients saw, and the faults, as JSON
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+}
+
 pub fn run(args: Args) -> Result<()> {
     catch_interrupts()?;
     match args.many_machines {
@@ -88,7 +97,7 @@ pub fn run(args: Args) -> Result<()> {
                 &args.workload.load()?,
                 &mut progress_bar(),
             )?;
-            print(&report, args.json)
+            args.output.print(&report)
         }
         Some(ManyMachines::Share { job, machine, machines, start_at }) => job.run(|job| {
             machines::share(job, Share { machine, machines, start_at }, &mut progress_bar())
@@ -99,9 +108,9 @@ pub fn run(args: Args) -> Result<()> {
             println!("every page turned up");
             Ok(())
         }
-        Some(ManyMachines::Merge { records, faults, json }) => {
+        Some(ManyMachines::Merge { records, faults, output }) => {
             let declared = faults.as_deref().map(Declared::load).transpose()?.unwrap_or_default();
-            print(&machines::merge(&records, &declared)?, json)
+            output.print(&machines::merge(&records, &declared)?)
         }
     }
 }
@@ -126,10 +135,17 @@ impl JobArgs {
     }
 }
 
-fn print(report: &Report, json: bool) -> Result<()> {
-    println!("{}", if json { serde_json::to_string(report)? } else { report.to_string() });
-    ensure!(report.verdict.is_clean(), "promises were broken");
-    Ok(())
+impl Output {
+    fn print(&self, report: &Report) -> Result<()> {
+        let text = if self.json { serde_json::to_string(report)? } else { report.to_string() };
+        writeln!(std::io::stdout(), "{text}")?;
+        if let Some(path) = &self.history {
+            std::fs::write(path, serde_json::to_vec(&report.history)?)
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        ensure!(report.verdict.is_clean(), "promises were broken");
+        Ok(())
+    }
 }
 
 /// Draws on standard error if that is a terminal, and is wiped when dropped.

@@ -43,7 +43,7 @@ pub fn merge(record_files: &[PathBuf], declared: &Declared) -> Result<Report> {
         shift(&mut drain, AGES * 2.0);
         merged.add(DRAIN_MACHINE, drain);
     }
-    Ok(Report::new(&workload, merged.record, 0.0, None))
+    Ok(Report::new(&workload, merged.record, None))
 }
 
 fn read_all(record_files: &[PathBuf]) -> Result<(Header, BTreeMap<u32, Part>)> {
@@ -96,18 +96,10 @@ fn align(parts: &mut BTreeMap<u32, Part>) -> f64 {
 }
 
 fn shift(part: &mut Part, offset: f64) {
-    let Part { record: Record { history, marks, .. }, sightings, written_at, .. } = part;
-    let events = history.events.iter_mut().map(|event| &mut event.span);
-    let faults = history
-        .faults
-        .iter_mut()
-        .flat_map(|fault| std::iter::once(&mut fault.possible).chain(&mut fault.certain));
-    let marks = marks.iter_mut().map(|mark| &mut mark.span);
-    let silences = sightings.silences.iter_mut().map(|(_, span)| span);
-    for span in events.chain(faults).chain(marks).chain(silences).chain(&mut sightings.freezes) {
-        *span = span.shifted(offset);
-    }
-    *written_at += offset;
+    let silences = part.sightings.silences.iter_mut().map(|(_, span)| span);
+    silences.chain(&mut part.sightings.freezes).for_each(|span| *span = span.shifted(offset));
+    part.record.shift(offset);
+    part.written_at += offset;
 }
 
 struct Merged<'a> {
