@@ -12,6 +12,9 @@ use crate::leases::Leases;
 use crate::terms::{IDLE, LEASE, OUTAGE, PAUSE, RECLAIM, RETURN};
 use crate::{Blow, ClientId, Event, Fault, History, Seen, Span, Verdict, Violation};
 
+/// A drought is on record up to a refusal, and the grab that ended it can be this much later.
+const DROUGHT_TAIL: f64 = 0.4;
+
 pub(crate) fn judge(
     history: &History,
     custody: &[Event],
@@ -26,7 +29,10 @@ pub(crate) fn judge(
         if !witnesses.empties.is_empty() {
             verdict.checked(Violation::FalseEmpty);
         }
-        if witnesses.dry.iter().any(|dry| dry.contains(absence)) {
+        let began_dry = |dry: &Span| {
+            dry.contains(Span::at(absence.from)) && absence.to <= dry.to + DROUGHT_TAIL
+        };
+        if witnesses.dry.iter().any(began_dry) {
             verdict.checked(Violation::LateReturn);
             raise(&mut verdict.return_s_max, absence.seconds());
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use keelring::{Busy, Error};
-use keelring_check::{Seen, Span};
+use keelring_check::{Seen, Span, terms};
 
 use super::contents::Contents;
 use super::custody::Custody;
@@ -16,8 +16,8 @@ use super::recorder::Notes;
 use super::{Allocator, Site};
 
 const GRAB_PAGES: usize = 4096;
-const DEADLINE: Duration = Duration::from_millis(25);
-/// The pool stays dry for as long as refusals are no further apart than this.
+const DEADLINE: Duration = Duration::from_millis(5);
+/// The pool is dry once it has shown no stock for this long, and while refusals come this often.
 const REFUSAL_GAP_S_MAX: f64 = 0.25;
 /// How often a drought is reported while it lasts.
 const REPORT_S: f64 = 0.1;
@@ -74,7 +74,7 @@ fn hunger<A: Allocator>(
     let clock = site.agent.clock();
     let (mut custody, mut notes, mut pages) =
         (Custody::new(site.registry), Notes::default(), Vec::new());
-    let mut fed = clock.now();
+    let mut stocked = clock.now();
     // The part of the drought that has not been reported. It ends with the last refusal.
     let mut drought: Option<Span> = None;
     while goes_on() {
@@ -84,14 +84,20 @@ fn hunger<A: Allocator>(
         drought = drought.filter(|drought| now - drought.to < REFUSAL_GAP_S_MAX);
         match result {
             Ok((call, _)) => {
-                fed = now;
                 custody.claim::<A>(&pages, call.from, &mut notes);
+                // A page that was returned a moment ago shows that we keep up. Any other shows a stock.
+                let is_old = |(span, seen): &(Span, Seen)| {
+                    matches!(seen, Seen::Unheld(_)) && span.seconds() > terms::RETURN
+                };
+                if site.agent.assignment.partial_table || notes.seen.iter().any(is_old) {
+                    (stocked, drought) = (now, None);
+                }
                 keep(&mut pages, call.from, &mut notes);
             }
             Err(error) => {
                 // One Busy may only mean that a refill was slow, so it cannot begin a drought.
-                let is_starved =
-                    now - fed > REFUSAL_GAP_S_MAX && matches!(error, Error::Busy(Busy::Contention));
+                let is_starved = now - stocked > REFUSAL_GAP_S_MAX
+                    && matches!(error, Error::Busy(Busy::Contention));
                 if drought.is_some() || is_starved || matches!(error, Error::Empty) {
                     let dry = Span::new(drought.map_or(now, |drought| drought.from), now);
                     drought = Some(dry);

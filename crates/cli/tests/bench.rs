@@ -1,0 +1,230 @@
+//! `keelring bench` itself: its report, its clean-up, and its judging of many machines' records.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant, SystemTime};
+
+use keelring::admin::{self, Format};
+use keelring_bench::{Cluster, Process, Workload};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const KEELRING: &str = env!("CARGO_BIN_EXE_keelring");
+
+const SMALL: &str = "
+    seconds = 3
+    warm_up_s = 0.5
+    pool = { servers = 2, pages_per_server = 20_000 }
+    clients = { count = 4, threads = 2 }
+    load = { pages_per_s = 10_000, run = 32, sizes = { 1 = 9, 4 = 1 }, confirmed_share = 0.05 }
+    data = { token_share = 0.02, bulk_share = 0.02, bulk_pages = 4 }
+";
+
+/// A directory with a workload in it.
+struct Desk(TempDir);
+
+impl Desk {
+    fn new(more: &str) -> Self {
+        let desk = Self(TempDir::new().unwrap());
+        fs::write(desk.0.path().join("small.toml"), format!("{SMALL}{more}")).unwrap();
+        desk
+    }
+
+    fn bench(&self, args: &str) -> Command {
+        let mut command = Command::new(KEELRING);
+        command.current_dir(self.0.path()).arg("bench").args(args.split_whitespace());
+        command
+    }
+
+    /// The report, and whether the command succeeded.
+    fn report(&self, args: &str) -> (Value, bool) {
+        let output = self.bench(args).arg("--json").stderr(Stdio::inherit()).output().unwrap();
+        (serde_json::from_slice(&output.stdout).unwrap(), output.status.success())
+    }
+
+    /// Starts one share for each pool file.
+    fn shares(&self, pool_files: [&Path; 2]) -> [Process; 2] {
+        let start_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 4;
+        [0, 1].map(|machine| {
+            let share = format!("--machine {machine} --machines 2 --start-at {start_at}");
+            let mut command =
+                self.bench(&format!("share small.toml {share} --record {machine}.gz"));
+            command.arg("--pool").arg(pool_files[machine]);
+            Process::spawn(command).unwrap()
+        })
+    }
+
+    fn drain(&self, cluster: &Cluster) {
+        let mut drain = self.bench("drain small.toml --record drain.gz");
+        assert!(drain.arg("--pool").arg(cluster.pool_file()).status().unwrap().success());
+    }
+}
+
+fn cluster() -> Cluster {
+    Cluster::start(Path::new(KEELRING), &Workload::parse(SMALL).unwrap().pool, 1).unwrap()
+}
+
+fn finish(mut share: Process) {
+    assert!(share.child().wait().unwrap().success());
+}
+
+#[track_caller]
+fn assert_checked(report: &Value, kinds: &str) {
+    for kind in kinds.split(' ') {
+        assert_eq!(report["violations"][kind], 0, "{kind}: {}", report["findings"]);
+    }
+}
+
+fn eventually<T>(mut look: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = look() {
+            return found;
+        }
+        assert!(began.elapsed() < Duration::from_secs(60), "it did not happen in a minute");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn a_run_reports_its_load_and_says_what_it_could_not_check() {
+    let (report, is_clean) = Desk::new("").report("small.toml --seconds 2 --seed 7");
+    assert!(is_clean, "{}", report["findings"]);
+    assert_checked(&report, "double_hold corrupt lost evicted wrong_page hung");
+    for unmeasured in ["/violations/late_reclaim", "/violations/guessed", "/reclaim_s_max"] {
+        assert_eq!(report.pointer(unmeasured), Some(&Value::Null));
+    }
+    let shape =
+        ["clients", "threads_per_client", "pages", "seconds", "faults"].map(|key| &report[key]);
+    assert_eq!(json!(shape), json!([4, 2, 40_000, 2, {}]));
+    for measured in
+        ["/grabs_per_s", "/returns_per_s", "/grab_us/p9999", "/atomics_per_page", "/held_share_min"]
+    {
+        assert!(report.pointer(measured).unwrap().as_f64().unwrap() > 0.0, "{measured}");
+    }
+}
+
+#[test]
+fn scheduled_faults_strike_and_are_counted() {
+    let faults = "fault = [
+        { kind = 'kill', at_s = 0.1, for_s = 0.5, step = 'give.claim' },
+        { kind = 'pause', at_s = 0.1, for_s = 1, target = 'warden' },
+        { kind = 'kill', at_s = 1, for_s = 0.5, target = 'server', server = 0 },
+        { kind = 'cut', at_s = 0.5, for_s = 2, target = 'server', server = 1 },
+    ]";
+    let (report, is_clean) = Desk::new(faults).report("small.toml --seconds 5");
+    assert!(is_clean, "{}", report["findings"]);
+    assert_checked(&report, "double_hold corrupt lost guessed");
+    let faults =
+        json!({ "client_kill_aimed": 1, "warden_pause": 1, "server_kill": 1, "server_cut": 1 });
+    assert_eq!(report["faults"], faults);
+}
+
+#[test]
+fn a_bad_workload_is_refused_with_the_key_at_fault() {
+    let output = Desk::new("").bench("small.toml --set pool.lane=2").output().unwrap();
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("unknown field `lane`"));
+}
+
+#[test]
+fn nothing_is_left_behind_however_it_ends() {
+    for signal in [Signal::INT, Signal::KILL] {
+        let desk = Desk::new("");
+        let mut bench = Process::spawn(desk.bench("small.toml --seconds 600")).unwrap();
+        let pid = Pid::from_child(bench.child());
+        // Two memory nodes, four clients, a warden, and the janitors of two directories.
+        let children = eventually(|| Some(children_of(pid)).filter(|children| children.len() == 9));
+        let arguments =
+            |child: &PathBuf| fs::read_to_string(child.join("cmdline")).unwrap_or_default();
+        let all_arguments: String = children.iter().map(arguments).collect();
+        let is_scratch =
+            |path: &&Path| path.is_dir() && path.to_string_lossy().contains("/keelring-");
+        let dirs: Vec<&Path> =
+            all_arguments.split('\0').map(Path::new).filter(is_scratch).collect();
+        assert_eq!(dirs.len(), 2);
+
+        kill_process(pid, signal).unwrap();
+        assert!(!bench.child().wait().unwrap().success());
+        // A process that has ended has no arguments, even before it is reaped.
+        eventually(|| children.iter().all(|child| arguments(child).is_empty()).then_some(()));
+        assert!(dirs.iter().all(|dir| !dir.exists()));
+    }
+}
+
+/// Their directories in /proc.
+fn children_of(parent: Pid) -> Vec<PathBuf> {
+    let line = format!("\nPPid:\t{}\n", parent.as_raw_nonzero());
+    let is_child = |dir: &PathBuf| {
+        fs::read_to_string(dir.join("status")).is_ok_and(|status| status.contains(&line))
+    };
+    fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path()).filter(is_child).collect()
+}
+
+#[test]
+fn the_records_of_two_machines_are_judged_as_one() {
+    let (desk, cluster) = (Desk::new(""), cluster());
+    desk.shares([&cluster.pool_file(); 2].map(PathBuf::as_path)).into_iter().for_each(finish);
+    desk.drain(&cluster);
+    let (report, is_clean) = desk.report("merge 0.gz 1.gz drain.gz");
+    assert!(is_clean, "{}", report["findings"]);
+    assert_checked(&report, "double_hold corrupt lost evicted");
+    assert!((1e-9..1.0).contains(&report["clock_error_s"].as_f64().unwrap()));
+
+    let (partial, is_clean) = desk.report("merge 1.gz");
+    assert!(is_clean, "{}", partial["findings"]);
+    assert_eq!(partial["faults"]["record_missing"], 1);
+    assert_eq!(partial["violations"]["lost"], Value::Null);
+    assert!(partial["grabs_per_s"].as_f64() < report["grabs_per_s"].as_f64());
+}
+
+#[test]
+fn a_machine_that_dies_leaves_a_record_and_loses_no_page() {
+    let (desk, cluster) = (Desk::new(""), cluster());
+    let [survivor, victim] = desk.shares([&cluster.pool_file(); 2].map(PathBuf::as_path));
+    let has_worked =
+        || fs::metadata(desk.0.path().join("1.gz")).is_ok_and(|record| record.len() > 5000);
+    eventually(|| has_worked().then_some(()));
+    drop(victim);
+    finish(survivor);
+    desk.drain(&cluster);
+    let (report, is_clean) = desk.report("merge 0.gz 1.gz drain.gz");
+    assert!(is_clean, "{}", report["findings"]);
+    assert_checked(&report, "double_hold lost");
+    assert_eq!(report["faults"]["machine_kill_inferred"], 1);
+}
+
+/// The second machine is given a twin of server 1, which hands out the same ids. Each machine's
+/// own table is then in order, and only the merged holds can show that pages were held twice.
+#[test]
+fn a_double_hold_between_machines_is_caught() {
+    let (desk, cluster) = (Desk::new(""), cluster());
+    let geometry = Workload::parse(SMALL).unwrap().pool.geometry();
+    let mut twin = Command::new(KEELRING);
+    twin.args([
+        "memnode",
+        "--server=1",
+        "--listen=127.0.0.1:0",
+        "--size",
+        &geometry.region_len().to_string(),
+    ]);
+    twin.arg("--pool").arg(cluster.pool_file()).arg("--region").arg(desk.0.path().join("twin"));
+    twin.stdout(Stdio::piped());
+    let mut twin = Process::spawn(twin).unwrap();
+    let listening =
+        BufReader::new(twin.child().stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    let mut pool = cluster.pool().clone();
+    pool.servers[1] = listening.rsplit(' ').next().unwrap().into();
+    admin::format(&pool, 1, &Format { geometry, shuffle: Some(9), force: true }).unwrap();
+    let twin_file = desk.0.path().join("twin.toml");
+    pool.save(&twin_file).unwrap();
+
+    desk.shares([&cluster.pool_file(), &twin_file]).into_iter().for_each(finish);
+    assert!(desk.report("merge 0.gz").1 && desk.report("merge 1.gz").1);
+    let (report, is_clean) = desk.report("merge 0.gz 1.gz");
+    assert!(!is_clean);
+    assert!(report["violations"]["double_hold"].as_u64() > Some(0));
+}
