@@ -9,8 +9,8 @@ use std::time::Duration;
 use keelring_protocol::{Fault, Unusable};
 
 use crate::page::Handle;
-use crate::shared::{Shared, Shelf};
-use crate::{Error, Options, PAGE_SIZE, Page, Pool, Result, Stats, background, clock};
+use crate::shared::Shared;
+use crate::{Error, LeaseId, Options, PAGE_SIZE, Page, Pool, Result, Stats, background, clock};
 
 /// A connection to a pool, for all the threads of a process. Dropping it closes it.
 ///
@@ -116,7 +116,8 @@ impl Client {
 
     /// Waits until every page that any thread dropped before this call is in the ring.
     pub fn flush(&self, deadline: Duration) -> Result<()> {
-        let leases: Vec<_> = self.shared.shelves.iter().map(Shelf::lease).collect();
+        let leases: Vec<_> =
+            (0..self.shared.shelves.len()).map(|server| self.shared.lease(server)).collect();
         self.shared.tell_loss()?;
         self.shared.flush(&leases, deadline)
     }
@@ -130,6 +131,11 @@ impl Client {
     /// of it may have happened.
     pub fn write_pages(&self, pages: &mut [Page], from: &[u8]) -> Result<()> {
         self.shared.write(pages, 0, PAGE_SIZE, from)
+    }
+
+    /// Whether the pages of a lease belong to this client, as far as it knows.
+    pub fn holds(&self, lease: LeaseId) -> bool {
+        self.shared.holds(lease)
     }
 
     /// What this client has done so far.

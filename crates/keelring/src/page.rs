@@ -30,6 +30,13 @@ impl LeaseId {
     pub fn server(self) -> usize {
         (self.0 >> 17) as usize % Pool::SERVERS_MAX
     }
+
+    /// Fails as a read of one of its pages would, with [`Error::LeaseLost`] or [`Error::Closed`].
+    /// That counts as being told of the loss.
+    #[inline]
+    pub fn check(self) -> Result<()> {
+        shared::client_of(self).as_ref().map_or(Err(Error::Closed), |shared| shared.check(self))
+    }
 }
 
 /// A page's name without its ownership: the lease in the high half and the index in the low.

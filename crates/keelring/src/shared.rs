@@ -1,16 +1,16 @@
 //! What a client's workers and its background thread share.
 
-use std::cell::RefCell;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex};
 
 use arc_swap::{ArcSwapOption, Guard};
 use crossbeam_utils::CachePadded;
 use keelring_protocol::{Instant, Supply};
-use thread_local::ThreadLocal;
 
-use crate::handoff::{Bell, ChuteEnd, ChuteTop, Reserve, Signal};
+use crate::handoff::{
+    Bell, ChuteEnd, ChuteTop, Flushes, Leases, PerThread, Reserve, Signal, chute,
+};
 use crate::stats::{Activity, Figure};
 use crate::worker::Transfer;
 use crate::{Error, LeaseId, Pool, Result, ServerStats, Stats, clock};
@@ -39,8 +39,7 @@ pub(crate) struct Shared {
     number: usize,
     first_serial: u32,
     pub shelves: Box<[Shelf]>,
-    /// Whether some shelf may have a lost lease that nobody has been told of.
-    pub untold: AtomicBool,
+    pub leases: Leases,
     pub closing: AtomicBool,
     /// Whether the background thread has ended.
     pub stopped: AtomicBool,
@@ -48,27 +47,27 @@ pub(crate) struct Shared {
     pub news: CachePadded<Signal>,
 
     /// Each worker's returns go down a chute of its own.
-    pub chute_tops: ThreadLocal<RefCell<ChuteTop<CHUNK_LEN>>>,
-    /// Only the background thread locks these.
-    pub chute_ends: ThreadLocal<Mutex<ChuteEnd<CHUNK_LEN>>>,
+    pub workers: PerThread<ChuteTop<CHUNK_LEN>, Tray>,
     /// About how many returns are in the chutes.
     pub in_chutes: CachePadded<AtomicUsize>,
     /// The worker that brings `in_chutes` to this rings the bell.
     pub gather_at: CachePadded<AtomicUsize>,
 
-    /// Each worker's transfer, until the background thread picks it up.
-    pub transfers: ThreadLocal<ArcSwapOption<Transfer>>,
+    /// Whether some tray may have a transfer.
     pub transfer_waiting: CachePadded<AtomicBool>,
     pub figures: CachePadded<Figures>,
+}
+
+/// Where the background thread finds what one worker has left for it.
+pub(crate) struct Tray {
+    /// Only the background thread locks this.
+    pub returns: Mutex<ChuteEnd<CHUNK_LEN>>,
+    pub transfer: ArcSwapOption<Transfer>,
 }
 
 /// One server's part.
 pub(crate) struct Shelf {
     pub reserve: Reserve,
-    lease: AtomicU32,
-    /// A lost lease that no caller has been told of, plus one; or zero. While there is one, no
-    /// grab from this server succeeds.
-    untold: AtomicU64,
     /// Workers may be given pages until this instant.
     reach: AtomicU64,
     supply: AtomicU64,
@@ -78,9 +77,7 @@ pub(crate) struct Shelf {
     pub wanted: CachePadded<AtomicUsize>,
     /// When a grab last gave up waiting for this server.
     pub refused_at: AtomicU64,
-    /// Flushes are numbered from one.
-    pub flushes_asked: AtomicU64,
-    pub flushes_done: AtomicU64,
+    pub flushes: Flushes,
     /// Whether the first session has begun or failed.
     pub tried: AtomicBool,
     pub activity: Arc<Activity>,
@@ -118,22 +115,20 @@ impl Shared {
         *next = number + 1;
 
         let first_serial = SERIALS[number].fetch_add(1, Relaxed).wrapping_add(1);
-        let shelf = |server| Shelf::new(LeaseId::new(number, server, first_serial));
+        let first_lease = |server| LeaseId::new(number, server, first_serial).0;
         let shared = Arc::new(Shared {
             pool: pool.clone(),
             number,
             first_serial,
-            shelves: (0..pool.servers.len()).map(shelf).collect(),
-            untold: AtomicBool::new(false),
+            shelves: pool.servers.iter().map(|_| Shelf::new()).collect(),
+            leases: Leases::new((0..pool.servers.len()).map(first_lease)),
             closing: AtomicBool::new(false),
             stopped: AtomicBool::new(false),
             bell: Bell::new().map_err(Error::io("make an eventfd"))?,
             news: CachePadded::default(),
-            chute_tops: ThreadLocal::new(),
-            chute_ends: ThreadLocal::new(),
+            workers: PerThread::new(),
             in_chutes: CachePadded::default(),
             gather_at: CachePadded::default(),
-            transfers: ThreadLocal::new(),
             transfer_waiting: CachePadded::default(),
             figures: CachePadded::default(),
         });
@@ -146,10 +141,27 @@ impl Shared {
         CLIENTS[self.number].store(None);
     }
 
+    /// Calls `work` with the calling thread's chute and tray.
+    #[inline]
+    pub fn as_worker<T>(&self, work: impl FnOnce(&mut ChuteTop<CHUNK_LEN>, &Tray) -> T) -> T {
+        let make = || {
+            let (top, end) = chute();
+            (top, Tray { returns: Mutex::new(end), transfer: ArcSwapOption::empty() })
+        };
+        self.workers.with(make, work)
+    }
+
+    /// The current lease on a server.
+    #[inline]
+    pub fn lease(&self, server: usize) -> LeaseId {
+        LeaseId(self.leases.current(server))
+    }
+
     /// Whether the pages of a lease are still this client's.
     #[inline]
     pub fn holds(&self, lease: LeaseId) -> bool {
-        self.shelves.get(lease.server()).is_some_and(|shelf| shelf.lease() == lease)
+        lease.server() < self.shelves.len()
+            && self.lease(lease.server()) == lease
             && !self.closing.load(Acquire)
     }
 
@@ -165,43 +177,27 @@ impl Shared {
         }
         let age = |serial: u32| serial.wrapping_sub(self.first_serial) & LeaseId::SERIAL_MASK;
         let ours = age(lease.0) <= age(SERIALS[self.number].load(Relaxed));
-        match self.shelves.get(lease.server()) {
-            Some(shelf) if ours && !self.closing.load(Acquire) => {
-                _ = shelf.untold.compare_exchange(u64::from(lease.0) + 1, 0, SeqCst, Relaxed);
-                Err(Error::LeaseLost { server: lease.server(), lease })
-            }
-            _ => Err(Error::Closed),
+        if !ours || lease.server() >= self.shelves.len() || self.closing.load(Acquire) {
+            return Err(Error::Closed);
         }
+        self.leases.tell(lease.server(), lease.0);
+        Err(Error::LeaseLost { server: lease.server(), lease })
     }
 
     /// Starts a server's next lease, and leaves word of the lost one.
     pub fn lose_lease(&self, server: usize) {
-        let shelf = &self.shelves[server];
-        // If the loss before is still untold, this lease never had a page handed out.
-        _ = shelf.untold.compare_exchange(0, u64::from(shelf.lease().0) + 1, SeqCst, Relaxed);
         let serial = SERIALS[self.number].fetch_add(1, Relaxed).wrapping_add(1);
-        shelf.lease.store(LeaseId::new(self.number, server, serial).0, SeqCst);
-        self.untold.store(true, SeqCst);
+        self.leases.lose(server, LeaseId::new(self.number, server, serial).0);
         self.figures.leases_lost.add(1);
     }
 
     /// Fails, once for each, if a lease has been lost.
     #[inline]
     pub fn tell_loss(&self) -> Result<()> {
-        if self.untold.load(Acquire) { self.tell_loss_now() } else { Ok(()) }
-    }
-
-    #[cold]
-    fn tell_loss_now(&self) -> Result<()> {
-        let loss = |shelf: &Shelf| shelf.untold.swap(0, SeqCst).checked_sub(1);
-        if let Some(lease) = self.shelves.iter().find_map(loss).map(|lease| LeaseId(lease as u32)) {
-            return Err(Error::LeaseLost { server: lease.server(), lease });
+        match self.leases.tell_any().map(LeaseId) {
+            Some(lease) => Err(Error::LeaseLost { server: lease.server(), lease }),
+            None => Ok(()),
         }
-        self.untold.store(false, SeqCst);
-        if self.shelves.iter().any(Shelf::has_untold_loss) {
-            self.untold.store(true, SeqCst);
-        }
-        Ok(())
     }
 
     /// The servers that are out of reach, of those that `matter`.
@@ -243,34 +239,21 @@ impl Shared {
 }
 
 impl Shelf {
-    fn new(lease: LeaseId) -> Shelf {
+    fn new() -> Shelf {
         Shelf {
             reserve: Reserve::new(RESERVE_LEN),
-            lease: AtomicU32::new(lease.0),
-            untold: AtomicU64::new(0),
             reach: AtomicU64::new(0),
             supply: AtomicU64::new(0),
             refill_below: AtomicUsize::new(0),
             wanted: CachePadded::default(),
             refused_at: AtomicU64::new(0),
-            flushes_asked: AtomicU64::new(0),
-            flushes_done: AtomicU64::new(0),
+            flushes: Flushes::default(),
             tried: AtomicBool::new(false),
             activity: Arc::default(),
             not_held: Figure::default(),
             unstocked: Figure::default(),
             outbox: Figure::default(),
         }
-    }
-
-    #[inline]
-    pub fn lease(&self) -> LeaseId {
-        LeaseId(self.lease.load(Acquire))
-    }
-
-    #[inline]
-    pub fn has_untold_loss(&self) -> bool {
-        self.untold.load(SeqCst) != 0
     }
 
     /// Pages that workers have ever taken from the reserve.

@@ -44,12 +44,14 @@ impl Desk for Clerk {
             self.office.gather();
         }
         let outbox = self.counter().outbox.borrow();
+        // A refused grab leaves word before it withdraws its wish, so in this order we see one.
+        let wanted = shelf.wanted.load(SeqCst);
         let refused = now - Instant(shelf.refused_at.load(Relaxed)) < REFUSAL_AGE;
         Tally {
             reserve: shelf.reserve.len(),
             room: shelf.reserve.room(),
             handed_out: shelf.handed_out(),
-            wanted: shelf.wanted.load(SeqCst).max(refused.into()),
+            wanted: wanted.max(refused.into()),
             outbox: outbox.pages.len(),
             outbox_since: outbox.since,
             flushing: !outbox.flushes.is_empty(),
@@ -63,7 +65,7 @@ impl Desk for Clerk {
     }
 
     fn stock(&self, pages: &[u32]) {
-        let (shelf, lease) = (self.shelf(), self.shelf().lease());
+        let (shelf, lease) = (self.shelf(), self.office.shared.lease(self.server));
         let fitted = shelf.reserve.push(pages.iter().map(|&index| Handle::new(lease, index).0));
         if fitted < pages.len() {
             self.counter().outbox.borrow_mut().pages.extend(&pages[fitted..]);

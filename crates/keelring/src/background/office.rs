@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 
 use keelring_protocol::{DataPath, Instant};
 use tokio::sync::Notify;
@@ -62,7 +62,7 @@ impl Office {
     /// Does whatever a worker may have rung for.
     pub fn answer(self: &Rc<Self>) {
         if self.shared.transfer_waiting.swap(false, Acquire) {
-            for transfer in self.shared.transfers.iter().filter_map(|mailbox| mailbox.swap(None)) {
+            for transfer in self.shared.workers.iter().filter_map(|tray| tray.transfer.swap(None)) {
                 tokio::task::spawn_local(transfer::run(self.clone(), transfer));
             }
         }
@@ -74,15 +74,16 @@ impl Office {
     pub fn gather(&self) {
         let (shared, now) = (&*self.shared, clock::now());
         // A flush covers what was returned before it was asked for, so read the requests first.
-        let mut books: Vec<_> = (shared.shelves.iter().zip(&self.counters))
-            .map(|(shelf, counter)| {
+        let mut books: Vec<_> = (self.counters.iter().enumerate())
+            .map(|(server, counter)| {
                 let outbox = counter.outbox.borrow_mut();
-                (shelf.lease(), shelf.flushes_asked.load(SeqCst), outbox.pages.len(), outbox)
+                let asked = shared.shelves[server].flushes.last_asked();
+                (shared.lease(server), asked, outbox.pages.len(), outbox)
             })
             .collect();
         shared.in_chutes.store(0, Relaxed);
-        for end in shared.chute_ends.iter() {
-            end.lock().expect("only this thread locks it").drain(|page| {
+        for tray in shared.workers.iter() {
+            tray.returns.lock().expect("only this thread locks it").drain(|page| {
                 let page = Handle(page);
                 if let Some((lease, .., outbox)) = books.get_mut(page.lease().server())
                     && *lease == page.lease()
@@ -112,7 +113,7 @@ impl Office {
         shelf.outbox.set(outbox.pages.len() as u64 + outbox.collected - outbox.delivered);
         let done = outbox.flushes.partition_point(|(_, end)| *end <= outbox.delivered);
         if let Some((flush, _)) = outbox.flushes.drain(..done).next_back() {
-            shelf.flushes_done.store(flush, Release);
+            shelf.flushes.finish(flush);
             self.shared.news.notify();
         }
     }

@@ -1,9 +1,9 @@
 //! An unbounded queue from one thread to one other. A push is two plain stores.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::{Arc, OnceLock};
 
-use super::sync::{AtomicU64, AtomicUsize};
+use super::sync::{AtomicU64, AtomicUsize, OnceLock};
 
 struct Chunk<const N: usize> {
     len: AtomicUsize,

@@ -6,15 +6,24 @@
 
 mod bell;
 mod chute;
+mod flushes;
+mod leases;
+mod per_thread;
 mod reserve;
 mod signal;
 
 pub(crate) use bell::Bell;
 pub(crate) use chute::{ChuteEnd, ChuteTop, chute};
+pub(crate) use flushes::Flushes;
+pub(crate) use leases::Leases;
+pub(crate) use per_thread::PerThread;
 pub(crate) use reserve::Reserve;
 pub(crate) use signal::Signal;
 
-/// The model checker compiles `chute` and `reserve` against its own versions of these.
+/// `tests/handoff` compiles our files against a model checker's versions of these.
 mod sync {
-    pub use std::sync::atomic::{AtomicU64, AtomicUsize};
+    pub use std::sync::OnceLock;
+    pub use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, fence};
+
+    pub use rustix::thread::futex;
 }

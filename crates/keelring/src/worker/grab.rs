@@ -9,7 +9,7 @@ use keelring_protocol::{Fault, Instant, Supply, Unusable};
 
 use crate::page::Handle;
 use crate::shared::{Shared, Shelf};
-use crate::{Busy, Error, Page, Pool, Result, clock};
+use crate::{Busy, Error, LeaseId, Page, Pool, Result, clock};
 
 /// A thread grabs about this many pages from one server before it turns to the next.
 const RUN: usize = 64;
@@ -34,7 +34,8 @@ impl Shared {
             return Ok(Page(Handle(one[0])));
         }
         let mut pages = Vec::with_capacity(1);
-        self.grab_cold(1, 1, now, deadline, &mut pages).map_err(|refusal| self.refuse(refusal))?;
+        self.grab_cold(1, 1, now, deadline, &mut pages, 0)
+            .map_err(|refusal| self.refuse(refusal))?;
         Ok(pages.pop().expect("a grab that succeeds has its least number of pages"))
     }
 
@@ -50,7 +51,7 @@ impl Shared {
         let (now, start) = (clock::now(), into.len());
         let got = self.pop_all(now, most, into);
         if got < least
-            && let Err(refusal) = self.grab_cold(least - got, most - got, now, deadline, into)
+            && let Err(refusal) = self.grab_cold(least, most, now, deadline, into, start)
         {
             let partial = into.len() > start;
             into.drain(start..).for_each(|page| self.put_back(Handle(page.into_raw())));
@@ -83,12 +84,17 @@ impl Shared {
             self.bell.ring();
         }
         // We may have stalled since the check above. The oldest page tells for all of them.
-        if count > 0 && (shelf.has_untold_loss() || Handle(out[0]).lease() != shelf.lease()) {
+        if count > 0 && !self.may_hand_out(Handle(out[0]).lease()) {
             out[..count].iter().for_each(|&page| self.put_back(Handle(page)));
             return 0;
         }
         TURN.set(TURN.get().wrapping_add(count));
         count
+    }
+
+    #[inline]
+    fn may_hand_out(&self, lease: LeaseId) -> bool {
+        self.leases.is_settled(lease.server(), lease.0)
     }
 
     /// Pops up to `most` pages from all the reserves.
@@ -107,7 +113,8 @@ impl Shared {
         got
     }
 
-    /// Waits for `least` more pages. On failure, those that came are left in `into`.
+    /// Waits until `into` has `least` pages after `start`. On failure, those that came are left
+    /// there.
     #[cold]
     fn grab_cold(
         &self,
@@ -116,14 +123,23 @@ impl Shared {
         began: Instant,
         deadline: Duration,
         into: &mut Vec<Page>,
+        start: usize,
     ) -> Result<()> {
         self.figures.cold_grabs.add(1);
         let mut wish = Wish { shared: self, asked: [0; _] };
-        let mut got = 0;
         loop {
             let (news, now) = (self.news.count(), clock::now());
             self.tell_loss()?;
-            got += self.pop_all(now, most - got, into);
+            self.pop_all(now, most - (into.len() - start), into);
+            if into.len() - start >= least {
+                // The first pages may have come long ago, and their server or lease gone since.
+                let stale = |page: &mut Page| {
+                    !self.shelves[page.server()].in_reach(now) || !self.may_hand_out(page.lease())
+                };
+                into.extract_if(start.., stale)
+                    .for_each(|page| self.put_back(Handle(page.into_raw())));
+            }
+            let got = into.len() - start;
             if got >= least {
                 return Ok(());
             }

@@ -1,11 +1,8 @@
 //! Returns: a push down the worker's own chute, and a flush to wait for them.
 
-use std::cell::RefCell;
-use std::sync::Mutex;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use crate::handoff::chute;
 use crate::page::Handle;
 use crate::shared::Shared;
 use crate::{Busy, Error, LeaseId, Result, clock};
@@ -17,15 +14,12 @@ impl Shared {
     /// The deferred return. The background thread drops pages whose lease is gone.
     #[inline]
     pub fn send_back(&self, page: Handle) {
-        let top = self.chute_tops.get_or(|| {
-            let (top, end) = chute();
-            self.chute_ends.get_or(|| Mutex::new(end));
-            RefCell::new(top)
-        });
-        let at_least = match top.borrow_mut().push(page.0) % COUNT_STEP {
+        let at_least = match self.as_worker(|chute, _| chute.push(page.0)) % COUNT_STEP {
             0 => self.in_chutes.fetch_add(COUNT_STEP, Relaxed) + COUNT_STEP,
             _ => 1,
         };
+        // Without a fence, we may miss a request to ring while it misses our page. The page then
+        // waits for the next renewal, which is cheaper than a fence in every return.
         if at_least >= self.gather_at.load(Relaxed)
             && self.gather_at.swap(usize::MAX, Relaxed) != usize::MAX
         {
@@ -43,15 +37,12 @@ impl Shared {
     /// Waits until every page of these leases that was returned before is in the ring.
     pub fn flush(&self, leases: &[LeaseId], deadline: Duration) -> Result<()> {
         let until = clock::now() + deadline;
-        let ask = |lease: &LeaseId| {
-            (lease.server(), self.shelves[lease.server()].flushes_asked.fetch_add(1, SeqCst) + 1)
-        };
+        let ask = |lease: &LeaseId| (lease.server(), self.shelves[lease.server()].flushes.ask());
         let mut waiting: Vec<(usize, u64)> = leases.iter().map(ask).collect();
         self.bell.ring();
         loop {
             let (news, now) = (self.news.count(), clock::now());
-            waiting
-                .retain(|&(server, flush)| self.shelves[server].flushes_done.load(Acquire) < flush);
+            waiting.retain(|&(server, flush)| !self.shelves[server].flushes.is_done(flush));
             // A lost lease also ends its flushes, so this check must come second.
             leases.iter().try_for_each(|&lease| self.check(lease))?;
             if waiting.is_empty() {

@@ -7,7 +7,6 @@ use std::sync::{Arc, Mutex};
 use std::thread::Thread;
 use std::time::Duration;
 
-use arc_swap::ArcSwapOption;
 use keelring_protocol::DataPath;
 
 use crate::shared::Shared;
@@ -112,12 +111,14 @@ impl Shared {
             done: false.into(),
             worker: std::thread::current(),
         });
-        self.transfers.get_or(ArcSwapOption::empty).store(Some(transfer.clone()));
-        self.transfer_waiting.store(true, Release);
-        self.bell.ring();
-        while !transfer.done.load(Acquire) && !self.stopped.load(Acquire) {
-            std::thread::park_timeout(NAP);
-        }
+        self.as_worker(|_, tray| {
+            tray.transfer.store(Some(transfer.clone()));
+            self.transfer_waiting.store(true, Release);
+            self.bell.ring();
+            while !transfer.done.load(Acquire) && !self.stopped.load(Acquire) {
+                std::thread::park_timeout(NAP);
+            }
+        });
         let mut outcome = transfer.outcome.lock().expect("nobody panics under this lock");
         std::mem::replace(&mut *outcome, Err(Error::Closed)).or_else(|error| {
             // A lost lease or a closed client is the better reason, if there is one.

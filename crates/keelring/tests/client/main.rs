@@ -2,6 +2,7 @@
 
 mod rig;
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -157,4 +158,34 @@ fn a_pool_that_cannot_be_used_says_why() {
     assert!(matches!(reason(&renamed), Unusable::Foreign { .. }));
     let _seated = rig.client();
     assert_eq!(reason(&rig.pool), Unusable::NoSeat(1));
+}
+
+#[test]
+fn a_page_may_be_dropped_while_its_thread_exits() {
+    thread_local!(static CACHE: RefCell<Vec<Page>> = const { RefCell::new(Vec::new()) });
+    let rig = Rig::new(1, small(100));
+    let client = rig.client();
+    // The cache is used first, so it is destroyed after the library's own thread-locals.
+    let work = || {
+        CACHE.with_borrow_mut(|cache| cache.push(client.grab().unwrap()));
+        drop(client.grab().unwrap());
+    };
+    std::thread::scope(|scope| scope.spawn(work).join().unwrap());
+    client.flush(PATIENCE).unwrap();
+    assert_eq!(client.stats().returned, 2);
+}
+
+#[test]
+fn a_slow_grab_leaves_out_the_pages_of_a_server_that_has_since_gone() {
+    let mut rig = Rig::new(2, small(100));
+    rig.stop(1);
+    let (client, mut pages) = (rig.client(), Vec::new());
+    std::thread::scope(|scope| {
+        scope.spawn(|| client.grab_exact(101, Duration::from_secs(4), &mut pages));
+        eventually(|| (client.stats().grabbed == 100).then_some(()));
+        rig.stop(0);
+        eventually(|| (!client.stats().servers[0].reachable).then_some(()));
+        rig.restart(1);
+    });
+    assert!(pages.is_empty(), "only 100 pages were in reach at any time");
 }

@@ -1,0 +1,34 @@
+//! Lets a worker wait until what was returned before has been dealt with.
+
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use super::sync::AtomicU64;
+
+/// One server's flushes, numbered from one. Finishing one finishes all before it.
+#[derive(Default)]
+pub(crate) struct Flushes {
+    asked: AtomicU64,
+    done: AtomicU64,
+}
+
+impl Flushes {
+    /// Asks for a flush, and gives its number.
+    pub fn ask(&self) -> u64 {
+        // Pairs with `last_asked`, after which the chutes show every return that we know of.
+        self.asked.fetch_add(1, Release) + 1
+    }
+
+    /// The last flush that is covered by emptying the chutes *after* this call.
+    pub fn last_asked(&self) -> u64 {
+        self.asked.load(Acquire)
+    }
+
+    pub fn finish(&self, flush: u64) {
+        // Pairs with `is_done`, whose caller then sees whether a lost lease ended the flush.
+        self.done.store(flush, Release);
+    }
+
+    pub fn is_done(&self, flush: u64) -> bool {
+        self.done.load(Acquire) >= flush
+    }
+}
