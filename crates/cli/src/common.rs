@@ -1,10 +1,12 @@
 //! What several commands need.
 
+use std::fmt::Display;
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use keelring::Pool;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use keelring::{Error, Pool};
+use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 #[derive(clap::Args)]
@@ -29,5 +31,54 @@ pub fn address_of(pool: &Pool, server: usize) -> Result<&str> {
 
 /// Catches the signals that ask us to stop, from now on.
 pub fn stop_signals() -> Result<Signals> {
-    Ok(Signals::new([SIGINT, SIGTERM, SIGHUP])?)
+    Ok(Signals::new([SIGINT, SIGTERM])?)
+}
+
+#[derive(clap::Args)]
+pub struct Servers {
+    /// Only this server, counted from 0 [default: all]
+    #[arg(long, value_name = "N")]
+    server: Option<usize>,
+}
+
+impl Servers {
+    pub fn of(&self, pool: &Pool) -> Result<Vec<usize>> {
+        match self.server {
+            Some(server) => address_of(pool, server).map(|_| vec![server]),
+            None => Ok((0..pool.servers.len()).collect()),
+        }
+    }
+}
+
+/// Does something for all items at once, so that a silent server delays no other.
+pub fn at_once<I: Send, T: Send>(
+    items: impl IntoIterator<Item = I>,
+    task: impl Fn(I) -> T + Sync,
+) -> Vec<T> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| task(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a task panicked")).collect()
+    })
+}
+
+/// What is wrong with a server, for places that have named the server already.
+pub fn problem(error: &Error) -> String {
+    match error {
+        Error::Unusable { reason, .. } => reason.to_string(),
+        Error::NoAnswer { detail, .. } => detail.clone(),
+        other => other.to_string(),
+    }
+}
+
+/// Prints a line. Unlike `println!`, it does not mind a reader that has seen enough.
+pub fn say(line: impl Display) {
+    let _ = writeln!(io::stdout(), "{line}");
+}
+
+/// A number with its thousands set apart.
+pub fn grouped(number: u64) -> String {
+    match number {
+        0..1000 => number.to_string(),
+        _ => format!("{},{:03}", grouped(number / 1000), number % 1000),
+    }
 }

@@ -1,8 +1,17 @@
 //! The `keelring` command. Each subcommand has a file of its own.
 
+mod audit;
 mod bench;
 mod common;
+mod doctor;
+mod format;
+mod init;
 mod memnode;
+mod metrics;
+mod status;
+mod top;
+mod up;
+mod view;
 mod warden;
 
 use std::process::ExitCode;
@@ -13,10 +22,24 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(name = "keelring", version)]
 enum Command {
+    /// Run a whole pool on this machine, until Ctrl-C
+    Up(up::Args),
+    /// Write the pool file for a new pool, with a fresh key
+    Init(init::Args),
     /// Serve one server's memory
     Memnode(memnode::Args),
+    /// Make every page of the servers free
+    Format(format::Args),
     /// Watch the clients' leases, and take back the pages of those that die
     Warden(warden::Args),
+    /// Show the servers and the clients
+    Status(status::Args),
+    /// Show them live, with rates
+    Top(top::Args),
+    /// Check this machine and every server, and say what to fix
+    Doctor(doctor::Args),
+    /// Account for every page by id
+    Audit(audit::Args),
     /// Run a workload on a cluster of its own, and check the promises
     Bench(Box<bench::Args>),
     #[command(name = keelring_bench::agent::SUBCOMMAND, hide = true)]
@@ -26,8 +49,15 @@ enum Command {
 fn main() -> ExitCode {
     env_logger::init_from_env(env_logger::Env::new().filter_or("KEELRING_LOG", "warn"));
     let outcome = match Command::parse() {
+        Command::Up(args) => up::run(args),
+        Command::Init(args) => init::run(args),
         Command::Memnode(args) => memnode::run(args),
+        Command::Format(args) => format::run(args),
         Command::Warden(args) => warden::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Top(args) => top::run(args),
+        Command::Doctor(args) => doctor::run(args),
+        Command::Audit(args) => audit::run(args),
         Command::Bench(args) => bench::run(*args),
         Command::BenchAgent => keelring_bench::agent::main(),
     };

@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use keelring::Transport;
 use keelring_memnode::{Config, Node, Origin};
 
-use crate::common::{PoolFile, address_of, stop_signals};
+use crate::common::{PoolFile, address_of, say, stop_signals};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -66,7 +66,7 @@ pub fn run(args: Args) -> Result<()> {
             args.server
         );
     }
-    println!("listening on {}", node.address());
+    say(format!("listening on {}", node.address()));
     signals.forever().next();
     Ok(())
 }

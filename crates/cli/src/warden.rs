@@ -1,21 +1,39 @@
 //! `keelring warden`
 
-use anyhow::Result;
-use keelring::{Options, Warden};
+use std::net::SocketAddr;
+use std::sync::Arc;
 
-use crate::common::{PoolFile, stop_signals};
+use anyhow::Result;
+use keelring::{Error, Options, Pool, Warden, admin};
+
+use crate::common::{PoolFile, at_once, say, stop_signals};
+use crate::metrics;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     pool: PoolFile,
+    /// Serve Prometheus metrics here, such as 127.0.0.1:7410
+    #[arg(long, value_name = "ADDR")]
+    metrics: Option<SocketAddr>,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let mut signals = stop_signals()?;
     let pool = args.pool.load()?;
-    let _warden = Warden::start(&pool, Options::default())?;
-    println!("watching pool {:?}", pool.name);
+    let warden = Arc::new(Warden::start(&pool, Options::default())?);
+    check_admission(&pool)?;
+    let url = args.metrics.map(|address| metrics::serve(address, &pool, warden.clone()));
+    let metrics = url.transpose()?.map(|url| format!("; metrics at {url}"));
+    say(format!("watching pool {:?}{}", pool.name, metrics.unwrap_or_default()));
     signals.forever().next();
     Ok(())
+}
+
+/// A warden waits for servers that are down or blank. But if all that answer turn it away, it has
+/// the wrong pool file, and must not look as if it were on guard.
+fn check_admission(pool: &Pool) -> keelring::Result<()> {
+    let mut answers = at_once(0..pool.servers.len(), |server| admin::greet(pool, server).map(drop));
+    answers.retain(|answer| !matches!(answer, Err(Error::NoAnswer { .. })));
+    answers.into_iter().reduce(Result::or).unwrap_or(Ok(()))
 }

@@ -4,9 +4,10 @@
 //! inside an asynchronous task.
 
 use keelring_protocol::admin as protocol;
-pub use keelring_protocol::admin::{Audit, Format, SeatSurvey, Survey};
+pub use keelring_protocol::admin::{Audit, Format, SeatSurvey, Speed, Survey};
 pub use keelring_protocol::layout::{Geometry, SeatState};
 use keelring_protocol::{Fault, Remote, Server};
+pub use keelring_verbs::Greeting;
 
 use crate::background::{self, Runtime};
 use crate::{Error, Options, Pool, Result};
@@ -19,6 +20,23 @@ const AUDIT_ATTEMPTS: usize = 3;
 pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
     format.geometry.check().map_err(Error::Invalid)?;
     Errand::new(pool, server)?.run(async |server| protocol::format(server, format).await)
+}
+
+/// Says whether [`format()`] would refuse, and changes nothing.
+pub fn check_format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
+    format.geometry.check().map_err(Error::Invalid)?;
+    Errand::new(pool, server)?.run(async |server| protocol::check_format(server, format).await)
+}
+
+/// What a server's memory node says about itself. The server need not be formatted.
+pub fn greet(pool: &Pool, server: usize) -> Result<Greeting> {
+    Errand::new(pool, server)?.run(async |server| Ok(server.fabric.connect().await?.greeting()))
+}
+
+/// Times a server's round trips and atomics. It changes nothing, but for some tens of milliseconds
+/// it competes with clients for the atomics.
+pub fn measure(pool: &Pool, server: usize) -> Result<Speed> {
+    Errand::new(pool, server)?.run(async |server| protocol::measure(&server.open().await?).await)
 }
 
 /// Accounts for every page of a server by id. See [`Audit::quiet`] and [`Audit::is_sound`].

@@ -22,6 +22,7 @@ mod client;
 mod clock;
 mod error;
 mod handoff;
+pub mod metrics;
 mod options;
 mod page;
 mod pool;

@@ -14,7 +14,7 @@ pub type Intercept = Arc<dyn Fn(usize, Box<dyn Fabric>) -> Box<dyn Fabric> + Sen
 /// How a client or a warden behaves.
 #[derive(Clone)]
 pub struct Options {
-    /// What `keelring status` calls this client. By default, its program and process id.
+    /// What `keelring status` calls this client. By default, its program, process id and host.
     pub name: String,
     /// How long [`Client::grab`](crate::Client::grab) may take. By default, 5 ms.
     pub deadline: Duration,
@@ -28,8 +28,10 @@ impl Default for Options {
     fn default() -> Options {
         let path = std::env::current_exe().unwrap_or_default();
         let program = path.file_name().unwrap_or_default().to_string_lossy();
+        let machine = rustix::system::uname();
+        let host = machine.nodename().to_string_lossy();
         Options {
-            name: format!("{program}[{}]", std::process::id()),
+            name: format!("{program}[{}]@{host}", std::process::id()),
             deadline: Duration::from_millis(5),
             policy: Policy::default(),
             intercept: None,

@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::Error;
+use crate::{Error, outwait};
 
 /// A whole fleet may connect at once. The kernel cuts this down to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
@@ -39,7 +39,8 @@ impl Door {
             socket.bind(address)?;
             Ok((socket.local_addr()?, socket.listen(BACKLOG)?))
         };
-        let (address, listener) = listen().map_err(|error| Error::Listen(address, error))?;
+        let (address, listener) = outwait(io::ErrorKind::AddrInUse, listen)
+            .map_err(|error| Error::Listen(address, error))?;
         let limit = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })
             .map_err(io::Error::from)?;
@@ -89,6 +90,8 @@ async fn accept(
             && let Some(oldest) = strangers.pop_front()
         {
             oldest.abort();
+            // Its socket closes only when its task next runs.
+            tokio::task::yield_now().await;
         }
         let (key, proven) = (key.clone(), proven.clone());
         let examination = tokio::spawn(async move {

@@ -96,3 +96,15 @@ pub enum Error {
     #[error("cannot start the memory node: {0}; check the limits on threads and open files")]
     Resources(#[from] io::Error),
 }
+
+/// Repeats an attempt for a while, as long as it fails as `taken`. A node that was just killed keeps
+/// its port until it has died, and its lock until the last reader of its `/proc` entry has let go.
+fn outwait<T>(taken: io::ErrorKind, mut attempt: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    for _ in 0..200 {
+        match attempt() {
+            Err(error) if error.kind() == taken => std::thread::sleep(Duration::from_millis(10)),
+            outcome => return outcome,
+        }
+    }
+    attempt()
+}

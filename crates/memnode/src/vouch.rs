@@ -17,7 +17,7 @@ use memmap2::MmapRaw;
 use rustix::fs::{FlockOperation, SeekFrom, flock, seek};
 use rustix::io::Errno;
 
-use crate::Error;
+use crate::{Error, outwait};
 
 /// Both files begin with a label: the magic, the count of changes and, in the witness, the
 /// identity. Its length keeps the region on a page boundary for pages of up to 64 KiB.
@@ -41,10 +41,11 @@ pub(crate) fn open_labelled(path: &Path) -> Result<(File, Label), Error> {
     if !file.metadata().map_err(failed)?.is_file() {
         return Err(Error::Foreign(path.into()));
     }
-    match flock(&file, FlockOperation::NonBlockingLockExclusive) {
-        Err(Errno::WOULDBLOCK) => return Err(Error::InUse(path.into())),
-        other => other.map_err(|errno| failed(errno.into()))?,
-    }
+    let lock = || Ok(flock(&file, FlockOperation::NonBlockingLockExclusive)?);
+    outwait(io::ErrorKind::WouldBlock, lock).map_err(|error| match error.kind() {
+        io::ErrorKind::WouldBlock => Error::InUse(path.into()),
+        _ => failed(error),
+    })?;
     let mut start = Vec::new();
     (&file).take(MAGIC.len() as u64).read_to_end(&mut start).map_err(failed)?;
     if start == MAGIC {

@@ -1,5 +1,7 @@
 //! Formatting a server: every page free, in full batches.
 
+use std::time::Duration;
+
 use keelring_verbs::{BATCH_VERBS_MAX, Batch};
 
 use crate::layout::{
@@ -19,21 +21,14 @@ pub struct Format {
     pub force: bool,
 }
 
+/// Says whether [`format()`] would refuse, and changes nothing.
+pub async fn check_format(server: &Server, format: &Format) -> Result<(), Fault> {
+    prepare(server, format).await.map(drop)
+}
+
 /// Formats a server. If this is interrupted, the region is refused until it is formatted again.
 pub async fn format(server: &Server, format: &Format) -> Result<(), Fault> {
-    let session = server.fabric.connect().await?;
-    let header = Header {
-        pool: server.pool.clone(),
-        server: server.index,
-        epoch: 1 + server.host.random(SEAL_CONDEMNED - 1),
-        geometry: format.geometry,
-    };
-    let remote = Remote::new(session, server.host.clone(), &header)?;
-    let grace = match occupancy(server, &remote).await {
-        Err(Fault::Unusable(_)) if format.force => Some(format.geometry.lease),
-        Ok(Some((seats @ 1.., _))) if !format.force => return Err(Unusable::InUse(seats).into()),
-        outcome => outcome?.map(|(_, old)| old.lease),
-    };
+    let (remote, header, grace) = prepare(server, format).await?;
 
     // From here until the last step the seal is zero, so every client refuses the region.
     let mut writer = Writer { remote: &remote, batch: Batch::new() };
@@ -52,6 +47,27 @@ pub async fn format(server: &Server, format: &Format) -> Result<(), Fault> {
     writer.fill(format.shuffle).await?;
     writer.write(SEAL, &header.epoch.to_le_bytes()).await?;
     writer.flush().await
+}
+
+/// A session, the new header, and how long the old pool's clients may take to notice.
+async fn prepare(
+    server: &Server,
+    format: &Format,
+) -> Result<(Remote, Header, Option<Duration>), Fault> {
+    let session = server.fabric.connect().await?;
+    let header = Header {
+        pool: server.pool.clone(),
+        server: server.index,
+        epoch: 1 + server.host.random(SEAL_CONDEMNED - 1),
+        geometry: format.geometry,
+    };
+    let remote = Remote::new(session, server.host.clone(), &header)?;
+    let grace = match occupancy(server, &remote).await {
+        Err(Fault::Unusable(_)) if format.force => Some(format.geometry.lease),
+        Ok(Some((seats @ 1.., _))) if !format.force => return Err(Unusable::InUse(seats).into()),
+        outcome => outcome?.map(|(_, old)| old.lease),
+    };
+    Ok((remote, header, grace))
 }
 
 /// How many seats of this pool are in use on the server, and under what geometry; `None` if no

@@ -1,0 +1,113 @@
+//! `keelring audit`
+
+use anyhow::{Result, ensure};
+use keelring::Pool;
+use keelring::admin::{self, Audit};
+use serde::Serialize;
+
+use crate::common::{PoolFile, Servers, at_once, grouped, problem, say};
+
+#[derive(clap::Args)]
+#[command(after_help = "It succeeds only if every page is in exactly one place. \
+    That can be known only while no pages move; clients may go on holding theirs.")]
+pub struct Args {
+    #[command(flatten)]
+    pool: PoolFile,
+    #[command(flatten)]
+    servers: Servers,
+    /// Put the pages of spoiled batches and damaged ledgers back in the ring. Stop all clients first
+    #[arg(long)]
+    repair: bool,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Default, Serialize)]
+struct Finding {
+    server: usize,
+    sound: bool,
+    /// Why it is not sound, and what to do.
+    problem: Option<String>,
+    repaired: u64,
+    #[serde(flatten)]
+    audit: Option<Audit>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let pool = args.pool.load()?;
+    let findings = at_once(args.servers.of(&pool)?, |server| {
+        let mut finding = Finding { server, ..Finding::default() };
+        finding.problem = match finding.examine(&pool, args.repair) {
+            Ok(audit) => flaws(audit),
+            Err(error) => Some(problem(&error)),
+        };
+        Finding { sound: finding.problem.is_none(), ..finding }
+    });
+    let failed = findings.iter().filter(|finding| !finding.sound).count();
+    if args.json {
+        say(serde_json::json!({ "sound": failed == 0, "servers": findings }));
+    } else {
+        findings.iter().for_each(Finding::print);
+    }
+    ensure!(failed == 0, "{failed} of {} servers could not be shown sound", findings.len());
+    Ok(())
+}
+
+impl Finding {
+    fn examine(&mut self, pool: &Pool, repair: bool) -> keelring::Result<&Audit> {
+        let mut audit = admin::audit(pool, self.server)?;
+        if repair && !audit.is_sound() {
+            self.repaired = admin::repair(pool, self.server)?;
+            audit = admin::audit(pool, self.server)?;
+        }
+        Ok(self.audit.insert(audit))
+    }
+
+    fn print(&self) {
+        let server = self.server;
+        if self.repaired > 0 {
+            say(format!("server {server}: put {} pages back", grouped(self.repaired)));
+        }
+        match (&self.problem, &self.audit) {
+            (Some(problem), _) => say(format!("server {server}: {problem}")),
+            (None, Some(audit)) => {
+                let [pages, free, held, moving] =
+                    [audit.pages, audit.free, audit.held, audit.moving].map(grouped);
+                say(format!(
+                    "server {server}: sound; {pages} pages: {free} free, {held} held, {moving} moving"
+                ));
+            }
+            (None, None) => {}
+        }
+    }
+}
+
+fn flaws(audit: &Audit) -> Option<String> {
+    if !audit.quiet {
+        return Some("pages moved during the audit; run it again when the clients are idle".into());
+    }
+    let seats: Vec<u32> = audit.damaged_seats.iter().map(|&seat| seat.into()).collect();
+    let kinds = [
+        ("missing pages", &audit.missing),
+        ("pages in two places", &audit.doubled),
+        ("slots that fail their checksum", &audit.spoiled_slots),
+        ("seats with a damaged ledger", &seats),
+        ("slots with an unfinished move", &audit.orphaned_slots),
+    ];
+    let found = kinds.into_iter().filter(|(_, ids)| !ids.is_empty());
+    let found: String = found.map(|(kind, ids)| format!("\n  {kind}: {}", sample(ids))).collect();
+    let remedy = if audit.doubled.is_empty() && audit.orphaned_slots.is_empty() {
+        "audit --repair"
+    } else {
+        "format --force"
+    };
+    (!audit.is_sound())
+        .then(|| format!("NOT SOUND; stop the clients and run `keelring {remedy}`{found}"))
+}
+
+fn sample(ids: &[u32]) -> String {
+    let first: Vec<String> = ids.iter().take(8).map(u32::to_string).collect();
+    let more = if ids.len() > first.len() { ", ..." } else { "" };
+    format!("{} ({}{more})", grouped(ids.len() as u64), first.join(", "))
+}

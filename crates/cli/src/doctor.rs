@@ -1,0 +1,154 @@
+//! `keelring doctor`
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use keelring::admin::{self, Speed};
+use keelring::{Options, Pool, Transport};
+use rustix::process::{Resource, getrlimit};
+
+use crate::common::{PoolFile, at_once, grouped, problem, say};
+use crate::view::{Lease, PoolView, Usage};
+
+/// The round trips that a grab waits for when the reserve is empty.
+const COLD_GRAB_TRIPS: u32 = 3;
+
+/// Ample for the renewals and trades of several thousand clients.
+const ATOMICS_PER_S_MIN: f64 = 300_000.0;
+
+#[derive(clap::Args)]
+#[command(after_help = "It fails if a check says FAIL. Run it on a client's machine, as its user.")]
+pub struct Args {
+    #[command(flatten)]
+    pool: PoolFile,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let pool = args.pool.load()?;
+    let view = PoolView::take(&pool);
+    let mut reports = vec![this_machine(&pool, &args.pool.path)?];
+    reports.extend(at_once(&view.servers, |view| {
+        let mut report = Report::new(format!("server {} ({})", view.server, view.address));
+        if let Err(error) = report.examine(&pool, view.server, view.usage.as_ref()) {
+            report.fail(problem(&error));
+        }
+        report
+    }));
+    reports.iter().for_each(|report| say(&report.text));
+    let failures: usize = reports.iter().map(|report| report.failures).sum();
+    ensure!(failures == 0, "{failures} of the checks failed");
+    Ok(())
+}
+
+fn this_machine(pool: &Pool, file: &Path) -> Result<Report> {
+    let mut report = Report::new("this machine".into());
+    let (mode, file) = (file.metadata()?.permissions().mode(), file.display());
+    report.check(
+        mode & 0o007 == 0,
+        format!("{file} describes pool {:?}, and has mode {:o}", pool.name, mode & 0o777),
+        &format!("every user can take its key; run `chmod o= {file}`"),
+    );
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let needed = 64 + 4 * pool.servers.len() as u64;
+    report.check(
+        files >= needed,
+        format!("a process may open {} files", grouped(files)),
+        &format!("raise `ulimit -n` to at least {needed}"),
+    );
+    if matches!(pool.transport, Transport::Rdma(_)) {
+        let lockable = getrlimit(Resource::Memlock).current.map(ByteSize);
+        report.check(
+            lockable
+                .is_none_or(|lockable| lockable >= ByteSize::mib(64 * pool.servers.len() as u64)),
+            lockable.map_or("locked memory is unlimited".into(), |size| {
+                format!("a process may lock {size}")
+            }),
+            "RDMA buffers are locked; set `ulimit -l unlimited`",
+        );
+    }
+    Ok(report)
+}
+
+struct Report {
+    text: String,
+    failures: usize,
+}
+
+impl Report {
+    fn new(heading: String) -> Report {
+        Report { text: heading, failures: 0 }
+    }
+
+    /// A finding that leaves the pool usable, good or not.
+    fn check(&mut self, is_good: bool, finding: String, advice: &str) {
+        self.text += &match is_good {
+            true => format!("\n  ok    {finding}"),
+            false => format!("\n  WARN  {finding}: {advice}"),
+        };
+    }
+
+    fn fail(&mut self, why: String) {
+        self.text += &format!("\n  FAIL  {why}");
+        self.failures += 1;
+    }
+
+    fn examine(
+        &mut self,
+        pool: &Pool,
+        server: usize,
+        usage: Option<&Usage>,
+    ) -> keelring::Result<()> {
+        let greeting = admin::greet(pool, server)?;
+        let uptime = Duration::from_secs(greeting.uptime.as_secs());
+        self.check(
+            greeting.keep_alive,
+            format!("takes the key, offers {}, up for {uptime:?}", ByteSize(greeting.region_len)),
+            "a frozen client could write to a page that it has lost; drop --no-keep-alive",
+        );
+        self.judge_speed(admin::measure(pool, server)?);
+        usage.iter().for_each(|usage| self.judge_usage(usage));
+        Ok(())
+    }
+
+    fn judge_speed(&mut self, Speed { round_trip, atomics_per_s }: Speed) {
+        self.check(
+            round_trip * COLD_GRAB_TRIPS < Options::default().deadline,
+            format!("a round trip takes {round_trip:.0?}"),
+            "a cold grab will miss the default deadline; check the network, or allow a longer one",
+        );
+        self.check(
+            atomics_per_s >= ATOMICS_PER_S_MIN,
+            format!("executes at least {} atomics/s", grouped(atomics_per_s as u64)),
+            "too few for a large fleet; check the server's load, its NIC, or --atomics-per-s",
+        );
+    }
+
+    fn judge_usage(&mut self, usage: &Usage) {
+        for (used, all, what, advice) in [
+            (usage.pages - usage.free, usage.pages, "pages", "grabs will be refused; add memory"),
+            (usage.seats_used, usage.seats, "seats", "format with more --seats"),
+            (
+                usage.ledger_segments_used,
+                usage.ledger_segments,
+                "ledger segments",
+                "look for clients that crash again and again",
+            ),
+        ] {
+            let finding = format!("{} of {} {what} are in use", grouped(used), grouped(all));
+            self.check(20 * used < 19 * all, finding, advice);
+        }
+        let count = |lease| usage.clients.iter().filter(|client| client.lease == lease).count();
+        let stopped = count(Lease::Silent) + count(Lease::Expired);
+        self.check(
+            stopped == 0,
+            format!("{stopped} of {} clients have stopped renewing", usage.clients.len()),
+            "if that lasts for 10 s, nobody is taking their pages back; start `keelring warden`",
+        );
+        if let damaged @ 1.. = count(Lease::Damaged) {
+            self.fail(format!("{damaged} ledgers are damaged; run `keelring audit --repair`"));
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! `keelring init`
+
+use anyhow::{Result, ensure};
+use keelring::{Pool, RdmaDevice, Transport};
+
+use crate::common::{PoolFile, say};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pool: PoolFile,
+    /// The pool's name
+    #[arg(long, default_value = "keelring")]
+    name: String,
+    /// Use RDMA devices instead of TCP
+    #[arg(long)]
+    rdma: bool,
+    /// Each server's address. Their order is part of the pool
+    #[arg(value_name = "HOST:PORT", required = true)]
+    servers: Vec<String>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let path = args.pool.path.display();
+    ensure!(
+        !args.pool.path.exists(),
+        "{path} exists, and its key would be lost; choose another file with --pool, or delete it"
+    );
+    let mut pool = Pool::new(&args.name, args.servers);
+    if args.rdma {
+        pool.transport = Transport::Rdma(RdmaDevice::default());
+    }
+    pool.save(&args.pool.path)?;
+    say(format!(
+        "Wrote {path}. Whoever can read it has all of the pool's memory.\n\
+         Copy it to the servers and the clients, start `keelring memnode` on each server, \
+         and run `keelring format`."
+    ));
+    Ok(())
+}

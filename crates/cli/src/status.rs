@@ -1,0 +1,68 @@
+//! `keelring status`
+
+use anyhow::{Result, ensure};
+use comfy_table::{CellAlignment, Table, presets};
+
+use crate::common::{PoolFile, grouped, say};
+use crate::view::{ClientView, PoolView, ServerView};
+
+#[derive(clap::Args)]
+#[command(after_help = "It fails if a server cannot be used.")]
+pub struct Args {
+    #[command(flatten)]
+    pool: PoolFile,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let view = PoolView::take(&args.pool.load()?);
+    if args.json {
+        say(serde_json::to_string(&view)?);
+    } else {
+        print(&view);
+    }
+    let (usable, all) = (view.usages().count(), view.servers.len());
+    ensure!(usable == all, "{} of {all} servers cannot be used", all - usable);
+    Ok(())
+}
+
+fn print(view: &PoolView) {
+    let header = ["SERVER", "ADDRESS", "STATE", "FREE", "HELD", "SET ASIDE", "SEATS"];
+    say(table(&header, 3, view.servers.iter().map(server_row)));
+    for ServerView { server, problem, .. } in &view.servers {
+        problem.iter().for_each(|problem| say(format!("server {server}: {problem}")));
+    }
+    if !view.clients.is_empty() {
+        let header = ["CLIENT", "LEASE", "PAGES", "SERVERS"];
+        say(format!("\n{}", table(&header, 2, view.clients.iter().map(client_row))));
+    } else if view.usages().count() > 0 {
+        say("\nNo clients.");
+    }
+}
+
+fn server_row(view: &ServerView) -> Vec<String> {
+    let mut row = vec![view.server.to_string(), view.address.clone(), view.state().into()];
+    if let Some(usage) = &view.usage {
+        row.extend([usage.free, usage.held, usage.set_aside].map(grouped));
+        row.push(format!("{}/{}", usage.seats_used, usage.seats));
+    }
+    row
+}
+
+fn client_row(client: &ClientView) -> Vec<String> {
+    let servers: Vec<_> = client.servers.iter().map(usize::to_string).collect();
+    vec![client.name.clone(), client.lease_text(), grouped(client.pages), servers.join(",")]
+}
+
+/// The columns after the first `texts` hold numbers.
+fn table(header: &[&str], texts: usize, rows: impl Iterator<Item = Vec<String>>) -> String {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING).set_header(header).add_rows(rows);
+    for (index, column) in table.column_iter_mut().enumerate() {
+        let alignment = if index < texts { CellAlignment::Left } else { CellAlignment::Right };
+        column.set_padding((0, 2)).set_cell_alignment(alignment);
+    }
+    table.trim_fmt()
+}

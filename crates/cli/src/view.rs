@@ -1,0 +1,265 @@
+//! How a pool stands, from READs alone: what `status`, `top`, `doctor` and the metrics show.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use keelring::admin::{Observer, SeatState, SeatSurvey, Survey};
+use keelring::{Error, Pool};
+use serde::Serialize;
+
+use crate::common::{at_once, problem};
+
+/// The time between two looks. A running client renews its lease several times in it.
+const PERIOD: Duration = Duration::from_millis(700);
+
+#[derive(Serialize)]
+pub struct PoolView {
+    pub pool: String,
+    pub servers: Vec<ServerView>,
+    /// Those with the most pages first. Processes that share a name count as one.
+    pub clients: Vec<ClientView>,
+}
+
+#[derive(Clone, Serialize)]
+pub struct ServerView {
+    pub server: usize,
+    pub address: String,
+    pub reachable: bool,
+    /// Why it cannot be used, and what to do.
+    pub problem: Option<String>,
+    /// Absent while it cannot be used: old figures would be a guess.
+    #[serde(flatten)]
+    pub usage: Option<Usage>,
+}
+
+#[derive(Clone, Default, Serialize)]
+pub struct Usage {
+    pub pages: u64,
+    pub free: u64,
+    /// By clients with a lease, their reserves and outboxes included.
+    pub held: u64,
+    /// Of dead clients: on their way back, or waiting for a repair.
+    pub set_aside: u64,
+    pub taken_per_s: f64,
+    pub given_per_s: f64,
+    pub seats: u64,
+    /// Including those of dead clients, which rest for a while.
+    pub seats_used: u64,
+    /// Slots that a dead client's late write could still hit. They hold no pages.
+    pub slots_set_aside: u64,
+    pub ledger_segments: u64,
+    pub ledger_segments_used: u64,
+    #[serde(skip)]
+    pub clients: Vec<ClientView>,
+}
+
+#[derive(Clone, Serialize)]
+pub struct ClientView {
+    pub name: String,
+    pub pages: u64,
+    /// The worst on any server.
+    pub lease: Lease,
+    /// For how long we have seen that lease not being renewed.
+    pub silent_s: f64,
+    pub taken_per_s: f64,
+    pub given_per_s: f64,
+    /// Where it has a seat.
+    pub servers: Vec<usize>,
+}
+
+/// From good to bad.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Lease {
+    Live,
+    /// Its client is reconnecting.
+    Resuming,
+    /// It is not being renewed, and will expire unless that changes.
+    Silent,
+    /// It expired, and its pages are being given back.
+    Expired,
+    /// Its ledger cannot be read.
+    Damaged,
+}
+
+impl ServerView {
+    pub fn state(&self) -> &'static str {
+        match (&self.usage, self.reachable) {
+            (Some(_), _) => "up",
+            (None, true) => "refused",
+            (None, false) => "unreachable",
+        }
+    }
+}
+
+impl ClientView {
+    pub fn lease_text(&self) -> String {
+        match self.lease {
+            Lease::Live => "live".into(),
+            Lease::Resuming => "resuming".into(),
+            Lease::Silent => format!("silent {:.1} s", self.silent_s),
+            Lease::Expired => "expired".into(),
+            Lease::Damaged => "damaged".into(),
+        }
+    }
+
+    fn absorb(&mut self, other: &ClientView) {
+        self.pages += other.pages;
+        self.lease = self.lease.max(other.lease);
+        self.silent_s = self.silent_s.max(other.silent_s);
+        self.taken_per_s += other.taken_per_s;
+        self.given_per_s += other.given_per_s;
+        self.servers.extend(&other.servers);
+        self.servers.dedup();
+    }
+}
+
+impl PoolView {
+    /// One view, which takes two looks.
+    pub fn take(pool: &Pool) -> PoolView {
+        let look = |server| Lookout::new(pool, server).look_twice();
+        PoolView::of(pool, at_once(0..pool.servers.len(), look))
+    }
+
+    /// The figures of the servers that can be used.
+    pub fn usages(&self) -> impl Iterator<Item = (usize, &Usage)> {
+        self.servers.iter().filter_map(|view| Some((view.server, view.usage.as_ref()?)))
+    }
+
+    fn of(pool: &Pool, servers: Vec<ServerView>) -> PoolView {
+        let mut by_name = BTreeMap::<&str, ClientView>::new();
+        for seat in servers.iter().flat_map(|view| &view.usage).flat_map(|usage| &usage.clients) {
+            let client = by_name.entry(&seat.name).and_modify(|client| client.absorb(seat));
+            client.or_insert_with(|| seat.clone());
+        }
+        let mut clients: Vec<_> = by_name.into_values().collect();
+        clients.sort_by_key(|client| std::cmp::Reverse(client.pages));
+        PoolView { pool: pool.name.clone(), servers, clients }
+    }
+}
+
+/// A view that keeps itself fresh, with a thread for each server, until it is dropped.
+pub struct LiveView {
+    pool: Pool,
+    servers: Arc<Mutex<Vec<ServerView>>>,
+}
+
+impl LiveView {
+    pub fn start(pool: &Pool) -> LiveView {
+        let first = |server| Lookout::new(pool, server).look();
+        let servers = Arc::new(Mutex::new(at_once(0..pool.servers.len(), first)));
+        for server in 0..pool.servers.len() {
+            let (pool, servers) = (pool.clone(), Arc::downgrade(&servers));
+            std::thread::spawn(move || {
+                let mut lookout = Lookout::new(&pool, server);
+                while let (view, Some(servers)) = (lookout.look(), servers.upgrade()) {
+                    servers.lock().expect("no holder panics")[server] = view;
+                    std::thread::sleep(PERIOD);
+                }
+            });
+        }
+        LiveView { pool: pool.clone(), servers }
+    }
+
+    pub fn now(&self) -> PoolView {
+        PoolView::of(&self.pool, self.servers.lock().expect("no holder panics").clone())
+    }
+}
+
+/// Watches one server. Rates and silence are differences between its looks.
+struct Lookout<'a> {
+    pool: &'a Pool,
+    server: usize,
+    observer: Option<Observer>,
+    last: Option<Look>,
+}
+
+struct Look {
+    at: Instant,
+    /// Each seat, and for how long it had been silent.
+    seats: HashMap<u16, (SeatSurvey, f64)>,
+}
+
+impl<'a> Lookout<'a> {
+    fn new(pool: &'a Pool, server: usize) -> Self {
+        Lookout { pool, server, observer: None, last: None }
+    }
+
+    fn look_twice(&mut self) -> ServerView {
+        let first = self.look();
+        if first.usage.as_ref().is_none_or(|usage| usage.clients.is_empty()) {
+            return first;
+        }
+        std::thread::sleep(PERIOD);
+        self.look()
+    }
+
+    fn look(&mut self) -> ServerView {
+        let (server, last) = (self.server, self.last.take());
+        let usage = self.survey().map(|survey| self.digest(survey, last));
+        ServerView {
+            server,
+            address: self.pool.servers[server].clone(),
+            reachable: !matches!(usage, Err(Error::NoAnswer { .. })),
+            problem: usage.as_ref().err().map(problem),
+            usage: usage.ok(),
+        }
+    }
+
+    fn survey(&mut self) -> keelring::Result<Survey> {
+        let observer = self.observer.take();
+        let mut observer =
+            observer.map_or_else(|| Observer::connect(self.pool, self.server), Ok)?;
+        observer.survey().inspect(|_| self.observer = Some(observer))
+    }
+
+    fn digest(&mut self, survey: Survey, last: Option<Look>) -> Usage {
+        let mut usage = Usage {
+            pages: survey.geometry.pages.into(),
+            free: survey.free,
+            seats: survey.geometry.seats.into(),
+            seats_used: survey.seats.len() as u64,
+            slots_set_aside: survey.slots_set_aside.into(),
+            ledger_segments: survey.segments.into(),
+            ledger_segments_used: survey.segments_used.into(),
+            ..Usage::default()
+        };
+        let mut look = Look { at: Instant::now(), seats: HashMap::new() };
+        for seat in survey.seats.into_iter().filter(|seat| seat.state != SeatState::Resting) {
+            let client = self.client(&seat, last.as_ref());
+            *if client.lease < Lease::Expired { &mut usage.held } else { &mut usage.set_aside } +=
+                client.pages;
+            usage.taken_per_s += client.taken_per_s;
+            usage.given_per_s += client.given_per_s;
+            look.seats.insert(seat.seat, (seat, client.silent_s));
+            usage.clients.push(client);
+        }
+        self.last = Some(look);
+        usage
+    }
+
+    fn client(&self, seat: &SeatSurvey, last: Option<&Look>) -> ClientView {
+        let (mut silent_s, mut taken_per_s, mut given_per_s) = (0.0, 0.0, 0.0);
+        if let Some(last) = last
+            && let Some((before, silent_before_s)) = last.seats.get(&seat.seat)
+            && before.name == seat.name
+        {
+            let elapsed_s = last.at.elapsed().as_secs_f64();
+            if before == seat {
+                silent_s = silent_before_s + elapsed_s;
+            }
+            taken_per_s = (seat.took.saturating_sub(before.took) as f64 / elapsed_s).round();
+            given_per_s = (seat.gave.saturating_sub(before.gave) as f64 / elapsed_s).round();
+        }
+        let lease = match seat.state {
+            SeatState::Live | SeatState::Resuming if silent_s > 0.0 => Lease::Silent,
+            SeatState::Live => Lease::Live,
+            SeatState::Resuming => Lease::Resuming,
+            SeatState::Damaged => Lease::Damaged,
+            _ => Lease::Expired,
+        };
+        let (name, pages, servers) = (seat.name.clone(), seat.held, vec![self.server]);
+        ClientView { name, pages, lease, silent_s, taken_per_s, given_per_s, servers }
+    }
+}

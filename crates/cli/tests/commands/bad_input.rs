@@ -1,0 +1,136 @@
+//! Each kind of bad input gets an error that names the remedy, and changes nothing.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use keelring::{Client, Key, Pool};
+use keelring_bench::Cluster;
+use keelring_bench::workload::PoolSpec;
+use keelring_protocol::layout::Layout;
+use tempfile::TempDir;
+
+use crate::rig::{Holder, PAGES, cluster, fails, json, spec, succeeds, tamper};
+
+/// Checks that a client and every command but a forced format refuse, and leave server 0 as it is.
+#[track_caller]
+fn all_refuse(cluster: &Cluster, file: &Path, hint: &str) {
+    let metadata = || tamper(cluster.pool(), 0, |batch| batch.read(0, 1 << 20));
+    let before = metadata();
+    for line in ["status", "status --json", "doctor", "audit", "audit --repair"] {
+        fails(file, line, hint);
+    }
+    if !hint.contains("blank") {
+        fails(file, "format --seats 16", hint);
+    }
+    let refusal = Client::open(file).err().expect("the client connected").to_string();
+    assert!(refusal.contains(hint), "{refusal}");
+    assert!(metadata() == before);
+}
+
+fn another_file(cluster: &Cluster, change: impl FnOnce(&mut Pool)) -> PathBuf {
+    let (mut pool, file) = (cluster.pool().clone(), cluster.pool_file().with_extension("other"));
+    change(&mut pool);
+    pool.save(&file).unwrap();
+    file
+}
+
+#[test]
+fn a_wrong_key() {
+    let cluster = cluster(&spec(1));
+    let file = another_file(&cluster, |pool| pool.key = Key([1; 32]));
+    all_refuse(&cluster, &file, "another key");
+    fails(&file, "warden", "another key");
+    fails(&file, "format --force", "another key");
+}
+
+#[test]
+fn another_pools_servers_or_ours_in_another_order() {
+    let cluster = cluster(&spec(2));
+    let file = another_file(&cluster, |pool| pool.name = "theirs".into());
+    all_refuse(&cluster, &file, "check the pool file's name");
+    let file = another_file(&cluster, |pool| pool.servers.reverse());
+    all_refuse(&cluster, &file, "server order");
+}
+
+#[test]
+fn a_region_that_came_up_blank() {
+    let mut cluster = cluster(&spec(1));
+    cluster.kill(0);
+    let copy = cluster.region(0).with_extension("copy");
+    fs::copy(cluster.region(0), &copy).unwrap();
+    fs::rename(&copy, cluster.region(0)).unwrap();
+    cluster.restart(0).unwrap();
+    all_refuse(&cluster, &cluster.pool_file(), "blank; run `keelring format`");
+    succeeds(&cluster.pool_file(), "format --server 0 --seats 16");
+    succeeds(&cluster.pool_file(), "audit");
+}
+
+#[test]
+fn a_foreign_region_another_version_or_a_damaged_header() {
+    let cluster = cluster(&spec(1));
+    for (at, hint) in [(30, "header is damaged"), (8, "format version 99"), (0, "not a Keelring")] {
+        tamper(cluster.pool(), 0, |batch| batch.write(at, &[99]));
+        all_refuse(&cluster, &cluster.pool_file(), hint);
+    }
+    succeeds(&cluster.pool_file(), "format --seats 16 --force");
+    succeeds(&cluster.pool_file(), "audit");
+}
+
+#[test]
+fn a_bad_pool_file() {
+    let directory = TempDir::new().unwrap();
+    let file = directory.path().join("pool.toml");
+    let memnode = format!("memnode --server 0 --size 8 --region {}.region", file.display());
+    let all_fail = |hint| {
+        for line in ["status", "top", "doctor", "audit", "format", "warden", &memnode] {
+            fails(&file, line, hint);
+        }
+    };
+    all_fail("`keelring up` writes one");
+    fs::write(&file, "name = 'p'\nkey = 'abc'\nservers = ['a:1']").unwrap();
+    all_fail("64 hex digits");
+    fs::write(&file, "name = 'p'\nkey").unwrap();
+    all_fail("line 2");
+    fails(&file, "up", "belongs to another pool");
+    fails(&directory.path().join("new.toml"), "init portless", "host:port");
+    fails(&directory.path().join("new.toml"), "up --pages 0", "pages is 0");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+}
+
+#[test]
+fn a_bad_workload_file() {
+    let directory = TempDir::new().unwrap();
+    let file = directory.path().join("workload.toml");
+    let bench = format!("bench {}", file.display());
+    fails(&file, &bench, "workload.toml");
+    fs::write(&file, "[pool]\nserverz = 4").unwrap();
+    fails(&file, &bench, "serverz");
+}
+
+#[test]
+fn no_free_seat() {
+    let cluster = cluster(&PoolSpec { seats: Some(1), ..spec(1) });
+    let file = cluster.pool_file();
+    let holder = Holder::new(cluster.pool(), "first", 1);
+    assert!(Client::open(&file).err().unwrap().to_string().contains("more --seats"));
+    assert!(succeeds(&file, "doctor").contains("WARN  1 of 1 seats"));
+    drop(holder);
+    Client::open(&file).unwrap();
+}
+
+#[test]
+fn a_batch_that_fails_its_checksum_is_reported_and_repaired() {
+    let cluster = cluster(&spec(1));
+    let (pool, file, geometry) = (cluster.pool(), cluster.pool_file(), spec(1).geometry());
+    let layout = Layout::new(geometry, 0);
+    let (slot, _) = layout.locate(0, 20);
+    tamper(pool, 0, |batch| batch.write(layout.body(slot) + 16, &[0xff; 4]));
+    fails(&file, "audit", "audit --repair");
+    assert_eq!(json(&file, "audit")["servers"][0]["missing"]["count"], geometry.batch);
+
+    let holder = Holder::new(pool, "holder", 1);
+    fails(&file, "audit --repair", "stop the clients");
+    drop(holder);
+    assert!(succeeds(&file, "audit --repair").contains(&format!("put {} pages", geometry.batch)));
+    assert_eq!(Holder::new(pool, "holder", PAGES as usize).pages.len(), PAGES as usize);
+}

@@ -1,0 +1,134 @@
+//! `status`, `top`, `doctor`, the warden, and the metrics.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use keelring_bench::workload::PoolSpec;
+use serde_json::Value;
+
+use crate::rig::{
+    Holder, KEELRING, PAGES, cluster, command, eventually, fails, json, spec, start, succeeds,
+};
+
+fn script(name: &str) -> Command {
+    Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts").join(name))
+}
+
+fn total(status: &Value, figure: &str) -> u64 {
+    status["servers"].as_array().unwrap().iter().filter_map(|server| server[figure].as_u64()).sum()
+}
+
+#[test]
+fn status_shows_who_holds_what_and_which_server_is_down() {
+    let mut cluster = cluster(&spec(2));
+    let file = cluster.pool_file();
+    let small = Holder::new(cluster.pool(), "small", 5);
+    let big = Holder::new(cluster.pool(), "big\x1b[2J", 1234);
+    let status = eventually(|| {
+        let status = json(&file, "status");
+        (total(&status, "held") == small.answers_for() + big.answers_for()).then_some(status)
+    });
+    assert_eq!(total(&status, "held") + total(&status, "free"), 2 * u64::from(PAGES));
+    assert_eq!(status["clients"][1]["name"], "small");
+    assert_eq!(status["clients"][1]["pages"], small.answers_for());
+    let text = succeeds(&file, "status");
+    assert!(text.contains("big[2J") && text.contains("live") && text.contains(" 1,2"), "{text}");
+
+    cluster.node(1).unwrap().pause();
+    fails(&file, "status", "unreachable");
+    let servers = &json(&file, "status")["servers"];
+    assert!(servers[0]["free"].is_u64() && servers[1]["free"].is_null());
+    assert_eq!(servers[1]["reachable"], false);
+    cluster.node(1).unwrap().resume();
+}
+
+#[test]
+fn the_warden_takes_back_a_silent_clients_pages_and_its_metrics_say_so() {
+    let cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    let holder = Holder::new(cluster.pool(), "a \"quoted\\\" name", 640);
+    let (_warden, line) = start(command(&file, "warden --metrics 127.0.0.1:0"));
+    let address = line.split('/').nth(2).unwrap();
+    let scrape = |sample: &str| {
+        let (mut socket, mut page) = (TcpStream::connect(address).unwrap(), String::new());
+        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        socket.read_to_string(&mut page).unwrap();
+        page.contains(sample).then(|| page.split_once("\r\n\r\n").unwrap().1.to_owned())
+    };
+    let page =
+        eventually(|| scrape("keelring_server_held_pages{pool=\"local\",server=\"0\"} 640\n"));
+
+    holder.freeze();
+    eventually(|| (json(&file, "status")["clients"][0]["lease"] == "silent").then_some(()));
+    eventually(|| scrape("keelring_warden_reclaimed_pages_total{pool=\"local\"} 640\n"));
+    assert_eq!(json(&file, "audit")["servers"][0]["free"], PAGES);
+    assert_promtool_accepts(&page);
+}
+
+#[test]
+fn a_client_exports_its_own_counters() {
+    let cluster = cluster(&spec(1));
+    let holder = Holder::new(cluster.pool(), "holder", PAGES as usize);
+    eventually(|| matches!(holder.client.grab(), Err(keelring::Error::Empty)).then_some(()));
+    let page = holder.client.stats().to_prometheus("sorter");
+    assert!(page.contains("keelring_client_grabbed_pages_total{client=\"sorter\"} 4096\n"));
+    assert!(page.contains("keelring_client_refusals_total{client=\"sorter\",cause=\"empty\"} 1\n"));
+    assert_promtool_accepts(&page);
+}
+
+fn assert_promtool_accepts(page: &str) {
+    let mut promtool = script("promtool");
+    let mut promtool = promtool.args(["check", "metrics"]).stdin(Stdio::piped()).spawn().unwrap();
+    promtool.stdin.take().unwrap().write_all(page.as_bytes()).unwrap();
+    assert!(promtool.wait().unwrap().success(), "{page}");
+}
+
+#[test]
+fn doctor_says_what_to_fix() {
+    let (latency_us, atomics_per_s) = (Some(5_000), Some(10_000));
+    let mut cluster =
+        cluster(&PoolSpec { latency_us, atomics_per_s, keep_alive: false, ..spec(2) });
+    let file = cluster.pool_file();
+    std::fs::set_permissions(&file, PermissionsExt::from_mode(0o644)).unwrap();
+    let report = succeeds(&file, "doctor");
+    for advice in ["chmod o=", "--no-keep-alive", "default deadline", "--atomics-per-s"] {
+        assert!(report.contains(advice), "{report}");
+    }
+    succeeds(&file, "audit");
+    cluster.kill(1);
+    fails(&file, "doctor", "check that the memory node is running");
+}
+
+#[test]
+fn top_follows_the_pool_in_a_terminal_of_any_size() {
+    assert!(script("apt-install").arg("tmux").status().unwrap().success());
+    let mut cluster = cluster(&spec(2));
+    let file = cluster.pool_file();
+    fails(&file, "top", "needs a terminal");
+    let tmux = |args: &[&str]| {
+        let mut tmux = Command::new("tmux");
+        tmux.args(["-f", "/dev/null", "-u", "-S"]).arg(file.with_extension("tmux"));
+        String::from_utf8(tmux.args(args).output().unwrap().stdout).unwrap()
+    };
+    let shows = |text| eventually(|| tmux(&["capture-pane", "-p"]).contains(text).then_some(()));
+    let top = format!(
+        "timeout --foreground 120 {KEELRING} top --pool {}; echo ended $?; sleep 30",
+        file.display()
+    );
+    tmux(&["new-session", "-d", "-x", "80", "-y", "24", &top]);
+    shows("2 of 2 servers up");
+    let holder = Holder::new(cluster.pool(), "newcomer", 1);
+    shows("newcomer");
+    drop(holder);
+    cluster.kill(1);
+    shows("unreachable");
+    tmux(&["resize-window", "-x", "9", "-y", "3"]);
+    tmux(&["send-keys", "Down", "PageDown", "r", "n"]);
+    tmux(&["resize-window", "-x", "200", "-y", "50"]);
+    tmux(&["send-keys", "q"]);
+    shows("ended 0");
+    tmux(&["kill-server"]);
+}

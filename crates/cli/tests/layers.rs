@@ -1,0 +1,35 @@
+//! Dependencies point down only, and a memory node knows nothing of the allocator.
+
+use std::path::Path;
+
+/// Each crate's directory, and the crates of ours that it may be built from.
+const LAYERS: &[(&str, &[&str])] = &[
+    ("verbs", &[]),
+    ("memnode", &["verbs"]),
+    ("rdma", &["verbs", "memnode"]),
+    ("protocol", &["verbs"]),
+    ("keelring", &["verbs", "rdma", "protocol"]),
+    ("ffi", &["keelring"]),
+    ("stream", &["keelring"]),
+    ("check", &[]),
+    ("sim", &["verbs", "protocol", "check"]),
+    ("bench", &["verbs", "keelring", "check"]),
+    ("cli", &["memnode", "rdma", "keelring", "sim", "bench"]),
+];
+
+#[test]
+fn every_crate_keeps_to_its_layer() {
+    for entry in Path::new(env!("CARGO_MANIFEST_DIR")).join("..").read_dir().unwrap() {
+        let directory = entry.unwrap().path();
+        let Ok(manifest) = std::fs::read_to_string(directory.join("Cargo.toml")) else { continue };
+        let name = directory.file_name().unwrap().to_str().unwrap();
+        let layer = LAYERS.iter().find(|(layer, _)| *layer == name);
+        let (_, allowed) = layer.unwrap_or_else(|| panic!("give crates/{name} a place in LAYERS"));
+        let manifest: toml::Table = manifest.parse().unwrap();
+        let packages = manifest["dependencies"].as_table().unwrap().keys();
+        for package in packages.filter(|package| package.starts_with("keelring")) {
+            let used = package.trim_start_matches("keelring-");
+            assert!(allowed.contains(&used), "crates/{name} must not depend on {package}");
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! How fast a server is, from here.
+
+use std::time::Duration;
+
+use keelring_verbs::{BATCH_VERBS_MAX, Batch};
+
+use crate::{Fault, Remote};
+
+/// Each of the two measurements stops after about this long.
+const BUDGET: Duration = Duration::from_millis(30);
+const ROUND_TRIPS_MAX: usize = 101;
+
+/// What [`measure`] found.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Speed {
+    /// The median time of a small READ.
+    pub round_trip: Duration,
+    /// The best rate of CASes on one word, beside whatever the clients were doing. It includes
+    /// round trips, so the server is at least this fast.
+    pub atomics_per_s: f64,
+}
+
+/// Times READs, and CASes that change nothing whether they win or lose.
+pub async fn measure(remote: &Remote) -> Result<Speed, Fault> {
+    let mut trips = Vec::new();
+    while trips.len() < ROUND_TRIPS_MAX && trips.iter().sum::<Duration>() < BUDGET {
+        let posted = remote.now();
+        remote.look().await?;
+        trips.push(remote.now() - posted);
+    }
+    trips.sort_unstable();
+
+    // Batches start small, so that a slow server is not swamped.
+    let (mut count, mut spent, mut atomics_per_s) = (16, Duration::ZERO, 0.0_f64);
+    while spent < BUDGET + 5 * trips[trips.len() - 1] {
+        let mut batch = Batch::new();
+        (0..count).for_each(|_| _ = batch.cas(remote.layout.head(0), 0, 0));
+        let posted = remote.now();
+        remote.post(batch).await?;
+        let took = remote.now() - posted;
+        atomics_per_s = atomics_per_s.max(count as f64 / took.as_secs_f64());
+        (count, spent) = (BATCH_VERBS_MAX.min(4 * count), spent + took);
+    }
+    Ok(Speed { round_trip: trips[trips.len() / 2], atomics_per_s })
+}
