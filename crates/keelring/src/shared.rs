@@ -45,6 +45,10 @@ pub(crate) struct Shared {
     pub stopped: AtomicBool,
     pub bell: Bell,
     pub news: CachePadded<Signal>,
+    /// Workers that are waiting for pages.
+    pub waiting: CachePadded<AtomicUsize>,
+    /// When the first grab began that was refused since pages last arrived; or zero.
+    pub starved_since: AtomicU64,
 
     /// Each worker's returns go down a chute of its own.
     pub workers: PerThread<ChuteTop<CHUNK_LEN>, Tray>,
@@ -126,6 +130,8 @@ impl Shared {
             stopped: AtomicBool::new(false),
             bell: Bell::new().map_err(Error::io("make an eventfd"))?,
             news: CachePadded::default(),
+            waiting: CachePadded::default(),
+            starved_since: AtomicU64::new(0),
             workers: PerThread::new(),
             in_chutes: CachePadded::default(),
             gather_at: CachePadded::default(),

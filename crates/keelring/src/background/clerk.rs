@@ -70,6 +70,7 @@ impl Desk for Clerk {
         if fitted < pages.len() {
             self.counter().outbox.borrow_mut().pages.extend(&pages[fitted..]);
         }
+        self.office.shared.starved_since.store(0, Relaxed);
         self.tell_workers();
     }
 
@@ -125,6 +126,7 @@ impl Desk for Clerk {
         shelf.set_reach(until);
         if !was_in_reach {
             shelf.tried.store(true, Release);
+            self.office.shared.starved_since.store(0, Relaxed);
             self.tell_workers();
         }
     }

@@ -17,8 +17,11 @@ const RUN: usize = 64;
 /// The most pages in one pop.
 const POP_MAX: usize = 256;
 
-/// A waiting worker asks one more server each time that this much time has passed.
-const PATIENCE: Duration = Duration::from_millis(1);
+/// A worker that has waited this long for one server asks all of them.
+const PATIENCE: Duration = Duration::from_millis(2);
+
+/// A caller that allows longer than this has chosen to wait, and is never turned away early.
+const HURRIED: Duration = Duration::from_millis(20);
 
 /// A waiting worker spreads a large wish over the servers in parts of this size.
 const WISH_PART: usize = 1024;
@@ -126,7 +129,10 @@ impl Shared {
         start: usize,
     ) -> Result<()> {
         self.figures.cold_grabs.add(1);
-        let mut wish = Wish { shared: self, asked: [0; _] };
+        if self.is_hopeless(began, deadline) {
+            return Err(self.refusal(began, self.empty_since(began).is_some()));
+        }
+        let mut wish = Wish::new(self);
         loop {
             let (news, now) = (self.news.count(), clock::now());
             self.tell_loss()?;
@@ -149,11 +155,23 @@ impl Shared {
             let empty_since = self.empty_since(now);
             if expired || empty_since.is_some_and(|since| since >= began) {
                 wish.leave_word();
+                _ = self.starved_since.compare_exchange(0, began.0, Relaxed, Relaxed);
                 return Err(self.refusal(now, empty_since.is_some()));
             }
             let left = (began + deadline) - now;
             self.news.wait(news, if is_widest { left } else { left.min(PATIENCE) });
         }
+    }
+
+    /// Whether no page has come for longer than `deadline`, and a sibling is waiting already. If
+    /// all of them slept out their deadlines, call after call, the wake-ups alone would take the
+    /// processors from the threads that could end the shortage.
+    fn is_hopeless(&self, now: Instant, deadline: Duration) -> bool {
+        let since = self.starved_since.load(Relaxed);
+        deadline <= HURRIED
+            && since != 0
+            && now - Instant(since) >= deadline
+            && self.waiting.load(Relaxed) > 0
     }
 
     /// When the oldest of the servers' findings was made, if all are recent and say "no pages".
@@ -212,7 +230,12 @@ struct Wish<'a> {
 }
 
 impl Wish<'_> {
-    /// Asks servers that have pages, more of them the longer we have waited; or all, if none has.
+    fn new(shared: &Shared) -> Wish<'_> {
+        shared.waiting.fetch_add(1, Relaxed);
+        Wish { shared, asked: [0; _] }
+    }
+
+    /// Asks servers that have pages, at first as few as will do; or all, if none has.
     /// Says whether there is nobody left to ask.
     fn ask(&mut self, now: Instant, pages: usize, waited: Duration) -> bool {
         let shared = self.shared;
@@ -220,7 +243,7 @@ impl Wish<'_> {
         let stocked = |shelf: &Shelf| shelf.in_reach(now) && shelf.supply() == Supply::Stocked;
         let choice = shared.shelves.iter().filter(|shelf| stocked(shelf)).count();
         let parts = pages.div_ceil(WISH_PART).min(choice).max(1);
-        let width = parts + (waited.as_nanos() / PATIENCE.as_nanos()) as usize;
+        let width = if waited < PATIENCE { parts } else { choice };
 
         let (mut chosen, mut more) = (0, false);
         for (server, shelf) in shared.in_turn() {
@@ -255,6 +278,7 @@ impl Wish<'_> {
 
 impl Drop for Wish<'_> {
     fn drop(&mut self) {
+        self.shared.waiting.fetch_sub(1, Relaxed);
         for server in 0..self.shared.shelves.len() {
             self.set(server, 0);
         }
