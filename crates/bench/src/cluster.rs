@@ -35,8 +35,9 @@ impl Cluster {
     pub fn start(program: &Path, spec: &PoolSpec, seed: u64) -> Result<Self> {
         let scratch =
             Scratch::new(spec.geometry().metadata_len() * spec.servers as u64 + SPARE_BYTES)?;
+        let mut hosts = spec.hosts.iter().copied().cycle();
         let addresses =
-            (0..spec.servers).map(|_| free_address(spec.host)).collect::<Result<_>>()?;
+            (0..spec.servers).map(|_| free_address(hosts.next())).collect::<Result<_>>()?;
         let mut pool = Pool::new("local", addresses);
         pool.transport = spec.transport();
         let mut cluster = Self {
@@ -159,6 +160,6 @@ fn free_address(host: Option<IpAddr>) -> Result<String> {
         || Ipv4Addr::new(127, fastrand::u8(1..255), fastrand::u8(..), fastrand::u8(1..255));
     let host = host.unwrap_or_else(|| loopback().into());
     let listener = TcpListener::bind((host, 0))
-        .with_context(|| format!("cannot listen on {host}; set pool.host"))?;
+        .with_context(|| format!("cannot listen on {host}; set pool.hosts"))?;
     Ok(listener.local_addr()?.to_string())
 }

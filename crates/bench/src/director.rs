@@ -1,8 +1,9 @@
 //! Carries out a workload's faults, and records when each was really in force.
 
 use std::collections::HashMap;
+use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use keelring_check::{Blow, ClientId, Fault, Span};
 
 use crate::agent::Role;
@@ -20,6 +21,7 @@ pub(crate) struct Director {
     pauses: HashMap<ClientId, u32>,
     /// Since when no agent has been running.
     blind_since: Option<f64>,
+    is_cpu_free: bool,
 }
 
 /// A strike that has yet to be undone.
@@ -35,6 +37,33 @@ enum Undo {
     Replace(Role),
     ResumeServer,
     RestartServer,
+    Plug(Unplugged),
+}
+
+/// A network interface that is down until this is dropped, so also if the run fails.
+struct Unplugged(String);
+
+impl Unplugged {
+    fn new(interface: &str) -> Result<Self> {
+        Self::set(interface, "down").map(|()| Self(interface.into()))
+    }
+
+    fn set(interface: &str, state: &str) -> Result<()> {
+        let status = Command::new("ip").args(["link", "set", "dev", interface, state]).status();
+        ensure!(
+            status.is_ok_and(|status| status.success()),
+            "cannot set {interface} {state}; that takes iproute2, and root"
+        );
+        Ok(())
+    }
+}
+
+impl Drop for Unplugged {
+    fn drop(&mut self) {
+        if let Err(error) = Self::set(&self.0, "up") {
+            eprintln!("{error}");
+        }
+    }
 }
 
 impl Director {
@@ -47,6 +76,7 @@ impl Director {
             lasting: Vec::new(),
             pauses: HashMap::new(),
             blind_since: None,
+            is_cpu_free: workload.pool.is_cpu_free(),
         })
     }
 
@@ -138,12 +168,14 @@ impl Director {
         cluster: Option<&mut Cluster>,
     ) -> Result<()> {
         let (server, since) = (strike.server as usize, fleet.clock.now());
-        if strike.kind == Kind::Cut {
+        if strike.kind == Kind::Cut && strike.interface.is_none() {
             self.record_cut(&strike, Blow::Outage(strike.server), fleet);
             return Ok(());
         }
         let cluster = cluster.context("only a local server can be killed or paused")?;
-        let undo = if strike.kind == Kind::Kill {
+        let undo = if let Some(interface) = &strike.interface {
+            Undo::Plug(Unplugged::new(interface)?)
+        } else if strike.kind == Kind::Kill {
             cluster.kill(server);
             Undo::RestartServer
         } else {
@@ -168,6 +200,7 @@ impl Director {
         cluster: Option<&mut Cluster>,
     ) -> Result<()> {
         let (server, certain) = (strike.server as usize, Span::new(onset.to, fleet.clock.now()));
+        let is_harmless = self.is_cpu_free && matches!(undo, Undo::ResumeServer);
         let blow = match undo {
             Undo::Replace(role) => return fleet.spawn(role).map(drop),
             Undo::Resume(client) => {
@@ -182,13 +215,20 @@ impl Director {
                 cluster.and_then(|cluster| cluster.node(server)).map(Process::resume);
                 Blow::Outage(strike.server)
             }
+            Undo::Plug(unplugged) => {
+                drop(unplugged);
+                Blow::Outage(strike.server)
+            }
             Undo::RestartServer => {
                 cluster.map(|cluster| cluster.restart(server)).transpose()?;
                 Blow::Outage(strike.server)
             }
         };
         let possible = Span::new(onset.from, fleet.clock.now());
-        fleet.record.history.faults.push(Fault { blow, possible, certain: Some(certain) });
+        // A pause that the NIC works through is no outage, and excuses nothing.
+        if !is_harmless {
+            fleet.record.history.faults.push(Fault { blow, possible, certain: Some(certain) });
+        }
         fleet.record.marks.push(Mark { kind: strike.name(), span: possible });
         Ok(())
     }

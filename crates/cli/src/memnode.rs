@@ -4,9 +4,9 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use keelring::Transport;
+use keelring::{RdmaDevice, Transport};
 use keelring_memnode::{Config, Node, Origin};
 
 use crate::common::{PoolFile, address_of, say, stop_signals};
@@ -21,7 +21,7 @@ pub struct Args {
     /// The file that holds the memory, best under /dev/shm. It outlives this process
     #[arg(long, value_name = "PATH")]
     region: PathBuf,
-    /// How much memory to offer, such as 256GiB. Only what is touched is used
+    /// How much memory to offer, such as 256GiB. TCP uses what is touched; RDMA pins it all
     #[arg(long, value_name = "BYTES")]
     size: ByteSize,
     /// Where to listen, such as 0.0.0.0:7400 [default: the server's address, if that is loopback]
@@ -39,6 +39,23 @@ pub struct Args {
     /// Threads that execute verbs [default: one for every eight cores, from 2 to 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
     threads: Option<u16>,
+    #[command(flatten)]
+    device: DeviceArgs,
+}
+
+/// As in perftest. Each overrides the pool file.
+#[derive(clap::Args, Default, PartialEq)]
+#[command(next_help_heading = "With transport = \"rdma\"")]
+struct DeviceArgs {
+    /// The RDMA device [default: the one with the server's address, or else the first that is up]
+    #[arg(short = 'd', long, value_name = "NAME")]
+    ib_dev: Option<String>,
+    /// Its port [default: 1]
+    #[arg(short = 'i', long, value_name = "N")]
+    ib_port: Option<u8>,
+    /// Its GID [default: the RoCE v2 entry for the server's address]
+    #[arg(short = 'x', long, value_name = "N")]
+    gid_index: Option<u8>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -54,9 +71,28 @@ pub fn run(args: Args) -> Result<()> {
         threads: args.threads.map_or(defaults.threads, usize::from),
         ..defaults
     };
-    let node = match pool.transport {
-        Transport::Tcp => Node::start(config)?,
-        Transport::Rdma(device) => keelring_rdma::start_node(config, device)?,
+    let node = match &pool.transport {
+        Transport::Tcp => {
+            ensure!(
+                args.device == DeviceArgs::default(),
+                "-d, -i and -x need `transport = \"rdma\"` in the pool file"
+            );
+            Node::start(config)?
+        }
+        Transport::Rdma(file) => {
+            ensure!(
+                args.latency_us.is_none() && args.atomics_per_s.is_none() && args.threads.is_none(),
+                "--latency-us, --atomics-per-s and --threads are for the emulated NIC; leave them out"
+            );
+            let device = RdmaDevice {
+                name: args.device.ib_dev.or_else(|| file.name.clone()),
+                port: args.device.ib_port.unwrap_or(file.port),
+                gid_index: args.device.gid_index.or(file.gid_index),
+            };
+            let published = address.to_socket_addrs().into_iter().flatten().next();
+            let ip = published.unwrap_or(config.listen).ip();
+            keelring_rdma::start_node(config, device, ip)?
+        }
     };
     if node.origin() == Origin::Wiped {
         log::warn!(

@@ -1,5 +1,6 @@
 //! The crate without libibverbs: every attempt says how to get it.
 
+use std::net::IpAddr;
 use std::rc::Rc;
 
 use keelring_memnode::{Config, Node};
@@ -25,6 +26,6 @@ impl Fabric for RdmaFabric {
 }
 
 /// Starts a memory node on RDMA. In this build it fails, and touches nothing.
-pub fn start_node(_config: Config, _device: Device) -> Result<Node, Error> {
+pub fn start_node(_config: Config, _device: Device, _address: IpAddr) -> Result<Node, Error> {
     Err(Error::NotBuilt)
 }

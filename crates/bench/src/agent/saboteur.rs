@@ -30,6 +30,7 @@ pub(super) fn intercept(agent: &Arc<Agent>) -> Result<Option<Intercept>> {
         Victim::At(_) => me.is_some_and(|(target, _)| target == strike.target),
         Victim::Number(number) => {
             strike.kind == Kind::Cut
+                && strike.interface.is_none()
                 && (strike.target == Target::Server || me == Some((strike.target, number)))
         }
     };

@@ -78,13 +78,12 @@ pub fn share(job: Job<'_>, share: Share, progress: &mut dyn FnMut(Progress)) -> 
         "machines are numbered from 0 to one less than --machines"
     );
     ensure!(share.machines <= DRAIN_MACHINE, "there can be at most {DRAIN_MACHINE} machines");
-    let strikes_server = workload
-        .faults
-        .iter()
-        .any(|fault| fault.target == Target::Server && fault.kind != Kind::Cut);
+    let strikes_server = workload.faults.iter().any(|fault| {
+        fault.target == Target::Server && (fault.kind != Kind::Cut || fault.interface.is_some())
+    });
     ensure!(
         !strikes_server,
-        "a share cannot kill or pause a server; do that from outside, and declare it when merging"
+        "a share cannot kill, pause or unplug a server; do that from outside, and declare it when merging"
     );
     // This is the only reading of the wall clock, so it may jump later.
     let ahead_s = share.start_at - SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();

@@ -40,6 +40,8 @@ pub struct FaultSpec {
     pub one_way: bool,
     /// Strike whoever next comes to this step of the protocol, in the middle of it.
     pub step: Option<String>,
+    /// Cut a server off for real, by taking this network interface down.
+    pub interface: Option<String>,
 }
 
 fn one() -> u32 {
@@ -92,6 +94,7 @@ pub(crate) struct Strike {
     /// The far end of a cut link.
     pub(crate) server: u32,
     pub(crate) one_way: bool,
+    pub(crate) interface: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -170,7 +173,17 @@ impl Workload {
                         .server
                         .unwrap_or(strikes.len() as u32 % self.population(Target::Server)),
                 };
-                strikes.push(Strike { kind, target, victim, at_s, for_s, server, one_way });
+                let interface = fault.interface.clone();
+                strikes.push(Strike {
+                    kind,
+                    target,
+                    victim,
+                    at_s,
+                    for_s,
+                    server,
+                    one_way,
+                    interface,
+                });
             }
         }
         Ok(strikes)
@@ -200,6 +213,11 @@ impl FaultSpec {
             "say how far apart the times are, with every_s"
         );
         ensure!(!self.one_way || self.kind == Kind::Cut, "only a cut can be one_way");
+        let cuts_server = self.kind == Kind::Cut && self.target == Target::Server && !self.one_way;
+        ensure!(
+            self.interface.is_none() || (cuts_server && self.server.is_some()),
+            "only a two-way cut of a server can have an interface; say which one, with server"
+        );
         if let Some(step) = &self.step {
             ensure!(
                 STEPS.split(' ').any(|known| known == step),

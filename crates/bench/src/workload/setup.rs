@@ -38,8 +38,8 @@ pub struct PoolSpec {
     pub keep_alive: bool,
     /// How many wardens watch the pool.
     pub wardens: u32,
-    /// The address that the servers listen on, if not loopback.
-    pub host: Option<IpAddr>,
+    /// The addresses that the servers take turns to listen on, if not loopback.
+    pub hosts: Vec<IpAddr>,
     /// Real verbs on this device, instead of TCP.
     pub rdma: Option<RdmaDevice>,
 }
@@ -59,7 +59,7 @@ impl Default for PoolSpec {
             atomics_per_s: None,
             keep_alive: true,
             wardens: 1,
-            host: None,
+            hosts: Vec::new(),
             rdma: None,
         }
     }
@@ -78,6 +78,11 @@ impl PoolSpec {
         let geometry = self.batch.into_iter().fold(geometry, Geometry::with_batch);
         let geometry = self.lanes.into_iter().fold(geometry, Geometry::with_lanes);
         self.seats.into_iter().fold(geometry, Geometry::with_seats)
+    }
+
+    /// Whether clients that are connected need nothing from a server's process.
+    pub(crate) fn is_cpu_free(&self) -> bool {
+        self.rdma.is_some() && !self.keep_alive
     }
 
     pub(crate) fn transport(&self) -> Transport {

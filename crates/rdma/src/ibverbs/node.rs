@@ -6,6 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::io;
+use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -28,12 +29,12 @@ use crate::{Device, Error};
 /// How often the node looks for sessions to end.
 const ROUND: Duration = Duration::from_millis(25);
 
-/// Starts a memory node on RDMA, and pins all of its region. The parts of `config` that describe
-/// the emulated NIC do not apply.
-pub fn start_node(config: Config, device: Device) -> Result<Node, Error> {
+/// Starts a memory node on RDMA, and pins all of its region. Clients know it by `address`, which
+/// decides what `device` leaves open. The emulated NIC's part of `config` does not apply.
+pub fn start_node(config: Config, device: Device, address: IpAddr) -> Result<Node, Error> {
     Node::start_with(move || {
         // Pinning a large region takes a while. Until then clients are refused, not kept waiting.
-        let responder = Responder::open(&config, &device)?;
+        let responder = Responder::open(&config, &device, address)?;
         let door = Door::open(config.listen, config.key)?;
         let (address, origin) = (door.address(), responder.region.origin());
         Ok((address, origin, Reception::new(responder, config.keep_alive).serve(door)))

@@ -1,5 +1,6 @@
 //! The node's side of the device: registered memory, and queue pairs that lead to it.
 
+use std::net::IpAddr;
 use std::ptr::NonNull;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -30,8 +31,8 @@ pub struct Responder {
 
 impl Responder {
     /// Opens the device, and only then the region, which it pins.
-    pub fn open(config: &Config, device: &Device) -> Result<Self, Error> {
-        let nic = Nic::open(device, config.listen.ip())?;
+    pub fn open(config: &Config, device: &Device, address: IpAddr) -> Result<Self, Error> {
+        let nic = Nic::open(device, address)?;
         nic.gid()?;
         let region = Region::open(&config.region_path, config.region_len)?;
         let probe = Arc::new(AtomicU64::new(PROBE_START.to_le()));

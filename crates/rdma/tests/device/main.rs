@@ -42,7 +42,8 @@ impl Rig for RdmaRig {
     }
 
     fn resume(&mut self) {
-        let node = start_node(self.config.clone(), Device::default()).unwrap();
+        let ip = self.config.listen.ip();
+        let node = start_node(self.config.clone(), Device::default(), ip).unwrap();
         self.config.listen = node.address();
         self.node = Some(node);
     }
