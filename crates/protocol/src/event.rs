@@ -83,6 +83,8 @@ branches! {
     DoubtfulCommitLost,
     /// A resumed client set memory aside.
     SetAside,
+    /// A client had set too much aside, and waited.
+    ShareUsedUp,
     /// A client found its seat adopted.
     Fenced,
     /// An adopter finished a committed move.
@@ -91,6 +93,8 @@ branches! {
     AdoptionRaceLost,
     /// An adopter's seat was adopted again.
     AdopterSuperseded,
+    /// A giver that found no room waited out the quarantine of its seat's earlier tenures.
+    RoomMade,
     /// A seat's quarantine ended.
     SeatCleaned,
     /// A client saw its root go back in time.

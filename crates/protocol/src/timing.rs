@@ -28,6 +28,10 @@ pub const WATCH: Duration = ms(300);
 /// How long, by default, memory that a fenced WRITE could still hit is set aside.
 pub const QUARANTINE: Duration = ms(30_000);
 
+/// Without the keep-alive, each commit that a broken session leaves unanswered sets memory aside.
+/// A seat may have this many in one quarantine. After more, it may have to wait for the end of it.
+pub const BROKEN_COMMITS_FREE: usize = 4;
+
 /// The longest that a returned page may wait for its batch to fill.
 pub const LINGER_MAX: Duration = ms(400);
 

@@ -99,6 +99,12 @@ impl Layout {
         self.lane_len * self.geometry.lanes
     }
 
+    /// The most batches that one commit gives. A giver that dies leaves that many slots set
+    /// aside, which must be a small part even of a small ring.
+    pub(crate) fn gives_max(&self) -> usize {
+        (self.slots() as usize / 16).clamp(2, MOVES_MAX)
+    }
+
     /// The slot that a ticket names, and the stamp of the ticket's lap.
     pub fn locate(&self, lane: u32, ticket: u64) -> (u32, Stamp) {
         let len = u64::from(self.lane_len);

@@ -111,6 +111,11 @@ impl Ledger {
         self.set.list(bucket, out);
     }
 
+    /// Whether the segment has records that still count.
+    pub fn lies_in(&self, segment: Segment) -> bool {
+        self.chain.iter().any(|used| used.segment == segment)
+    }
+
     /// Whether the ledger is much longer than what it holds, as it is after a bulk return.
     pub fn is_bloated(&self, layout: &Layout) -> bool {
         let fair = 7 * self.held + 8 * self.held.min(self.buckets() as usize);

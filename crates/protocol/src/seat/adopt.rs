@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::{Seat, labelled};
-use crate::layout::{Mark, Root, SeatState, Slot};
-use crate::ledger::{Recovered, segments_by_seat};
+use crate::layout::{Layout, Mark, Root, SeatState, Slot};
+use crate::ledger::{Recovered, Segment, segments_by_seat};
+use crate::remote::Swap;
 use crate::ring::Place;
 use crate::{Branch, Event, Fault, Remote};
 
@@ -64,6 +65,21 @@ impl Seat {
         remote.host.report(Event::Reclaimed { seat: index, pages });
         Ok(())
     }
+
+    /// Removes the marks of earlier tenures, whose quarantine must be over. That is usually left
+    /// until the seat has rested, but they may be what keeps us from giving its pages back.
+    pub(super) async fn make_room(&mut self, remote: &Remote) -> Result<(), Fault> {
+        let ours = self.mark();
+        let (places, mut segments) = marked(remote, |seat| seat == ours.seat).await?;
+        // Had we been superseded, the marks might be those of a later tenure.
+        self.renew(remote).await?;
+        segments.retain(|at| !self.ledger.lies_in(*at) && !self.spares.ready.contains(at));
+        let swaps = removals(&remote.layout, &places, &segments, |mark| mark != ours);
+        if remote.swap_all(&swaps).await? > 0 {
+            remote.took(Branch::RoomMade);
+        }
+        Ok(())
+    }
 }
 
 /// Ends the quarantine of seats whose roots have stood still, RESTING, for all of it: removes
@@ -82,19 +98,13 @@ pub(crate) async fn clean(remote: &Remote, seats: Vec<(u16, Root)>) -> Result<()
         return Ok(());
     }
 
-    let layout = &remote.layout;
-    let slots = remote.read_words("clean", layout.slot(0), layout.slots()).await?;
-    let segments = segments_by_seat(remote, "clean", |seat| ours.contains_key(&seat)).await?;
+    let (places, segments) = marked(remote, |seat| ours.contains_key(&seat)).await?;
     // If we were slow, a seat may have a new holder by now, whose marks we must not touch.
     let roots = remote.read_roots("clean").await?;
     ours.retain(|&index, seat| roots[usize::from(index)] == seat.root);
     let is_ours = |mark: Mark| ours.contains_key(&mark.seat);
 
-    let places = (0..).zip(slots).map(|(slot, word)| Place { slot, word: Slot::from_word(word) });
-    let undos = places.filter(|at| at.word.mark().is_some_and(is_ours)).map(|at| at.undo(layout));
-    let segments = segments.into_values().flatten().filter(|at| is_ours(at.owner));
-    let swaps: Vec<_> = undos.chain(segments.map(|at| at.release(layout))).collect();
-    remote.swap_all(&swaps).await?;
+    remote.swap_all(&removals(&remote.layout, &places, &segments, is_ours)).await?;
 
     for mut seat in ours.into_values() {
         let vacant = seat.root.next_tenure(SeatState::Vacant);
@@ -103,4 +113,28 @@ pub(crate) async fn clean(remote: &Remote, seats: Vec<(u16, Root)>) -> Result<()
         }
     }
     Ok(())
+}
+
+/// The slots and segments that carry the marks of some seats.
+async fn marked(
+    remote: &Remote,
+    wanted: impl Fn(u16) -> bool,
+) -> Result<(Vec<Place>, Vec<Segment>), Fault> {
+    let words = remote.read_words("clean", remote.layout.slot(0), remote.layout.slots()).await?;
+    let places = (0..).zip(words).map(|(slot, word)| Place { slot, word: Slot::from_word(word) });
+    let places = places.filter(|at| at.word.mark().is_some_and(|mark| wanted(mark.seat))).collect();
+    let segments = segments_by_seat(remote, "clean", wanted).await?;
+    Ok((places, segments.into_values().flatten().collect()))
+}
+
+/// The CASes that remove the marks that are `over`.
+fn removals(
+    layout: &Layout,
+    places: &[Place],
+    segments: &[Segment],
+    over: impl Fn(Mark) -> bool,
+) -> Vec<Swap> {
+    let places = places.iter().filter(|at| at.word.mark().is_some_and(&over));
+    let segments = segments.iter().filter(|at| over(at.owner));
+    places.map(|at| at.undo(layout)).chain(segments.map(|at| at.release(layout))).collect()
 }

@@ -46,10 +46,14 @@ pub(crate) struct Seat {
     claims: Claims,
     /// The record that a CAS in flight would commit, and how many pages of `leaving` it gives.
     staged: Option<(Staged, usize)>,
+    /// The CASes that finish the newest record's moves, whether or not they have run.
+    finishes: Vec<Swap>,
     /// Marks to remove now.
     due: Vec<Swap>,
     /// Marks to remove when no WRITE in doubt can hit their memory any more.
     aside: Vec<(Instant, Swap)>,
+    /// For each commit whose WRITEs are in doubt: until when, and how much it has set aside.
+    broken_commits: Vec<(Instant, usize)>,
 
     /// Pages of the ledger that are to be given. They leave this list when their move commits.
     pub leaving: Vec<u32>,
@@ -76,8 +80,10 @@ impl Seat {
             nameplate: Nameplate::default(),
             claims: Claims::default(),
             staged: None,
+            finishes: Vec::new(),
             due: Vec::new(),
             aside: Vec::new(),
+            broken_commits: Vec::new(),
             leaving: Vec::new(),
             arrived: Vec::new(),
             spoiled: Vec::new(),

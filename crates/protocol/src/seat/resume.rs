@@ -9,7 +9,14 @@ impl Seat {
     /// its claims. It is an adoption in which the adopter already knows the ledger.
     pub async fn resume(&mut self, remote: &Remote) -> Result<(), Fault> {
         let greeting = remote.session.greeting();
-        let old_verbs_ended = greeting.keep_alive || greeting.registration != self.registration;
+        let restarted = greeting.registration != self.registration;
+        let old_verbs_ended = greeting.keep_alive || restarted;
+        if restarted {
+            // Memory that went back to just after our last root CAS would pass the fence below.
+            // So we rely on nothing that we did since.
+            self.due.append(&mut self.finishes);
+            self.due.extend(self.spares.ready.drain(..).map(|at| at.release(&remote.layout)));
+        }
 
         // A crash from here on leaves a RESUMING root, which is adopted like a LIVE one.
         loop {

@@ -14,9 +14,10 @@ use std::time::Duration;
 use keelring_verbs::Batch;
 
 use super::Seat;
-use crate::layout::{MOVES_MAX, Nameplate, Root};
+use crate::layout::{Nameplate, Root};
 use crate::ledger::{Staged, Used};
 use crate::ring::{Claims, Place, Wish};
+use crate::timing::BROKEN_COMMITS_FREE;
 use crate::{Branch, Event, Fault, Instant, Remote};
 
 /// We post no WRITE on a lease that was confirmed longer ago than this. Memory that is set aside
@@ -43,7 +44,8 @@ impl Seat {
             self.leaving.append(&mut self.arrived);
             self.finish(remote).await?;
         }
-        let gives = batch_lens(self.leaving.len(), geometry.batch as usize).take(MOVES_MAX).count();
+        let gives = batch_lens(self.leaving.len(), geometry.batch as usize);
+        let gives = gives.take(remote.layout.gives_max()).count();
         let wish = Wish { takes, stragglers, gives, short: short(&self.leaving) };
         self.claim_and_commit(remote, wish).await
     }
@@ -120,7 +122,8 @@ impl Seat {
         given: usize,
     ) -> Vec<Used> {
         let claims = std::mem::take(&mut self.claims);
-        self.due.extend(claims.moves().map(|place| place.finish(&remote.layout)));
+        self.finishes = claims.moves().map(|place| place.finish(&remote.layout)).collect();
+        self.due.extend(&self.finishes);
         for (_, ids) in &claims.taking {
             self.arrived.extend_from_slice(ids);
         }
@@ -159,39 +162,47 @@ impl Seat {
         self.spares.replenish(remote, mark).await
     }
 
-    /// Gives up the claims and the record that were not committed. Memory that a verb in doubt
+    /// Gives up the claims and the record that were not committed. Memory that a WRITE in doubt
     /// may still touch is set aside until `quiet_at`.
     pub(super) fn withdraw(&mut self, remote: &Remote, quiet_at: Instant) {
-        let layout = &remote.layout;
+        let (layout, is_quiet) = (&remote.layout, quiet_at <= remote.now());
         let Claims { taking, filling, unreadable, in_doubt } = std::mem::take(&mut self.claims);
-        let (in_doubt_filling, in_doubt_taking): (Vec<_>, Vec<_>) =
-            in_doubt.into_iter().partition(|place| place.word.is_filling());
-        // A take writes nothing. If its claim lands even later, a sweep undoes it.
         let takes = taking.into_iter().map(|(place, _)| place).chain(unreadable);
-        self.due.extend(takes.chain(in_doubt_taking).map(|place| place.undo(layout)));
+        self.due.extend(takes.map(|place| place.undo(layout)));
 
-        let mut exposed: Vec<_> =
-            filling.into_iter().chain(in_doubt_filling).map(|place| place.undo(layout)).collect();
-        exposed.extend(self.spares.in_doubt.drain(..).map(|at| at.release(layout)));
-        if let Some((staged, _)) = self.staged.take() {
-            exposed.extend(staged.fresh.iter().map(|at| at.release(layout)));
-            if quiet_at > remote.now() {
-                self.ledger.close_segment(quiet_at);
-            }
+        // Nothing is written behind a claim that was never answered, so it can go now. In case it
+        // lands even later, it goes once more.
+        let segments = self.spares.in_doubt.drain(..).map(|at| at.release(layout));
+        for swap in in_doubt.into_iter().map(|place| place.undo(layout)).chain(segments) {
+            self.due.push(swap);
+            self.aside.extend((!is_quiet).then_some((quiet_at, swap)));
         }
-        if quiet_at <= remote.now() {
+
+        let mut exposed: Vec<_> = filling.into_iter().map(|place| place.undo(layout)).collect();
+        let staged = self.staged.take().map(|(staged, _)| staged);
+        exposed.extend(staged.iter().flat_map(|at| &at.fresh).map(|at| at.release(layout)));
+        if is_quiet || staged.is_none() {
             self.due.extend(exposed);
-        } else if !exposed.is_empty() {
+        } else {
             remote.took(Branch::SetAside);
+            self.ledger.close_segment(quiet_at);
+            self.broken_commits.push((quiet_at, 1 + exposed.len()));
             self.aside.extend(exposed.into_iter().map(|swap| (quiet_at, swap)));
         }
     }
 
-    /// Without the keep-alive, a link that keeps breaking could set the whole ring aside. So a
-    /// seat stops moving once it has used its share of the ring's slack.
-    fn has_set_aside_its_share(&self, remote: &Remote) -> bool {
+    /// Without the keep-alive, a link that keeps breaking could set the whole ring aside. So after
+    /// the first few broken commits, a seat stops moving once it has used its share of the slack.
+    fn has_set_aside_its_share(&mut self, remote: &Remote) -> bool {
+        self.broken_commits.retain(|(quiet_at, _)| remote.now() < *quiet_at);
         let slack = (remote.layout.shallow * remote.layout.geometry.lanes) as usize;
-        self.aside.len() > (slack / remote.clients.get().max(1)).max(8)
+        let set_aside: usize = self.broken_commits.iter().map(|(_, count)| count).sum();
+        let stops = self.broken_commits.len() > BROKEN_COMMITS_FREE
+            && set_aside > slack / remote.clients.get().max(1);
+        if stops {
+            remote.took(Branch::ShareUsedUp);
+        }
+        stops
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Seat, labelled};
 use crate::layout::{MOVES_MAX, Root, SeatState};
-use crate::{Fault, Remote};
+use crate::{Fault, Instant, Remote};
 
 /// How long to wait when the ring or the ledgers have no room.
 const RETRY: Duration = Duration::from_millis(5);
@@ -32,6 +32,8 @@ impl Seat {
         self.has_spare = true;
         let round = (MOVES_MAX + 1) * remote.layout.geometry.batch as usize;
         let mut buckets = 0..self.ledger.buckets();
+        let quarantine = remote.layout.geometry.quarantine;
+        let mut quiet_at = remote.now() + quarantine + quarantine / 100;
         loop {
             while self.leaving.len() < round
                 && let Some(bucket) = buckets.next()
@@ -43,7 +45,10 @@ impl Seat {
             }
             let moved = self.trade(remote, 0, Vec::new()).await?;
             self.finish(remote).await?;
-            if !moved {
+            if !moved && remote.now() >= quiet_at {
+                self.make_room(remote).await?;
+                quiet_at = Instant::NEVER;
+            } else if !moved {
                 remote.sleep(RETRY).await;
             }
             self.pace(remote).await?;
