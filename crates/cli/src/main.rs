@@ -8,6 +8,7 @@ mod format;
 mod init;
 mod memnode;
 mod metrics;
+mod sim;
 mod status;
 mod top;
 mod up;
@@ -42,6 +43,8 @@ enum Command {
     Audit(audit::Args),
     /// Run a workload on a cluster of its own, and check the promises
     Bench(Box<bench::Args>),
+    /// Run the protocol in virtual time under faults, and check the promises
+    Sim(sim::Args),
     #[command(name = keelring_bench::agent::SUBCOMMAND, hide = true)]
     BenchAgent,
 }
@@ -59,6 +62,7 @@ fn main() -> ExitCode {
         Command::Doctor(args) => doctor::run(args),
         Command::Audit(args) => audit::run(args),
         Command::Bench(args) => bench::run(*args),
+        Command::Sim(args) => sim::run(args),
         Command::BenchAgent => keelring_bench::agent::main(),
     };
     if let Err(error) = outcome {

@@ -1,0 +1,205 @@
+//! Virtual time: tasks run until none can, and then the clock jumps to the next timer.
+
+use std::cell::{Cell, RefCell};
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+
+use keelring_verbs::Pending;
+
+/// True time since the run began. No simulated process can read it.
+pub(crate) type Time = Duration;
+
+pub(crate) const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub(crate) const fn us(count: u64) -> Duration {
+    Duration::from_micros(count)
+}
+
+/// Moves `until` to `time`, if that is later.
+pub(crate) fn extend(until: &Cell<Time>, time: Time) {
+    until.set(until.get().max(time));
+}
+
+/// Whether the tasks of one process may run.
+#[derive(Default)]
+pub(crate) struct Life {
+    pub frozen_until: Cell<Time>,
+    dead: Cell<bool>,
+}
+
+impl Life {
+    pub fn is_dead(&self) -> bool {
+        self.dead.get()
+    }
+}
+
+struct Task {
+    /// Absent while it is being polled.
+    future: Option<Pending<'static, ()>>,
+    life: Rc<Life>,
+    waker: Waker,
+}
+
+type Ready = Arc<Mutex<VecDeque<usize>>>;
+
+struct Ticket(usize, Ready);
+
+impl Wake for Ticket {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        self.1.lock().expect("one thread").push_back(self.0);
+    }
+}
+
+/// Things in numbered places, which are reused.
+struct Slab<T> {
+    places: Vec<Option<T>>,
+    free: Vec<usize>,
+}
+
+impl<T> Default for Slab<T> {
+    fn default() -> Self {
+        Slab { places: Vec::new(), free: Vec::new() }
+    }
+}
+
+impl<T> Slab<T> {
+    fn insert(&mut self, make: impl FnOnce(usize) -> T) -> usize {
+        let index = self.free.pop().unwrap_or_else(|| {
+            self.places.push(None);
+            self.places.len() - 1
+        });
+        self.places[index] = Some(make(index));
+        index
+    }
+
+    fn remove(&mut self, index: usize) -> Option<T> {
+        self.free.push(index);
+        self.places[index].take()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Executor {
+    now: Cell<Time>,
+    tasks: RefCell<Slab<Task>>,
+    ready: Ready,
+    /// Nanoseconds, and a place in `sleepers`.
+    timers: RefCell<BinaryHeap<Reverse<(u64, usize)>>>,
+    sleepers: RefCell<Slab<Waker>>,
+}
+
+impl Executor {
+    pub fn now(&self) -> Time {
+        self.now.get()
+    }
+
+    pub fn spawn(&self, life: &Rc<Life>, future: impl Future<Output = ()> + 'static) {
+        self.tasks.borrow_mut().insert(|index| {
+            let waker = Waker::from(Arc::new(Ticket(index, self.ready.clone())));
+            waker.wake_by_ref();
+            Task { future: Some(Box::pin(future)), life: life.clone(), waker }
+        });
+    }
+
+    /// Drops a process's tasks wherever they stand.
+    pub fn kill(&self, life: &Rc<Life>) {
+        life.dead.set(true);
+        let tasks = self.tasks.borrow();
+        let doomed = tasks.places.iter().flatten().filter(|task| Rc::ptr_eq(&task.life, life));
+        doomed.for_each(|task| task.waker.wake_by_ref());
+    }
+
+    pub fn wake_at(&self, time: Time, waker: Waker) {
+        let place = self.sleepers.borrow_mut().insert(|_| waker);
+        self.timers.borrow_mut().push(Reverse((time.as_nanos() as u64, place)));
+    }
+
+    pub async fn sleep_until(&self, time: Time) {
+        let mut armed = false;
+        poll_fn(|context| {
+            if self.now() >= time {
+                return Poll::Ready(());
+            }
+            if !std::mem::replace(&mut armed, true) {
+                self.wake_at(time, context.waker().clone());
+            }
+            Poll::Pending
+        })
+        .await;
+    }
+
+    /// Polls one task, or moves the clock. Says whether there was anything to do.
+    pub fn step(&self) -> bool {
+        let ready = self.ready.lock().expect("one thread").pop_front();
+        if let Some(index) = ready {
+            self.poll(index);
+            return true;
+        }
+        let Some(Reverse((time, place))) = self.timers.borrow_mut().pop() else { return false };
+        extend(&self.now, Duration::from_nanos(time));
+        self.sleepers.borrow_mut().remove(place).expect("each timer has a sleeper").wake();
+        true
+    }
+
+    fn poll(&self, index: usize) {
+        let mut tasks = self.tasks.borrow_mut();
+        let Some(task) = &mut tasks.places[index] else { return };
+        let (waker, dead) = (task.waker.clone(), task.life.is_dead());
+        if !dead && self.now() < task.life.frozen_until.get() {
+            return self.wake_at(task.life.frozen_until.get(), waker);
+        }
+        let mut future = task.future.take().expect("polls do not nest");
+        drop(tasks);
+        if dead || future.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
+            self.tasks.borrow_mut().remove(index);
+        } else if let Some(task) = &mut self.tasks.borrow_mut().places[index] {
+            task.future = Some(future);
+        }
+    }
+
+    /// Drops every task. They refer to the world that owns this executor.
+    pub fn clear(&self) {
+        drop(self.tasks.take());
+    }
+}
+
+/// Wakes the tasks that wait for it.
+#[derive(Default)]
+pub(crate) struct Signal {
+    raised: Cell<u64>,
+    waiters: RefCell<Vec<Waker>>,
+}
+
+impl Signal {
+    pub fn raise(&self) {
+        self.raised.update(|count| count + 1);
+        self.waiters.borrow_mut().drain(..).for_each(Waker::wake);
+    }
+
+    /// Waits until it is next raised.
+    pub async fn wait(&self) {
+        let seen = self.raised.get();
+        poll_fn(|context| {
+            if self.raised.get() != seen {
+                return Poll::Ready(());
+            }
+            let mut waiters = self.waiters.borrow_mut();
+            if !waiters.iter().any(|waiter| waiter.will_wake(context.waker())) {
+                waiters.push(context.waker().clone());
+            }
+            Poll::Pending
+        })
+        .await;
+    }
+}

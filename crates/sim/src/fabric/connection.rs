@@ -1,0 +1,193 @@
+//! Sessions: how they begin, how the keep-alive works, and the ways in which they end.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use keelring_verbs::keep_alive::Lifeline;
+use keelring_verbs::{
+    BATCH_BYTES_MAX, BATCH_VERBS_MAX, Batch, Challenge, ConnectError, Fabric, Greeting, InDoubt,
+    Pending, Queue, Replies, SILENCE_MAX, Session,
+};
+
+use super::pipeline::Pipeline;
+use crate::executor::{Time, extend, ms};
+use crate::process::Process;
+use crate::trace::trace;
+use crate::world::World;
+
+/// Attempts to reach the node within one connect.
+const DIALS: u32 = 4;
+
+/// A process's fabric.
+pub(crate) struct Port(pub Rc<Process>);
+
+impl Fabric for Port {
+    fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
+        let (process, world) = (&self.0, &self.0.world);
+        Box::pin(async move {
+            for _ in 0..DIALS {
+                world.executor.sleep_until(process.time() + world.flight()).await;
+                let cut_until = process.requests_cut.until().max(process.replies_cut.until());
+                if world.now() >= cut_until.max(world.node.troubled_until()) {
+                    let session = Handle(Connection::open(process));
+                    world.sleep(world.flight()).await;
+                    return Ok(Rc::new(session) as _);
+                }
+                if world.now() >= world.node.away.until() {
+                    // Others' sessions work, so to this process a deaf node is a cut.
+                    extend(&process.link_troubled_until, world.node.deaf.until());
+                }
+                if world.now() >= cut_until && world.now() < world.node.started_at.get() {
+                    break;
+                }
+                world.sleep(SILENCE_MAX / DIALS).await;
+            }
+            Err(ConnectError::Unreachable("no answer".into()))
+        })
+    }
+}
+
+/// Both ends of a session, and what is on its way between them.
+pub(crate) struct Connection {
+    pub(super) process: Rc<Process>,
+    greeting: Greeting,
+    pipelines: [Pipeline; 2],
+    lifeline: Lifeline,
+    pub(super) challenge: Cell<Challenge>,
+    /// An echo that waits for the next batch.
+    pub(super) echo: Cell<Challenge>,
+    /// When the client's end closed.
+    pub(super) ended_at: Cell<Option<Time>>,
+    /// The network delivers nothing that is sent from now on before this.
+    pub held_until: Cell<Time>,
+}
+
+impl Connection {
+    fn open(process: &Rc<Process>) -> Rc<Connection> {
+        let world = &process.world;
+        let (keep_alive, challenge) = (world.scenario.keep_alive, timestamp(world.now()));
+        let connection = Rc::new(Connection {
+            process: process.clone(),
+            greeting: world.node.greeting(world.now(), keep_alive),
+            pipelines: Default::default(),
+            lifeline: Lifeline::new(challenge, keep_alive),
+            challenge: Cell::new(challenge),
+            echo: Cell::default(),
+            ended_at: Cell::new(None),
+            held_until: Cell::default(),
+        });
+        trace!(world, process, "opens a session");
+
+        extend(&process.link_troubled_until, process.stalled_until.take().min(world.now()));
+
+        let mut connections = process.connections.borrow_mut();
+        connections.retain(|earlier| earlier.strong_count() > 0);
+        for earlier in connections.iter().filter_map(|at| at.upgrade()).filter(|_| keep_alive) {
+            earlier.lifeline.cut();
+        }
+        connections.push(Rc::downgrade(&connection));
+
+        for queue in [Queue::Control, Queue::Data] {
+            let connection = connection.clone();
+            world.spawn(async move { connection.pipelines[queue as usize].run(&connection).await });
+        }
+        process.spawn(connection.clone().end_on_silence());
+        connection
+    }
+
+    pub(super) fn world(&self) -> &Rc<World> {
+        &self.process.world
+    }
+
+    /// Whether the client's end is open.
+    pub fn is_open(&self) -> bool {
+        self.ended_at.get().is_none()
+    }
+
+    /// Whether the node still executes its verbs.
+    pub(super) fn is_served(&self) -> bool {
+        let world = self.world();
+        let early = if world.scenario.rdma { ms(50) } else { ms(0) };
+        self.greeting.registration == world.node.registration.get()
+            && !self.lifeline.is_dead(timestamp(world.now() + early).0)
+    }
+
+    pub(super) fn hear_echo(&self, echo: Challenge) {
+        if self.is_served() {
+            self.lifeline.echo(echo, timestamp(self.world().now()).0);
+        }
+    }
+
+    /// Closes the client's end. What is in the network may still arrive.
+    pub fn end(&self) {
+        if self.is_open() {
+            self.ended_at.set(Some(self.world().now()));
+            let control = &self.pipelines[Queue::Control as usize];
+            if !self.greeting.keep_alive && control.has_unanswered_write(self.world().now()) {
+                self.process.commit_broke();
+            }
+            self.pipelines.iter().for_each(Pipeline::abandon);
+        }
+    }
+
+    async fn end_on_silence(self: Rc<Self>) {
+        let world = self.world();
+        let patience = if world.scenario.rdma { ms(950) } else { SILENCE_MAX };
+        while self.is_open() {
+            let since = self.pipelines.iter().filter_map(|at| at.silent_since(world.now())).min();
+            let since = since.unwrap_or(world.now()).max(self.process.life.frozen_until.get());
+            if world.now() >= since + patience {
+                trace!(world, self.process, "hears nothing, and ends its session");
+                self.end();
+            }
+            world.executor.sleep_until(since + patience).await;
+        }
+    }
+}
+
+/// The node's clock.
+pub(super) fn timestamp(time: Time) -> Challenge {
+    Challenge(time.as_nanos() as u64)
+}
+
+/// The client's hold on a connection.
+struct Handle(Rc<Connection>);
+
+impl Session for Handle {
+    fn greeting(&self) -> Greeting {
+        self.0.greeting
+    }
+
+    fn post(&self, queue: Queue, batch: Batch) -> Pending<'_, Result<Replies, InDoubt>> {
+        let (connection, world) = (&*self.0, self.0.world());
+        assert!(
+            batch.verbs().len() <= BATCH_VERBS_MAX
+                && batch.payload().len().max(batch.reply_len()) <= BATCH_BYTES_MAX,
+            "a batch is too large"
+        );
+        for &verb in batch.verbs() {
+            if let Err(what) = world.node.check(verb, batch.labels() == ["format"]) {
+                world.fail("bad_verb", format!("{verb:?} of {} {what}", connection.process));
+            }
+        }
+        Box::pin(connection.pipelines[queue as usize].post(connection, batch))
+    }
+
+    fn challenge(&self) -> Challenge {
+        self.0.challenge.get()
+    }
+
+    fn echo(&self, challenge: Challenge) {
+        self.0.echo.update(|waiting| waiting.max(challenge));
+    }
+
+    fn end(&self) {
+        self.0.end();
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.0.end();
+    }
+}

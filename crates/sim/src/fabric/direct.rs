@@ -1,0 +1,82 @@
+//! A way to the node's memory that takes no time, for looking at it between two steps.
+
+use std::future::ready;
+use std::rc::Rc;
+
+use futures_util::FutureExt;
+use keelring_protocol::{Event, Host, Instant, Server};
+use keelring_verbs::{
+    Batch, Challenge, ConnectError, Fabric, Greeting, InDoubt, Pending, Queue, Replies, Session,
+};
+
+use super::node::{len, with_offsets};
+use crate::process::POOL;
+use crate::world::World;
+
+/// A host whose clock stands still, and a fabric and a session that answer at once.
+#[derive(Clone)]
+pub(crate) struct Direct(pub Rc<World>);
+
+/// Runs protocol code that uses only [`Direct`].
+pub(crate) fn at_once<T>(work: impl Future<Output = T>) -> T {
+    work.now_or_never().expect("a direct session never waits")
+}
+
+impl Direct {
+    pub fn server(&self) -> Server {
+        let (fabric, host) = (Box::new(self.clone()), Rc::new(self.clone()));
+        Server { pool: POOL.into(), index: 0, fabric, host }
+    }
+}
+
+impl Fabric for Direct {
+    fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
+        Box::pin(ready(Ok(Rc::new(self.clone()) as _)))
+    }
+}
+
+impl Session for Direct {
+    fn greeting(&self) -> Greeting {
+        self.0.node.greeting(self.0.now(), false)
+    }
+
+    fn post(&self, _: Queue, batch: Batch) -> Pending<'_, Result<Replies, InDoubt>> {
+        let (node, mut replies) = (&self.0.node, vec![0; batch.reply_len()]);
+        for (verb, payload, reply) in with_offsets(batch.verbs()) {
+            node.execute(verb, 0..len(verb), &batch.payload()[payload..], &mut replies[reply..]);
+        }
+        Box::pin(ready(Ok(Replies(replies))))
+    }
+
+    fn challenge(&self) -> Challenge {
+        Challenge(0)
+    }
+
+    fn echo(&self, _: Challenge) {}
+
+    fn end(&self) {}
+}
+
+impl Host for Direct {
+    fn now(&self) -> Instant {
+        Instant(0)
+    }
+
+    fn sleep_until(&self, _: Instant) -> Pending<'_, ()> {
+        Box::pin(std::future::pending())
+    }
+
+    fn yield_now(&self) -> Pending<'_, ()> {
+        Box::pin(ready(()))
+    }
+
+    fn random(&self, bound: u64) -> u64 {
+        self.0.dice.below(bound)
+    }
+
+    fn phase(&self) -> u64 {
+        0
+    }
+
+    fn report(&self, _: Event) {}
+}

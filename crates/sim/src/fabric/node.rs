@@ -1,0 +1,150 @@
+//! The memory node: bytes, and the verbs on them.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::time::Duration;
+
+use keelring_protocol::layout::{Geometry, Layout, PAGE_SIZE, Root, SEAL};
+use keelring_verbs::{Greeting, Op, Verb};
+
+use crate::executor::Time;
+use crate::process::Outage;
+
+pub(crate) struct Node {
+    /// Only to make sense of addresses, for the judge and the trace.
+    pub layout: Layout,
+    /// The metadata, and then the first word of each page, which is all that workers use.
+    pub memory: RefCell<Vec<u8>>,
+    /// Whether anything that an audit reads has changed since the last one.
+    pub changed: Cell<bool>,
+    pub registration: Cell<u64>,
+    pub started_at: Cell<Time>,
+    /// It executes nothing: it is paused, or not running.
+    pub away: Outage,
+    /// It greets nobody. An RDMA device goes on serving a stopped node's sessions.
+    pub deaf: Outage,
+    /// When the NIC can begin another atomic.
+    pub atomics_free_at: Cell<Time>,
+    /// When the last verb that is on its way will arrive.
+    pub last_arrival: Cell<Time>,
+}
+
+impl Node {
+    pub fn new(geometry: Geometry) -> Node {
+        let layout = Layout::new(geometry, 0);
+        Node {
+            layout,
+            memory: RefCell::new(vec![0; layout.page(0) as usize + 8 * geometry.pages as usize]),
+            changed: Cell::new(true),
+            registration: Cell::new(1),
+            started_at: Cell::default(),
+            away: Outage::default(),
+            deaf: Outage::default(),
+            atomics_free_at: Cell::default(),
+            last_arrival: Cell::default(),
+        }
+    }
+
+    pub fn greeting(&self, now: Time, keep_alive: bool) -> Greeting {
+        Greeting {
+            region_len: self.layout.page(self.layout.geometry.pages),
+            registration: self.registration.get(),
+            uptime: now.saturating_sub(self.started_at.get()),
+            keep_alive,
+        }
+    }
+
+    /// Ends every session, and starts again after `downtime`.
+    pub fn restart(&self, now: Time, downtime: Duration) {
+        self.away.begin(now, downtime);
+        self.started_at.set(self.away.until());
+        self.registration.update(|old| old + 1);
+    }
+
+    /// From when it serves everybody, as far as is known yet.
+    pub fn troubled_until(&self) -> Time {
+        self.away.until().max(self.deaf.until())
+    }
+
+    pub fn word(&self, address: u64) -> u64 {
+        word(&self.memory.borrow()[address as usize..])
+    }
+
+    /// Says what is wrong with a verb, if anything is.
+    pub fn check(&self, verb: Verb, formatting: bool) -> Result<(), &'static str> {
+        let layout = &self.layout;
+        let touched = verb.address..verb.address + len(verb) as u64;
+        let overlaps = |part: &Range<u64>| touched.start < part.end && part.start < touched.end;
+        let atomic_words = [SEAL..layout.nameplate(0), layout.slot(0)..layout.body(0)];
+        match verb.op {
+            _ if touched.end > layout.page(layout.geometry.pages) => Err("is outside the region"),
+            _ if overlaps(&(layout.page(0)..u64::MAX))
+                && (len(verb) != 8 || !verb.address.is_multiple_of(PAGE_SIZE as u64)) =>
+            {
+                Err("touches a part of a page that no worker asked for")
+            }
+            op if op.is_atomic() && !verb.address.is_multiple_of(8) => Err("is misaligned"),
+            Op::Write { .. } if !formatting && atomic_words.iter().any(overlaps) => {
+                Err("writes a word that atomics touch")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Executes some bytes of a verb that has passed [`check`](Self::check). `payload` and `reply`
+    /// begin with that verb's own.
+    pub fn execute(&self, verb: Verb, part: Range<usize>, payload: &[u8], reply: &mut [u8]) {
+        let pages = self.layout.page(0);
+        let start = match verb.address.checked_sub(pages) {
+            Some(offset) => pages + offset / PAGE_SIZE as u64 * 8,
+            None => verb.address,
+        };
+        let mut memory = self.memory.borrow_mut();
+        let bytes = &mut memory[start as usize..][part.clone()];
+        let new = match verb.op {
+            Op::Read { .. } => return reply[part].copy_from_slice(bytes),
+            Op::Write { .. } => {
+                let audited = start == SEAL || (self.layout.body(0)..pages).contains(&start);
+                self.changed.update(|changed| changed || audited);
+                return bytes.copy_from_slice(&payload[part]);
+            }
+            Op::Cas { expect, swap } if word(bytes) == expect => swap,
+            Op::Cas { .. } => word(bytes),
+            Op::Faa { add } => word(bytes).wrapping_add(add),
+        };
+        self.changed.update(|changed| changed || self.matters(verb.address, word(bytes), new));
+        reply[..8].copy_from_slice(bytes);
+        bytes.copy_from_slice(&new.to_le_bytes());
+    }
+
+    /// Whether an atomic could change what an audit finds. Tickets and renewals cannot.
+    fn matters(&self, address: u64, old: u64, new: u64) -> bool {
+        let essence = |word| Root { beat: 0, has_spare: false, ..Root::from_word(word) };
+        if (self.layout.root(0)..self.layout.nameplate(0)).contains(&address) {
+            essence(old) != essence(new)
+        } else {
+            old != new && !(self.layout.head(0)..self.layout.root(0)).contains(&address)
+        }
+    }
+}
+
+/// How many bytes a verb touches.
+pub(super) fn len(verb: Verb) -> usize {
+    match verb.op {
+        Op::Read { len } | Op::Write { len } => len as usize,
+        Op::Cas { .. } | Op::Faa { .. } => 8,
+    }
+}
+
+/// Each verb of a batch, with where its bytes begin in the payload and in the replies.
+pub(super) fn with_offsets(verbs: &[Verb]) -> impl Iterator<Item = (Verb, usize, usize)> {
+    verbs.iter().scan((0, 0), |(payload, reply), &verb| {
+        let offsets = (verb, *payload, *reply);
+        *if matches!(verb.op, Op::Write { .. }) { payload } else { reply } += len(verb);
+        Some(offsets)
+    })
+}
+
+pub(super) fn word(bytes: &[u8]) -> u64 {
+    bytes.first_chunk().map_or(0, |word| u64::from_le_bytes(*word))
+}

@@ -1,0 +1,191 @@
+//! Everything in one run.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_protocol::Branch;
+
+use crate::client::Client;
+use crate::dice::Dice;
+use crate::executor::{Executor, Life, Time};
+use crate::fabric::Node;
+use crate::faults::Traps;
+use crate::judge::Judge;
+use crate::process::Process;
+use crate::scenario::Scenario;
+use crate::trace::trace;
+
+/// So many steps without a millisecond passing mean that something spins.
+const SPIN_STEPS: u64 = 1 << 20;
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// Its name in the promises, or `unsound`, `leaked`, `stuck`, `bad_verb` or `panic`.
+    pub name: &'static str,
+    /// What happened.
+    pub detail: String,
+    /// When, in virtual time.
+    pub at: Duration,
+}
+
+impl std::fmt::Display for Violation {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "{} at {:.6} s: {}", self.name, self.at.as_secs_f64(), self.detail)
+    }
+}
+
+/// How much happened.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Counts {
+    /// Verbs that the server executed.
+    pub verbs: u64,
+    /// Times that every page was accounted for.
+    pub audits: u64,
+    /// Pages that workers received.
+    pub grabbed: u64,
+    /// Virtual time.
+    pub elapsed: Duration,
+    /// Faults, by kind.
+    pub faults: BTreeMap<&'static str, u64>,
+    /// The rare paths that were taken.
+    pub branches: BTreeMap<Branch, u64>,
+}
+
+/// How a run ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// The first broken promise, which ended it.
+    pub violation: Option<Violation>,
+    /// How much happened.
+    pub counts: Counts,
+    /// What happened, line by line, if that was asked for.
+    pub trace: Vec<String>,
+}
+
+pub(crate) struct World {
+    pub scenario: Scenario,
+    pub executor: Executor,
+    /// The life of the tasks that no fault strikes: the network's, and the simulator's own.
+    pub nature: Rc<Life>,
+    pub dice: Dice,
+    pub node: Node,
+    pub traps: Traps,
+    /// Absent when a run only measures.
+    pub judge: Option<RefCell<Judge>>,
+    /// The clients and wardens that have not ended.
+    pub processes: RefCell<Vec<Rc<Process>>>,
+    pub births: Cell<u32>,
+    /// Whether workers have been told to stop, and keep what they hold.
+    pub resting: Cell<bool>,
+    pub counts: RefCell<Counts>,
+    pub trace: Option<RefCell<Vec<String>>>,
+    violation: RefCell<Option<Violation>>,
+    over: Cell<bool>,
+}
+
+impl World {
+    /// Runs `story` on a formatted server, until it ends or a promise is broken.
+    pub fn run(
+        scenario: Scenario,
+        traced: bool,
+        story: impl AsyncFnOnce(&Rc<World>) + 'static,
+    ) -> Outcome {
+        let world = Rc::new(World {
+            executor: Executor::default(),
+            nature: Rc::default(),
+            dice: Dice::new(!scenario.seed),
+            node: Node::new(scenario.geometry),
+            traps: Traps::default(),
+            judge: scenario.judged.then(RefCell::default),
+            processes: RefCell::default(),
+            births: Cell::new(0),
+            resting: Cell::new(false),
+            counts: RefCell::default(),
+            trace: traced.then(RefCell::default),
+            violation: RefCell::default(),
+            over: Cell::new(false),
+            scenario,
+        });
+        trace!(world, "", "{:?}", world.scenario);
+        let stage = world.clone();
+        world.spawn(async move {
+            crate::story::format_at_once(&stage);
+            story(&stage).await;
+            stage.over.set(true);
+        });
+        if let Err(panic) = catch_unwind(AssertUnwindSafe(|| world.turn())) {
+            let text = panic.downcast_ref::<String>().map(String::as_str);
+            let text = text.or(panic.downcast_ref::<&str>().copied());
+            world.fail("panic", text.unwrap_or("no message").into());
+        }
+
+        // Tasks and processes refer to the world, so it would otherwise never be freed.
+        world.executor.clear();
+        world.processes.take();
+        world.traps.clear();
+        world.judge.as_ref().map(RefCell::take);
+        Outcome {
+            violation: world.violation.take(),
+            counts: Counts { elapsed: world.now(), ..world.counts.take() },
+            trace: world.trace.as_ref().map(RefCell::take).unwrap_or_default(),
+        }
+    }
+
+    fn turn(&self) {
+        while !self.over.get() {
+            let began = self.now();
+            if !(0..SPIN_STEPS).take_while(|_| !self.over.get()).all(|_| self.executor.step()) {
+                self.fail("stuck", "every task waits for another".into());
+            } else if !self.over.get() && self.now() - began < Duration::from_millis(1) {
+                self.fail("stuck", "a task spins".into());
+            }
+        }
+    }
+
+    pub fn now(&self) -> Time {
+        self.executor.now()
+    }
+
+    /// The clients that have not ended.
+    pub fn clients(&self) -> Vec<Rc<Client>> {
+        self.processes.borrow().iter().filter_map(|at| at.client.borrow().upgrade()).collect()
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        self.executor.spawn(&self.nature, task);
+    }
+
+    pub async fn sleep(&self, span: Duration) {
+        self.executor.sleep_until(self.now() + span).await;
+    }
+
+    /// The time that a packet takes, one way.
+    pub fn flight(&self) -> Duration {
+        self.scenario.latency + self.dice.up_to(self.scenario.jitter)
+    }
+
+    /// Ends the run.
+    pub fn fail(&self, name: &'static str, detail: String) {
+        if !self.over.replace(true) {
+            trace!(self, "judge", "{name}: {detail}");
+            self.violation.replace(Some(Violation { name, detail, at: self.now() }));
+        }
+    }
+
+    /// Tells the judge something, or asks it, and ends the run if it objects.
+    pub fn judge(&self, hear: impl FnOnce(&mut Judge) -> crate::judge::Verdict) {
+        let Some(judge) = self.judge.as_ref().filter(|_| !self.over.get()) else { return };
+        let verdict = hear(&mut judge.borrow_mut());
+        if let Err((name, detail)) = verdict {
+            self.fail(name, detail);
+        }
+    }
+
+    pub fn count_fault(&self, kind: &'static str) {
+        *self.counts.borrow_mut().faults.entry(kind).or_default() += 1;
+    }
+}
