@@ -10,6 +10,7 @@ use keelring::Pool;
 use keelring::admin::{self, Format};
 
 use crate::process::{Process, Scratch};
+use crate::redis;
 use crate::workload::PoolSpec;
 
 /// Room beyond the allocator's metadata, for the pages that get written.
@@ -102,6 +103,14 @@ impl Cluster {
     /// Starts a server's process, killing any earlier one, and waits until it listens.
     pub fn restart(&mut self, server: usize) -> Result<()> {
         self.kill(server);
+        self.nodes[server] = Some(match self.spec.redis {
+            true => redis::start(&self.pool, server, self.scratch.path())?,
+            false => self.start_node(server)?,
+        });
+        Ok(())
+    }
+
+    fn start_node(&self, server: usize) -> Result<Process> {
         let mut command = self.command("memnode");
         command.arg("--region").arg(self.region(server)).stdout(Stdio::piped());
         command.args(["--server", &server.to_string(), "--listen", &self.pool.servers[server]]);
@@ -116,16 +125,18 @@ impl Cluster {
             line.starts_with("listening on"),
             "memory node {server} did not start; see its message above"
         );
-        self.nodes[server] = Some(node);
-        Ok(())
+        Ok(node)
     }
 
     /// Formats a server, whatever it holds.
     pub fn format(&self, server: usize) -> Result<()> {
         let shuffle = self.spec.aged.then_some(self.seed.wrapping_add(server as u64));
         let format = Format { geometry: self.spec.geometry(), shuffle, force: true };
-        admin::format(&self.pool, server, &format)
-            .with_context(|| format!("cannot format server {server}"))
+        match self.spec.redis {
+            true => redis::format(&self.pool, server, &format).map_err(anyhow::Error::from),
+            false => admin::format(&self.pool, server, &format).map_err(anyhow::Error::from),
+        }
+        .with_context(|| format!("cannot format server {server}"))
     }
 
     /// Fails if a process has ended that nobody killed.

@@ -5,7 +5,8 @@
 //! pool. What the agents saw adds up to a [`Record`], and a [`Report`] measures and judges that.
 //! [`machines`] does the same with the clients spread over many machines.
 //!
-//! Only the library's public interface is used, so that nothing here trusts the allocator's books.
+//! Clients are driven and judged only through the library's public interface, so that nothing here
+//! trusts the allocator's books.
 
 pub mod agent;
 mod clock;
@@ -15,6 +16,7 @@ mod fleet;
 pub mod machines;
 mod process;
 mod record;
+mod redis;
 mod report;
 mod run;
 mod summary;

@@ -57,8 +57,8 @@ pub struct Report {
     pub client_rss_held_pages: u64,
     /// The largest share of the pool in all reserves together, at the end of a second.
     pub reserve_share_max: f64,
-    /// The share of a server's region that is not pages.
-    pub metadata_share: f64,
+    /// The share of a server's region that is not pages. It is not measured for Redis.
+    pub metadata_share: Option<f64>,
     /// How many faults of each kind struck.
     pub faults: BTreeMap<String, u64>,
     /// The violations, and the times of reclaims and returns.
@@ -173,7 +173,8 @@ impl Report {
             client_rss_bytes_max: largest.map_or(0, |tick| tick.rss_bytes),
             client_rss_held_pages: largest.map_or(0, |tick| tick.held),
             reserve_share_max: worst(|second| second.reserve_share),
-            metadata_share: geometry.metadata_len() as f64 / geometry.region_len() as f64,
+            metadata_share: (!workload.pool.redis)
+                .then(|| geometry.metadata_len() as f64 / geometry.region_len() as f64),
             faults,
             verdict: judge(&record.history),
             clock_error_s: record.history.clock_error,

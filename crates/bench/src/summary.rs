@@ -17,7 +17,11 @@ impl Display for Report {
 impl Report {
     fn setting(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let (pool, load) = (&self.workload.pool, &self.workload.load);
-        let fabric = if pool.rdma.is_some() { "RDMA" } else { "RDMA emulated over TCP" };
+        let fabric = match pool.rdma {
+            Some(_) => "RDMA",
+            None if pool.redis => "Redis",
+            None => "RDMA emulated over TCP",
+        };
         let Self { clients, threads_per_client: threads, seconds, run_pages, .. } = self;
         writeln!(
             f,
@@ -71,9 +75,8 @@ impl Report {
         if self.bulk_pages_per_s > 0.0 {
             row(f, "data", format_args!("{:.0} MiB/s each way", self.bulk_pages_per_s / 256.0))?;
         }
-        let servers = self
-            .cores_servers
-            .map_or(String::new(), |cores| format!(", {cores:.1} in memory nodes"));
+        let servers =
+            self.cores_servers.map_or(String::new(), |cores| format!(", {cores:.1} in servers"));
         let (total, background) = (self.cores_total, self.cores_background);
         row(
             f,
@@ -84,7 +87,8 @@ impl Report {
             self.client_rss_bytes_max as f64 / f64::from(1 << 20),
             count(self.client_rss_held_pages as f64),
         );
-        let (reserves, metadata) = (percent(self.reserve_share_max), percent(self.metadata_share));
+        let reserves = percent(self.reserve_share_max);
+        let metadata = self.metadata_share.map_or("not measured".into(), percent);
         row(
             f,
             "memory",

@@ -13,7 +13,7 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("stream", &["keelring"]),
     ("check", &[]),
     ("sim", &["verbs", "protocol", "check"]),
-    ("bench", &["verbs", "keelring", "check"]),
+    ("bench", &["verbs", "protocol", "keelring", "check"]),
     ("cli", &["memnode", "rdma", "keelring", "sim", "bench"]),
 ];
 

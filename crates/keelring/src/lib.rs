@@ -33,6 +33,9 @@ mod worker;
 
 pub use client::Client;
 pub use error::{Busy, Error, Result};
+// Not for users: the benchmark puts these in front of Redis, so that the comparison is fair.
+#[doc(hidden)]
+pub use handoff::{Reserve, Signal};
 pub use keelring_protocol::layout::PAGE_SIZE;
 pub use keelring_protocol::{Policy, Unusable};
 pub use keelring_rdma::Device as RdmaDevice;

@@ -45,5 +45,8 @@ mod watch;
 pub use event::{Branch, Event};
 pub use fault::{Fault, Unusable};
 pub use host::{Host, Instant};
-pub use link::{DataError, DataPath, Desk, Link, Outlook, Policy, Supply, Tally, run_warden};
+pub use link::{
+    DataError, DataPath, Desk, Link, Outlook, Plan, Planner, Policy, RingView, Supply, Tally,
+    run_warden,
+};
 pub use remote::{Remote, Server};

@@ -32,7 +32,7 @@ use recorder::{Notes, Recorder};
 
 use crate::clock::Clock;
 use crate::table::Table;
-use crate::{Record, Workload};
+use crate::{Record, Workload, redis};
 
 /// The subcommand of the `keelring` binary that must call [`main`].
 pub const SUBCOMMAND: &str = "bench-agent";
@@ -111,13 +111,29 @@ pub fn main() -> Result<()> {
 fn play(agent: &Arc<Agent>) -> Result<()> {
     let Assignment { role, workload, client, .. } = &agent.assignment;
     let pool = Pool::load(&agent.assignment.pool_file)?;
+    if workload.pool.redis {
+        return play_redis(agent, pool);
+    }
     let name = format!("bench-{client}");
     let options =
         Options { name, intercept: saboteur::intercept(agent)?, ..workload.clients.options() };
     if let Role::Warden(_) = role {
-        return watch(agent, &Warden::start(&pool, options)?);
+        let warden = Warden::start(&pool, options)?;
+        return watch(agent, &|| warden.stats().into());
     }
     serve(agent, Client::connect(&pool, options)?)
+}
+
+fn play_redis(agent: &Arc<Agent>, pool: Pool) -> Result<()> {
+    let (Assignment { role, workload, .. }, witness) = (&agent.assignment, agent.clone());
+    let fail = move |error| witness.fail(&anyhow::Error::new(error).context("Redis failed"));
+    if let Role::Warden(_) = role {
+        let batch = workload.pool.geometry().batch as usize;
+        std::thread::spawn(move || redis::watch(&pool, batch).map_err(fail));
+        return watch(agent, &Counters::default);
+    }
+    let policy = workload.clients.options().policy;
+    serve(agent, redis::Client::connect(&pool, &workload.pool, policy, fail)?)
 }
 
 /// Plays any role that holds pages.
@@ -187,9 +203,8 @@ impl<A> Site<'_, A> {
 }
 
 /// A warden's work is all in the background, so this only reports what it costs.
-fn watch(agent: &Agent, warden: &Warden) -> Result<()> {
-    let counters = || Counters::from(warden.stats());
-    let recorder = Recorder::new(agent, &counters);
+fn watch(agent: &Agent, counters: &(dyn Fn() -> Counters + Sync)) -> Result<()> {
+    let recorder = Recorder::new(agent, counters);
     agent.await_start()?;
     recorder.tick_until(agent.end());
     recorder.add(&mut Notes::default());

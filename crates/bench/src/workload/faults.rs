@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, ensure};
-use keelring_check::Span;
+use keelring_check::{Span, terms};
 use serde::{Deserialize, Serialize};
 
 use super::{Workload, within};
@@ -218,6 +218,14 @@ impl FaultSpec {
             self.interface.is_none() || (cuts_server && self.server.is_some()),
             "only a two-way cut of a server can have an interface; say which one, with server"
         );
+        if workload.pool.redis {
+            let is_brief = self.kind == Kind::Pause && self.for_s <= Some(terms::PAUSE);
+            let is_plain = self.target != Target::Server && self.step.is_none();
+            ensure!(
+                is_plain && (self.kind == Kind::Kill || is_brief),
+                "with pool.redis, only kill clients and wardens, or pause them for up to 2 s"
+            );
+        }
         if let Some(step) = &self.step {
             ensure!(
                 STEPS.split(' ').any(|known| known == step),

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use anyhow::{Error, Result};
+use anyhow::{Error, Result, ensure};
 use keelring::admin::Geometry;
 use keelring::{Options, Policy, RdmaDevice, Transport};
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,8 @@ pub struct PoolSpec {
     pub hosts: Vec<IpAddr>,
     /// Real verbs on this device, instead of TCP.
     pub rdma: Option<RdmaDevice>,
+    /// Whether the allocator is Redis instead of Keelring, for comparison.
+    pub redis: bool,
 }
 
 impl Default for PoolSpec {
@@ -61,6 +63,7 @@ impl Default for PoolSpec {
             wardens: 1,
             hosts: Vec::new(),
             rdma: None,
+            redis: false,
         }
     }
 }
@@ -99,6 +102,7 @@ impl PoolSpec {
         {
             within(key, value.unwrap_or(1), 1.0, 65_536.0)?;
         }
+        ensure!(!(self.redis && self.rdma.is_some()), "choose pool.redis or pool.rdma, not both");
         self.geometry().check().map_err(Error::msg)
     }
 }

@@ -17,8 +17,8 @@ pub(crate) use chute::{ChuteEnd, ChuteTop, chute};
 pub(crate) use flushes::Flushes;
 pub(crate) use leases::Leases;
 pub(crate) use per_thread::PerThread;
-pub(crate) use reserve::Reserve;
-pub(crate) use signal::Signal;
+pub use reserve::Reserve;
+pub use signal::Signal;
 
 /// `tests/handoff` compiles our files against a model checker's versions of these.
 mod sync {

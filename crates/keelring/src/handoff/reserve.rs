@@ -8,7 +8,7 @@ use super::sync::AtomicU64;
 
 /// A consumer copies values out first, and then claims them with one CAS. If the producer has
 /// overwritten them meanwhile, the head has moved, so the CAS loses and the copy is thrown away.
-pub(crate) struct Reserve {
+pub struct Reserve {
     /// Values ever popped.
     head: CachePadded<AtomicU64>,
     /// Values ever pushed.
@@ -17,6 +17,7 @@ pub(crate) struct Reserve {
 }
 
 impl Reserve {
+    /// An empty one. The capacity is a power of two.
     pub fn new(capacity: usize) -> Reserve {
         assert!(capacity.is_power_of_two());
         Reserve {
@@ -26,16 +27,20 @@ impl Reserve {
         }
     }
 
+    /// How many values have ever been popped.
     pub fn popped(&self) -> u64 {
         self.head.load(Relaxed)
     }
 
+    /// How many values it has.
+    #[allow(clippy::len_without_is_empty)]
     pub fn len(&self) -> usize {
         // Pairs with `pop`'s CAS: a consumer has read a cell before the producer reuses it.
         let head = self.head.load(Acquire);
         (self.tail.load(Acquire) - head) as usize
     }
 
+    /// How many more fit.
     pub fn room(&self) -> usize {
         self.cells.len().saturating_sub(self.len())
     }

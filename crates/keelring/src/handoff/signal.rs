@@ -7,12 +7,13 @@ use super::sync::{AtomicU32, fence, futex};
 
 /// A count of news. A waiter reads it, checks its condition, and sleeps only if it is unchanged.
 #[derive(Default)]
-pub(crate) struct Signal {
+pub struct Signal {
     count: AtomicU32,
     sleepers: AtomicU32,
 }
 
 impl Signal {
+    /// How much news there has been.
     pub fn count(&self) -> u32 {
         // Pairs with `notify`: whoever counts some news also sees it.
         self.count.load(Acquire)
@@ -29,6 +30,7 @@ impl Signal {
         self.sleepers.fetch_sub(1, Relaxed);
     }
 
+    /// Wakes every waiter.
     pub fn notify(&self) {
         self.count.fetch_add(1, Release);
         fence(SeqCst);

@@ -14,7 +14,7 @@ use futures_util::future::{Either, select};
 
 pub use data::{DataError, DataPath};
 pub use desk::{Desk, Outlook, Supply, Tally};
-pub use refill::Policy;
+pub use refill::{Plan, Planner, Policy, RingView};
 use serve::Service;
 
 use crate::seat::Seat;

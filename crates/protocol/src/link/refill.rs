@@ -54,7 +54,7 @@ impl Default for Policy {
 
 /// What is known of the server.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct RingView {
+pub struct RingView {
     /// About how many batches its ring has.
     pub depth: usize,
     /// About how many clients share it.
@@ -63,7 +63,7 @@ pub(super) struct RingView {
 
 /// What to do now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Plan {
+pub struct Plan {
     /// Batches to take.
     pub takes: usize,
     /// Pages to give from the outbox.
@@ -78,7 +78,8 @@ pub(super) struct Plan {
     pub review_at: Instant,
 }
 
-pub(super) struct Planner {
+/// Follows one client's demand on one server.
+pub struct Planner {
     policy: Policy,
     geometry: Geometry,
     /// Pages handed out lately: each one fades over `policy.reserve`.
@@ -89,6 +90,7 @@ pub(super) struct Planner {
 }
 
 impl Planner {
+    /// One that has seen no demand yet.
     pub fn new(policy: Policy, geometry: Geometry, now: Instant, tally: &Tally) -> Planner {
         let handed_out = tally.handed_out;
         Planner { policy, geometry, demand: 0.0, handed_out, planned_at: now, restocked_at: now }
@@ -99,6 +101,7 @@ impl Planner {
         self.restocked_at = now;
     }
 
+    /// Decides what to do now.
     pub fn plan(&mut self, now: Instant, tally: &Tally, ring: RingView) -> Plan {
         let batch = self.geometry.batch as usize;
         let low = ring.depth < self.geometry.lanes as usize;

@@ -1,0 +1,205 @@
+//! The peer's background thread. One round trip to a server gives, takes, logs both and renews
+//! the lease, and the trips to all servers overlap.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
+
+use keelring::Policy;
+use keelring::admin::Geometry;
+use keelring_protocol::timing::{LEASE, REACH, RENEWAL};
+use keelring_protocol::{Instant, Planner, RingView, Tally};
+use redis::{Connection, Direction, ErrorKind, Pipeline, RedisResult, Value, from_redis_value};
+use rustix::time::{ClockId, clock_gettime};
+
+use super::client::{Front, Shelf};
+use super::{FREE, HOLDERS, Holder, log};
+
+/// The time between looks at an empty list.
+const POLL: Duration = Duration::from_millis(10);
+
+/// The log is rewritten when it is this many times as long as it need be.
+const LOG_SLACK: usize = 4;
+
+/// The clock that the library's grabs read too.
+#[inline]
+pub(super) fn now() -> Instant {
+    let time = clock_gettime(ClockId::Boottime);
+    Instant(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+}
+
+/// Serves the workers until they close.
+pub(super) fn serve(front: &Front, mut links: Vec<Link>) -> RedisResult<()> {
+    while !front.closing.load(SeqCst) {
+        let flush = front.flushes_asked.load(SeqCst);
+        let flushing = flush > front.flushes_done.load(SeqCst);
+        let mut wake_at = Instant::NEVER;
+        for (link, shelf) in links.iter_mut().zip(&front.shelves) {
+            wake_at = wake_at.min(link.post(shelf, front.wanted.load(SeqCst), flushing)?);
+        }
+        let mut is_news = flushing;
+        for (link, shelf) in links.iter_mut().zip(&front.shelves) {
+            if let Some(trip) = link.trip.take() {
+                link.complete(&trip, shelf)?;
+                front.returned.fetch_add(trip.returned as u64, Relaxed);
+                is_news = true;
+            }
+        }
+        if is_news {
+            front.flushes_done.store(flush, SeqCst);
+            front.news.notify();
+        }
+        std::thread::park_timeout(wake_at - now());
+    }
+    links.into_iter().try_for_each(Link::leave)
+}
+
+/// A client's dealings with one server.
+pub(super) struct Link {
+    connection: Connection,
+    holder: Holder,
+    batch: usize,
+    planner: Planner,
+    view: RingView,
+    renewed_at: Instant,
+    /// A copy of the log, and how many of its ids are held.
+    logged: Vec<u32>,
+    held: usize,
+    /// Pages that left the reserve without a worker wanting them.
+    shed: u64,
+    trip: Option<Trip>,
+}
+
+/// A transaction whose reply has not been read.
+struct Trip {
+    posted_at: Instant,
+    commands: usize,
+    takes: usize,
+    returned: usize,
+}
+
+impl Link {
+    pub(super) fn join(
+        mut connection: Connection,
+        geometry: Geometry,
+        policy: Policy,
+    ) -> RedisResult<Self> {
+        let holder = Holder(redis::cmd("CLIENT").arg("ID").query(&mut connection)?);
+        redis::pipe()
+            .pset_ex(holder.lease(), 1, LEASE.as_millis() as u64)
+            .sadd(HOLDERS, holder.0)
+            .exec(&mut connection)?;
+        Ok(Self {
+            connection,
+            holder,
+            batch: geometry.batch as usize,
+            planner: Planner::new(policy, geometry, now(), &Tally::default()),
+            view: RingView { depth: 0, clients: 1 },
+            renewed_at: Instant(0),
+            logged: Vec::new(),
+            held: 0,
+            shed: 0,
+            trip: None,
+        })
+    }
+
+    /// Sends whatever is due, and says when to be called again.
+    fn post(&mut self, shelf: &Shelf, wanted: usize, flushing: bool) -> RedisResult<Instant> {
+        let (now, reserve, mut outbox) = (now(), &shelf.reserve, shelf.outbox());
+        let tally = Tally {
+            reserve: reserve.len(),
+            room: reserve.room(),
+            handed_out: reserve.popped() - self.shed,
+            wanted,
+            outbox: outbox.pages.len(),
+            outbox_since: outbox.since,
+            flushing,
+            closing: false,
+        };
+        let plan = self.planner.plan(now, &tally, self.view);
+        let returned = if flushing { tally.outbox } else { plan.give };
+        let mut given: Vec<u32> = outbox.pages.drain(..returned).collect();
+        outbox.give_at = plan.give_at;
+        drop(outbox);
+        shelf.refill_below.store(plan.refill_below, Relaxed);
+        let mut shed = vec![0; plan.shed];
+        let (count, _) = reserve.pop(&mut shed);
+        self.shed += count as u64;
+        given.extend(shed[..count].iter().map(|&id| id as u32));
+
+        let due_at = self.renewed_at
+            + match (plan.takes, self.view.depth) {
+                (0, _) => RENEWAL,
+                (_, 0) => POLL,
+                _ => Duration::ZERO,
+            };
+        if given.is_empty() && now < due_at {
+            return Ok(due_at.min(plan.review_at));
+        }
+        let pipe = self.trade(&given, plan.takes);
+        self.connection.send_packed_command(&pipe.get_packed_pipeline())?;
+        self.trip =
+            Some(Trip { posted_at: now, commands: pipe.len(), takes: plan.takes, returned });
+        Ok(now)
+    }
+
+    /// The transaction. Its last replies are the blobs taken, then three numbers.
+    fn trade(&mut self, given: &[u32], takes: usize) -> Pipeline {
+        let (mut pipe, log) = (redis::pipe(), self.holder.log());
+        pipe.atomic();
+        if self.logged.len() > LOG_SLACK * self.held.max(self.batch) {
+            log::compact(&mut self.logged);
+            pipe.del(&log);
+            if !self.logged.is_empty() {
+                pipe.rpush(&log, log::pack(&self.logged, self.batch));
+            }
+        }
+        if !given.is_empty() {
+            let blobs = log::pack(given, self.batch);
+            pipe.rpush(&log, &blobs).rpush(FREE, &blobs);
+            self.logged.extend(given);
+            self.held -= given.len();
+        }
+        for _ in 0..takes {
+            pipe.lmove(FREE, &log, Direction::Left, Direction::Right);
+        }
+        pipe.pexpire(self.holder.lease(), LEASE.as_millis() as i64).llen(FREE).scard(HOLDERS);
+        pipe
+    }
+
+    fn complete(&mut self, trip: &Trip, shelf: &Shelf) -> RedisResult<()> {
+        // MULTI and each command are acknowledged first.
+        for _ in 0..=trip.commands {
+            self.connection.recv_response()?.extract_error()?;
+        }
+        let mut replies: Vec<Value> =
+            from_redis_value(self.connection.recv_response()?.extract_error()?)?;
+        let numbers = Value::Array(replies.split_off(trip.commands - 3));
+        let (is_renewed, depth, clients): (bool, _, _) = from_redis_value(numbers)?;
+        if !is_renewed {
+            return Err((ErrorKind::Client, "the lease has expired").into());
+        }
+        (self.view, self.renewed_at) = (RingView { depth, clients }, trip.posted_at);
+        shelf.reach.store((trip.posted_at + REACH).0, Relaxed);
+
+        let before = self.logged.len();
+        for blob in &replies[replies.len() - trip.takes..] {
+            if let Value::BulkString(blob) = blob {
+                self.logged.extend(log::unpack(blob));
+                self.planner.restocked(now());
+            }
+        }
+        self.held += shelf.reserve.push(self.logged[before..].iter().map(|&id| id.into()));
+        Ok(())
+    }
+
+    /// Gives back everything.
+    fn leave(mut self) -> RedisResult<()> {
+        let mut held = self.logged.clone();
+        log::compact(&mut held);
+        let (mut pipe, holder) = (self.trade(&held, 0), self.holder);
+        pipe.del(holder.log())
+            .del(holder.lease())
+            .srem(HOLDERS, holder.0)
+            .exec(&mut self.connection)
+    }
+}
