@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Seek, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use keelring_check::{Blow, ClientId, Fault, Span};
+use rustix::fs::{FallocateFlags, fallocate};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 
@@ -25,7 +26,7 @@ pub(crate) const IDS_PER_MACHINE: ClientId = 1 << 14;
 const POLL: Duration = Duration::from_millis(5);
 /// How often every agent is checked for having died by itself.
 const ROLL_CALL_S: f64 = 0.25;
-const LOG_BYTES: u64 = 1 << 30;
+const DISCARD_BYTES: u64 = 16 << 20;
 
 pub(crate) struct Fleet {
     // The processes are dropped before their files.
@@ -44,6 +45,7 @@ pub(crate) struct Fleet {
     roll_called: f64,
     log: BufReader<File>,
     line: Vec<u8>,
+    discarded: u64,
     table: Table,
     _scratch: Scratch,
 }
@@ -75,7 +77,7 @@ impl Fleet {
         // Each agent costs us a pipe.
         let files = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
-        let (scratch, table) = (Scratch::new(LOG_BYTES)?, Table::create(&workload.pool)?);
+        let (scratch, table) = (Scratch::new(8 * DISCARD_BYTES)?, Table::create(&workload.pool)?);
         let log = File::options()
             .read(true)
             .append(true)
@@ -106,6 +108,7 @@ impl Fleet {
             roll_called: clock.now(),
             log: BufReader::with_capacity(1 << 20, log),
             line: Vec::new(),
+            discarded: 0,
             table,
             _scratch: scratch,
         })
@@ -230,6 +233,16 @@ impl Fleet {
                 Err(_) => {}
             }
             self.line.clear();
+        }
+        // A long run writes gigabytes, and what has been read need not stay in memory.
+        let read = self.log.stream_position()? / DISCARD_BYTES * DISCARD_BYTES;
+        if read > std::mem::replace(&mut self.discarded, read) {
+            let _ = fallocate(
+                self.log.get_ref(),
+                FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+                0,
+                read,
+            );
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use keelring_check::{Blow, ClientId, History, Verdict, judge};
+use keelring_check::{Blow, ClientId, Fault, History, Verdict, judge};
 use serde::{Deserialize, Serialize};
 
 use crate::Workload;
@@ -61,6 +61,8 @@ pub struct Report {
     pub metadata_share: Option<f64>,
     /// How many faults of each kind struck.
     pub faults: BTreeMap<String, u64>,
+    /// How often a client found that it had not been running. The verdict treats that as a pause.
+    pub stalls: u64,
     /// The violations, and the times of reclaims and returns.
     #[serde(flatten)]
     pub verdict: Verdict,
@@ -123,7 +125,7 @@ impl Report {
         record.history.late_writes = !workload.pool.keep_alive;
         record.ticks.sort_by_key(|tick| (tick.client, tick.second));
         let (ticks, seconds) = (&record.ticks, f64::from(workload.seconds));
-        let struck = struck(&record);
+        let struck = struck(&record, seconds);
         let spared = || ticks.iter().filter(|tick| !struck.contains(&tick.client));
         let (all, of_spared) = (sum(ticks), sum(spared()));
         let mut by_client = HashMap::<ClientId, Calls>::new();
@@ -145,6 +147,8 @@ impl Report {
         let Calls { scheduled, slow, refused, dropped, .. } = of_spared;
         let calls =
             [("scheduled", scheduled), ("slow", slow), ("refused", refused), ("dropped", dropped)];
+        let is_stall =
+            |fault: &&Fault| matches!(fault.blow, Blow::Pause(_)) && fault.certain.is_none();
         let geometry = workload.pool.geometry();
         Self {
             clients: workload.clients.count,
@@ -176,6 +180,7 @@ impl Report {
             metadata_share: (!workload.pool.redis)
                 .then(|| geometry.metadata_len() as f64 / geometry.region_len() as f64),
             faults,
+            stalls: record.history.faults.iter().filter(is_stall).count() as u64,
             verdict: judge(&record.history),
             clock_error_s: record.history.clock_error,
             series,
@@ -187,9 +192,11 @@ impl Report {
     }
 }
 
-/// The clients that a fault is known to have struck. A server's outage strikes none of them.
-fn struck(record: &Record) -> HashSet<ClientId> {
-    let victims = record.history.faults.iter().filter_map(|fault| match fault.blow {
+/// The clients that a fault is known to have struck while they were measured.
+/// A server's outage strikes none of them.
+fn struck(record: &Record, seconds: f64) -> HashSet<ClientId> {
+    let in_time = record.history.faults.iter().filter(|fault| fault.possible.from < seconds);
+    let victims = in_time.filter_map(|fault| match fault.blow {
         Blow::Crash(client) => Some(client),
         Blow::Pause(client) | Blow::Cut(client, _) => fault.certain.map(|_| client),
         Blow::Outage(_) | Blow::Wipe(_) | Blow::Blind => None,

@@ -21,7 +21,10 @@ pub(crate) fn with_custody(history: &History) -> Vec<Event> {
     let mut custody: Vec<Event> = history.events.iter().filter(is_custody).copied().collect();
     for (page, mut holds) in holds_by_page(history) {
         holds.sort_by(|a, b| a.grab.to.total_cmp(&b.grab.to));
+        // A frozen client can log its grab late, inside the next holder's hold.
+        let mut held_until = f64::MIN;
         for (earlier, later) in holds.iter().zip(&holds[1..]) {
+            held_until = held_until.max(earlier.until);
             let error =
                 if earlier.lease.client == later.lease.client { 0.0 } else { history.clock_error };
             let took = Seen::Took { by: later.lease, from: earlier.lease, pages: 1 };
@@ -29,7 +32,7 @@ pub(crate) fn with_custody(history: &History) -> Vec<Event> {
             let (span, seen) = if overlap > error {
                 (later.grab.widened(error), took)
             } else if earlier.returned {
-                (Span::new(earlier.until, later.grab.from), Seen::Unheld(page.server))
+                (Span::new(held_until, later.grab.from), Seen::Unheld(page.server))
             } else {
                 // The earlier holder's record ends here, so it may have returned the page unseen.
                 // That makes this a sign of reclaiming, but of no double hold: it counts no pages.

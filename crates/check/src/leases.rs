@@ -17,16 +17,16 @@ struct Life {
     told: Option<Span>,
 }
 
-pub(crate) struct Leases<'a> {
-    history: &'a History,
+pub(crate) struct Leases {
     lives: BTreeMap<Lease, Life>,
     /// When each client may have lost a lease without blame, and on which server if not on all.
     excuses: HashMap<ClientId, Vec<(Span, Option<u32>)>>,
     crashes: HashMap<ClientId, Span>,
+    wipes: Vec<(u32, Span)>,
 }
 
-impl<'a> Leases<'a> {
-    pub(crate) fn of(history: &'a History) -> Self {
+impl Leases {
+    pub(crate) fn of(history: &History) -> Self {
         let mut lives = BTreeMap::<Lease, Life>::new();
         for &Event { span, seen, .. } in &history.events {
             match seen {
@@ -45,7 +45,7 @@ impl<'a> Leases<'a> {
         }
         let mut excuses = HashMap::<ClientId, Vec<_>>::new();
         let mut pauses = HashMap::<ClientId, Vec<Span>>::new();
-        let mut crashes = HashMap::new();
+        let (mut crashes, mut wipes) = (HashMap::new(), Vec::new());
         for fault in &history.faults {
             match fault.blow {
                 Blow::Crash(client) => drop(crashes.insert(client, fault.possible)),
@@ -53,7 +53,8 @@ impl<'a> Leases<'a> {
                 Blow::Cut(client, server) => {
                     excuses.entry(client).or_default().push((fault.possible, Some(server)))
                 }
-                Blow::Outage(_) | Blow::Wipe(_) | Blow::Blind => {}
+                Blow::Wipe(server) => wipes.push((server, fault.possible)),
+                Blow::Outage(_) | Blow::Blind => {}
             }
         }
         for (client, pauses) in pauses {
@@ -61,7 +62,7 @@ impl<'a> Leases<'a> {
                 Span::union(pauses, BREATH).into_iter().filter(|pause| pause.seconds() > PAUSE);
             excuses.entry(client).or_default().extend(long.map(|pause| (pause, None)));
         }
-        Self { history, lives, excuses, crashes }
+        Self { lives, excuses, crashes, wipes }
     }
 
     pub(crate) fn judge(&self, custody: &[Event], verdict: &mut Verdict) {
@@ -144,7 +145,6 @@ impl<'a> Leases<'a> {
     }
 
     fn wipes(&self, server: u32) -> impl Iterator<Item = Span> {
-        let faults = self.history.faults.iter();
-        faults.filter(move |fault| fault.blow == Blow::Wipe(server)).map(|fault| fault.possible)
+        self.wipes.iter().filter(move |(wiped, _)| *wiped == server).map(|(_, span)| *span)
     }
 }

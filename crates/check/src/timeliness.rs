@@ -15,17 +15,16 @@ use crate::{Blow, ClientId, Event, Fault, History, Seen, Span, Verdict, Violatio
 /// A drought is on record up to a refusal, and the grab that ended it can be this much later.
 const DROUGHT_TAIL: f64 = 0.4;
 
-pub(crate) fn judge(
-    history: &History,
-    custody: &[Event],
-    leases: &Leases<'_>,
-    verdict: &mut Verdict,
-) {
+pub(crate) fn judge(history: &History, custody: &[Event], leases: &Leases, verdict: &mut Verdict) {
     let witnesses = Witnesses::of(history);
-    let crashes = || history.faults.iter().filter(|fault| matches!(fault.blow, Blow::Crash(_)));
+    let crashes: Vec<_> =
+        history.faults.iter().filter(|fault| matches!(fault.blow, Blow::Crash(_))).collect();
     for event in custody {
         let Seen::Unheld(server) = event.seen else { continue };
         let absence = event.span;
+        if absence.seconds() < 0.0 {
+            continue;
+        }
         if !witnesses.empties.is_empty() {
             verdict.checked(Violation::FalseEmpty);
         }
@@ -41,7 +40,7 @@ pub(crate) fn judge(
         let Span { from, to } = absence;
         let finding =
             format_args!("a page of server {server} was nobody's from {from:.3} to {to:.3} s");
-        if crashes().any(|crash| Span::new(from, to - LEASE).overlaps(crash.possible)) {
+        if crashes.iter().any(|crash| Span::new(from, to - LEASE).overlaps(crash.possible)) {
             // It may have been reserved or half moved when that client crashed.
             if by_empty || by_drought {
                 verdict.found(Violation::LateReclaim, 1, finding);
@@ -56,7 +55,7 @@ pub(crate) fn judge(
         }
     }
     let last_takings = last_takings(custody, leases);
-    for crash in crashes() {
+    for crash in crashes {
         if let Blow::Crash(client) = crash.blow
             && let Some(&last) = last_takings.get(&client)
         {
@@ -66,7 +65,7 @@ pub(crate) fn judge(
 }
 
 /// For each client, the last grab that got a page which was on record as that client's.
-fn last_takings(custody: &[Event], leases: &Leases<'_>) -> BTreeMap<ClientId, Span> {
+fn last_takings(custody: &[Event], leases: &Leases) -> BTreeMap<ClientId, Span> {
     let mut last = BTreeMap::<ClientId, Span>::new();
     for event in custody {
         // A lease that may have ended earlier can have stale claims on record.

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use keelring_check::{Before, Holder, Lease, Owners, PageId, Seen, Span};
 
@@ -13,11 +14,23 @@ pub(super) struct Registry<'a> {
     assignment: &'a Assignment,
     owners: Owners<'a>,
     holders: Mutex<HashMap<Lease, Holder>>,
+    /// The lease that was last reported lost, as a number that is never zero.
+    last_loss: AtomicU64,
 }
 
 impl<'a> Registry<'a> {
     pub(super) fn new(assignment: &'a Assignment, owners: Owners<'a>) -> Self {
-        Self { assignment, owners, holders: Mutex::default() }
+        Self { assignment, owners, holders: Mutex::default(), last_loss: AtomicU64::new(0) }
+    }
+
+    pub(super) fn note_loss(&self, lease: Lease) {
+        self.last_loss
+            .store(u64::from(lease.server + 1) << 32 | u64::from(lease.id), Ordering::Relaxed);
+    }
+
+    /// Changes when a lease is lost, so that every thread can look over its pages.
+    pub(super) fn last_loss(&self) -> u64 {
+        self.last_loss.load(Ordering::Relaxed)
     }
 
     pub(super) fn lease<A: Allocator>(&self, page: &A::Page) -> Lease {

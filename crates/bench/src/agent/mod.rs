@@ -22,7 +22,7 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail};
 use keelring::{Client, Error, Options, Pool, Warden};
-use keelring_check::{ClientId, Lease, Seen, Span};
+use keelring_check::{Blow, ClientId, Fault, Lease, Seen, Span};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -149,7 +149,17 @@ fn serve(agent: &Agent, allocator: impl Allocator) -> Result<()> {
         Role::Drain | Role::Warden(_) => probe::drain(site)?,
     }
     recorder.flush();
-    allocator.close()?;
+    if let Err(error) = allocator.close() {
+        // What it could not give back must be reclaimed, as after a crash.
+        let client = agent.assignment.client;
+        eprintln!("client {client} could not close: {error}");
+        let mut record = Record::default();
+        record
+            .history
+            .faults
+            .push(Fault::suspected(Blow::Crash(client), Span::at(agent.clock().now())));
+        agent.send(&Message::Seen(Box::new(record)));
+    }
     agent.send(&Message::Done);
     Ok(())
 }
@@ -194,6 +204,7 @@ impl<A> Site<'_, A> {
                     id: lease.0,
                 };
                 notes.seen.push((call, Seen::LeaseLost(lease)));
+                self.registry.note_loss(lease);
                 // A sibling's grab may succeed at any moment, and must not be on record before this.
                 self.recorder.add(notes);
             }

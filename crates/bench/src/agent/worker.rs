@@ -48,6 +48,7 @@ pub(super) struct Worker<'a, A: Allocator> {
     custody: Custody<'a>,
     contents: Contents<'a, A>,
     notes: Notes,
+    last_loss: u64,
     /// When [`core_wait_s`] was last read, and what it said.
     core_wait: (f64, f64),
 }
@@ -72,6 +73,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
             custody: Custody::new(site.registry),
             contents: Contents::new(site),
             notes: Notes::default(),
+            last_loss: 0,
             core_wait: (f64::MIN, 0.0),
         }
     }
@@ -127,6 +129,9 @@ impl<'a, A: Allocator> Worker<'a, A> {
                 }
                 Step::End => break,
             }
+            if self.last_loss != self.site.registry.last_loss() {
+                self.forget_lost();
+            }
             self.site.recorder.add(&mut self.notes);
         }
         // Threads that all end at once must not disturb the last second.
@@ -137,8 +142,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
     /// Leaves the table and the record true to what this thread still holds.
     pub(super) fn settle(&mut self) {
         let _ = self.site.call(&mut self.notes, |allocator| allocator.flush(PATIENCE));
-        self.moving.extend(self.held.extract_if(.., |page| !A::is_held(page)));
-        self.give_back(false);
+        self.forget_lost();
         self.contents.verify(&self.held, &mut self.notes);
         self.custody.reaffirm::<A>(&self.held, &mut self.notes);
         self.site.recorder.add(&mut self.notes);
@@ -250,6 +254,13 @@ impl<'a, A: Allocator> Worker<'a, A> {
         }
         self.contents.mark(&mut self.moving, asked, &mut self.notes);
         self.held.append(&mut self.moving);
+    }
+
+    /// Lets go of the pages of lost leases.
+    fn forget_lost(&mut self) {
+        self.last_loss = self.site.registry.last_loss();
+        self.moving.extend(self.held.extract_if(.., |page| !A::is_held(page)));
+        self.give_back(false);
     }
 
     fn excess(&self, time: f64) -> usize {
