@@ -90,8 +90,8 @@ impl<'a> Custody<'a> {
         for tenant in self.tenants.iter_mut().flatten().chain(&mut served) {
             let Some(age) = tenant.age_max.take() else { continue };
             notes.seen.push((span, Seen::Served(tenant.lease)));
-            if age > 0 && !assignment.partial_table {
-                let absence = Span::new(Owners::returned_at(age, asked), asked);
+            if !assignment.partial_table {
+                let absence = Span::new(Owners::returned_at(age, asked).min(asked), asked);
                 notes.seen.push((absence, Seen::Unheld(tenant.lease.server)));
             }
         }
