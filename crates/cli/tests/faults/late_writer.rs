@@ -1,0 +1,71 @@
+//! A client freezes past its lease. Its pages get a new holder, and then it wakes and writes.
+
+use keelring_bench::workload::PoolSpec;
+
+use crate::commands::{PATIENCE, cluster};
+use crate::rig::*;
+
+#[derive(PartialEq)]
+enum Frozen {
+    BetweenCalls,
+    /// Between the check of its lease and the WRITE, where no check of its own can help.
+    InsideTheWrite,
+}
+
+/// How many of the new holder's pages the sleeper overwrote.
+fn overwritten(keep_alive: bool, frozen: Frozen) -> usize {
+    let cluster = cluster(&PoolSpec { keep_alive, ..spec(1) });
+    let (mut sleeper, held) = Puppet::holding(&cluster, BATCH);
+    let heir = bystander(cluster.pool());
+    if frozen == Frozen::InsideTheWrite {
+        sleeper.ask(Trap::freeze(Moment::Before, "page.write")).unwrap();
+        sleeper.tell(Order::Write);
+        sleeper.await_freeze();
+    } else {
+        sleeper.process.pause();
+        sleeper.await_freeze();
+        sleeper.tell(Order::Write);
+    }
+
+    let mut pages = gather(&heir, PAGES);
+    assert!(ids(&pages).is_superset(&held));
+    patiently(|| write(&heir, &mut pages, BYSTANDER)).unwrap();
+
+    sleeper.process.resume();
+    let mut answer = sleeper.answer();
+    if answer == Err(Refusal::Busy) {
+        answer = sleeper.insist(Order::Write);
+    }
+    assert_eq!(answer, Err(Refusal::LeaseLost));
+    let overwritten = patiently(|| altered(&heir, &pages, BYSTANDER)).unwrap();
+
+    // The sleeper has dropped its stale pages, and has rejoined. It gets only what is free.
+    let freed = pages.split_off(PAGES - BATCH);
+    let freed_ids = ids(&freed);
+    drop(freed);
+    patiently(|| heir.flush(PATIENCE)).unwrap();
+    assert_eq!(sleeper.insist(Order::Grab(BATCH)), Ok(freed_ids));
+    assert_sound(&cluster);
+    overwritten
+}
+
+#[test]
+fn between_calls_it_stops_itself() {
+    assert_eq!(overwritten(true, Frozen::BetweenCalls), 0);
+}
+
+#[test]
+fn between_calls_it_stops_itself_without_the_keep_alive() {
+    assert_eq!(overwritten(false, Frozen::BetweenCalls), 0);
+}
+
+#[test]
+fn inside_the_write_the_keep_alive_stops_it() {
+    assert_eq!(overwritten(true, Frozen::InsideTheWrite), 0);
+}
+
+/// The documented limit. It also shows that the test above aims at the right moment.
+#[test]
+fn inside_the_write_nothing_else_does() {
+    assert_eq!(overwritten(false, Frozen::InsideTheWrite), BATCH);
+}

@@ -1,0 +1,69 @@
+//! More grabbers than pages: no stale id, no wedge, and a truthful Empty.
+
+use std::thread;
+
+use keelring::{Client, Error, Page};
+use keelring_bench::workload::PoolSpec;
+use keelring_check::Violation::{Corrupt, FalseEmpty};
+
+use crate::commands::{self, PATIENCE, cluster};
+use crate::rig::{assert_sound, ids, judge, patiently};
+
+const PAGES: usize = 5;
+
+#[test]
+fn sixty_four_threads_churn_a_dozen_pages() {
+    let workload = "
+        seconds = 8
+        pool = { servers = 1, pages_per_server = 12, lanes = 1, held_share = 0 }
+        clients = { count = 16, threads = 4, deadline_ms = 20 }
+        load = { pages_per_s = 2_000, run = 1, sizes = { 1 = 1 }, confirmed_share = 0.5 }
+        data = { token_share = 1 }";
+    let report = judge("nearly-empty", workload, &[Corrupt, FalseEmpty]);
+    assert!(report.calls["refused"] > 0, "the ring never ran dry");
+    assert!(report.series.iter().all(|second| second.grabs > 0), "a wedge: {:?}", report.series);
+}
+
+/// All grab at once until they have a page or hear Empty.
+fn scramble(clients: &[Client]) -> Vec<(&Client, Page)> {
+    let grab = |client: &Client| match patiently(|| client.grab()) {
+        Ok(page) => Some(page),
+        Err(Error::Empty) => None,
+        Err(error) => panic!("{error}"),
+    };
+    thread::scope(|scope| {
+        let grabbers: Vec<_> = clients
+            .iter()
+            .chain(clients)
+            .map(|client| (client, scope.spawn(move || grab(client))))
+            .collect();
+        grabbers
+            .into_iter()
+            .filter_map(|(client, grabber)| Some((client, grabber.join().unwrap()?)))
+            .collect()
+    })
+}
+
+#[test]
+fn every_page_finds_one_grabber_and_the_others_hear_empty() {
+    for (batch, lanes) in [(1, 1), (4, 1), (2, 4)] {
+        let (batch, lanes) = (Some(batch), Some(lanes));
+        let cluster = cluster(&PoolSpec {
+            pages_per_server: PAGES as u32,
+            batch,
+            lanes,
+            ..commands::spec(1)
+        });
+        let clients: Vec<_> = (0..8).map(|_| Client::open(cluster.pool_file()).unwrap()).collect();
+        for _ in 0..3 {
+            let (winners, pages): (Vec<_>, Vec<_>) = scramble(&clients).into_iter().unzip();
+            assert_eq!(ids(&pages).len(), PAGES, "Empty was said while a page was free");
+            for (winner, page) in winners.into_iter().zip(pages) {
+                winner.return_confirmed([page], PATIENCE).unwrap();
+            }
+            // Until now, the earlier finding that the pool is empty may be repeated.
+            thread::sleep(std::time::Duration::from_secs(1));
+        }
+        assert_sound(&cluster);
+    }
+}

@@ -1,0 +1,92 @@
+//! A server comes back with its memory, with none, or with an old one.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use keelring::{Client, Error, Unusable};
+use keelring_bench::Cluster;
+use keelring_check::PageId;
+
+use crate::commands::{cluster, eventually, fails};
+use crate::rig::*;
+
+const HELD: usize = 4 * BATCH;
+
+#[test]
+fn intact_it_carries_on() {
+    let mut cluster = cluster(&spec(1));
+    let (mut holder, held) = Puppet::holding(&cluster, HELD);
+    let books = Books::of(&cluster);
+    let tenures = || books.roots().iter().map(|root| root.tenure).sum::<u16>();
+    for _ in 0..3 {
+        let before = tenures();
+        cluster.restart(0).unwrap();
+        assert_eq!(holder.insist(Order::Verify).as_ref(), Ok(&held));
+        assert!(tenures() > before, "the holder's session did not break");
+    }
+    let other = bystander(cluster.pool());
+    assert!(ids(&gather(&other, PAGES - HELD)).is_disjoint(&held));
+    assert_sound(&cluster);
+}
+
+#[test]
+fn blank_it_is_refused_until_it_is_formatted() {
+    let mut cluster = cluster(&spec(1));
+    let (holder, held) = Puppet::holding(&cluster, HELD);
+    cluster.kill(0);
+    fs::remove_file(cluster.region(0)).unwrap();
+    cluster.restart(0).unwrap();
+    is_refused_until_formatted(&cluster, holder, &held, Unusable::Blank);
+}
+
+/// The copy says that the holder's pages are free.
+#[test]
+fn from_a_copy_it_is_blank() {
+    for is_in_place in [false, true] {
+        let mut cluster = cluster(&spec(1));
+        let (region, copy) = (cluster.region(0), cluster.region(0).with_extension("copy"));
+        fs::copy(&region, &copy).unwrap();
+        let (holder, held) = Puppet::holding(&cluster, HELD);
+        cluster.kill(0);
+        match is_in_place {
+            true => _ = fs::copy(copy, region).unwrap(),
+            false => fs::rename(copy, region).unwrap(),
+        }
+        cluster.restart(0).unwrap();
+        is_refused_until_formatted(&cluster, holder, &held, Unusable::Blank);
+    }
+}
+
+/// As when a snapshot of a virtual machine is restored: the node itself notices nothing.
+#[test]
+fn gone_back_in_time_it_is_condemned() {
+    let cluster = cluster(&spec(1));
+    let (mut holder, _) = Puppet::holding(&cluster, BATCH);
+    let books = Books::of(&cluster);
+    let past = books.read(0, books.layout.page(0) as usize);
+    let held = holder.insist(Order::Grab(HELD)).unwrap();
+    holder.process.pause();
+    holder.await_freeze();
+    books.write(0, &past);
+    holder.process.resume();
+    is_refused_until_formatted(&cluster, holder, &held, Unusable::Condemned);
+}
+
+fn is_refused_until_formatted(
+    cluster: &Cluster,
+    mut holder: Puppet,
+    held: &BTreeSet<PageId>,
+    why: Unusable,
+) {
+    assert_eq!(eventually(|| holder.insist(Order::Verify).err()), Refusal::LeaseLost);
+    match Client::open(cluster.pool_file()) {
+        Err(Error::Unusable { reason, .. }) => assert_eq!(reason, why),
+        other => panic!("a newcomer was let in: {:?}", other.map(|client| client.stats())),
+    }
+    fails(&cluster.pool_file(), "status", "keelring format");
+
+    cluster.format(0).unwrap();
+    let all = eventually(|| holder.ask(Order::Grab(PAGES)).ok());
+    assert!(all.len() == PAGES && all.is_superset(held));
+    assert_sound(cluster);
+}

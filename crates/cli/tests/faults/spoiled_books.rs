@@ -1,0 +1,92 @@
+//! A batch or a ledger fails its checksum. That is reported, yields no wrong page, and is mended
+//! by `keelring audit --repair`.
+
+use std::time::Duration;
+
+use keelring::admin::{self, Format};
+use keelring::{Error, Unusable};
+use keelring_bench::Cluster;
+use keelring_bench::workload::PoolSpec;
+use keelring_protocol::layout::{SeatState, SlotState};
+
+use crate::commands::{cluster, eventually, fails, succeeds};
+use crate::rig::*;
+
+/// The one way in which a client can do it: with no keep-alive, by freezing inside a commit for
+/// longer than the quarantine.
+#[test]
+fn a_very_late_commit_spoils_one_batch() {
+    let spec = PoolSpec { keep_alive: false, ..spec(1) };
+    let cluster = cluster(&spec);
+    let geometry = spec.geometry().with_quarantine(Duration::from_secs(3));
+    admin::format(cluster.pool(), 0, &Format { geometry, shuffle: Some(1), force: true }).unwrap();
+    let (books, (mut sleeper, _)) = (Books::of(&cluster), Puppet::holding(&cluster, BATCH));
+    sleeper.ask(Trap::freeze(Moment::Before, "give.commit")).unwrap();
+    sleeper.tell(Order::Drop(BATCH));
+    sleeper.await_freeze();
+    let [(slot, _)] = books.claims()[..] else { panic!("the trap missed") };
+
+    // Its slot is set aside, then freed, and then gets another batch.
+    let heir = bystander(cluster.pool());
+    eventually(|| books.claims().is_empty().then_some(()));
+    eventually(|| {
+        drop(gather(&heir, PAGES));
+        patiently(|| heir.flush(RECOVERY)).unwrap();
+        (books.slot(slot).state == SlotState::Full).then_some(())
+    });
+    heir.close().unwrap();
+    assert_sound(&cluster);
+
+    sleeper.process.resume();
+    sleeper.answer().unwrap();
+    assert_eq!(sleeper.insist(Order::Flush), Err(Refusal::LeaseLost));
+    sleeper.ask(Order::Leave).unwrap();
+    let audit = admin::audit(cluster.pool(), 0).unwrap();
+    assert_eq!(audit.spoiled_slots, [slot]);
+    assert!((1..=BATCH).contains(&audit.missing.len()));
+
+    let client = bystander(cluster.pool());
+    let pages = gather(&client, PAGES - audit.missing.len());
+    assert!(ids(&pages).iter().all(|page| !audit.missing.contains(&page.index)));
+    let refusal = patiently(|| client.grab());
+    assert!(
+        matches!(refusal, Err(Error::Unusable { reason: Unusable::Spoiled, .. })),
+        "{refusal:?}"
+    );
+    assert!(client.stats().spoiled > 0);
+    fails(&cluster.pool_file(), "audit --repair", "stop the clients");
+    client.close().unwrap();
+    is_repaired(&cluster, "slots that fail their checksum: 1", audit.missing.len());
+}
+
+#[test]
+fn a_dead_clients_ledger_is_damaged() {
+    const HELD: usize = 4 * BATCH;
+    let cluster = cluster(&spec(1));
+    let (books, (mut holder, held)) = (Books::of(&cluster), Puppet::holding(&cluster, HELD));
+    holder.process.kill();
+    holder.await_death();
+    for segment in books.segments() {
+        let address = books.layout.segment(segment) + 100;
+        books.write(address, &[!books.read(address, 1)[0]]);
+    }
+
+    let client = bystander(cluster.pool());
+    eventually(|| (client.stats().spoiled > 0).then_some(()));
+    assert!(books.roots().iter().any(|root| root.state == SeatState::Damaged));
+    assert!(ids(&gather(&client, PAGES - HELD)).is_disjoint(&held));
+    client.close().unwrap();
+    is_repaired(&cluster, "seats with a damaged ledger: 1", HELD);
+}
+
+fn is_repaired(cluster: &Cluster, flaw: &str, missing: usize) {
+    let file = cluster.pool_file();
+    fails(&file, "audit", flaw);
+    let said = succeeds(&file, "audit --repair");
+    assert!(said.contains(&format!("put {missing} pages back")), "{said}");
+    succeeds(&file, "audit");
+    let client = bystander(cluster.pool());
+    let pages = gather(&client, PAGES);
+    assert_eq!(ids(&pages).len(), PAGES);
+    assert!(matches!(patiently(|| client.grab()), Err(Error::Empty)));
+}
