@@ -15,7 +15,7 @@ use crate::{Host, Instant, Remote};
 pub enum DataError {
     /// The lease has not been renewed lately. Nothing was changed, and it may work again soon.
     OutOfReach,
-    /// The session broke. A write may or may not have happened.
+    /// The session broke, or the lease may have ended. A write may or may not have happened.
     InDoubt,
 }
 
@@ -59,9 +59,7 @@ impl DataPath {
         }
         let replies = self.post(batch).await?;
         // Had we been frozen for a lease, these might be the next holder's bytes.
-        let lease = self.layout.geometry.lease;
-        let ours = self.renewed_at.get().is_some_and(|at| self.host.now() < at + (lease - REACH));
-        if ours { Ok(replies.0) } else { Err(DataError::OutOfReach) }
+        if self.is_leased() { Ok(replies.0) } else { Err(DataError::OutOfReach) }
     }
 
     /// Writes the same range of each page, from consecutive parts of `bytes`.
@@ -76,7 +74,14 @@ impl DataPath {
         for (&page, bytes) in pages.iter().zip(bytes.chunks_exact(range.len())) {
             batch.write(self.address(page, &range), bytes);
         }
-        self.post(batch).await.map(drop)
+        self.post(batch).await?;
+        // Had we been frozen for a lease, it may have landed on pages that are no longer ours.
+        if self.is_leased() { Ok(()) } else { Err(DataError::InDoubt) }
+    }
+
+    fn is_leased(&self) -> bool {
+        let lease = self.layout.geometry.lease;
+        self.renewed_at.get().is_some_and(|at| self.host.now() < at + (lease - REACH))
     }
 
     fn address(&self, page: u32, range: &Range<usize>) -> u64 {
