@@ -8,8 +8,8 @@ use keelring_protocol::layout::SeatState::{self, Adopted, Settling};
 use crate::commands::{cluster, eventually};
 use crate::rig::*;
 
-/// The adopter dies behind `step`, which leaves the seat in `state` and so many slots claimed.
-fn adopter_dies(step: &str, state: SeatState, claims: usize) {
+/// The adopter dies behind `step`, which leaves the seat in `state` and may leave claims.
+fn adopter_dies(step: &str, state: SeatState, has_claims: bool) {
     const HELD: usize = 4 * BATCH;
     let cluster = cluster(&spec(1));
     let (mut holder, _) = Puppet::holding(&cluster, HELD);
@@ -29,8 +29,8 @@ fn adopter_dies(step: &str, state: SeatState, claims: usize) {
     let died = holder.await_death();
     adopter.await_death();
     assert_eq!(
-        (books.roots()[seat].state, books.claims().len()),
-        (state, claims),
+        (books.roots()[seat].state, !books.claims().is_empty()),
+        (state, has_claims),
         "the trap missed"
     );
     drop(release);
@@ -54,25 +54,25 @@ impl Drop for Release<'_> {
 
 #[test]
 fn after_its_fence() {
-    adopter_dies("adopt.fence", Settling, 0);
+    adopter_dies("adopt.fence", Settling, false);
 }
 
 #[test]
 fn after_closing_the_old_tenure() {
-    adopter_dies("adopt.close", Adopted, 0);
+    adopter_dies("adopt.close", Adopted, false);
 }
 
 #[test]
 fn with_slots_claimed_for_the_pages() {
-    adopter_dies("give.claim", Adopted, 4);
+    adopter_dies("give.claim", Adopted, true);
 }
 
 #[test]
 fn with_the_pages_given_and_not_published() {
-    adopter_dies("give.commit", Adopted, 4);
+    adopter_dies("give.commit", Adopted, true);
 }
 
 #[test]
 fn before_it_leaves_the_seat() {
-    adopter_dies("vacate", Adopted, 0);
+    adopter_dies("vacate", Adopted, false);
 }

@@ -17,12 +17,12 @@ fn intact_it_carries_on() {
     let mut cluster = cluster(&spec(1));
     let (mut holder, held) = Puppet::holding(&cluster, HELD);
     let books = Books::of(&cluster);
-    let tenures = || books.roots().iter().map(|root| root.tenure).sum::<u16>();
+    let tenures = || books.roots().iter().map(|root| root.tenure).collect::<Vec<_>>();
     for _ in 0..3 {
         let before = tenures();
         cluster.restart(0).unwrap();
         assert_eq!(holder.insist(Order::Verify).as_ref(), Ok(&held));
-        assert!(tenures() > before, "the holder's session did not break");
+        assert_ne!(tenures(), before, "the holder's session did not break");
     }
     let other = bystander(cluster.pool());
     assert!(ids(&gather(&other, PAGES - HELD)).is_disjoint(&held));

@@ -15,24 +15,25 @@ use crate::rig::*;
 /// The one way in which a client can do it: with no keep-alive, by freezing inside a commit for
 /// longer than the quarantine.
 #[test]
-fn a_very_late_commit_spoils_one_batch() {
+fn a_very_late_commit_spoils_the_batches_in_its_old_slots() {
     let spec = PoolSpec { keep_alive: false, ..spec(1) };
     let cluster = cluster(&spec);
-    let geometry = spec.geometry().with_quarantine(Duration::from_secs(3));
+    let geometry = spec.geometry().with_quarantine(Duration::from_secs(4));
     admin::format(cluster.pool(), 0, &Format { geometry, shuffle: Some(1), force: true }).unwrap();
     let (books, (mut sleeper, _)) = (Books::of(&cluster), Puppet::holding(&cluster, BATCH));
     sleeper.ask(Trap::freeze(Moment::Before, "give.commit")).unwrap();
     sleeper.tell(Order::Drop(BATCH));
     sleeper.await_freeze();
-    let [(slot, _)] = books.claims()[..] else { panic!("the trap missed") };
+    let claimed: Vec<u32> = books.claims().iter().map(|&(slot, _)| slot).collect();
+    assert!(!claimed.is_empty(), "the trap missed");
 
-    // Its slot is set aside, then freed, and then gets another batch.
+    // Its slots are set aside, then freed, and then get other batches.
     let heir = bystander(cluster.pool());
     eventually(|| books.claims().is_empty().then_some(()));
     eventually(|| {
         drop(gather(&heir, PAGES));
         patiently(|| heir.flush(RECOVERY)).unwrap();
-        (books.slot(slot).state == SlotState::Full).then_some(())
+        claimed.iter().all(|&slot| books.slot(slot).state == SlotState::Full).then_some(())
     });
     heir.close().unwrap();
     assert_sound(&cluster);
@@ -42,8 +43,8 @@ fn a_very_late_commit_spoils_one_batch() {
     assert_eq!(sleeper.insist(Order::Flush), Err(Refusal::LeaseLost));
     sleeper.ask(Order::Leave).unwrap();
     let audit = admin::audit(cluster.pool(), 0).unwrap();
-    assert_eq!(audit.spoiled_slots, [slot]);
-    assert!((1..=BATCH).contains(&audit.missing.len()));
+    assert_eq!(audit.spoiled_slots, claimed);
+    assert!((1..=claimed.len() * BATCH).contains(&audit.missing.len()));
 
     let client = bystander(cluster.pool());
     let pages = gather(&client, PAGES - audit.missing.len());
@@ -56,16 +57,16 @@ fn a_very_late_commit_spoils_one_batch() {
     assert!(client.stats().spoiled > 0);
     fails(&cluster.pool_file(), "audit --repair", "stop the clients");
     client.close().unwrap();
-    is_repaired(&cluster, "slots that fail their checksum: 1", audit.missing.len());
+    is_repaired(&cluster, "slots that fail their checksum", audit.missing.len());
 }
 
 #[test]
 fn a_dead_clients_ledger_is_damaged() {
-    const HELD: usize = 4 * BATCH;
     let cluster = cluster(&spec(1));
-    let (books, (mut holder, held)) = (Books::of(&cluster), Puppet::holding(&cluster, HELD));
+    let (books, (mut holder, held)) = (Books::of(&cluster), Puppet::holding(&cluster, 4 * BATCH));
     holder.process.kill();
     holder.await_death();
+    let booked = admin::audit(cluster.pool(), 0).unwrap().held as usize;
     for segment in books.segments() {
         let address = books.layout.segment(segment) + 100;
         books.write(address, &[!books.read(address, 1)[0]]);
@@ -74,9 +75,9 @@ fn a_dead_clients_ledger_is_damaged() {
     let client = bystander(cluster.pool());
     eventually(|| (client.stats().spoiled > 0).then_some(()));
     assert!(books.roots().iter().any(|root| root.state == SeatState::Damaged));
-    assert!(ids(&gather(&client, PAGES - HELD)).is_disjoint(&held));
+    assert!(ids(&gather(&client, PAGES - booked)).is_disjoint(&held));
     client.close().unwrap();
-    is_repaired(&cluster, "seats with a damaged ledger: 1", HELD);
+    is_repaired(&cluster, "seats with a damaged ledger: 1", booked);
 }
 
 fn is_repaired(cluster: &Cluster, flaw: &str, missing: usize) {

@@ -3,15 +3,17 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use keelring::Client;
+use keelring::{Client, admin};
 use keelring_bench::Cluster;
 use keelring_check::PageId;
-use keelring_protocol::layout::{Slot, SlotState};
+use keelring_protocol::layout::Slot;
 
 use crate::commands::{PATIENCE, cluster};
 use crate::rig::*;
 
 const HELD: usize = 4 * BATCH;
+/// More than its reserve can have left over.
+const MOVED: usize = 2 * BATCH;
 const PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -37,42 +39,36 @@ impl Scene {
         let (mut claimer, held) = Puppet::holding(&cluster, HELD);
         let (other, books) = (bystander(cluster.pool()), Books::of(&cluster));
         let (step, order) = match role {
-            Role::Giver => ("give.claim", Order::Drop(BATCH)),
-            Role::Taker => ("take.claim", Order::Grab(BATCH)),
+            Role::Giver => ("give.claim", Order::Drop(MOVED)),
+            Role::Taker => ("take.claim", Order::Grab(MOVED)),
         };
         claimer.ask(trap(Moment::After, step)).unwrap();
         claimer.tell(order);
         Scene { role, claimer, held, other, books, cluster }
     }
 
-    /// The claim that was left behind.
-    fn claim(&self) -> (u32, Slot) {
-        let claims = self.books.claims();
-        match (self.role, &claims[..]) {
-            (Role::Giver, &[claim @ (_, Slot { state: SlotState::Filling(_), .. })])
-            | (Role::Taker, &[claim @ (_, Slot { state: SlotState::Taking(_), .. })]) => claim,
-            _ => panic!("the trap missed: {claims:?}"),
-        }
-    }
-
     /// The other client takes every page that is left and gives it back, again and again, until it
-    /// has passed the claimed slot twice. The claim must still be there.
-    fn others_pass_the_claim(&self) {
-        let ((slot, claim), laps) = (self.claim(), self.books.laps());
-        let left = PAGES - HELD - if self.role == Role::Taker { BATCH } else { 0 };
+    /// has passed the claimed slots twice. The claims must still be there.
+    fn others_pass_the_claims(&self) {
+        let (claims, laps) = (self.books.claims(), self.books.laps());
+        let is_aimed_at = |(_, slot): &(u32, Slot)| slot.is_filling() == (self.role == Role::Giver);
+        assert!(claims.iter().any(is_aimed_at), "the trap missed: {claims:?}");
+
+        let left = admin::audit(self.cluster.pool(), 0).unwrap().free as usize;
         while self.books.laps() < laps + 3 {
             let pages = gather(&self.other, left);
             assert!(ids(&pages).is_disjoint(&self.held));
             self.other.return_confirmed(pages, PATIENCE).unwrap();
         }
-        assert_eq!(self.books.slot(slot), claim, "the other client waited for the claimer");
+        let is_there = |&(slot, claim): &(u32, Slot)| self.books.slot(slot) == claim;
+        assert!(claims.iter().all(is_there), "the other client waited for the claimer");
     }
 }
 
 fn crashes(role: Role) {
     let mut scene = Scene::new(role, Trap::kill);
     let died = scene.claimer.await_death();
-    scene.others_pass_the_claim();
+    scene.others_pass_the_claims();
     assert!(died.elapsed() < PAUSE, "the other client stalled");
 
     let pages = gather(&scene.other, PAGES);
@@ -84,7 +80,7 @@ fn crashes(role: Role) {
 fn pauses(role: Role) {
     let mut scene = Scene::new(role, Trap::freeze);
     let wakes = scene.claimer.await_freeze() + PAUSE;
-    scene.others_pass_the_claim();
+    scene.others_pass_the_claims();
     assert!(Instant::now() < wakes, "the other client stalled");
     sleep_until(wakes);
     scene.claimer.process.resume();
@@ -92,8 +88,8 @@ fn pauses(role: Role) {
     let held = scene.claimer.answer().unwrap();
     scene.claimer.insist(Order::Flush).unwrap();
     match role {
-        Role::Giver => assert!(held.len() == HELD - BATCH && held.is_subset(&scene.held)),
-        Role::Taker => assert!(held.len() == HELD + BATCH && held.is_superset(&scene.held)),
+        Role::Giver => assert!(held.len() == HELD - MOVED && held.is_subset(&scene.held)),
+        Role::Taker => assert!(held.len() == HELD + MOVED && held.is_superset(&scene.held)),
     }
     let mut rest = gather(&scene.other, PAGES - held.len());
     assert!(ids(&rest).is_disjoint(&held));

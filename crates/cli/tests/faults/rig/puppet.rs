@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGKILL, SIGSTOP};
 
-use super::{Moment, PUPPET, altered, ids, patiently, plain, tap, write};
+use super::{BATCH, Moment, PUPPET, altered, ids, patiently, plain, tap, write};
 use crate::commands::{PATIENCE, eventually};
 
 const POOL_FILE: &str = "KEELRING_PUPPET_POOL";
@@ -185,6 +185,8 @@ fn obey(client: &Client, pages: &mut Vec<Page>, order: Order) -> keelring::Resul
             client.grab_exact(count, PATIENCE, &mut new)?;
             patiently(|| write(client, &mut new, PUPPET))?;
             pages.append(&mut new);
+            // It may have taken too much. Let it give that back before anything else happens.
+            eventually(|| (client.stats().reserved <= BATCH as u64).then_some(()));
         }
         Order::Drop(count) => pages.truncate(pages.len() - count),
         Order::Flush => client.flush(PATIENCE)?,
