@@ -57,8 +57,8 @@ pub(crate) struct Shared {
     /// The worker that brings `in_chutes` to this rings the bell.
     pub gather_at: CachePadded<AtomicUsize>,
 
-    /// Whether some tray may have a transfer.
-    pub transfer_waiting: CachePadded<AtomicBool>,
+    /// Says that some tray has a transfer. It is a bell of its own, so that the links sleep on.
+    pub transfer_bell: Bell,
     pub figures: CachePadded<Figures>,
 }
 
@@ -66,7 +66,7 @@ pub(crate) struct Shared {
 pub(crate) struct Tray {
     /// Only the background thread locks this.
     pub returns: Mutex<ChuteEnd<CHUNK_LEN>>,
-    pub transfer: ArcSwapOption<Transfer>,
+    pub transfer: Mutex<Option<Arc<Transfer>>>,
 }
 
 /// One server's part.
@@ -135,7 +135,7 @@ impl Shared {
             workers: PerThread::new(),
             in_chutes: CachePadded::default(),
             gather_at: CachePadded::default(),
-            transfer_waiting: CachePadded::default(),
+            transfer_bell: Bell::new().map_err(Error::io("make an eventfd"))?,
             figures: CachePadded::default(),
         });
         CLIENTS[number].store(Some(shared.clone()));
@@ -152,7 +152,7 @@ impl Shared {
     pub fn as_worker<T>(&self, work: impl FnOnce(&mut ChuteTop<CHUNK_LEN>, &Tray) -> T) -> T {
         let make = || {
             let (top, end) = chute();
-            (top, Tray { returns: Mutex::new(end), transfer: ArcSwapOption::empty() })
+            (top, Tray { returns: Mutex::new(end), transfer: Mutex::default() })
         };
         self.workers.with(make, work)
     }

@@ -11,6 +11,7 @@ use super::office::{Counter, Office};
 use crate::clock;
 use crate::page::Handle;
 use crate::shared::Shelf;
+use crate::stats::Figure;
 
 /// The chutes are emptied when a worker rings, and otherwise at most this often.
 const GATHER_AGE: Duration = Duration::from_millis(10);
@@ -30,6 +31,16 @@ impl Clerk {
 
     fn counter(&self) -> &Counter {
         &self.office.counters[self.server]
+    }
+
+    /// Counts the collected pages under `figure`, and completes the flushes that waited for them.
+    fn book_collected(&self, figure: &Figure) {
+        let mut outbox = self.counter().outbox.borrow_mut();
+        if outbox.delivered < outbox.collected {
+            figure.add((outbox.collected - outbox.delivered) as usize);
+            outbox.delivered = outbox.collected;
+            self.office.settle(self.server, &mut outbox);
+        }
     }
 
     fn tell_workers(&self) {
@@ -92,17 +103,15 @@ impl Desk for Clerk {
         }
     }
 
+    fn reuse(&self, count: usize) {
+        let mut pages = Vec::new();
+        self.collect(count, &mut pages);
+        self.stock(&pages);
+        self.book_collected(&self.office.shared.figures.reused);
+    }
+
     fn delivered(&self) {
-        let mut outbox = self.counter().outbox.borrow_mut();
-        if outbox.delivered < outbox.collected {
-            self.office
-                .shared
-                .figures
-                .delivered
-                .add((outbox.collected - outbox.delivered) as usize);
-            outbox.delivered = outbox.collected;
-            self.office.settle(self.server, &mut outbox);
-        }
+        self.book_collected(&self.office.shared.figures.delivered);
     }
 
     fn publish(&self, outlook: Outlook) {

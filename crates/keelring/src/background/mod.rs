@@ -20,6 +20,7 @@ use clerk::Clerk;
 pub(crate) use host::{Runtime, server};
 use office::Office;
 
+use crate::handoff::Bell;
 use crate::shared::Shared;
 use crate::{Busy, Error, Options, Result, clock};
 
@@ -35,13 +36,15 @@ pub(crate) fn start(shared: Arc<Shared>, options: Options) -> Result<JoinHandle<
         let _stopped = Stopped(&shared);
         Runtime::new()?.block_on(run(shared.clone(), options))
     };
-    let builder = std::thread::Builder::new().name("keelring".into());
+    let builder = std::thread::Builder::new().name("keelring-links".into());
     builder.spawn(body).map_err(Error::io("start the background thread"))
 }
 
 async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
-    let ear = shared.bell.ear().map_err(Error::io("listen to an eventfd"))?;
+    let listen = |bell: &Bell| bell.ear().map_err(Error::io("listen to an eventfd"));
+    let ear = listen(&shared.bell)?;
     let office = Rc::new(Office::new(shared.clone()));
+    tokio::task::spawn_local(transfer::serve(office.clone(), listen(&shared.transfer_bell)?));
     let phase = fastrand::u64(..);
     let links: Vec<_> = (shared.shelves.iter().enumerate())
         .map(|(index, shelf)| {

@@ -5,12 +5,11 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use keelring_protocol::{DataPath, Instant};
 use tokio::sync::Notify;
 
-use super::transfer;
 use crate::clock;
 use crate::page::Handle;
 use crate::shared::Shared;
@@ -59,13 +58,8 @@ impl Office {
         Office { shared, counters, gathered_at: Cell::new(clock::now()) }
     }
 
-    /// Does whatever a worker may have rung for.
-    pub fn answer(self: &Rc<Self>) {
-        if self.shared.transfer_waiting.swap(false, Acquire) {
-            for transfer in self.shared.workers.iter().filter_map(|tray| tray.transfer.swap(None)) {
-                tokio::task::spawn_local(transfer::run(self.clone(), transfer));
-            }
-        }
+    /// Has every link look at its desk. They trade together, and so share their wake-ups.
+    pub fn answer(&self) {
         self.gather();
         self.counters.iter().for_each(|counter| counter.bell.notify_one());
     }

@@ -1,11 +1,13 @@
 //! Carrying out a worker's reads or writes.
 
+use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use keelring_protocol::DataError;
+use tokio::io::unix::AsyncFd;
 
 use super::office::Office;
 use crate::worker::{Part, Transfer};
@@ -16,7 +18,20 @@ use crate::{Busy, Error, Result};
 const ATTEMPTS: usize = 50;
 const RETRY: Duration = Duration::from_millis(1);
 
-pub(super) async fn run(office: Rc<Office>, transfer: Arc<Transfer>) {
+/// Starts each transfer that a worker rings for.
+pub(super) async fn serve(office: Rc<Office>, ear: AsyncFd<OwnedFd>) {
+    while let Ok(mut rung) = ear.readable().await {
+        rung.clear_ready();
+        // A worker that is still filling its tray will ring again.
+        for tray in office.shared.workers.iter() {
+            if let Some(transfer) = tray.transfer.try_lock().ok().and_then(|mut tray| tray.take()) {
+                tokio::task::spawn_local(run(office.clone(), transfer));
+            }
+        }
+    }
+}
+
+async fn run(office: Rc<Office>, transfer: Arc<Transfer>) {
     // Every part must end before the worker wakes, even if one has failed: it may return the pages.
     let parts = transfer.parts.iter().map(|part| run_part(&office, &transfer, part));
     transfer.complete(join_all(parts).await.into_iter().collect());

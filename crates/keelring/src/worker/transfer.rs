@@ -112,9 +112,8 @@ impl Shared {
             worker: std::thread::current(),
         });
         self.as_worker(|_, tray| {
-            tray.transfer.store(Some(transfer.clone()));
-            self.transfer_waiting.store(true, Release);
-            self.bell.ring();
+            *tray.transfer.lock().expect("nobody panics under this lock") = Some(transfer.clone());
+            self.transfer_bell.ring();
             while !transfer.done.load(Acquire) && !self.stopped.load(Acquire) {
                 std::thread::park_timeout(NAP);
             }

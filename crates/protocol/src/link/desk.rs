@@ -25,6 +25,15 @@ pub trait Desk {
     /// Moves the oldest `count` pages from the outbox to `out`.
     fn collect(&self, count: usize, out: &mut Vec<u32>);
 
+    /// Moves the oldest `count` pages from the outbox to the reserve. No collected page is on its
+    /// way to the ring.
+    fn reuse(&self, count: usize) {
+        let mut pages = Vec::new();
+        self.collect(count, &mut pages);
+        self.stock(&pages);
+        self.delivered();
+    }
+
     /// Hears that every page collected so far is in the ring.
     fn delivered(&self);
 

@@ -1,26 +1,31 @@
 //! The refill policy: how many pages to take, and which to give. It only does arithmetic.
 //!
-//! The reserve follows the client's recent demand, and is refilled ahead of need so that workers
-//! do not wait. Returns wait in the outbox until they fill a batch or have lingered. When the ring
-//! runs low, both shrink to what is about to be used, so that no page idles here while another
-//! client goes without.
+//! A client must wake up to renew its lease anyway, and a commit is a renewal. So the reserve holds
+//! enough to last from one renewal to the next, and each renewal becomes a trade that refills it
+//! and empties the outbox. Only a burst makes the client trade in between. As the ring runs low,
+//! reserve and outbox shrink, so that no page idles here while another client goes without.
 
 use std::time::Duration;
 
 use super::Tally;
 use crate::Instant;
 use crate::layout::{Geometry, MOVES_MAX};
-use crate::timing::LINGER_MAX;
+use crate::timing::{LINGER_MAX, RENEWAL};
 
 /// While the ring is low, a return lingers no longer than this, and the reserve is reviewed this
 /// often.
 const HASTE: Duration = Duration::from_millis(20);
 
+/// Demand is followed over these multiples of [`Policy::reserve`].
+const RECENT: f64 = 0.5;
+const LASTING: f64 = 4.0;
+
 /// How much a client keeps at hand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Policy {
-    /// The reserve holds about as many pages as workers grabbed in this much time. It should be
-    /// longer than a refill ever takes. With zero, a batch is taken only for a waiting worker.
+    /// The reserve holds about as many pages as workers grabbed in this much time. It should be a
+    /// little longer than the 150 ms between renewals. With zero, a batch is taken only for a
+    /// waiting worker.
     pub reserve: Duration,
     /// How long a returned page may wait for its batch to fill; at most 400 ms.
     pub linger: Duration,
@@ -44,11 +49,7 @@ impl Policy {
 
 impl Default for Policy {
     fn default() -> Policy {
-        Policy {
-            reserve: Duration::from_millis(60),
-            linger: Duration::from_millis(250),
-            reuse: false,
-        }
+        Policy { reserve: Duration::from_millis(170), linger: LINGER_MAX, reuse: false }
     }
 }
 
@@ -70,6 +71,8 @@ pub struct Plan {
     pub give: usize,
     /// Pages to give from the reserve.
     pub shed: usize,
+    /// Pages to move from the outbox to the reserve, before any are given.
+    pub reuse: usize,
     /// Plan again when the reserve falls below this,
     pub refill_below: usize,
     /// or the outbox reaches this,
@@ -82,18 +85,28 @@ pub struct Plan {
 pub struct Planner {
     policy: Policy,
     geometry: Geometry,
-    /// Pages handed out lately: each one fades over `policy.reserve`.
-    demand: f64,
+    /// Pages handed out, fading quickly and slowly: one follows a burst up, the other is steady.
+    recent: f64,
+    lasting: f64,
     handed_out: u64,
     planned_at: Instant,
+    traded_at: Instant,
     restocked_at: Instant,
 }
 
 impl Planner {
     /// One that has seen no demand yet.
     pub fn new(policy: Policy, geometry: Geometry, now: Instant, tally: &Tally) -> Planner {
-        let handed_out = tally.handed_out;
-        Planner { policy, geometry, demand: 0.0, handed_out, planned_at: now, restocked_at: now }
+        Planner {
+            policy,
+            geometry,
+            recent: 0.0,
+            lasting: 0.0,
+            handed_out: tally.handed_out,
+            planned_at: now,
+            traded_at: Instant(0),
+            restocked_at: now,
+        }
     }
 
     /// Hears that pages have arrived. Workers get a moment to use them before any are shed.
@@ -106,54 +119,70 @@ impl Planner {
         let batch = self.geometry.batch as usize;
         let low = ring.depth < self.geometry.lanes as usize;
         let demand = self.follow_demand(now, tally);
-        let target = demand.max(self.idle_share(ring)).min((tally.reserve + tally.room) / 2);
-        let refill_below = target - target / 4;
+        // What may wait here, in the reserve and again in the outbox, without starving others.
+        let allowance = (2 * ring.depth * batch / ring.clients.max(1)).max(demand / 8);
+        let capacity = (tally.reserve + tally.room) / 2;
+        let target = demand.min(allowance).max(self.idle_share(ring)).min(capacity);
+        let refill_below = (demand.max(target).div_ceil(4)).min(target - target / 4);
+        let give_at = allowance.clamp(batch, MOVES_MAX / 2 * batch);
 
         let linger = if low { self.policy.linger.min(HASTE) } else { self.policy.linger };
+        let lingered_at = tally.outbox_since + linger;
         // A waiting worker may be waiting for these very pages.
-        let overdue =
-            tally.flushing || low && tally.wanted > 0 || now >= tally.outbox_since + linger;
-        let must_give = tally.outbox >= batch || tally.outbox > 0 && overdue;
+        let overdue = tally.flushing || low && tally.wanted > 0 || now >= lingered_at;
+        let must_give = tally.outbox >= give_at || tally.outbox > 0 && overdue;
         let must_take = tally.reserve < refill_below.max(tally.wanted);
 
-        // A take and a give share their round trips, so one is a good moment for the other.
-        let give = if overdue || must_take && !self.geometry.is_short(tally.outbox) {
-            tally.outbox
-        } else {
-            tally.outbox - tally.outbox % batch
+        let mut plan = Plan {
+            takes: 0,
+            give: 0,
+            shed: 0,
+            reuse: 0,
+            refill_below,
+            give_at: if linger <= HASTE && tally.outbox == 0 { 1 } else { give_at },
+            review_at: if tally.outbox > 0 { lingered_at } else { Instant::NEVER },
         };
-        let missing = (target + tally.wanted).saturating_sub(tally.reserve);
-        let takes = if must_take || must_give { missing.div_ceil(batch) } else { 0 };
+        // Whatever woke us, do all that is worth doing, so that nothing need wake us again soon.
+        if must_give || must_take || now >= self.traded_at + HASTE {
+            let mut missing = (target + tally.wanted).saturating_sub(tally.reserve);
+            if self.policy.reuse && !low && !tally.flushing {
+                plan.reuse = missing.min(tally.outbox).min(tally.room);
+                missing -= plan.reuse;
+            }
+            plan.takes =
+                missing.div_ceil(batch).min(MOVES_MAX).min((tally.room - plan.reuse) / batch);
+            let outbox = tally.outbox - plan.reuse;
+            let last_chance = !low && now + RENEWAL >= lingered_at;
+            if must_give || last_chance || !self.geometry.is_short(outbox) {
+                plan.give = outbox.min(MOVES_MAX * batch);
+            }
+        }
+        if plan.takes + plan.give > 0 {
+            self.traded_at = now;
+        }
 
         let keep = tally.wanted + 2 * target + if low { 0 } else { batch };
-        let idle = tally.reserve > keep && now >= self.restocked_at + HASTE;
-        let mut review_at = Instant::NEVER;
-        if tally.outbox > 0 {
-            review_at = tally.outbox_since + linger;
+        if tally.reserve > keep && now >= self.restocked_at + HASTE {
+            plan.shed = tally.reserve - tally.wanted - target;
         }
         if tally.reserve > 0 && low {
-            review_at = review_at.min(now + HASTE);
+            plan.review_at = plan.review_at.min(now + HASTE);
         }
-        Plan {
-            takes: takes.min(MOVES_MAX).min(tally.room / batch),
-            give: give.min(MOVES_MAX * batch),
-            shed: if idle { tally.reserve - tally.wanted - target } else { 0 },
-            refill_below,
-            give_at: if linger <= HASTE && tally.outbox == 0 { 1 } else { batch },
-            review_at,
-        }
+        plan
     }
 
     /// About how many pages workers grab in `policy.reserve`.
     fn follow_demand(&mut self, now: Instant, tally: &Tally) -> usize {
         let grabbed = (tally.handed_out - self.handed_out) as f64;
-        let faded = (now - self.planned_at).div_duration_f64(self.policy.reserve);
+        let elapsed = (now - self.planned_at).div_duration_f64(self.policy.reserve);
         (self.handed_out, self.planned_at) = (tally.handed_out, now);
         if self.policy.reserve.is_zero() {
             return 0;
         }
-        self.demand = self.demand * (1.0 - faded).max(0.0) + grabbed / faded.max(1.0);
-        self.demand as usize
+        let fade = |level: f64, by: f64| level * (1.0 - by).max(0.0) + grabbed / by.max(1.0);
+        self.recent = fade(self.recent, elapsed / RECENT);
+        self.lasting = fade(self.lasting, elapsed / LASTING);
+        self.recent.max(self.lasting / LASTING) as usize
     }
 
     /// What even an idle client keeps, so that a burst does not start cold: its share of a

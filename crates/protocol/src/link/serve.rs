@@ -56,7 +56,6 @@ impl<'a> Service<'a> {
         self.seat.renew(remote).await?;
         self.desk.open(self.path.clone());
         loop {
-            self.seat.pace(remote).await?;
             self.hand_over();
             if self.seat.leaving.is_empty() {
                 self.desk.delivered();
@@ -105,7 +104,11 @@ impl<'a> Service<'a> {
         self.desk.publish(Outlook { supply, refill_below, give_at });
 
         if takes > 0 || !stragglers.is_empty() || !self.seat.leaving.is_empty() {
-            self.trade(takes, stragglers).await
+            // A commit also renews the lease.
+            self.trade(takes, stragglers).await?;
+            self.seat.pace(remote).await
+        } else if remote.now() >= self.seat.renewal_at(remote) {
+            self.seat.renew(remote).await
         } else if self.tidied_at != self.seat.renewed_at {
             self.tidied_at = self.seat.renewed_at;
             self.seat.tidy(remote).await
@@ -121,6 +124,9 @@ impl<'a> Service<'a> {
     /// Moves pages from the desk to the seat's list of those to give.
     fn load(&mut self, plan: &Plan) {
         let (remote, leaving) = (self.remote, &mut self.seat.leaving);
+        if plan.reuse > 0 {
+            self.desk.reuse(plan.reuse);
+        }
         self.desk.collect(plan.give, leaving);
         if plan.shed > 0 {
             remote.took(Branch::ReserveShed);
