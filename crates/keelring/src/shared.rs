@@ -96,6 +96,8 @@ pub(crate) struct Shelf {
 pub(crate) struct Figures {
     /// Pages that left the reserve for a grab that then failed.
     pub put_back: Figure,
+    /// Pages asked for by grabs that were refused without waiting.
+    pub turned_away: Figure,
     pub delivered: Figure,
     pub reused: Figure,
     pub cold_grabs: Figure,

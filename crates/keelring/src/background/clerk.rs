@@ -50,7 +50,8 @@ impl Clerk {
 
 impl Desk for Clerk {
     fn tally(&self) -> Tally {
-        let (shelf, now) = (self.shelf(), clock::now());
+        let (shared, shelf, now) = (&self.office.shared, self.shelf(), clock::now());
+        let servers = shared.shelves.len() as u64;
         if now - self.office.gathered_at.get() >= GATHER_AGE {
             self.office.gather();
         }
@@ -61,7 +62,8 @@ impl Desk for Clerk {
         Tally {
             reserve: shelf.reserve.len(),
             room: shelf.reserve.room(),
-            handed_out: shelf.handed_out(),
+            // Demand that went unmet still counts, or a short reserve would never grow.
+            handed_out: shelf.handed_out() + shared.figures.turned_away.get() / servers,
             wanted: wanted.max(refused.into()),
             outbox: outbox.pages.len(),
             outbox_since: outbox.since,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use keelring_protocol::{Event, Host, Instant, Server};
 use keelring_verbs::Pending;
+use rustix::process::{getpriority_process, setpriority_process};
 use tokio::task::LocalSet;
 
 use crate::stats::Activity;
@@ -28,6 +29,13 @@ impl Runtime {
     pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
         self.tasks.block_on(&self.event_loop, future)
     }
+}
+
+/// Raises the calling thread's priority, where the process may (`CAP_SYS_NICE` or `RLIMIT_NICE`).
+/// Leases and refills should not wait behind workers that fill every core.
+pub(crate) fn outrank_workers() {
+    let thread = Some(rustix::thread::gettid());
+    _ = getpriority_process(thread).and_then(|nice| setpriority_process(thread, nice - 10));
 }
 
 /// One server of a pool, for the protocol. Call this inside a [`Runtime`].

@@ -17,6 +17,7 @@ use futures_util::future::{Either, select};
 use keelring_protocol::Link;
 
 use clerk::Clerk;
+use host::outrank_workers;
 pub(crate) use host::{Runtime, server};
 use office::Office;
 
@@ -34,6 +35,7 @@ const CLOSE_MAX: Duration = Duration::from_secs(30);
 pub(crate) fn start(shared: Arc<Shared>, options: Options) -> Result<JoinHandle<Result<()>>> {
     let body = move || {
         let _stopped = Stopped(&shared);
+        outrank_workers();
         Runtime::new()?.block_on(run(shared.clone(), options))
     };
     let builder = std::thread::Builder::new().name("keelring-links".into());

@@ -130,6 +130,7 @@ impl Shared {
     ) -> Result<()> {
         self.figures.cold_grabs.add(1);
         if self.is_hopeless(began, deadline) {
+            self.figures.turned_away.add(least.min(WISH_PART));
             return Err(self.refusal(began, self.empty_since(began).is_some()));
         }
         let mut wish = Wish::new(self);

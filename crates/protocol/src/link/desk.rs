@@ -60,7 +60,7 @@ pub struct Tally {
     pub reserve: usize,
     /// How many more it has room for.
     pub room: usize,
-    /// Pages that workers have ever taken from it.
+    /// Pages that workers have ever taken from it, or were refused at once.
     pub handed_out: u64,
     /// Pages that workers are waiting for.
     pub wanted: usize,

@@ -16,6 +16,12 @@ use crate::timing::{LINGER_MAX, RENEWAL};
 /// often.
 const HASTE: Duration = Duration::from_millis(20);
 
+/// While the ring is low, a client that has not grabbed for this long keeps no reserve.
+const IDLE: Duration = Duration::from_millis(100);
+
+/// The ring is low when it has fewer batches than one a lane, and this many more.
+const DEPTH_MIN: usize = 2;
+
 /// Demand is followed over these multiples of [`Policy::reserve`].
 const RECENT: f64 = 0.5;
 const LASTING: f64 = 4.0;
@@ -81,6 +87,13 @@ pub struct Plan {
     pub review_at: Instant,
 }
 
+/// The reserve is filled to `target` when convenient, and at once below `refill_below`.
+struct Levels {
+    target: usize,
+    refill_below: usize,
+    give_at: usize,
+}
+
 /// Follows one client's demand on one server.
 pub struct Planner {
     policy: Policy,
@@ -90,6 +103,7 @@ pub struct Planner {
     lasting: f64,
     handed_out: u64,
     planned_at: Instant,
+    grabbed_at: Instant,
     traded_at: Instant,
     restocked_at: Instant,
 }
@@ -104,6 +118,7 @@ impl Planner {
             lasting: 0.0,
             handed_out: tally.handed_out,
             planned_at: now,
+            grabbed_at: Instant(0),
             traded_at: Instant(0),
             restocked_at: now,
         }
@@ -117,14 +132,8 @@ impl Planner {
     /// Decides what to do now.
     pub fn plan(&mut self, now: Instant, tally: &Tally, ring: RingView) -> Plan {
         let batch = self.geometry.batch as usize;
-        let low = ring.depth < self.geometry.lanes as usize;
-        let demand = self.follow_demand(now, tally);
-        // What may wait here, in the reserve and again in the outbox, without starving others.
-        let allowance = (2 * ring.depth * batch / ring.clients.max(1)).max(demand / 8);
-        let capacity = (tally.reserve + tally.room) / 2;
-        let target = demand.min(allowance).max(self.idle_share(ring)).min(capacity);
-        let refill_below = (demand.max(target).div_ceil(4)).min(target - target / 4);
-        let give_at = allowance.clamp(batch, MOVES_MAX / 2 * batch);
+        let low = ring.depth < self.geometry.lanes as usize + DEPTH_MIN;
+        let Levels { target, refill_below, give_at } = self.levels(now, tally, ring, low);
 
         let linger = if low { self.policy.linger.min(HASTE) } else { self.policy.linger };
         let lingered_at = tally.outbox_since + linger;
@@ -161,7 +170,7 @@ impl Planner {
             self.traded_at = now;
         }
 
-        let keep = tally.wanted + 2 * target + if low { 0 } else { batch };
+        let keep = tally.wanted + target + if low { target } else { batch.max(target / 4) };
         if tally.reserve > keep && now >= self.restocked_at + HASTE {
             plan.shed = tally.reserve - tally.wanted - target;
         }
@@ -171,10 +180,33 @@ impl Planner {
         plan
     }
 
+    fn levels(&mut self, now: Instant, tally: &Tally, ring: RingView, low: bool) -> Levels {
+        let batch = self.geometry.batch as usize;
+        let demand = self.follow_demand(now, tally);
+        // What may wait here, in the reserve and again in the outbox, without starving others.
+        let allowance = match low {
+            false => (ring.depth * batch / ring.clients.max(1)).max(demand / 8),
+            true if now < self.grabbed_at + IDLE => batch.min(demand / 8),
+            true => 0,
+        };
+        // Taking whole batches overshoots, which is slack of its own.
+        let less_slack = |pages: usize| pages.saturating_sub(batch / 8).max(pages.div_ceil(2));
+        let capacity = (tally.reserve + tally.room) / 2;
+        let target = less_slack(demand).max(self.idle_share(ring)).min(allowance).min(capacity);
+        Levels {
+            target,
+            refill_below: less_slack(demand.max(target).div_ceil(4)).min(target - target / 4),
+            give_at: allowance.clamp(batch, MOVES_MAX / 2 * batch),
+        }
+    }
+
     /// About how many pages workers grab in `policy.reserve`.
     fn follow_demand(&mut self, now: Instant, tally: &Tally) -> usize {
         let grabbed = (tally.handed_out - self.handed_out) as f64;
         let elapsed = (now - self.planned_at).div_duration_f64(self.policy.reserve);
+        if grabbed > 0.0 {
+            self.grabbed_at = now;
+        }
         (self.handed_out, self.planned_at) = (tally.handed_out, now);
         if self.policy.reserve.is_zero() {
             return 0;

@@ -18,6 +18,9 @@ const POLL: [Duration; 2] = [Duration::from_micros(250), Duration::from_millis(1
 /// The time between looks at a dry ring while nobody waits.
 const POLL_AHEAD: Duration = Duration::from_millis(32);
 
+/// Stragglers that a sweeper takes even if it needs fewer.
+const RESCUES: usize = 4;
+
 /// The pause after a trade that moved nothing although it should have.
 const BACK_OFF: Duration = Duration::from_millis(1);
 
@@ -32,6 +35,8 @@ pub(super) struct Service<'a> {
     /// What the last sweep found, and when it began.
     swept: (Supply, Instant),
     poll: Duration,
+    /// Whether our last tickets all named slots without a batch. The ring is then as good as dry.
+    drew_blanks: bool,
     tidied_at: Instant,
 }
 
@@ -43,6 +48,7 @@ impl<'a> Service<'a> {
             sweeper: Sweeper::default(),
             swept: (Supply::Dry, Instant(0)),
             poll: Duration::ZERO,
+            drew_blanks: false,
             tidied_at: Instant(0),
             remote,
             seat,
@@ -89,12 +95,15 @@ impl<'a> Service<'a> {
         let poll = if tally.wanted > 0 { self.poll } else { self.poll.max(POLL_AHEAD) };
         let poll_at = if plan.takes > 0 { self.swept.1 + poll } else { Instant::NEVER };
         let mut stragglers = Vec::new();
-        if ring.depth == 0 && now >= poll_at {
+        if (ring.depth == 0 || self.drew_blanks) && now >= poll_at {
             stragglers = self.search().await?;
-            stragglers.truncate(plan.takes);
+            // What we do not need is shed, and so is ahead of the heads again.
+            let room =
+                tally.room.saturating_sub(plan.reuse) / remote.layout.geometry.batch as usize;
+            stragglers.truncate(plan.takes.max(RESCUES).min(room));
         }
-        let takes = if remote.depth() > 0 { plan.takes - stragglers.len() } else { 0 };
-        let supply = if takes > 0 || remote.depth() > 0 || !stragglers.is_empty() {
+        let takes = if remote.depth() > 0 && stragglers.is_empty() { plan.takes } else { 0 };
+        let supply = if remote.depth() > 0 || !stragglers.is_empty() {
             self.swept.0 = Supply::Dry;
             Supply::Stocked
         } else {
@@ -144,6 +153,7 @@ impl<'a> Service<'a> {
     async fn trade(&mut self, takes: usize, stragglers: Vec<Place>) -> Result<(), Fault> {
         let remote = self.remote;
         let moved = self.seat.trade(remote, takes, stragglers).await?;
+        self.drew_blanks = takes > 0 && self.seat.arrived.is_empty();
         if !self.seat.arrived.is_empty() {
             self.poll = Duration::ZERO;
             self.planner.restocked(remote.now());
@@ -172,9 +182,11 @@ impl<'a> Service<'a> {
         let (remote, began) = (self.remote, self.remote.now());
         self.poll = (2 * self.poll).clamp(POLL[0], POLL[1]);
         self.swept = (Supply::Dry, began);
-        remote.look().await?;
-        if remote.depth() > 0 {
-            return Ok(Vec::new());
+        if !std::mem::take(&mut self.drew_blanks) {
+            remote.look().await?;
+            if remote.depth() > 0 {
+                return Ok(Vec::new());
+            }
         }
         self.sweeper.spoiled.append(&mut self.seat.spoiled);
         match self.sweeper.sweep(remote, async || self.seat.pace(remote).await).await? {

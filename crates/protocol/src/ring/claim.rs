@@ -11,7 +11,11 @@ use crate::{Branch, Fault, Remote};
 const DRAWS_MAX: usize = 6;
 
 /// Round trips in all. The last ones only use up tickets that are already drawn.
-const TRIPS_MAX: usize = DRAWS_MAX + 2;
+const TRIPS_MAX: usize = DRAWS_MAX + 1 + PATIENCE as usize;
+
+/// A taker that is just behind a giver tries the slot this many more times, which is as long as a
+/// give takes. Otherwise hungry takers would make a straggler of every batch.
+const PATIENCE: u8 = 3;
 
 /// The slots that a client would like to claim.
 #[derive(Debug, Default)]
@@ -44,12 +48,13 @@ pub(crate) struct Claims {
 struct Attempt {
     expect: Slot,
     claim: Place,
+    patience: u8,
 }
 
 impl Attempt {
     fn take(Place { slot, word }: Place, mark: Mark) -> Attempt {
         let claim = Place { slot, word: Slot { state: SlotState::Taking(mark), ..word } };
-        Attempt { expect: word, claim }
+        Attempt { expect: word, claim, patience: PATIENCE }
     }
 
     fn is_take(&self) -> bool {
@@ -66,6 +71,15 @@ impl Attempt {
         (found, self.is_take().then(|| batch.read(layout.body(slot), layout.body_len())))
     }
 
+    /// Whether the giver with our ticket has yet to claim or to finish the slot.
+    fn is_ahead_of_giver(&self, found: Slot) -> bool {
+        match found.state {
+            SlotState::Empty => found.stamp.is_before(self.expect.stamp),
+            SlotState::Filling(_) => found.stamp == self.expect.stamp,
+            SlotState::Full | SlotState::Taking(_) => false,
+        }
+    }
+
     /// What to try next, given the word that made the CAS lose.
     fn retry(self, remote: &Remote, found: Slot, mark: Mark) -> Option<Attempt> {
         match found.state {
@@ -75,6 +89,9 @@ impl Attempt {
             }
             SlotState::Empty if !self.is_take() && found.stamp.is_before(self.claim.word.stamp) => {
                 Some(Attempt { expect: found, ..self })
+            }
+            _ if self.patience > 0 && self.is_ahead_of_giver(found) => {
+                Some(Attempt { patience: self.patience - 1, ..self })
             }
             _ => {
                 remote.took(if self.is_take() { Branch::TakerPassed } else { Branch::GiverPassed });
@@ -125,6 +142,7 @@ impl Claims {
                 attempts.push(Attempt {
                     expect: Slot { state: SlotState::Empty, stamp: stamp.previous() },
                     claim: Place { slot, word: Slot { state: SlotState::Filling(mark), stamp } },
+                    patience: 0,
                 });
             }
         }

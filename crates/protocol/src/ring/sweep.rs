@@ -63,6 +63,8 @@ struct Notes {
     marked: Vec<Place>,
     holes: Vec<Swap>,
     spoiled: bool,
+    /// Whether a batch is still ahead of its head, and so is left to a ticket.
+    ahead: bool,
 }
 
 impl Sweeper {
@@ -135,6 +137,7 @@ impl Sweeper {
                 }
             }
             SlotState::Full if self.spoiled.contains(&place) => notes.spoiled = true,
+            SlotState::Full if ticket >= remote.lanes()[lane].head => notes.ahead = true,
             SlotState::Full if notes.full.len() < NOTES_MAX => notes.full.push(place),
             SlotState::Full => {}
             SlotState::Filling(_) | SlotState::Taking(_) => notes.marked.push(place),
@@ -166,7 +169,10 @@ impl Sweeper {
             let start = remote.pick(notes.full.len());
             notes.full.rotate_left(start);
             Ok(Finding::Stragglers(notes.full))
-        } else if closed.len() < notes.marked.len() || !self.seats_are_bare(remote, lanes).await? {
+        } else if notes.ahead
+            || closed.len() < notes.marked.len()
+            || !self.seats_are_bare(remote, lanes).await?
+        {
             Ok(Finding::Unsure)
         } else if notes.spoiled {
             Ok(Finding::Spoiled)
