@@ -5,14 +5,12 @@ use keelring::Pool;
 use keelring::admin::{self, Audit};
 use serde::Serialize;
 
-use crate::common::{PoolFile, Servers, at_once, grouped, problem, say};
+use crate::common::{Servers, at_once, grouped, problem, say};
 
 #[derive(clap::Args)]
 #[command(after_help = "It succeeds only if every page is in exactly one place. \
     That can be known only while no pages move; clients may go on holding theirs.")]
 pub struct Args {
-    #[command(flatten)]
-    pool: PoolFile,
     #[command(flatten)]
     servers: Servers,
     /// Put the pages of spoiled batches and damaged ledgers back in the ring. Stop all clients first
@@ -35,8 +33,8 @@ struct Finding {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let pool = args.pool.load()?;
-    let findings = at_once(args.servers.of(&pool)?, |server| {
+    let (pool, servers) = args.servers.load()?;
+    let findings = at_once(servers, |server| {
         let mut finding = Finding { server, ..Finding::default() };
         finding.problem = match finding.examine(&pool, args.repair) {
             Ok(audit) => flaws(audit),

@@ -36,17 +36,22 @@ pub fn stop_signals() -> Result<Signals> {
 
 #[derive(clap::Args)]
 pub struct Servers {
+    #[command(flatten)]
+    pool: PoolFile,
     /// Only this server, counted from 0 [default: all]
     #[arg(long, value_name = "N")]
     server: Option<usize>,
 }
 
 impl Servers {
-    pub fn of(&self, pool: &Pool) -> Result<Vec<usize>> {
-        match self.server {
-            Some(server) => address_of(pool, server).map(|_| vec![server]),
-            None => Ok((0..pool.servers.len()).collect()),
-        }
+    /// The pool, and those of its servers that were chosen.
+    pub fn load(&self) -> Result<(Pool, Vec<usize>)> {
+        let pool = self.pool.load()?;
+        let chosen = match self.server {
+            Some(server) => address_of(&pool, server).map(|_| vec![server])?,
+            None => (0..pool.servers.len()).collect(),
+        };
+        Ok((pool, chosen))
     }
 }
 

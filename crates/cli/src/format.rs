@@ -7,12 +7,10 @@ use bytesize::ByteSize;
 use keelring::admin::{self, Format, Geometry};
 use keelring::{Error, PAGE_SIZE, Pool, Unusable};
 
-use crate::common::{PoolFile, Servers, at_once, grouped, say};
+use crate::common::{Servers, at_once, grouped, say};
 
 #[derive(clap::Args)]
 pub struct Args {
-    #[command(flatten)]
-    pool: PoolFile,
     #[command(flatten)]
     servers: Servers,
     /// Destroy a pool that is in use, or whatever else a region holds
@@ -42,11 +40,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let pool = args.pool.load()?;
+    let (pool, servers) = args.servers.load()?;
     args.geometry(args.pages.unwrap_or(1)).check().map_err(|why| anyhow!(why))?;
 
     // No server is touched unless all are fit to be.
-    let plans = at_once(args.servers.of(&pool)?, |server| Ok((server, args.plan(&pool, server)?)));
+    let plans = at_once(servers, |server| Ok((server, args.plan(&pool, server)?)));
     let plans = all(plans, "nothing was formatted")?;
     let outcomes = at_once(plans, |(server, format)| {
         admin::format(&pool, server, &format)?;

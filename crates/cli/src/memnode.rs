@@ -1,7 +1,7 @@
 //! `keelring memnode`
 
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -102,9 +102,26 @@ pub fn run(args: Args) -> Result<()> {
             args.server
         );
     }
+    if !node.address().ip().is_loopback() {
+        warn_if_cramped(&args.region, args.size);
+    }
     say(format!("listening on {}", node.address()));
     signals.forever().next();
     Ok(())
+}
+
+/// Offering more than there is suits a trial on one machine, but not a real server.
+fn warn_if_cramped(region: &Path, size: ByteSize) {
+    if let Ok(system) = rustix::fs::statvfs(region)
+        && let room = ByteSize(system.f_blocks * system.f_frsize)
+        && room < size
+    {
+        log::warn!(
+            "{} is on a file system of {room}, and this node dies if that fills up; \
+             enlarge it to {size}, or lower --size",
+            region.display()
+        );
+    }
 }
 
 /// Memory is offered to the network only by someone who says so.

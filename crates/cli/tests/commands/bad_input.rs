@@ -3,13 +3,15 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use keelring::{Client, Key, Pool};
+use keelring::{Client, Error, Key, Pool};
 use keelring_bench::Cluster;
 use keelring_bench::workload::PoolSpec;
 use keelring_protocol::layout::Layout;
 use tempfile::TempDir;
 
-use crate::rig::{Holder, PAGES, cluster, fails, json, spec, succeeds, tamper};
+use crate::rig::{
+    Holder, PAGES, PATIENCE, cluster, eventually, fails, json, spec, succeeds, tamper,
+};
 
 /// Checks that a client and every command but a forced format refuse, and leave server 0 as it is.
 #[track_caller]
@@ -55,6 +57,7 @@ fn another_pools_servers_or_ours_in_another_order() {
 #[test]
 fn a_region_that_came_up_blank() {
     let mut cluster = cluster(&spec(1));
+    let holder = Holder::new(cluster.pool(), "holder", 1);
     cluster.kill(0);
     let copy = cluster.region(0).with_extension("copy");
     fs::copy(cluster.region(0), &copy).unwrap();
@@ -62,6 +65,10 @@ fn a_region_that_came_up_blank() {
     cluster.restart(0).unwrap();
     all_refuse(&cluster, &cluster.pool_file(), "blank; run `keelring format`");
     succeeds(&cluster.pool_file(), "format --server 0 --seats 16");
+    assert!(matches!(holder.client.grab_within(PATIENCE), Err(Error::LeaseLost { .. })));
+    assert!(!holder.pages[0].is_held());
+    eventually(|| holder.client.grab().ok());
+    drop(holder);
     succeeds(&cluster.pool_file(), "audit");
 }
 
