@@ -11,7 +11,7 @@ use keelring_verbs::{
 use tokio::io::AsyncWriteExt;
 use zerocopy::IntoBytes;
 
-use super::nic::{Nic, check_present};
+use super::nic::{Nic, list};
 use super::requester::Requester;
 use super::session::RdmaSession;
 use super::wire::{Offer, receive};
@@ -22,7 +22,7 @@ use crate::{Device, Error};
 pub struct RdmaFabric {
     dialer: Dialer,
     device: Device,
-    /// Kept from the last session that began, since opening a device takes milliseconds.
+    /// Kept between sessions, since opening a device holds up the thread.
     nic: RefCell<Option<Nic>>,
 }
 
@@ -33,13 +33,13 @@ impl RdmaFabric {
     }
 
     async fn open(&self) -> Result<RdmaSession, ConnectError> {
+        // A missing device matters more than a node that is down.
         if self.nic.borrow().is_none() {
-            check_present(&self.device)?;
+            list(&self.device)?;
         }
         let id = self.dialer.next_session();
         let (mut stream, greeting, challenge) = self.dialer.dial(Purpose::Rdma, id).await?;
-        let nic = self.nic_at(stream.local_addr()?.ip())?;
-        let mut requester = Requester::new(&nic)?;
+        let mut requester = self.requester(stream.local_addr()?.ip())?;
         stream.write_all(requester.pairs.endpoint().as_bytes()).await?;
         let offer: Offer = patiently(receive(&mut stream)).await??;
         requester.pairs.connect(&offer.endpoint)?;
@@ -48,16 +48,21 @@ impl RdmaFabric {
         session.aim(offer.probe);
         probe(&session).await?;
         session.aim(offer.region);
-        self.nic.replace(Some(nic));
         Ok(session)
     }
 
-    /// A failed attempt does not put the device back, so one that was reset is opened afresh.
-    fn nic_at(&self, address: IpAddr) -> Result<Nic, Error> {
-        match self.nic.take() {
-            Some(nic) if nic.address == address => Ok(nic),
-            _ => Nic::open(&self.device, address),
+    /// Fresh queue pairs on the device for this local address.
+    fn requester(&self, address: IpAddr) -> Result<Requester, Error> {
+        let nic = match self.nic.take() {
+            Some(nic) if nic.address == address => nic,
+            _ => Nic::open(&self.device, address)?,
+        };
+        let requester = Requester::new(&nic);
+        // A device that fails for no known reason may have been reset, so it is opened afresh.
+        if !matches!(requester, Err(Error::Verbs(_))) {
+            self.nic.replace(Some(nic));
         }
+        requester
     }
 }
 

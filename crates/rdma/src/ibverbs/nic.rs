@@ -5,10 +5,11 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::ptr::NonNull;
 use std::sync::Arc;
 
+use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use sideway::ibverbs::AccessFlags;
 use sideway::ibverbs::address::{GidEntry, GidType};
-use sideway::ibverbs::device::{DeviceInfo, DeviceList};
+use sideway::ibverbs::device::{DeviceInfo, DeviceList, GetDeviceListErrorKind};
 use sideway::ibverbs::device_context::{AtomicCapability, DeviceContext, PortAttr, PortState};
 use sideway::ibverbs::memory_region::{MemoryRegion, RegisterMemoryRegionErrorKind};
 use sideway::ibverbs::protection_domain::ProtectionDomain;
@@ -33,8 +34,15 @@ impl Nic {
     pub fn open(device: &Device, address: IpAddr) -> Result<Self, Error> {
         let mut candidates = Vec::new();
         let mut first_refusal = None;
-        for context in open_all(device)? {
-            match Self::new(context, device, address) {
+        for found in &list(device)? {
+            if device.name.as_ref().is_some_and(|name| found.name() != *name) {
+                continue;
+            }
+            match found
+                .open()
+                .map_err(failed)
+                .and_then(|context| Self::new(context, device, address))
+            {
                 Ok(nic) => candidates.push(nic),
                 Err(refusal) => first_refusal = first_refusal.or(Some(refusal)),
             }
@@ -120,35 +128,24 @@ impl Nic {
     }
 }
 
-/// Fails unless this machine has the library and the device. Nothing stays open.
-pub fn check_present(device: &Device) -> Result<(), Error> {
-    open_all(device).map(drop)
-}
-
-/// Opens the named device, or all of them.
-fn open_all(device: &Device) -> Result<Vec<Arc<DeviceContext>>, Error> {
-    let list = DeviceList::new().map_err(|error| {
-        let sideway::ibverbs::device::GetDeviceListErrorKind::Ibverbs(cause) = error.0 else {
-            return Error::NoDevice;
-        };
+/// This machine's devices, provided that the wanted one is among them. None is opened.
+pub fn list(wanted: &Device) -> Result<DeviceList, Error> {
+    let list = DeviceList::new().map_err(|error| match error.0 {
         // The binding loads libibverbs when the program starts, and answers so if it could not.
-        match cause.raw_os_error() {
-            Some(code) if code == rustix::io::Errno::OPNOTSUPP.raw_os_error() => Error::NoLibrary,
-            _ => Error::NoDevice,
+        GetDeviceListErrorKind::Ibverbs(cause)
+            if Errno::from_io_error(&cause) == Some(Errno::OPNOTSUPP) =>
+        {
+            Error::NoLibrary
         }
+        _ => Error::NoDevice,
     })?;
-    let named = |name: &String| list.iter().any(|found| found.name() == *name);
-    match &device.name {
-        _ if list.is_empty() => Err(Error::NoDevice),
-        Some(name) if !named(name) => Err(Error::NoSuchDevice {
-            name: name.clone(),
-            present: list.iter().map(|found| found.name()).collect(),
-        }),
-        wanted => list
-            .iter()
-            .filter(|found| wanted.as_ref().is_none_or(|name| found.name() == *name))
-            .map(|found| found.open().map_err(failed))
-            .collect(),
+    let present: Vec<String> = list.iter().map(|found| found.name()).collect();
+    match &wanted.name {
+        _ if present.is_empty() => Err(Error::NoDevice),
+        Some(name) if !present.contains(name) => {
+            Err(Error::NoSuchDevice { name: name.clone(), present })
+        }
+        _ => Ok(list),
     }
 }
 

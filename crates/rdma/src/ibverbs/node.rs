@@ -16,14 +16,14 @@ use keelring_verbs::keep_alive::{Lifeline, Roster, now};
 use keelring_verbs::{Challenge, Greeting};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::Notify;
-use tokio::task::spawn_local;
+use tokio::sync::{Mutex, Notify};
+use tokio::task::{spawn_local, yield_now};
 use tokio::time::sleep;
 use zerocopy::IntoBytes;
 
-use super::pairs::Pairs;
+use super::pairs::{Endpoint, Pairs};
 use super::responder::Responder;
-use super::wire::receive;
+use super::wire::{Offer, receive};
 use crate::{Device, Error};
 
 /// How often the node looks for sessions to end.
@@ -45,6 +45,7 @@ struct Reception {
     roster: RefCell<Roster<Rc<Session>>>,
     /// No session that is still connected falls due before this time.
     clear_until: Cell<u64>,
+    connecting: Mutex<()>,
     responder: Responder,
     greeting: Greeting,
     started: Instant,
@@ -73,7 +74,14 @@ impl Reception {
             keep_alive,
         };
         let (roster, started) = (RefCell::new(Roster::new(keep_alive)), Instant::now());
-        Rc::new(Self { roster, clear_until: Cell::new(0), responder, greeting, started })
+        Rc::new(Self {
+            roster,
+            clear_until: Cell::new(0),
+            connecting: Mutex::new(()),
+            responder,
+            greeting,
+            started,
+        })
     }
 
     async fn serve(self: Rc<Self>, mut door: Door) {
@@ -143,10 +151,12 @@ impl Reception {
     ) -> io::Result<Infallible> {
         let greeting = Greeting { uptime: self.started.elapsed(), ..self.greeting };
         handshake::answer(stream, Verdict::Welcome(greeting, challenge)).await?;
-        let (pairs, offer) = (self.responder.connect(&receive(stream).await?))
-            .inspect_err(|error| log::warn!("cannot connect a client's queue pairs: {error}"))
-            .map_err(io::Error::other)?;
-        session.pairs.replace(Some(pairs));
+        let endpoint = receive(stream).await?;
+        let offer = tokio::select! {
+            biased;
+            _ = stream.read_u8() => return Err(io::Error::other("the client gave up waiting")),
+            offer = self.connect(session, &endpoint) => offer.map_err(io::Error::other)?,
+        };
         stream.write_all(offer.as_bytes()).await?;
         loop {
             let echo = Challenge(stream.read_u64_le().await?);
@@ -159,5 +169,16 @@ impl Reception {
             }
             stream.write_u64_le(heard).await?;
         }
+    }
+
+    /// A device takes its time over new queue pairs. So when a whole fleet connects at once, they
+    /// are made for one session at a time, and the others' echoes are answered in between.
+    async fn connect(&self, session: &Session, endpoint: &Endpoint) -> Result<Offer, Error> {
+        let _turn = self.connecting.lock().await;
+        yield_now().await;
+        let (pairs, offer) = (self.responder.connect(endpoint))
+            .inspect_err(|error| log::warn!("cannot connect a client's queue pairs: {error}"))?;
+        session.pairs.replace(Some(pairs));
+        Ok(offer)
     }
 }

@@ -5,9 +5,11 @@ mod stopped;
 
 use std::net::{IpAddr, Ipv4Addr};
 
+use futures_util::future::join_all;
 use keelring_memnode::{Config, Node};
 use keelring_rdma::{Device, RdmaFabric, start_node};
-use keelring_verbs::conformance::{KEY, REGION_LEN, Rig, run};
+use keelring_verbs::Queue::Control;
+use keelring_verbs::conformance::{KEY, REGION_LEN, Rig, batch_of, load, run};
 use keelring_verbs::tcp::TcpFabric;
 use keelring_verbs::{ConnectError, Fabric, Key};
 use tempfile::TempDir;
@@ -70,4 +72,24 @@ fn an_unsuitable_client_is_told_the_remedy() {
             other => panic!("expected {remedy:?}, got {other:?}"),
         }
     }
+}
+
+/// Each tries until it gets in, as clients do after a node's restart.
+#[test]
+fn a_crowd_connects_at_once() {
+    let rig = RdmaRig::start(false);
+    run(async {
+        let clients = (0..64).map(async |_| {
+            let fabric = rig.fabric(KEY);
+            for _ in 0..5 {
+                if let Ok(session) = fabric.connect().await {
+                    session.post(Control, batch_of(|batch| batch.faa(0, 1))).await.unwrap();
+                    return session;
+                }
+            }
+            panic!("a client never got in");
+        });
+        let sessions = join_all(clients).await;
+        assert_eq!(load(&*sessions[0], Control, 0).await, Ok(64));
+    });
 }
