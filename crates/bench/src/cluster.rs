@@ -19,9 +19,9 @@ const SPARE_BYTES: u64 = 1 << 30;
 /// A running, formatted pool. Its processes and files go when this is dropped or we die.
 #[derive(Debug)]
 pub struct Cluster {
-    // The processes are dropped before their files.
-    nodes: Vec<Option<Process>>,
+    // Wardens are dropped before the nodes that they would miss, and those before their files.
     wardens: Vec<Process>,
+    nodes: Vec<Option<Process>>,
     scratch: Scratch,
     program: PathBuf,
     spec: PoolSpec,
