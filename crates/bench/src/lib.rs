@@ -14,6 +14,7 @@ mod cluster;
 mod director;
 mod fleet;
 pub mod machines;
+pub mod plot;
 mod process;
 mod record;
 mod redis;

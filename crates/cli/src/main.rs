@@ -8,6 +8,7 @@ mod format;
 mod init;
 mod memnode;
 mod metrics;
+mod plot;
 mod sim;
 mod status;
 mod top;
@@ -45,6 +46,8 @@ enum Command {
     Bench(Box<bench::Args>),
     /// Run the protocol in virtual time under faults, and check the promises
     Sim(sim::Args),
+    /// Draw the benchmark's reports as SVG
+    Plot(plot::Args),
     #[command(name = keelring_bench::agent::SUBCOMMAND, hide = true)]
     BenchAgent,
 }
@@ -63,6 +66,7 @@ fn main() -> ExitCode {
         Command::Audit(args) => audit::run(args),
         Command::Bench(args) => bench::run(*args),
         Command::Sim(args) => sim::run(args),
+        Command::Plot(args) => plot::run(args),
         Command::BenchAgent => keelring_bench::agent::main(),
     };
     if let Err(error) = outcome {

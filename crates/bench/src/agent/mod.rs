@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize};
 pub use allocator::{Allocator, Counters};
 use custody::Registry;
 use recorder::{Notes, Recorder};
+pub(crate) use worker::MISS_NS;
 
 use crate::clock::Clock;
 use crate::table::Table;

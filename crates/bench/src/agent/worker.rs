@@ -19,7 +19,7 @@ use crate::Workload;
 use crate::clock::Clock;
 
 /// A grab is a miss if it takes longer than this for each 64 pages.
-const MISS_NS: i64 = 12_000;
+pub(crate) const MISS_NS: i64 = 12_000;
 /// A grab that cannot begin within this long of its due time is dropped.
 const LATE_S_MAX: f64 = 1.0;
 /// A thread that loses this much time reports it, because the allocator may have lost it too.
