@@ -39,6 +39,13 @@ impl Desk {
         command
     }
 
+    /// A directory for `PATH` that has no other program.
+    fn path_with_only(&self, program: &str) -> &Path {
+        std::os::unix::fs::symlink(Path::new("/bin").join(program), self.0.path().join(program))
+            .unwrap();
+        self.0.path()
+    }
+
     /// The report, and whether the command succeeded.
     fn report(&self, args: &str) -> (Value, bool) {
         let output = self.bench(args).arg("--json").stderr(Stdio::inherit()).output().unwrap();
@@ -121,6 +128,42 @@ fn scheduled_faults_strike_and_are_counted() {
     let faults =
         json!({ "client_kill_aimed": 1, "warden_pause": 1, "server_kill": 1, "server_cut": 1 });
     assert_eq!(report["faults"], faults);
+}
+
+#[test]
+fn redis_runs_the_same_workload_and_gets_a_killed_clients_pages_back() {
+    let desk = Desk::new("fault = [{ kind = 'kill', at_s = 2 }]");
+    let args = "small.toml --set pool.redis=true";
+    let output = desk.bench(args).env("PATH", desk.path_with_only("sh")).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("apt-get install redis-server"));
+
+    let install = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/apt-install");
+    assert!(Command::new(install).arg("redis-server").status().unwrap().success());
+    let (report, is_clean) = desk.report(args);
+    assert!(is_clean, "{}", report["findings"]);
+    assert_checked(&report, "double_hold corrupt lost");
+    assert_eq!(report["faults"], json!({ "client_kill": 1 }));
+}
+
+#[test]
+fn a_report_can_be_plotted_three_ways() {
+    let desk = Desk::new("fault = [{ kind = 'pause', at_s = 1, for_s = 0.5 }]");
+    fs::write(desk.0.path().join("run.json"), desk.report("small.toml").0.to_string()).unwrap();
+    let plot = |args: &str| {
+        let mut command = Command::new(KEELRING);
+        let output =
+            command.current_dir(desk.0.path()).arg("plot").args(args.split(' ')).output().unwrap();
+        String::from_utf8(if output.status.success() { output.stdout } else { output.stderr })
+            .unwrap()
+    };
+    for (kind, text) in
+        [("throughput", "clients"), ("latency", "12 us"), ("misses", "client pause")]
+    {
+        let svg = plot(&format!("{kind} run.json a<b=run.json"));
+        let has = |text: &str| svg.lines().any(|line| line == text);
+        assert!(svg.starts_with("<svg") && has(text) && has("small") && has("a&lt;b"), "{svg}");
+    }
+    assert!(plot("misses small.toml").contains("`keelring bench --json`"));
 }
 
 #[test]
