@@ -13,7 +13,8 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("stream", &["keelring"]),
     ("check", &[]),
     ("sim", &["verbs", "protocol", "check"]),
-    ("bench", &["verbs", "protocol", "keelring", "check"]),
+    ("owner-word", &["verbs", "keelring"]),
+    ("bench", &["verbs", "protocol", "keelring", "check", "owner-word"]),
     ("cli", &["memnode", "rdma", "keelring", "sim", "bench"]),
 ];
 
