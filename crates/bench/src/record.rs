@@ -103,8 +103,6 @@ impl Calls {
 pub(crate) struct Usage {
     pub(crate) returned: u64,
     pub(crate) atomics: u64,
-    pub(crate) verbs: u64,
-    pub(crate) bytes: u64,
     pub(crate) cold_grabs: u64,
     pub(crate) cpu_us: u64,
     pub(crate) background_cpu_us: u64,
@@ -115,8 +113,6 @@ impl Usage {
         Self {
             returned: op(self.returned, other.returned),
             atomics: op(self.atomics, other.atomics),
-            verbs: op(self.verbs, other.verbs),
-            bytes: op(self.bytes, other.bytes),
             cold_grabs: op(self.cold_grabs, other.cold_grabs),
             cpu_us: op(self.cpu_us, other.cpu_us),
             background_cpu_us: op(self.background_cpu_us, other.background_cpu_us),

@@ -43,10 +43,6 @@ pub struct Report {
     pub cold_grabs: u64,
     /// All clients' and wardens' atomics, for each page grabbed.
     pub atomics_per_page: f64,
-    /// The same for verbs of all kinds.
-    pub verbs_per_page: f64,
-    /// The same for the bytes that they carried.
-    pub bytes_per_page: f64,
     /// Pages that were written whole and read back.
     pub bulk_pages_per_s: f64,
     /// Cores used by the memory nodes, if they were ours.
@@ -173,8 +169,6 @@ impl Report {
             miss_share_worst_second: worst(|second| second.miss_share),
             calls: calls.map(|(outcome, count)| (outcome.into(), count)).into(),
             cold_grabs: used.cold_grabs,
-            verbs_per_page: used.verbs as f64 / all.pages.max(1) as f64,
-            bytes_per_page: used.bytes as f64 / all.pages.max(1) as f64,
             atomics_per_page: used.atomics as f64 / all.pages.max(1) as f64,
             bulk_pages_per_s: all.bulk_pages as f64 / seconds,
             cores_servers: server_cpu_s.map(|cpu_s| cpu_s / seconds),

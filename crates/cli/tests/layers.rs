@@ -13,8 +13,7 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("stream", &["keelring"]),
     ("check", &[]),
     ("sim", &["verbs", "protocol", "check"]),
-    ("owner-word", &["verbs", "keelring"]),
-    ("bench", &["verbs", "protocol", "keelring", "check", "owner-word"]),
+    ("bench", &["verbs", "protocol", "keelring", "check"]),
     ("cli", &["memnode", "rdma", "keelring", "sim", "bench"]),
 ];
 

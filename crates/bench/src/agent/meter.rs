@@ -3,9 +3,6 @@
 use std::fs::{read_dir, read_to_string};
 use std::path::{Path, PathBuf};
 
-use std::sync::atomic::Ordering::Relaxed;
-
-use keelring_owner_word::meter;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Counters;
@@ -38,9 +35,7 @@ impl Meter {
         let cpu_us = (cpu.tv_sec * 1_000_000 + cpu.tv_nsec / 1000) as u64;
         let background_cpu_us =
             self.background.iter().map(|path| numbers::<1>(path)[0] / 1000).sum();
-        let [verbs, bytes] = [&meter::VERBS, &meter::BYTES].map(|count| count.load(Relaxed));
-        let total =
-            Usage { returned, atomics, verbs, bytes, cold_grabs, cpu_us, background_cpu_us };
+        let total = Usage { returned, atomics, cold_grabs, cpu_us, background_cpu_us };
         total.combine(std::mem::replace(&mut self.last, total), u64::saturating_sub)
     }
 }

@@ -9,7 +9,6 @@ mod contents;
 mod crew;
 mod custody;
 mod meter;
-mod owner_word;
 mod pace;
 mod probe;
 mod recorder;
@@ -119,21 +118,6 @@ fn play(agent: &Arc<Agent>) -> Result<()> {
     let name = format!("bench-{client}");
     let options =
         Options { name, intercept: saboteur::intercept(agent)?, ..workload.clients.options() };
-    if let Some(scheme) = workload.clients.owner_words {
-        let pages = workload.pool.pages_per_server;
-        if let Role::Warden(_) = role {
-            std::thread::spawn(move || keelring_owner_word::watch(pool, pages, scheme));
-            agent.await_start()?;
-            agent.clock().sleep_until(agent.end());
-            agent.idle(|| {})?;
-            agent.send(&Message::Done);
-            return Ok(());
-        }
-        let client = keelring_owner_word::Client::connect(pool, pages, scheme, options.policy);
-        return serve(agent, client);
-    }
-    let metered = Arc::new(keelring_owner_word::meter::wrap);
-    let options = Options { intercept: options.intercept.clone().or(Some(metered)), ..options };
     if let Role::Warden(_) = role {
         let warden = Warden::start(&pool, options)?;
         return watch(agent, &|| warden.stats().into());

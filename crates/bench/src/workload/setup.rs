@@ -125,8 +125,6 @@ pub struct Clients {
     pub reuse: Option<bool>,
     /// A grab's deadline.
     pub deadline_ms: Option<f64>,
-    /// Run the owner-word prototype instead of the library.
-    pub owner_words: Option<keelring_owner_word::Scheme>,
 }
 
 impl Default for Clients {
@@ -139,7 +137,6 @@ impl Default for Clients {
             linger_ms: None,
             reuse: None,
             deadline_ms: None,
-            owner_words: None,
         }
     }
 }
