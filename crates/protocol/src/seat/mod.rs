@@ -198,9 +198,11 @@ impl Seat {
         self.proposals.clear();
     }
 
+    /// A segment that a WRITE in doubt was ever aimed at is freed, not reused under the same mark:
+    /// if that WRITE outlives the quarantine, it must fail the checksum.
     fn recycle(&mut self, remote: &Remote, unneeded: Vec<Used>) {
         for Used { segment, quiet_at } in unneeded {
-            if quiet_at <= remote.now() {
+            if quiet_at == Instant(0) {
                 self.spares.ready.push(segment);
             } else if quiet_at != Instant::NEVER {
                 self.aside.push((quiet_at, segment.release(&remote.layout)));
