@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::future::select;
 use keelring_protocol::timing::{EMPTY_AGE_MAX, REACH};
 use keelring_protocol::{
-    DataPath, Desk, Fault, Host, Instant, Link, Outlook, Policy, Supply, Tally, run_warden,
+    DataPath, Desk, Fault, Host, Instant, Link, Outlook, Policy, Supply, Tally,
 };
 use keelring_verbs::Pending;
 
@@ -59,14 +59,6 @@ pub(crate) struct Client {
     rung: Cell<bool>,
     bell: Signal,
     news: Signal,
-}
-
-/// Starts a process that only watches.
-pub(crate) fn start_warden(world: &Rc<World>) -> Rc<Process> {
-    let process = Process::new(world, "warden");
-    let server = process.server();
-    process.start(async move { match run_warden(&server, |_| {}).await {} });
-    process
 }
 
 impl Client {
@@ -232,6 +224,10 @@ impl Desk for Client {
 
     fn stock(&self, pages: &[u32]) {
         assert!(pages.len() <= self.tally().room, "the reserve overflows");
+        if let Some(page) = pages.iter().find(|&&page| page >= self.world().scenario.geometry.pages)
+        {
+            return self.world().fail("wrong_page", format!("page {page} does not exist"));
+        }
         self.judge(|judge, this| judge.stocked(this, pages));
         self.reserve.borrow_mut().extend(pages);
         self.news.raise();

@@ -1,14 +1,15 @@
-//! What can befall a process, its link or the server, at a time or between two verbs.
+//! What can befall a process, its link or the server.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use keelring_verbs::{Batch, Op};
+use keelring_verbs::Queue;
 
 use crate::executor::{extend, ms};
+use crate::fleet;
 use crate::process::Process;
 use crate::trace::trace;
+use crate::traps::Trap;
 use crate::world::World;
 
 /// How long a lost packet stalls a queue on a real device.
@@ -32,6 +33,8 @@ pub(crate) enum Kind {
     Reset,
     /// The session's verbs stay in the network, while a new session would work.
     Stall,
+    /// Only the verbs on pages do.
+    StallData,
     ServerPause,
     ServerDeaf,
     ServerRestart,
@@ -41,7 +44,7 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
-    pub const ALL: [(Kind, &str); 15] = [
+    pub const ALL: [(Kind, &str); 16] = [
         (Kind::Crash, "crash"),
         (Kind::MassCrash, "mass_crash"),
         (Kind::Pause, "pause"),
@@ -52,6 +55,7 @@ impl Kind {
         (Kind::Flap, "flap"),
         (Kind::Reset, "reset"),
         (Kind::Stall, "stall"),
+        (Kind::StallData, "stall_data"),
         (Kind::ServerPause, "server_pause"),
         (Kind::ServerDeaf, "server_deaf"),
         (Kind::ServerRestart, "server_restart"),
@@ -99,9 +103,12 @@ impl Blow {
                 extend(&victim.link_troubled_until, now + span);
             }
             Kind::Flap => flap(victim, span),
-            Kind::Reset | Kind::Stall => {
+            Kind::Reset | Kind::Stall | Kind::StallData => {
                 for connection in victim.connections.borrow().iter().filter_map(|at| at.upgrade()) {
-                    extend(&connection.held_until, now + span);
+                    connection.hold(Queue::Data, now + span);
+                    if kind != Kind::StallData {
+                        connection.hold(Queue::Control, now + span);
+                    }
                     match kind {
                         Kind::Reset => connection.end(),
                         _ if connection.is_open() => extend(&victim.stalled_until, now + span),
@@ -125,10 +132,10 @@ fn flap(victim: &Rc<Process>, span: Duration) {
     let victim = victim.clone();
     world.clone().spawn(async move {
         while world.now() < until && !victim.life.is_dead() {
-            // The next batch that does more than read is cut somewhere.
+            // One of its next batches is cut somewhere.
             let blow = Blow { kind: Kind::Reset, span: world.dice.up_to(ms(300)) };
             world.traps.disarm(&victim);
-            world.traps.arm(Trap::after(Some(&victim), world.dice.within(0..=12), blow));
+            world.traps.arm(Trap::after(world.dice.within(0..=30), blow).only_for(&victim));
             world.sleep(world.dice.up_to(ms(200))).await;
         }
         world.traps.disarm(&victim);
@@ -153,72 +160,10 @@ fn roll_back(world: &Rc<World>, span: Duration) {
         world.node.changed.set(true);
         world.judge(|judge| judge.replaced(world.now(), true));
         world.judge(|judge| judge.stepped(&world, None));
+        // A newcomer has nothing by which to notice.
+        world.executor.sleep_until(world.node.away.until()).await;
+        if world.dice.percent(50) {
+            fleet::start_client(&world);
+        }
     });
-}
-
-/// A blow that waits for a certain verb.
-pub(crate) struct Trap {
-    /// The step whose first batch chooses the victim, and starts the count.
-    step: Option<&'static str>,
-    /// Whose verbs are counted; everybody's if `None`.
-    victim: Option<Rc<Process>>,
-    /// How many verbs go out before it strikes. Batches that only read are not counted.
-    verbs: usize,
-    blow: Blow,
-}
-
-impl Trap {
-    pub fn after(victim: Option<&Rc<Process>>, verbs: usize, blow: Blow) -> Trap {
-        Trap { step: None, victim: victim.cloned(), verbs, blow }
-    }
-
-    pub fn at_step(step: &'static str, verbs: usize, blow: Blow) -> Trap {
-        Trap { step: Some(step), victim: None, verbs, blow }
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct Traps(RefCell<Vec<Trap>>);
-
-impl Traps {
-    pub fn arm(&self, trap: Trap) {
-        self.0.borrow_mut().push(trap);
-    }
-
-    pub fn disarm(&self, victim: &Rc<Process>) {
-        let is_for = |trap: &Trap| trap.victim.as_ref().is_some_and(|at| Rc::ptr_eq(at, victim));
-        self.0.borrow_mut().retain(|trap| !is_for(trap));
-    }
-
-    /// Disarms them all, and says how many had not sprung.
-    pub fn clear(&self) -> usize {
-        self.0.take().len()
-    }
-
-    /// Sees a batch being posted. If a trap springs, says after how many of its verbs.
-    pub fn watch(&self, process: &Rc<Process>, batch: &Batch) -> Option<(usize, Blow)> {
-        if batch.labels().iter().any(|step| step.starts_with("adopt.")) {
-            process.adopted_at.set(Some(process.world.now()));
-        }
-        let mut traps = self.0.borrow_mut();
-        let only_reads = || batch.verbs().iter().all(|verb| matches!(verb.op, Op::Read { .. }));
-        if traps.is_empty() || only_reads() || process.is_operator() {
-            return None;
-        }
-        let sprung = traps.iter_mut().position(|trap| {
-            if trap.step.take_if(|step| batch.labels().contains(step)).is_some() {
-                trap.victim = Some(process.clone());
-            }
-            let counts = trap.victim.as_ref().is_none_or(|victim| Rc::ptr_eq(victim, process));
-            if trap.step.is_some() || !counts {
-                return false;
-            }
-            // A batch of n verbs has n + 1 places for a blow.
-            let left = trap.verbs.checked_sub(batch.verbs().len() + 1);
-            trap.verbs = left.unwrap_or(trap.verbs);
-            left.is_none()
-        })?;
-        let trap = traps.swap_remove(sprung);
-        Some((trap.verbs, trap.blow))
-    }
 }

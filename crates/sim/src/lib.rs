@@ -1,32 +1,49 @@
 //! Virtual time and a hostile fabric around the protocol that ships.
+//!
+//! A run has one memory server, a few clients and wardens, and their workers, all on one thread.
+//! The clients are the real [`Link`](keelring_protocol::Link); only its host, its fabric and its
+//! desk are simulated. Every choice comes from one seed, so a failure can be replayed and read.
+//!
+//! ```
+//! let outcome = keelring_sim::Suite::Storms.run(7, true);
+//! assert_eq!(outcome.violation, None);
+//! assert!(outcome.trace.iter().any(|line| line.contains("take.commit")));
+//! ```
+//!
+//! # The modules, from the bottom up
+//!
+//! | module              | idea |
+//! |---------------------|------|
+//! | `executor`, `dice`  | virtual time, and chance |
+//! | `process`           | a machine with a drifting clock, which can freeze or die |
+//! | `fabric`            | sessions that tear, reorder and delay verbs; the memory node |
+//! | `client`, `worker`  | the link's desk, and the threads at it |
+//! | `faults`, `traps`   | what can go wrong, and aiming it between two verbs |
+//! | `judge`             | the promises, checked after every step |
+//! | `story`             | how a run ends: healing, a drain, and a search for leaks |
+//! | `suites`            | the kinds of run |
+//! | `cold`              | no faults, but a full-size pool and a stopwatch |
 
 mod client;
+mod cold;
 mod dice;
 mod executor;
 mod fabric;
 mod faults;
+mod fleet;
 mod judge;
 mod process;
 mod report;
 mod scenario;
-mod storm;
 mod story;
+mod suites;
 mod trace;
+mod traps;
 mod worker;
 mod world;
 
-pub use report::{Report, run_seeds};
+pub use cold::{ColdGrabs, Load};
+pub use report::Report;
+pub use suites::{Suite, fuzz};
+pub use traps::STEPS;
 pub use world::{Counts, Outcome, Violation};
-
-use scenario::Scenario;
-use world::World;
-
-/// Runs one seed: a tiny pool, a storm of faults, and the checks after it. The same seed always
-/// gives the same run, with or without its trace.
-pub fn run_seed(seed: u64, traced: bool) -> Outcome {
-    World::run(Scenario::random(seed), traced, async |world| {
-        story::supervise(world);
-        storm::rage(world).await;
-        story::conclude(world).await;
-    })
-}

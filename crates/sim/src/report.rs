@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use keelring_protocol::Branch;
 use serde::Serialize;
 
-use crate::{Outcome, run_seed};
+use crate::Outcome;
 
 /// What some runs came to.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -29,6 +29,8 @@ pub struct Report {
     pub simulated_s: u64,
     /// Faults, by kind.
     pub faults: BTreeMap<&'static str, u64>,
+    /// The protocol's steps, and how often a fault was aimed into each.
+    pub steps_struck: BTreeMap<&'static str, u64>,
     /// How often each of the protocol's rare paths was taken.
     pub branches: BTreeMap<String, u64>,
 }
@@ -68,18 +70,11 @@ impl Report {
         for (kind, count) in counts.faults {
             *self.faults.entry(kind).or_default() += count;
         }
+        for (step, count) in counts.steps_struck {
+            *self.steps_struck.entry(step).or_default() += count;
+        }
         for (branch, count) in counts.branches {
             *self.branches.entry(format!("{branch:?}")).or_default() += count;
         }
     }
-
-    /// The rare paths that no run took.
-    pub fn unreached(&self) -> Vec<&str> {
-        self.branches.iter().filter(|(_, count)| **count == 0).map(|(name, _)| &**name).collect()
-    }
-}
-
-/// Runs [`run_seed`] for each seed, on so many threads. `fail_fast` stops at the first failure.
-pub fn run_seeds(seeds: Range<u64>, threads: usize, fail_fast: bool) -> Report {
-    Report::gather(seeds, threads, fail_fast, |seed| run_seed(seed, false))
 }

@@ -8,10 +8,11 @@ use keelring_protocol::admin::{self, Format, Survey};
 use keelring_protocol::layout::SeatState;
 use keelring_protocol::{Fault, Policy, Remote};
 
-use crate::client::{Client, Refusal, start_warden};
+use crate::client::{Client, Refusal};
 use crate::executor::ms;
 use crate::fabric::{Direct, at_once};
 use crate::faults::restart_blank;
+use crate::fleet::start_warden;
 use crate::judge::{Judge, PATIENCE};
 use crate::process::Process;
 use crate::trace::trace;
@@ -38,10 +39,6 @@ fn survey(world: &Rc<World>) -> Option<Survey> {
     at_once(admin::survey(&books(world).ok()?)).ok()
 }
 
-fn ask<T>(world: &World, question: impl FnOnce(&Judge) -> T) -> T {
-    question(&world.judge.as_ref().expect("the run is judged").borrow())
-}
-
 /// Starts the judge's rounds, and an operator who formats the server when it is refused.
 pub(crate) fn supervise(world: &Rc<World>) {
     let rounds = world.clone();
@@ -55,7 +52,7 @@ pub(crate) fn supervise(world: &Rc<World>) {
     world.clone().spawn(async move {
         loop {
             world.sleep(10 * GLANCE).await;
-            if ask(&world, Judge::is_formatted) {
+            if world.ask(Judge::is_formatted) {
                 continue;
             }
             // Without the keep-alive, only a restart ends the old format's sessions.
@@ -82,11 +79,11 @@ pub(crate) async fn expect(world: &World, what: &str, limit: Duration, done: imp
 /// Lets the faults heal, and checks all that must be true afterwards.
 pub(crate) async fn conclude(world: &Rc<World>) {
     heal(world).await;
-    if !ask(world, |judge| judge.damaged || judge.rolled_back) {
+    if !world.ask(|judge| judge.damaged || judge.rolled_back) {
         drain(world).await;
     }
     close_all(world).await;
-    if ask(world, |judge| judge.damaged || judge.rolled_back) {
+    if world.ask(|judge| judge.damaged || judge.rolled_back) {
         repair(world).await;
         drain(world).await;
         close_all(world).await;
@@ -94,24 +91,19 @@ pub(crate) async fn conclude(world: &Rc<World>) {
 
     let left = survey(world).expect("the server is formatted");
     let leaked = left.slots_set_aside > 0 || left.segments_used > 0;
-    if leaked && !ask(world, |judge| judge.overdue || judge.rolled_back) {
+    if leaked && !world.ask(|judge| judge.overdue || judge.rolled_back) {
         world.fail("leaked", format!("every seat is vacant, but {left:?}"));
     }
 }
 
 /// Waits until no fault lasts, and the dead have been recovered. Workers go on until then.
 async fn heal(world: &Rc<World>) {
-    // Traps stay armed a little longer, so that recovery itself is struck.
-    let lease = world.scenario.geometry.lease;
-    if !ask(world, Judge::is_recovered) {
-        world.sleep(lease + ms(1_000)).await;
-    }
+    world.traps.retire();
     loop {
-        world.traps.clear();
         let node = world.node.troubled_until().max(world.node.last_arrival.get());
         let until =
             world.processes.borrow().iter().map(|at| at.troubled_until()).fold(node, Ord::max);
-        if until <= world.now() + GLANCE / 10 && ask(world, Judge::is_formatted) {
+        if until <= world.now() + GLANCE / 10 && world.ask(Judge::is_formatted) {
             break;
         }
         world.executor.sleep_until(until.max(world.now()) + GLANCE).await;
@@ -122,8 +114,8 @@ async fn heal(world: &Rc<World>) {
     }
     // The judge's rounds hold the recovery to its deadline.
     world.sleep(ms(1_500)).await;
-    let recovered = || ask(world, |judge| judge.is_recovered() || !judge.is_timely());
-    expect(world, "the dead are recovered", 4 * lease, recovered).await;
+    let recovered = || world.ask(|judge| judge.is_recovered() || !judge.is_timely());
+    expect(world, "the dead are recovered", 4 * world.scenario.geometry.lease, recovered).await;
     world.resting.set(true);
     world.sleep(PATIENCE).await;
 }
@@ -143,7 +135,7 @@ async fn drain(world: &Rc<World>) {
     let deadline = world.now() + geometry.lease + ms(5_000);
     loop {
         let outcome = client.grab(geometry.pages as usize, PATIENCE).await;
-        let missing = ask(world, |judge| (0..geometry.pages).find(|&page| !judge.is_held(page)));
+        let missing = world.ask(|judge| (0..geometry.pages).find(|&page| !judge.is_held(page)));
         match (outcome, missing) {
             (Err(Refusal::Empty), None) => return,
             (Ok(_), _) => {}

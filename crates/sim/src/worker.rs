@@ -1,6 +1,7 @@
 //! A worker thread: it grabs, writes, reads and returns pages at random.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use crate::client::Client;
 use crate::executor::{Time, ms};
@@ -42,7 +43,10 @@ impl Worker {
             }
             self.catch_up();
             match dice.below(10) {
-                0..6 if self.held.len() < appetite => self.grab(appetite - self.held.len()).await,
+                0..6 if self.held.len() < appetite => {
+                    let count = dice.within(1..=appetite - self.held.len());
+                    self.grab(count, dice.pick(&[ms(5), ms(5), ms(40), PATIENCE])).await;
+                }
                 _ if self.held.is_empty() => {}
                 0..7 => self.give_back(dice.within(1..=self.held.len())),
                 7 => {
@@ -61,25 +65,30 @@ impl Worker {
         }
     }
 
-    async fn grab(&mut self, room: usize) {
-        let dice = &self.client.world().dice;
-        let patience = dice.pick(&[ms(5), ms(5), ms(40), PATIENCE]);
-        if let Ok(pages) = self.client.grab(dice.within(1..=room), patience).await {
+    pub async fn grab(&mut self, count: usize, patience: Duration) {
+        if let Ok(pages) = self.client.grab(count, patience).await {
             self.catch_up();
             self.held.extend(pages.into_iter().map(|page| Held { page, contents: Vec::new() }));
         }
     }
 
-    fn give_back(&mut self, count: usize) {
+    pub fn give_back(&mut self, count: usize) {
+        self.catch_up();
+        let count = if self.client.closing.get() { 0 } else { count.min(self.held.len()) };
         self.client.world().dice.shuffle(&mut self.held);
         let pages: Vec<u32> = self.held.drain(..count).map(|held| held.page).collect();
         self.client.give_back(&pages);
     }
 
     /// Writes a page, or reads it back.
-    async fn touch(&mut self) {
+    pub async fn touch(&mut self) {
+        self.catch_up();
         let (client, world) = (&self.client, self.client.world());
-        let Some(path) = client.path.borrow().clone() else { return };
+        let Some(path) =
+            client.path.borrow().clone().filter(|_| !self.held.is_empty() && !client.closing.get())
+        else {
+            return;
+        };
         let index = world.dice.below(self.held.len() as u64) as usize;
         let Held { page, contents } = &mut self.held[index];
         if contents.is_empty() || world.dice.percent(40) {

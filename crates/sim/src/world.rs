@@ -12,11 +12,11 @@ use crate::client::Client;
 use crate::dice::Dice;
 use crate::executor::{Executor, Life, Time};
 use crate::fabric::Node;
-use crate::faults::Traps;
 use crate::judge::Judge;
 use crate::process::Process;
 use crate::scenario::Scenario;
 use crate::trace::trace;
+use crate::traps::Traps;
 
 /// So many steps without a millisecond passing mean that something spins.
 const SPIN_STEPS: u64 = 1 << 20;
@@ -51,6 +51,8 @@ pub struct Counts {
     pub elapsed: Duration,
     /// Faults, by kind.
     pub faults: BTreeMap<&'static str, u64>,
+    /// The steps into which a fault was aimed.
+    pub steps_struck: BTreeMap<&'static str, u64>,
     /// The rare paths that were taken.
     pub branches: BTreeMap<Branch, u64>,
 }
@@ -126,7 +128,7 @@ impl World {
         // Tasks and processes refer to the world, so it would otherwise never be freed.
         world.executor.clear();
         world.processes.take();
-        world.traps.clear();
+        world.traps.retire();
         world.judge.as_ref().map(RefCell::take);
         Outcome {
             violation: world.violation.take(),
@@ -176,13 +178,18 @@ impl World {
         }
     }
 
-    /// Tells the judge something, or asks it, and ends the run if it objects.
+    /// Tells the judge something, and ends the run if it objects.
     pub fn judge(&self, hear: impl FnOnce(&mut Judge) -> crate::judge::Verdict) {
         let Some(judge) = self.judge.as_ref().filter(|_| !self.over.get()) else { return };
         let verdict = hear(&mut judge.borrow_mut());
         if let Err((name, detail)) = verdict {
             self.fail(name, detail);
         }
+    }
+
+    /// Asks the judge of a run that has one.
+    pub fn ask<T>(&self, question: impl FnOnce(&Judge) -> T) -> T {
+        question(&self.judge.as_ref().expect("the run is judged").borrow())
     }
 
     pub fn count_fault(&self, kind: &'static str) {

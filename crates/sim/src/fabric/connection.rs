@@ -58,8 +58,6 @@ pub(crate) struct Connection {
     pub(super) echo: Cell<Challenge>,
     /// When the client's end closed.
     pub(super) ended_at: Cell<Option<Time>>,
-    /// The network delivers nothing that is sent from now on before this.
-    pub held_until: Cell<Time>,
 }
 
 impl Connection {
@@ -74,7 +72,6 @@ impl Connection {
             challenge: Cell::new(challenge),
             echo: Cell::default(),
             ended_at: Cell::new(None),
-            held_until: Cell::default(),
         });
         trace!(world, process, "opens a session");
 
@@ -97,6 +94,11 @@ impl Connection {
 
     pub(super) fn world(&self) -> &Rc<World> {
         &self.process.world
+    }
+
+    /// Makes the network deliver nothing that is sent on a queue from now on, until then.
+    pub fn hold(&self, queue: Queue, until: Time) {
+        extend(&self.pipelines[queue as usize].held_until, until);
     }
 
     /// Whether the client's end is open.

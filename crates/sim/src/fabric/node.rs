@@ -70,6 +70,11 @@ impl Node {
         word(&self.memory.borrow()[address as usize..])
     }
 
+    /// The page that an address lies in.
+    pub fn page(&self, address: u64) -> Option<u32> {
+        Some((address.checked_sub(self.layout.page(0))? / PAGE_SIZE as u64) as u32)
+    }
+
     /// Says what is wrong with a verb, if anything is.
     pub fn check(&self, verb: Verb, formatting: bool) -> Result<(), &'static str> {
         let layout = &self.layout;
@@ -95,10 +100,7 @@ impl Node {
     /// begin with that verb's own.
     pub fn execute(&self, verb: Verb, part: Range<usize>, payload: &[u8], reply: &mut [u8]) {
         let pages = self.layout.page(0);
-        let start = match verb.address.checked_sub(pages) {
-            Some(offset) => pages + offset / PAGE_SIZE as u64 * 8,
-            None => verb.address,
-        };
+        let start = self.page(verb.address).map_or(verb.address, |id| pages + 8 * u64::from(id));
         let mut memory = self.memory.borrow_mut();
         let bytes = &mut memory[start as usize..][part.clone()];
         let new = match verb.op {

@@ -44,6 +44,7 @@ pub(super) struct Pipeline {
     sent: RefCell<VecDeque<Sent>>,
     /// The batches whose replies the client did not have when it last looked.
     outstanding: RefCell<VecDeque<Rc<Posted>>>,
+    pub held_until: Cell<Time>,
     last_arrival: Cell<Time>,
     last_answer: Cell<Time>,
     heard_at: Cell<Time>,
@@ -106,7 +107,7 @@ impl Pipeline {
         verbs: impl Iterator<Item = (Verb, usize, usize)>,
     ) {
         let process = &connection.process;
-        let held_until = process.requests_cut.until().max(connection.held_until.get());
+        let held_until = process.requests_cut.until().max(self.held_until.get());
         extend(&self.last_arrival, process.time().max(held_until) + flight);
         let arrives_at = self.last_arrival.get();
         extend(&process.world.node.last_arrival, arrives_at);
@@ -261,6 +262,9 @@ impl Sent {
         let (layout, delay) = (&world.node.layout, world.now().saturating_sub(*at));
         if delay > ms(1_000) {
             world.judge(|judge| judge.landed_late(world, self.verb, delay));
+        }
+        if let (Op::Write { .. }, Some(page)) = (self.verb.op, world.node.page(self.verb.address)) {
+            world.judge(|judge| judge.written(&connection.process, page));
         }
         trace!(
             world,

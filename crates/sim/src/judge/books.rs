@@ -81,6 +81,12 @@ impl Judge {
         Ok(())
     }
 
+    /// Hears that memory under checksums will be corrupted.
+    pub fn expect_damage(&mut self) -> Verdict {
+        self.spoilable = true;
+        Ok(())
+    }
+
     /// Hears that a process is paused.
     pub fn paused(&mut self, world: &World, span: Duration) -> Verdict {
         self.overdue |= !world.scenario.keep_alive && span > world.scenario.quarantine_min();

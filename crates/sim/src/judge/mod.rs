@@ -81,7 +81,8 @@ pub(crate) struct Judge {
     amnesia_at: Option<Time>,
     /// Whether the server has gone back in time.
     pub rolled_back: bool,
-    /// Whether a WRITE has outlived the quarantine. Only that excuses damage.
+    /// Whether a WRITE has outlived the quarantine, or memory is being corrupted on purpose. Only
+    /// that excuses damage.
     spoilable: bool,
     /// Whether an audit has found damage.
     pub damaged: bool,
@@ -100,10 +101,11 @@ impl Judge {
     }
 
     /// Whether the client's lease has yet to expire. If the server has forgotten it, what remains
-    /// is its reach.
+    /// is its reach, on a clock that may be slow.
     fn is_live(&self, client: &Client) -> bool {
         let world = client.world();
-        let lease = if self.is_forgotten(client) { REACH } else { world.scenario.geometry.lease };
+        let reach = REACH + REACH / 100;
+        let lease = if self.is_forgotten(client) { reach } else { world.scenario.geometry.lease };
         world.now() < client.renewed_at.get() + lease
     }
 
@@ -117,11 +119,8 @@ impl Judge {
     pub fn stocked(&mut self, client: &Rc<Client>, pages: &[u32]) -> Verdict {
         let who = &client.process;
         for &id in pages.iter().filter(|_| !client.closing.get()) {
-            let Some(page) = self.pages.get(id as usize) else {
-                return Err(("wrong_page", format!("{who} got page {id}, which does not exist")));
-            };
-            if page.hands.iter().any(|hand| Rc::ptr_eq(&hand.client, client) && !hand.is_leaving())
-            {
+            let hands = &self.pages[id as usize].hands;
+            if hands.iter().any(|hand| Rc::ptr_eq(&hand.client, client) && !hand.is_leaving()) {
                 return Err(("double_hold", format!("{who} got page {id}, which it has already")));
             }
             self.set_stage(client, id, Stage::Reserved);
@@ -141,17 +140,18 @@ impl Judge {
         }
         for &id in pages {
             self.set_stage(client, id, Stage::Held);
-            let is_rival = |hand: &&Hand| {
-                !Rc::ptr_eq(&hand.client, client)
-                    && !hand.is_leaving()
-                    && self.is_live(&hand.client)
-            };
-            if let Some(rival) = self.pages[id as usize].hands.iter().find(is_rival) {
-                let rival = &rival.client.process;
+            if let Some(rival) = self.rival(who, id) {
                 return Err(("double_hold", format!("{who} got page {id}, which {rival} has")));
             }
         }
         Ok(())
+    }
+
+    /// Another live client that has the page at hand.
+    fn rival(&self, process: &Rc<Process>, page: u32) -> Option<&Process> {
+        let hands = self.pages[page as usize].hands.iter();
+        let mut live = hands.filter(|hand| !hand.is_leaving() && self.is_live(&hand.client));
+        live.find(|hand| !Rc::ptr_eq(&hand.client.process, process)).map(|at| &*at.client.process)
     }
 
     /// Hears that a worker has returned pages.
@@ -178,6 +178,16 @@ impl Judge {
             Some(id) if self.is_timely() => {
                 let who = &client.process;
                 Err(("late_return", format!("{who} confirmed page {id}, which is not in the ring")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Hears that a write has landed on a page. Only the keep-alive can stop a late one.
+    pub fn written(&mut self, writer: &Rc<Process>, page: u32) -> Verdict {
+        match self.rival(writer, page) {
+            Some(rival) if writer.world.scenario.keep_alive && !self.rolled_back => {
+                Err(("corrupt", format!("{writer} wrote to page {page}, which {rival} has")))
             }
             _ => Ok(()),
         }

@@ -1,0 +1,60 @@
+//! The kinds of run. Each makes a whole run from one number, its seed.
+
+mod crash_points;
+mod garbage;
+mod ordeals;
+mod storms;
+
+use std::ops::Range;
+
+pub use garbage::fuzz;
+
+use crate::{Outcome, Report};
+
+/// A family of runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Suite {
+    /// A tiny pool of a random shape, under random faults.
+    Storms,
+    /// One small script, with each fault between each two of its verbs.
+    CrashPoints,
+    /// Long or large runs: crash loops, flapping links, dead fleets and long outages.
+    Ordeals,
+    /// Clients, wardens and operators on memory that is being corrupted.
+    Garbage,
+}
+
+impl Suite {
+    /// Each suite, by name.
+    pub const ALL: [(&str, Suite); 4] = [
+        ("storms", Suite::Storms),
+        ("crash-points", Suite::CrashPoints),
+        ("ordeals", Suite::Ordeals),
+        ("garbage", Suite::Garbage),
+    ];
+
+    /// How many seeds the tests run. Those of the crash points are all that there are.
+    pub fn usual_seeds(self) -> u64 {
+        match self {
+            Suite::Storms => 4_000,
+            Suite::CrashPoints => crash_points::count(),
+            Suite::Ordeals => ordeals::COUNT,
+            Suite::Garbage => 2_000,
+        }
+    }
+
+    /// Runs one seed. The same seed always gives the same run, with or without its trace.
+    pub fn run(self, seed: u64, traced: bool) -> Outcome {
+        match self {
+            Suite::Storms => storms::run(seed, traced),
+            Suite::CrashPoints => crash_points::run(seed, traced),
+            Suite::Ordeals => ordeals::run(seed, traced),
+            Suite::Garbage => garbage::run(seed, traced),
+        }
+    }
+
+    /// Runs many seeds, on so many threads. `fail_fast` starts none after one has failed.
+    pub fn run_all(self, seeds: Range<u64>, threads: usize, fail_fast: bool) -> Report {
+        Report::gather(seeds, threads, fail_fast, |seed| self.run(seed, false))
+    }
+}

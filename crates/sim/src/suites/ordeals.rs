@@ -1,0 +1,133 @@
+//! Runs that are too long or too large for a storm. Each comes with and without the keep-alive.
+
+use std::rc::Rc;
+
+use keelring_protocol::Policy;
+use keelring_protocol::timing::QUARANTINE;
+
+use crate::client::Client;
+use crate::executor::ms;
+use crate::faults::{Blow, Kind};
+use crate::judge::PATIENCE;
+use crate::scenario::Scenario;
+use crate::traps::Trap;
+use crate::world::World;
+use crate::{Outcome, fleet, story};
+
+/// The seeds after which the ordeals repeat, with other details.
+pub(super) const COUNT: u64 = 12;
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let hostile = |pages, batch, lanes, seats| Scenario {
+        keep_alive: seed.is_multiple_of(2),
+        disorder: 5,
+        drift: true,
+        appetite: 4,
+        ..Scenario::calm(seed, pages, batch, lanes, seats)
+    };
+    let fleet = Scenario { clients: 48, beat: ms(500), ..hostile(400, 4, 4, 100) };
+    match seed % COUNT / 2 {
+        0 => ordeal(Scenario { beat: ms(250), ..hostile(32, 2, 2, 20) }, traced, crash_loop),
+        1 => {
+            let mut scenario = Scenario { clients: 4, ..hostile(64, 2, 2, 8) };
+            scenario.geometry.quarantine = QUARANTINE;
+            ordeal(scenario, traced, flapping)
+        }
+        2 => ordeal(fleet, traced, async |world| massacre(world, 24).await),
+        3 => ordeal(fleet, traced, async |world| massacre(world, 48).await),
+        4 => ordeal(Scenario { clients: 0, wardens: 1, ..hostile(8, 1, 1, 2) }, traced, choke),
+        _ => ordeal(Scenario { clients: 5, wardens: 1, ..hostile(64, 4, 2, 8) }, traced, outage),
+    }
+}
+
+fn ordeal(
+    scenario: Scenario,
+    traced: bool,
+    faults: impl AsyncFnOnce(&Rc<World>) + 'static,
+) -> Outcome {
+    World::run(scenario, traced, async move |world| {
+        story::supervise(world);
+        fleet::replenish(world, 100);
+        world.sleep(ms(2_000)).await;
+        faults(world).await;
+        story::conclude(world).await;
+    })
+}
+
+/// A client is started again and again, and always crashes within its first few operations. It
+/// must always find a seat at once, while two others work on and adopt it.
+async fn crash_loop(world: &Rc<World>) {
+    let crash = Blow { kind: Kind::Crash, span: ms(0) };
+    for _ in 0..10_000 {
+        let client = fleet::start_client(world);
+        let trap = Trap::after(world.dice.within(0..=60), crash).only_for(&client.process);
+        world.traps.arm(trap);
+        world.sleep(ms(600)).await;
+        if !client.process.life.is_dead() {
+            if client.opened_at.get().is_none() {
+                world.fail("stuck", format!("{} found no seat", client.process));
+            }
+            world.traps.disarm(&client.process);
+            crash.strike(&client.process);
+        }
+    }
+    expect_room(world);
+}
+
+/// Half of the clients' links flap for ten quarantines. The others must not notice.
+async fn flapping(world: &Rc<World>) {
+    let flap = Blow { kind: Kind::Flap, span: 10 * QUARANTINE };
+    world.clients().iter().step_by(2).for_each(|client| flap.strike(&client.process));
+    world.sleep(flap.span).await;
+    expect_room(world);
+}
+
+fn has_choked(world: &World) -> bool {
+    world.counts.borrow().faults.contains_key("ring_choked")
+}
+
+fn expect_room(world: &World) {
+    if has_choked(world) {
+        world.fail("stuck", "slots that were set aside filled the ring".into());
+    }
+}
+
+/// A client dies with the whole pool. Its adopter's session breaks in each commit, until the slots
+/// that those leave behind have filled the ring. The pages must still come back in the end.
+async fn choke(world: &Rc<World>) {
+    let (client, mut left) = (Client::start(world, Policy::PLAIN), world.scenario.geometry.pages);
+    while left > 0 {
+        left -= client.grab(left as usize, PATIENCE).await.map_or(0, |pages| pages.len() as u32);
+    }
+    Blow { kind: Kind::Crash, span: ms(0) }.strike(&client.process);
+    let stage = world.clone();
+    world.spawn(async move {
+        loop {
+            let reset = Blow { kind: Kind::Reset, span: ms(1_500) };
+            stage.traps.spring(Trap::at_step("give.commit", 0, reset)).await;
+        }
+    });
+    story::expect(world, "the ring is full", ms(60_000), || has_choked(world)).await;
+}
+
+/// Many clients die at once, in a fleet that is larger than one client's watch. There is no warden.
+/// If none is left, one is started.
+async fn massacre(world: &Rc<World>, deaths: usize) {
+    let mut clients = world.clients();
+    world.dice.shuffle(&mut clients);
+    let crash = Blow { kind: Kind::Crash, span: ms(0) };
+    clients[..deaths].iter().for_each(|client| crash.strike(&client.process));
+    if deaths == clients.len() {
+        fleet::start_client(world);
+    }
+    world.sleep(ms(9_500)).await;
+}
+
+/// The server is away for 30 s, twice. Holders must keep their pages and their contents.
+async fn outage(world: &Rc<World>) {
+    for kind in [Kind::ServerPause, Kind::ServerRestart] {
+        let witness = world.clients()[0].process.clone();
+        Blow { kind, span: ms(30_000) }.strike(&witness);
+        world.sleep(ms(35_000)).await;
+    }
+}

@@ -1,0 +1,199 @@
+//! Random faults on a pool of a random shape.
+//!
+//! Pools are tiny, so that rings lap, empty and fill, ledgers roll over and seats are reused all
+//! the time. Stamps and tenures start just short of their wrap in every pool.
+
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_protocol::layout::Geometry;
+
+use crate::dice::Dice;
+use crate::executor::{ms, us};
+use crate::faults::{Blow, Kind};
+use crate::scenario::Scenario;
+use crate::trace::trace;
+use crate::traps::{STEPS, Trap};
+use crate::world::World;
+use crate::{Outcome, fleet, story};
+
+#[derive(Debug)]
+struct Storm {
+    /// For how long faults strike.
+    length: Duration,
+    /// The most time between two of them.
+    lull: Duration,
+    /// Each run has only some kinds, so that the others cannot mask them.
+    kinds: Vec<Kind>,
+    /// The longest that one lasts.
+    span_max: Duration,
+    hunt: Option<Hunt>,
+}
+
+/// One step that is struck again and again, to reach what chance alone seldom would.
+#[derive(Clone, Debug)]
+struct Hunt {
+    step: &'static str,
+    verbs: RangeInclusive<usize>,
+    kind: Kind,
+    /// In milliseconds.
+    span: RangeInclusive<usize>,
+    times: usize,
+}
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let dice = Dice::new(seed);
+    let (mut scenario, mut storm) = (scenario(seed, &dice), storm(&dice));
+    storm.hunt = hunt(&dice, &mut scenario, &mut storm);
+    World::run(scenario, traced, async move |world| {
+        trace!(world, "", "{storm:?}");
+        story::supervise(world);
+        storm.rage(world).await;
+        story::conclude(world).await;
+    })
+}
+
+pub(super) fn scenario(seed: u64, dice: &Dice) -> Scenario {
+    let (clients, wardens) = (dice.pick(&[1, 2, 2, 3, 3, 4, 5]), dice.pick(&[0, 0, 1, 2]));
+    let (pages, batch, lanes) = match dice.below(50) {
+        // Enough pages for a ledger that a bulk return leaves bloated.
+        0 => (dice.within(150..=250), 32, 2),
+        // One lane that is deep enough for FAA tickets.
+        1..6 => (dice.within(20..=28), 1, 1),
+        // Batches that are long enough to be short.
+        6..20 => (dice.within(12..=64), dice.within(4..=8), dice.within(1..=2)),
+        _ => (dice.within(1..=12), dice.within(1..=3), dice.within(1..=3)),
+    };
+    let seats = if dice.percent(4) { 24 } else { clients + dice.within(0..=4) };
+    let latency = dice.pick(&[us(2), us(20), us(250)]);
+    let mut calm = Scenario::calm(seed, pages as u32, batch as u32, lanes as u32, seats as u32);
+    calm.geometry.quarantine *= dice.pick(&[1, 1, 1, 2]);
+    Scenario {
+        keep_alive: dice.percent(50),
+        rdma: dice.percent(50),
+        latency,
+        jitter: dice.pick(&[latency / 8, 2 * latency]),
+        disorder: dice.pick(&[0, 0, 10, 50]),
+        drift: dice.percent(50),
+        lockstep: dice.pick(&[0, 100]),
+        clients,
+        wardens,
+        reserve_max: batch * dice.pick(&[4, 64]),
+        beat: dice.pick(&[ms(40), ms(100), ms(250)]),
+        appetite: if batch == 32 {
+            pages
+        } else {
+            dice.pick(&[2, batch + 1, pages.div_ceil(clients), pages])
+        },
+        ..calm
+    }
+}
+
+fn storm(dice: &Dice) -> Storm {
+    let kinds = Kind::ALL.into_iter().map(|(kind, _)| kind).filter(|kind| match kind {
+        Kind::Crash | Kind::Pause | Kind::Reset | Kind::Stall => dice.percent(60),
+        Kind::MassCrash | Kind::ServerBlank | Kind::ServerRollback => dice.percent(6),
+        _ => dice.percent(20),
+    });
+    Storm {
+        kinds: kinds.collect(),
+        length: ms(2_000) + dice.up_to(ms(10_000)),
+        lull: dice.pick(&[ms(400), ms(1_500), ms(4_000)]),
+        span_max: dice.pick(&[ms(2_000), ms(3_900), ms(6_000), ms(12_000)]),
+        hunt: None,
+    }
+}
+
+/// Chooses a hunt for some of the runs, and gives it the ground that it needs.
+fn hunt(dice: &Dice, scenario: &mut Scenario, storm: &mut Storm) -> Option<Hunt> {
+    let commit = dice.pick(&["give.commit", "take.commit"]);
+    let late = dice.pick(&[Kind::Reset, Kind::Stall, Kind::Pause]);
+    let fatal = dice.pick(&[Kind::Reset, Kind::Crash, Kind::Pause]);
+    let (step, verbs, kind, span, times) = match dice.below(24) {
+        // WRITEs that land just within the quarantine, and those that land beyond it.
+        0 => (commit, 0..=1, late, 1_500..=3_900, 4),
+        1 | 2 => (commit, 0..=1, late, 4_000..=10_000, 4),
+        // Adopters that stop at any point, one after another.
+        3 => ("adopt.fence", 0..=25, fatal, 0..=1_500, 4),
+        4 => ("adopt.close", 6..=16, fatal, 0..=1_500, 12),
+        // Takers whose view of a deep lane is stale.
+        5 => {
+            scenario.geometry = Geometry { pages: 24, batch: 1, lanes: 1, ..scenario.geometry };
+            (scenario.reserve_max, scenario.appetite, scenario.beat) = (64, 24, ms(250));
+            ("take.draw", 0..=0, Kind::Pause, 0..=300, 30)
+        }
+        // Writes to pages that dawdle while their pages change hands.
+        6 => ("page.write", 0..=0, Kind::StallData, 0..=5_000, 30),
+        // Givers that come back to a slot which a sweep has closed.
+        7 => ("give.claim", 0..=0, Kind::Pause, 300..=1_500, 30),
+        // Cleaners that come back to a seat which has a new holder.
+        8 if dice.percent(50) => {
+            (storm.length, storm.kinds, scenario.wardens) = (ms(20_000), vec![Kind::Crash], 2);
+            ("clean", 0..=4, Kind::Pause, 4_500..=7_000, 3)
+        }
+        _ => return None,
+    };
+    scenario.keep_alive &= step != commit;
+    Some(Hunt { step, verbs, kind, span, times })
+}
+
+impl Storm {
+    async fn rage(&self, world: &Rc<World>) {
+        let dice = &world.dice;
+        fleet::replenish(world, 100);
+        if let Some(hunt) = self.hunt.clone() {
+            world.spawn(hunt.run(world.clone()));
+        }
+        while world.now() < self.length {
+            world.sleep(dice.up_to(self.lull)).await;
+            fleet::replenish(world, 50);
+            if self.kinds.is_empty() {
+                continue;
+            }
+            let blow = Blow { kind: dice.pick(&self.kinds), span: self.span(world) };
+            if dice.percent(75) {
+                let verbs = dice.within(0..=dice.pick(&[3, 8, 30]));
+                world.traps.arm(Trap::at_step(dice.pick(&STEPS), verbs, blow));
+            } else if !world.processes.borrow().is_empty() {
+                let victim = dice.pick(&world.processes.borrow());
+                blow.strike(&victim);
+            }
+        }
+        // Traps stay armed a little longer, so that recovery itself is struck.
+        if !world.ask(|judge| judge.is_recovered()) {
+            world.sleep(world.scenario.geometry.lease + ms(1_000)).await;
+        }
+    }
+
+    /// How long a fault lasts. Short ones make races, and those near a limit try it.
+    fn span(&self, world: &World) -> Duration {
+        let (dice, scenario) = (&world.dice, &world.scenario);
+        let span = match dice.below(8) {
+            0 => dice.up_to(40 * scenario.latency),
+            1 | 2 => dice.up_to(ms(800)),
+            3 => ms(2_000),
+            4 => scenario.geometry.lease + dice.up_to(ms(800)),
+            _ => dice.up_to(self.span_max),
+        };
+        span.min(self.span_max)
+    }
+}
+
+impl Hunt {
+    async fn run(self, world: Rc<World>) {
+        for _ in 0..self.times {
+            let span = ms(world.dice.within(self.span.clone()) as u64);
+            let verbs = world.dice.within(self.verbs.clone());
+            world
+                .traps
+                .spring(Trap::at_step(self.step, verbs, Blow { kind: self.kind, span }))
+                .await;
+            if self.kind == Kind::StallData && world.dice.percent(30) {
+                let mut clients = world.clients().into_iter();
+                let stalled = clients.find(|at| at.process.stalled_until.get() > world.now());
+                stalled.inspect(|client| client.close());
+            }
+        }
+    }
+}

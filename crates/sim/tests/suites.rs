@@ -1,0 +1,71 @@
+//! Every suite, and proof that each reaches what it is meant to.
+
+use std::time::Duration;
+
+use keelring_protocol::Policy;
+use keelring_protocol::layout::Geometry;
+use keelring_sim::{Load, Report, STEPS, Suite};
+
+/// `scripts/mutants` looks for these words.
+fn passes(name: &str) -> Report {
+    let (_, suite) = Suite::ALL.into_iter().find(|(known, _)| *known == name).unwrap();
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let report = suite.run_all(0..suite.usual_seeds(), threads, true);
+    if let Some((seed, how)) = report.failures.first_key_value() {
+        panic!("a promise was broken: {how}\nsee `keelring sim --suite {name} --trace {seed}`");
+    }
+    report
+}
+
+#[test]
+fn storms_break_no_promise_and_take_every_rare_path() {
+    let report = passes("storms");
+    // That one takes a dozen faults in a row, and has an ordeal of its own.
+    for (branch, count) in report.branches.iter().filter(|(branch, _)| *branch != "RoomMade") {
+        assert!(*count > 0, "no seed reached {branch}");
+    }
+    let rare = ["adopter_death", "damage_repaired", "overtaking_verb", "torn_verb"];
+    for fault in rare.into_iter().chain(["verb_after_session", "server_rollback", "clock_drift"]) {
+        assert!(report.faults.contains_key(fault), "no seed had {fault}");
+    }
+}
+
+#[test]
+fn crash_points_break_no_promise_in_any_step() {
+    let report = passes("crash-points");
+    // The script's own faults strike some steps in every run, and the others must be struck too.
+    for step in STEPS {
+        assert!(report.steps_struck.contains_key(step), "the script never takes the step {step}");
+    }
+    assert_eq!(report.faults["crash_point"], report.seeds);
+}
+
+#[test]
+fn ordeals_use_up_no_seats_slots_or_segments() {
+    let report = passes("ordeals");
+    assert!(report.faults["crash"] >= 2 * 10_000);
+    assert!(report.branches["ShareUsedUp"] > 0 && report.branches["RoomMade"] > 0);
+}
+
+#[test]
+fn garbage_causes_no_panic_and_no_wrong_page() {
+    assert!(passes("garbage").faults["damage_repaired"] > 0);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..20 {
+        let traced = Suite::Storms.run(seed, true);
+        assert_eq!(traced, Suite::Storms.run(seed, true));
+        assert_eq!(traced.counts, Suite::Storms.run(seed, false).counts);
+    }
+}
+
+#[test]
+fn a_cold_grab_takes_at_most_four_round_trips() {
+    let geometry = Geometry::new(1 << 20).with_seats(64);
+    let load = Load { geometry, clients: 10, pages_per_s: 1e5, ..Load::tidewell() };
+    let found = load.measure(Policy { reserve: Duration::ZERO, ..Policy::default() }).unwrap();
+    assert!(found.cold_grabs > 300, "{found:?}");
+    assert!(found.within_four_round_trips > Some(0.99), "{found:?}");
+}
