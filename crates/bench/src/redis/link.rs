@@ -12,7 +12,7 @@ use redis::{Connection, Direction, ErrorKind, Pipeline, RedisResult, Value, from
 use rustix::time::{ClockId, clock_gettime};
 
 use super::client::{Front, Shelf};
-use super::{FREE, HOLDERS, Holder, log};
+use super::{FREE, HOLDERS, Holder, LINK_PRIORITY, log, promote};
 
 /// The time between looks at an empty list.
 const POLL: Duration = Duration::from_millis(10);
@@ -29,6 +29,7 @@ pub(super) fn now() -> Instant {
 
 /// Serves the workers until they close.
 pub(super) fn serve(front: &Front, mut links: Vec<Link>) -> RedisResult<()> {
+    promote(rustix::thread::gettid(), LINK_PRIORITY);
     while !front.closing.load(SeqCst) {
         let flush = front.flushes_asked.load(SeqCst);
         let flushing = flush > front.flushes_done.load(SeqCst);
@@ -116,6 +117,7 @@ impl Link {
             closing: false,
         };
         let plan = self.planner.plan(now, &tally, self.view);
+        reserve.push(outbox.pages.drain(..plan.reuse).map(u64::from));
         let returned = if flushing { tally.outbox } else { plan.give };
         let mut given: Vec<u32> = outbox.pages.drain(..returned).collect();
         outbox.give_at = plan.give_at;

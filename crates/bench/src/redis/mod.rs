@@ -26,6 +26,7 @@ use anyhow::{Context, Result, ensure};
 use keelring::Pool;
 use keelring::admin::Format;
 use redis::{Connection, RedisResult};
+use rustix::process::{Pid, getpriority_process, setpriority_process};
 
 pub(crate) use client::Client;
 pub(crate) use warden::watch;
@@ -34,6 +35,10 @@ use crate::Process;
 
 const FREE: &str = "free";
 const HOLDERS: &str = "holders";
+
+/// How far the servers and the background threads go ahead of the workers: as far as Keelring's.
+const SERVER_PRIORITY: i32 = 15;
+const LINK_PRIORITY: i32 = 10;
 
 const START_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -65,6 +70,7 @@ pub(crate) fn start(pool: &Pool, server: usize, dir: &Path) -> Result<Process> {
     let mut command = Command::new("redis-server");
     command.arg(config).current_dir(dir).stdin(Stdio::null()).stdout(Stdio::null());
     let (mut process, began) = (Process::spawn(command)?, Instant::now());
+    promote(Pid::from_child(process.child()), SERVER_PRIORITY);
     while let Err(error) = connect(pool, server) {
         let may_yet = process.exited().is_none() && began.elapsed() < START_PATIENCE;
         ensure!(may_yet, "redis-server {server} did not start: {error}");
@@ -83,6 +89,12 @@ pub(crate) fn format(pool: &Pool, server: usize, format: &Format) -> RedisResult
     redis::cmd("FLUSHALL").exec(&mut connection)?;
     ids.chunks(256 * batch)
         .try_for_each(|ids| redis::Cmd::rpush(FREE, log::pack(ids, batch)).exec(&mut connection))
+}
+
+/// Raises a thread's priority, if we may.
+fn promote(thread: Pid, by: i32) {
+    let thread = Some(thread);
+    _ = getpriority_process(thread).and_then(|nice| setpriority_process(thread, nice - by));
 }
 
 fn connect(pool: &Pool, server: usize) -> RedisResult<Connection> {
