@@ -106,7 +106,8 @@ impl Page {
         shared::client_of(self.lease()).clone().ok_or(Error::Closed)
     }
 
-    /// Turns the page into a number, without returning it.
+    /// Turns the page into a number, without returning it. The lease is its high half, and the
+    /// index its low half.
     #[inline]
     pub fn into_raw(self) -> u64 {
         ManuallyDrop::new(self).0.0

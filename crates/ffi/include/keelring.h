@@ -1,0 +1,255 @@
+// Keelring: borrow 4 KiB pages from a pool of remote memory.
+//
+// Any thread may make any call. A call that fails says why in keelring_last_error(), and changes
+// nothing unless its description says so.
+//
+// A null pointer is an error, except for an array of no elements. Other pointers must be valid for
+// the length given, and a client must not be used once keelring_close() has been called on it.
+// Page handles are plain values, and may be anything: they are checked.
+//
+// A struct that begins with `size` may grow in later versions. Set `size` to its sizeof first.
+
+#ifndef KEELRING_H
+#define KEELRING_H
+
+// Generated from crates/ffi by `UPDATE_HEADER=1 cargo test -p keelring-ffi header`.
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+// The size of a page in bytes.
+#define KEELRING_PAGE_SIZE 4096
+
+// How a call ended. Later versions may add codes.
+typedef enum keelring_status {
+  // It succeeded.
+  KEELRING_OK = 0,
+  // Every server answered, and none has a free page.
+  KEELRING_EMPTY = 1,
+  // The call could not finish in time. Trying again may work.
+  KEELRING_BUSY = 2,
+  // The same, while a server that matters is unreachable.
+  KEELRING_UNREACHABLE = 3,
+  // Some pages are free, but fewer than keelring_grab_exact() asked for.
+  KEELRING_TOO_FEW = 4,
+  // A lease was lost, and its pages with it. Forget their handles. The client rejoins by itself.
+  KEELRING_LEASE_LOST = 5,
+  // The page's client has closed, and gave the page back.
+  KEELRING_CLOSED = 6,
+  // A server answers but cannot be used: for example, the key is wrong or it is not formatted.
+  KEELRING_UNUSABLE = 7,
+  // The handle was already returned, is made up, or belongs to another client.
+  KEELRING_BAD_HANDLE = 8,
+  // Another thread is in a call on this page, and one of the two calls is a return.
+  KEELRING_IN_USE = 9,
+  // A pointer is null, a number is out of range, or the pool file is wrong.
+  KEELRING_INVALID = 10,
+  // This machine refused something, such as a file, a thread or memory.
+  KEELRING_SYSTEM = 11,
+  // A bug in the library. Close the client, and please report the message.
+  KEELRING_INTERNAL = 12,
+} keelring_status;
+
+// A connection to a pool, for all the threads of a process. It has one background thread, which
+// does not survive a fork().
+typedef struct keelring_client keelring_client;
+
+// How a client behaves. Start from keelring_default_options().
+typedef struct keelring_options {
+  // The sizeof this struct.
+  size_t size;
+  // What `keelring status` calls this client; or null, for its program and process id.
+  const char *name;
+  // How long keelring_grab() may take.
+  uint64_t deadline_us;
+  // The reserve holds about as many pages as are grabbed in this much time.
+  uint64_t reserve_us;
+  // How long a returned page may wait for its batch to fill.
+  uint64_t linger_us;
+} keelring_options;
+
+// A page that this process holds. Copy it freely: once any copy has been returned, all are
+// refused. A handle of all zeros is never good.
+typedef struct keelring_page {
+  // Its server's place in the pool file.
+  uint32_t server;
+  // Its number on that server.
+  uint32_t index;
+  // The lease that it is held under. Pages of one lease are lost together.
+  uint32_t lease;
+  // Private: where the library recorded this grab.
+  uint32_t entry;
+  // Private: tells this grab from others that were recorded there.
+  uint32_t serial;
+} keelring_page;
+
+// A client's figures since it connected. They are read one by one while work goes on.
+typedef struct keelring_stats {
+  // The sizeof this struct.
+  size_t size;
+  // Servers in the pool.
+  uint64_t servers;
+  // Pages that workers received.
+  uint64_t grabbed;
+  // Pages that workers returned, and that are in the ring.
+  uint64_t returned;
+  // Pages in the reserve now.
+  uint64_t reserved;
+  // Returned pages that are not in the ring yet.
+  uint64_t outbox;
+  // Pages that workers have now. A return shows here within a quarter of a second.
+  uint64_t held;
+  // Grabs that the reserve could not serve at once.
+  uint64_t cold_grabs;
+  // Grabs refused because no page was free.
+  uint64_t refused_empty;
+  // Grabs refused because pages did not arrive in time.
+  uint64_t refused_contention;
+  // Grabs refused while a server was unreachable.
+  uint64_t refused_unreachable;
+  // All-or-nothing grabs refused because too few pages were free.
+  uint64_t refused_too_few;
+  // Leases lost, on any server.
+  uint64_t leases_lost;
+  // CASes and FAAs posted.
+  uint64_t atomics;
+  // Round trips for the allocator's own verbs.
+  uint64_t round_trips;
+  // Dead clients' seats that this one emptied.
+  uint64_t adoptions;
+  // The pages that it found there.
+  uint64_t pages_reclaimed;
+  // Batches and ledgers that failed their checksums. `keelring audit --repair` mends them.
+  uint64_t spoiled;
+} keelring_stats;
+
+// How one server stands with a client.
+typedef struct keelring_server_stats {
+  // The sizeof this struct.
+  size_t size;
+  // One if it has answered lately and may be used, and otherwise zero.
+  uint64_t reachable;
+  // Its pages in the reserve.
+  uint64_t reserved;
+  // Its pages that workers have.
+  uint64_t held;
+} keelring_server_stats;
+
+#ifdef __cplusplus
+extern "C" {
+#endif // __cplusplus
+
+// The library's version, such as "0.1.0".
+const char *keelring_version(void);
+
+// Fills in the default options.
+enum keelring_status keelring_default_options(struct keelring_options *options);
+
+// Connects to the pool in a pool file. `options` may be null, for the defaults. Servers that are
+// down are used when they come back.
+enum keelring_status keelring_connect(const char *pool_file,
+                                      const struct keelring_options *options,
+                                      struct keelring_client **client);
+
+// Gives back every page, even those that are still held, and frees the client. No other call that
+// was given this client may be running. Calls that take only handles may be.
+//
+// It fails if a server could not be reached. The client is freed all the same, and that server's
+// pages are taken back as after a crash.
+enum keelring_status keelring_close(struct keelring_client *client);
+
+// Grabs a page, within the deadline in the options. It holds whatever its last holder left there.
+//
+// After a lease is lost, one call fails with KEELRING_LEASE_LOST before any further page of that
+// server is given out.
+enum keelring_status keelring_grab(const struct keelring_client *client,
+                                   struct keelring_page *page);
+
+// Grabs a page, within `deadline_us`.
+enum keelring_status keelring_grab_within(const struct keelring_client *client,
+                                          uint64_t deadline_us,
+                                          struct keelring_page *page);
+
+// Grabs `count` pages, or none.
+enum keelring_status keelring_grab_exact(const struct keelring_client *client,
+                                         uint64_t deadline_us,
+                                         struct keelring_page *pages,
+                                         size_t count);
+
+// Grabs as many of `count` pages as are at hand, and says how many in `got`. It waits only if
+// there are none.
+enum keelring_status keelring_grab_up_to(const struct keelring_client *client,
+                                         uint64_t deadline_us,
+                                         struct keelring_page *pages,
+                                         size_t count,
+                                         size_t *got);
+
+// The deferred return. It costs no round trip, and the page is in the ring within a second.
+enum keelring_status keelring_return(struct keelring_page page);
+
+// The deferred return of `count` pages: all of them, or none if any handle is bad or repeated.
+enum keelring_status keelring_return_pages(const struct keelring_page *pages, size_t count);
+
+// Returns pages as keelring_return_pages() does, and waits until they are in the ring, where they
+// are safe whatever happens to this process.
+//
+// After KEELRING_BUSY or KEELRING_UNREACHABLE the handles are spent, and the pages are still on
+// their way. So they are after a KEELRING_LEASE_LOST that struck during the wait; it does no harm
+// to return each again.
+enum keelring_status keelring_return_confirmed(const struct keelring_client *client,
+                                               uint64_t deadline_us,
+                                               const struct keelring_page *pages,
+                                               size_t count);
+
+// Waits until every page of this client that any thread returned before is in the ring.
+enum keelring_status keelring_flush(const struct keelring_client *client, uint64_t deadline_us);
+
+// Fills in a client's figures.
+enum keelring_status keelring_get_stats(const struct keelring_client *client,
+                                        struct keelring_stats *stats);
+
+// Fills in the figures for the server at one place in the pool file.
+enum keelring_status keelring_get_server_stats(const struct keelring_client *client,
+                                               uint32_t server,
+                                               struct keelring_server_stats *stats);
+
+// Why this thread's last failed call failed, and the remedy. It is never null, and is good until
+// the thread's next failure.
+const char *keelring_last_error(void);
+
+// Says whether a handle is good, without a round trip.
+enum keelring_status keelring_check(struct keelring_page page);
+
+// Copies `len` bytes at `offset` of a page to `into`.
+enum keelring_status keelring_read(struct keelring_page page,
+                                   size_t offset,
+                                   void *into,
+                                   size_t len);
+
+// Copies `len` bytes from `from` to `offset` of a page. If the server fails meanwhile, any part of
+// the write may have happened.
+enum keelring_status keelring_write(struct keelring_page page,
+                                    size_t offset,
+                                    const void *from,
+                                    size_t len);
+
+// Reads whole pages, many at a time, to the `count * KEELRING_PAGE_SIZE` bytes at `into`. If a
+// server fails meanwhile, some of them may have been filled in.
+enum keelring_status keelring_read_pages(const struct keelring_client *client,
+                                         const struct keelring_page *pages,
+                                         size_t count,
+                                         void *into);
+
+// Writes whole pages, many at a time, from the `count * KEELRING_PAGE_SIZE` bytes at `from`. If a
+// server fails meanwhile, any part of the write may have happened.
+enum keelring_status keelring_write_pages(const struct keelring_client *client,
+                                          const struct keelring_page *pages,
+                                          size_t count,
+                                          const void *from);
+
+#ifdef __cplusplus
+}  // extern "C"
+#endif  // __cplusplus
+
+#endif  /* KEELRING_H */

@@ -1,0 +1,111 @@
+//! Connecting and closing.
+
+use std::ffi::{OsStr, c_char};
+use std::os::unix::ffi::OsStrExt;
+use std::time::Duration;
+
+use keelring::Pool;
+
+use crate::args::{self, Versioned};
+use crate::handle;
+use crate::status::{Result, Status, call};
+
+/// A connection to a pool, for all the threads of a process. It has one background thread, which
+/// does not survive a fork().
+pub struct Client(keelring::Client);
+
+impl Client {
+    /// # Safety
+    ///
+    /// `client` is null, or came from `keelring_connect` and stays open for `'a`.
+    #[inline]
+    pub(crate) unsafe fn open<'a>(client: *const Client) -> Result<&'a keelring::Client> {
+        // SAFETY: the caller's promise.
+        Ok(&unsafe { args::not_null(client, "client")?.as_ref() }.0)
+    }
+}
+
+/// How a client behaves. Start from keelring_default_options().
+#[repr(C)]
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// The sizeof this struct.
+    pub size: usize,
+    /// What `keelring status` calls this client; or null, for its program and process id.
+    pub name: *const c_char,
+    /// How long keelring_grab() may take.
+    pub deadline_us: u64,
+    /// The reserve holds about as many pages as are grabbed in this much time.
+    pub reserve_us: u64,
+    /// How long a returned page may wait for its batch to fill.
+    pub linger_us: u64,
+}
+
+// SAFETY: it has only words.
+unsafe impl Versioned for Options {
+    const SIZE_MIN: usize = 40;
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        let rust = keelring::Options::default();
+        Options {
+            size: size_of::<Options>(),
+            name: std::ptr::null(),
+            deadline_us: rust.deadline.as_micros() as u64,
+            reserve_us: rust.policy.reserve.as_micros() as u64,
+            linger_us: rust.policy.linger.as_micros() as u64,
+        }
+    }
+}
+
+/// Fills in the default options.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_default_options(options: *mut Options) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe { Options::default().store(options, "options") })
+}
+
+/// Connects to the pool in a pool file. `options` may be null, for the defaults. Servers that are
+/// down are used when they come back.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_connect(
+    pool_file: *const c_char,
+    options: *const Options,
+    client: *mut *mut Client,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        let client = args::not_null(client, "client")?;
+        let pool_file = OsStr::from_bytes(args::text(pool_file, "pool_file")?);
+        let mut chosen = keelring::Options::default();
+        if !options.is_null() {
+            let options = Options::default().overlay(options, "options")?;
+            if !options.name.is_null() {
+                chosen.name = String::from_utf8_lossy(args::text(options.name, "name")?).into();
+            }
+            chosen.deadline = Duration::from_micros(options.deadline_us);
+            chosen.policy.reserve = Duration::from_micros(options.reserve_us);
+            chosen.policy.linger = Duration::from_micros(options.linger_us);
+        }
+        let connected = keelring::Client::connect(&Pool::load(pool_file)?, chosen)?;
+        client.write(Box::into_raw(Box::new(Client(connected))));
+        Ok(())
+    })
+}
+
+/// Gives back every page, even those that are still held, and frees the client. No other call that
+/// was given this client may be running. Calls that take only handles may be.
+///
+/// It fails if a server could not be reached. The client is freed all the same, and that server's
+/// pages are taken back as after a crash.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_close(client: *mut Client) -> Status {
+    call(|| {
+        // SAFETY: the header's rules for pointers.
+        let client = unsafe { Box::from_raw(args::not_null(client, "client")?.as_ptr()) };
+        let outcome = client.0.close();
+        handle::forget_closed();
+        Ok(outcome?)
+    })
+}

@@ -1,0 +1,53 @@
+//! Returns.
+
+use std::time::Duration;
+
+use crate::handle::{self, Handle};
+use crate::status::{Status, call};
+use crate::{Client, args};
+
+/// The deferred return. It costs no round trip, and the page is in the ring within a second.
+#[unsafe(no_mangle)]
+pub extern "C" fn keelring_return(page: Handle) -> Status {
+    call(|| handle::redeem(None, &[page], drop))
+}
+
+/// The deferred return of `count` pages: all of them, or none if any handle is bad or repeated.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_return_pages(pages: *const Handle, count: usize) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| handle::redeem(None, unsafe { args::array(pages, count, "pages")?.as_ref() }, drop))
+}
+
+/// Returns pages as keelring_return_pages() does, and waits until they are in the ring, where they
+/// are safe whatever happens to this process.
+///
+/// After KEELRING_BUSY or KEELRING_UNREACHABLE the handles are spent, and the pages are still on
+/// their way. So they are after a KEELRING_LEASE_LOST that struck during the wait; it does no harm
+/// to return each again.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_return_confirmed(
+    client: *const Client,
+    deadline_us: u64,
+    pages: *const Handle,
+    count: usize,
+) -> Status {
+    call(|| {
+        // SAFETY: the header's rules for pointers.
+        let (client, handles) =
+            unsafe { (Client::open(client)?, args::array(pages, count, "pages")?.as_ref()) };
+        let mut pages = Vec::new();
+        handle::redeem(Some(client), handles, |page| pages.push(page))?;
+        client.return_confirmed(pages, Duration::from_micros(deadline_us)).map_err(handle::heed)
+    })
+}
+
+/// Waits until every page of this client that any thread returned before is in the ring.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_flush(client: *const Client, deadline_us: u64) -> Status {
+    call(|| {
+        // SAFETY: the header's rules for pointers.
+        let client = unsafe { Client::open(client)? };
+        client.flush(Duration::from_micros(deadline_us)).map_err(handle::heed)
+    })
+}

@@ -1,0 +1,125 @@
+//! Statistics.
+
+use crate::Client;
+use crate::args::Versioned;
+use crate::status::{Status, call};
+
+/// A client's figures since it connected. They are read one by one while work goes on.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    /// The sizeof this struct.
+    pub size: usize,
+    /// Servers in the pool.
+    pub servers: u64,
+    /// Pages that workers received.
+    pub grabbed: u64,
+    /// Pages that workers returned, and that are in the ring.
+    pub returned: u64,
+    /// Pages in the reserve now.
+    pub reserved: u64,
+    /// Returned pages that are not in the ring yet.
+    pub outbox: u64,
+    /// Pages that workers have now. A return shows here within a quarter of a second.
+    pub held: u64,
+    /// Grabs that the reserve could not serve at once.
+    pub cold_grabs: u64,
+    /// Grabs refused because no page was free.
+    pub refused_empty: u64,
+    /// Grabs refused because pages did not arrive in time.
+    pub refused_contention: u64,
+    /// Grabs refused while a server was unreachable.
+    pub refused_unreachable: u64,
+    /// All-or-nothing grabs refused because too few pages were free.
+    pub refused_too_few: u64,
+    /// Leases lost, on any server.
+    pub leases_lost: u64,
+    /// CASes and FAAs posted.
+    pub atomics: u64,
+    /// Round trips for the allocator's own verbs.
+    pub round_trips: u64,
+    /// Dead clients' seats that this one emptied.
+    pub adoptions: u64,
+    /// The pages that it found there.
+    pub pages_reclaimed: u64,
+    /// Batches and ledgers that failed their checksums. `keelring audit --repair` mends them.
+    pub spoiled: u64,
+}
+
+// SAFETY: it has only words.
+unsafe impl Versioned for Stats {
+    const SIZE_MIN: usize = 144;
+}
+
+/// How one server stands with a client.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ServerStats {
+    /// The sizeof this struct.
+    pub size: usize,
+    /// One if it has answered lately and may be used, and otherwise zero.
+    pub reachable: u64,
+    /// Its pages in the reserve.
+    pub reserved: u64,
+    /// Its pages that workers have.
+    pub held: u64,
+}
+
+// SAFETY: it has only words.
+unsafe impl Versioned for ServerStats {
+    const SIZE_MIN: usize = 32;
+}
+
+/// Fills in a client's figures.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_get_stats(client: *const Client, stats: *mut Stats) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        let now = Client::open(client)?.stats();
+        let figures = Stats {
+            size: size_of::<Stats>(),
+            servers: now.servers.len() as u64,
+            grabbed: now.grabbed,
+            returned: now.returned,
+            reserved: now.reserved,
+            outbox: now.outbox,
+            held: now.held,
+            cold_grabs: now.cold_grabs,
+            refused_empty: now.refused_empty,
+            refused_contention: now.refused_contention,
+            refused_unreachable: now.refused_unreachable,
+            refused_too_few: now.refused_too_few,
+            leases_lost: now.leases_lost,
+            atomics: now.atomics,
+            round_trips: now.round_trips,
+            adoptions: now.adoptions,
+            pages_reclaimed: now.pages_reclaimed,
+            spoiled: now.spoiled,
+        };
+        figures.store(stats, "stats")
+    })
+}
+
+/// Fills in the figures for the server at one place in the pool file.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_get_server_stats(
+    client: *const Client,
+    server: u32,
+    stats: *mut ServerStats,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        let servers = Client::open(client)?.stats().servers;
+        let Some(now) = servers.get(server as usize) else {
+            let why = format!("there is no server {server}; choose 0 to {}", servers.len() - 1);
+            return Err(Status::KEELRING_INVALID.because(why));
+        };
+        let figures = ServerStats {
+            size: size_of::<ServerStats>(),
+            reachable: now.reachable.into(),
+            reserved: now.reserved,
+            held: now.held,
+        };
+        figures.store(stats, "stats")
+    })
+}

@@ -1,0 +1,127 @@
+//! How a call ends: a code, a message, and never a panic.
+
+use std::any::Any;
+use std::cell::Cell;
+use std::ffi::c_char;
+use std::fmt::Display;
+use std::io::Write;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use keelring::{Busy, Error};
+
+/// How a call ended. Later versions may add codes.
+#[repr(C)]
+#[must_use]
+#[allow(non_camel_case_types)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    /// It succeeded.
+    KEELRING_OK = 0,
+    /// Every server answered, and none has a free page.
+    KEELRING_EMPTY = 1,
+    /// The call could not finish in time. Trying again may work.
+    KEELRING_BUSY = 2,
+    /// The same, while a server that matters is unreachable.
+    KEELRING_UNREACHABLE = 3,
+    /// Some pages are free, but fewer than keelring_grab_exact() asked for.
+    KEELRING_TOO_FEW = 4,
+    /// A lease was lost, and its pages with it. Forget their handles. The client rejoins by itself.
+    KEELRING_LEASE_LOST = 5,
+    /// The page's client has closed, and gave the page back.
+    KEELRING_CLOSED = 6,
+    /// A server answers but cannot be used: for example, the key is wrong or it is not formatted.
+    KEELRING_UNUSABLE = 7,
+    /// The handle was already returned, is made up, or belongs to another client.
+    KEELRING_BAD_HANDLE = 8,
+    /// Another thread is in a call on this page, and one of the two calls is a return.
+    KEELRING_IN_USE = 9,
+    /// A pointer is null, a number is out of range, or the pool file is wrong.
+    KEELRING_INVALID = 10,
+    /// This machine refused something, such as a file, a thread or memory.
+    KEELRING_SYSTEM = 11,
+    /// A bug in the library. Close the client, and please report the message.
+    KEELRING_INTERNAL = 12,
+}
+
+pub(crate) type Result<T = ()> = std::result::Result<T, Failure>;
+
+/// A code whose message has been left for `keelring_last_error`.
+#[derive(Debug)]
+pub(crate) struct Failure(Status);
+
+const MESSAGE_LEN: usize = 1024;
+
+thread_local! {
+    /// It has no destructor, so it works while the thread exits.
+    static MESSAGE: Cell<[u8; MESSAGE_LEN]> = const { Cell::new([0; _]) };
+}
+
+impl Status {
+    #[cold]
+    pub(crate) fn because(self, why: impl Display) -> Failure {
+        let mut message = [0; MESSAGE_LEN];
+        // This fails only if it has to cut the message short.
+        _ = write!(&mut message[..MESSAGE_LEN - 1], "{why}");
+        MESSAGE.set(message);
+        Failure(self)
+    }
+}
+
+impl From<Error> for Failure {
+    #[cold]
+    fn from(error: Error) -> Failure {
+        let status = match &error {
+            Error::Empty => Status::KEELRING_EMPTY,
+            Error::Busy(Busy::Contention) => Status::KEELRING_BUSY,
+            Error::Busy(Busy::Unreachable(_)) | Error::NoAnswer { .. } => {
+                Status::KEELRING_UNREACHABLE
+            }
+            Error::Busy(Busy::TooFew) => Status::KEELRING_TOO_FEW,
+            Error::LeaseLost { .. } => Status::KEELRING_LEASE_LOST,
+            Error::Closed => Status::KEELRING_CLOSED,
+            Error::Unusable { .. } => Status::KEELRING_UNUSABLE,
+            Error::Invalid(_) => Status::KEELRING_INVALID,
+            Error::Io { .. } => Status::KEELRING_SYSTEM,
+            _ => Status::KEELRING_INTERNAL,
+        };
+        status.because(error)
+    }
+}
+
+/// Runs the body of an exported function.
+#[inline(always)]
+pub(crate) fn call(body: impl FnOnce() -> Result) -> Status {
+    match catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|panic| Err(bug(panic))) {
+        Ok(()) => Status::KEELRING_OK,
+        Err(Failure(status)) => status,
+    }
+}
+
+#[cold]
+fn bug(panic: Box<dyn Any + Send>) -> Failure {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    let text = text.or(panic.downcast_ref().copied()).unwrap_or("a panic");
+    Status::KEELRING_INTERNAL.because(format_args!("a bug in libkeelring: {text}"))
+}
+
+#[cfg(panic = "abort")]
+compile_error!("libkeelring turns panics into error codes; build it with panic = \"unwind\"");
+
+/// Why this thread's last failed call failed, and the remedy. It is never null, and is good until
+/// the thread's next failure.
+#[unsafe(no_mangle)]
+pub extern "C" fn keelring_last_error() -> *const c_char {
+    MESSAGE.with(|message| message.as_ptr().cast_const().cast())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_becomes_a_code_and_a_long_message_is_cut() {
+        assert_eq!(call(|| panic!("{}", "x".repeat(5000))), Status::KEELRING_INTERNAL);
+        let message = MESSAGE.get();
+        assert!(message.starts_with(b"a bug in libkeelring: xx") && message.ends_with(b"x\0"));
+    }
+}

@@ -1,0 +1,80 @@
+//! Reads and writes.
+
+use std::ffi::c_void;
+
+use crate::handle::{self, Handle, Loan};
+use crate::status::{Status, call};
+use crate::{Client, KEELRING_PAGE_SIZE, args};
+
+/// Says whether a handle is good, without a round trip.
+#[unsafe(no_mangle)]
+pub extern "C" fn keelring_check(page: Handle) -> Status {
+    call(|| handle::vet(None, &[page]))
+}
+
+/// Copies `len` bytes at `offset` of a page to `into`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_read(
+    page: Handle,
+    offset: usize,
+    into: *mut c_void,
+    len: usize,
+) -> Status {
+    call(|| {
+        // SAFETY: the header's rules for pointers.
+        let into = unsafe { args::array(into.cast(), len, "into")?.as_mut() };
+        Loan::new(None, &[page])?.pages()[0].read(offset, into).map_err(handle::heed)
+    })
+}
+
+/// Copies `len` bytes from `from` to `offset` of a page. If the server fails meanwhile, any part of
+/// the write may have happened.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_write(
+    page: Handle,
+    offset: usize,
+    from: *const c_void,
+    len: usize,
+) -> Status {
+    call(|| {
+        // SAFETY: the header's rules for pointers.
+        let from = unsafe { args::array(from.cast(), len, "from")?.as_ref() };
+        Loan::new(None, &[page])?.pages()[0].write(offset, from).map_err(handle::heed)
+    })
+}
+
+/// Reads whole pages, many at a time, to the `count * KEELRING_PAGE_SIZE` bytes at `into`. If a
+/// server fails meanwhile, some of them may have been filled in.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_read_pages(
+    client: *const Client,
+    pages: *const Handle,
+    count: usize,
+    into: *mut c_void,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        let (client, pages) = (Client::open(client)?, args::array(pages, count, "pages")?);
+        let mut into = args::array(into.cast::<[u8; KEELRING_PAGE_SIZE]>(), count, "into")?;
+        let mut loan = Loan::new(Some(client), pages.as_ref())?;
+        client.read_pages(loan.pages(), into.as_mut().as_flattened_mut()).map_err(handle::heed)
+    })
+}
+
+/// Writes whole pages, many at a time, from the `count * KEELRING_PAGE_SIZE` bytes at `from`. If a
+/// server fails meanwhile, any part of the write may have happened.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_write_pages(
+    client: *const Client,
+    pages: *const Handle,
+    count: usize,
+    from: *const c_void,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        let (client, pages) = (Client::open(client)?, args::array(pages, count, "pages")?);
+        let from = args::array(from.cast::<[u8; KEELRING_PAGE_SIZE]>(), count, "from")?;
+        let mut loan = Loan::new(Some(client), pages.as_ref())?;
+        client.write_pages(loan.pages(), from.as_ref().as_flattened()).map_err(handle::heed)
+    })
+}
