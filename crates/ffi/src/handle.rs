@@ -29,7 +29,7 @@ pub struct Handle {
 
 impl Handle {
     /// Records a page as held. On failure it is returned.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn issue(page: Page) -> Result<Handle> {
         let (server, index, lease) = (page.server() as u32, page.index(), page.lease().0);
         let raw = page.into_raw();

@@ -34,11 +34,16 @@ const BLOCKS_KEPT: usize = 64;
 const ROW_LEN: usize = u64::BITS as usize;
 
 /// Records a page. Gives its entry's number and serial number.
-#[inline]
+#[inline(always)]
 pub(crate) fn insert(page: u64) -> io::Result<(u32, u32)> {
     thread_local!(static CURSOR: Cursor = const { Cursor::new() });
-    // A thread that is exiting no longer has a cursor.
-    CURSOR.try_with(|cursor| cursor.insert(page)).unwrap_or_else(|_| Cursor::new().insert(page))
+    CURSOR.try_with(|cursor| cursor.insert(page)).unwrap_or_else(|_| insert_at_exit(page))
+}
+
+/// A thread that is exiting no longer has a cursor.
+#[cold]
+fn insert_at_exit(page: u64) -> io::Result<(u32, u32)> {
+    Cursor::new().insert(page)
 }
 
 /// The entry with a number, if there is one.
@@ -83,6 +88,16 @@ fn tidy(block: usize) {
     }
 }
 
+/// Asks for a cache line ahead of need. Any address will do.
+#[inline(always)]
+fn prefetch(_entry: *const Entry) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 has SSE, and a prefetch never faults.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(_entry.cast(), std::arch::x86_64::_MM_HINT_T0);
+    }
+}
+
 /// Where one thread is filling in entries.
 struct Cursor {
     /// The row that it is in, and the number of that row's first entry. Empty if it has no block.
@@ -106,7 +121,7 @@ impl Cursor {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn insert(&self, page: u64) -> io::Result<(u32, u32)> {
         while self.vacant.get() == 0 {
             self.next_row()?;
@@ -114,7 +129,9 @@ impl Cursor {
         let vacant = self.vacant.get();
         self.vacant.set(vacant & (vacant - 1));
         let at = vacant.trailing_zeros() as usize;
-        self.row.get()[at].fill(self.serial.get(), page);
+        let entry = &self.row.get()[at];
+        entry.fill(self.serial.get(), page);
+        prefetch(std::ptr::from_ref(entry).wrapping_add(2 * ROW_LEN));
         Ok(((self.first.get() + at) as u32, self.serial.get()))
     }
 
