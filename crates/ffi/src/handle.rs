@@ -33,12 +33,12 @@ impl Handle {
     pub(crate) fn issue(page: Page) -> Result<Handle> {
         let (server, index, lease) = (page.server() as u32, page.index(), page.lease().0);
         let raw = page.into_raw();
-        let (entry, serial) = table::insert(raw).map_err(|error| {
+        let Some((entry, serial)) = table::insert(raw) else {
             // SAFETY: it was a page a moment ago, and no copy has been recorded.
             drop(unsafe { Page::from_raw(raw) });
-            KEELRING_SYSTEM.because(format_args!("cannot record a handle: {error}"))
-        })?;
-        Ok(Handle { server, index, lease, entry, serial })
+            return Err(KEELRING_SYSTEM.because("no memory for another handle; return some pages"));
+        };
+        Ok(Handle { server, index, lease, entry, serial: serial.get() })
     }
 
     /// Records all the pages as held, or returns all.

@@ -1,6 +1,7 @@
 //! The unit in which the table's memory is taken and given back.
 
 use std::io;
+use std::num::NonZeroU32;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicPtr, AtomicU32};
 
@@ -54,7 +55,7 @@ impl Block {
     }
 
     /// Readies a block that we have taken. Gives the serial number for its entries.
-    pub fn visit(&self) -> io::Result<u32> {
+    pub fn visit(&self) -> io::Result<NonZeroU32> {
         if self.entries().is_none() {
             let (len, access) = (size_of::<Entries>(), ProtFlags::READ | ProtFlags::WRITE);
             // SAFETY: the kernel chooses the address, so nothing is replaced.
@@ -62,8 +63,8 @@ impl Block {
                 unsafe { mmap_anonymous(std::ptr::null_mut(), len, access, MapFlags::PRIVATE) };
             self.entries.store(memory?.cast(), Release);
         }
-        let serial = self.visits().checked_add(1).unwrap_or(1);
-        self.visits.store(serial, Relaxed);
+        let serial = NonZeroU32::new(self.visits().wrapping_add(1)).unwrap_or(NonZeroU32::MIN);
+        self.visits.store(serial.get(), Relaxed);
         Ok(serial)
     }
 

@@ -9,7 +9,7 @@ mod block;
 mod entry;
 
 use std::cell::Cell;
-use std::io;
+use std::num::NonZeroU32;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -33,16 +33,18 @@ const BLOCKS_KEPT: usize = 64;
 /// Vacancies are looked for among this many entries at a time.
 const ROW_LEN: usize = u64::BITS as usize;
 
-/// Records a page. Gives its entry's number and serial number.
+/// Records a page. Gives its entry's number and serial number, unless there is no memory for it.
+///
+/// This result comes back in registers. With an `io::Result`, a grab took a tenth longer.
 #[inline(always)]
-pub(crate) fn insert(page: u64) -> io::Result<(u32, u32)> {
+pub(crate) fn insert(page: u64) -> Option<(u32, NonZeroU32)> {
     thread_local!(static CURSOR: Cursor = const { Cursor::new() });
     CURSOR.try_with(|cursor| cursor.insert(page)).unwrap_or_else(|_| insert_at_exit(page))
 }
 
 /// A thread that is exiting no longer has a cursor.
 #[cold]
-fn insert_at_exit(page: u64) -> io::Result<(u32, u32)> {
+fn insert_at_exit(page: u64) -> Option<(u32, NonZeroU32)> {
     Cursor::new().insert(page)
 }
 
@@ -88,13 +90,13 @@ fn tidy(block: usize) {
     }
 }
 
-/// Asks for a cache line ahead of need. Any address will do.
-#[inline(always)]
-fn prefetch(_entry: *const Entry) {
+/// Asks for the first row of `entries` ahead of need.
+fn prefetch(_entries: &[Entry]) {
     #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 has SSE, and a prefetch never faults.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch(_entry.cast(), std::arch::x86_64::_MM_HINT_T0);
+    for line in _entries.chunks(4).take(ROW_LEN / 4) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: every x86-64 has SSE.
+        unsafe { _mm_prefetch(line.as_ptr().cast(), _MM_HINT_T0) };
     }
 }
 
@@ -105,7 +107,7 @@ struct Cursor {
     first: Cell<usize>,
     /// A bit for each entry of the row that is still to be filled.
     vacant: Cell<u64>,
-    serial: Cell<u32>,
+    serial: Cell<NonZeroU32>,
     /// The vacancies that it has found in this block.
     found: Cell<u32>,
 }
@@ -116,27 +118,25 @@ impl Cursor {
             row: Cell::new(&[]),
             first: Cell::new(0),
             vacant: Cell::new(0),
-            serial: Cell::new(0),
+            serial: Cell::new(NonZeroU32::MIN),
             found: Cell::new(0),
         }
     }
 
     #[inline(always)]
-    fn insert(&self, page: u64) -> io::Result<(u32, u32)> {
+    fn insert(&self, page: u64) -> Option<(u32, NonZeroU32)> {
         while self.vacant.get() == 0 {
             self.next_row()?;
         }
         let vacant = self.vacant.get();
         self.vacant.set(vacant & (vacant - 1));
         let at = vacant.trailing_zeros() as usize;
-        let entry = &self.row.get()[at];
-        entry.fill(self.serial.get(), page);
-        prefetch(std::ptr::from_ref(entry).wrapping_add(2 * ROW_LEN));
-        Ok(((self.first.get() + at) as u32, self.serial.get()))
+        self.row.get()[at].fill(self.serial.get().get(), page);
+        Some(((self.first.get() + at) as u32, self.serial.get()))
     }
 
     #[cold]
-    fn next_row(&self) -> io::Result<()> {
+    fn next_row(&self) -> Option<()> {
         let mut first = self.first.get() + ROW_LEN;
         if self.row.get().is_empty() || first.is_multiple_of(BLOCK_LEN) {
             first = self.next_block()? * BLOCK_LEN;
@@ -144,21 +144,21 @@ impl Cursor {
         let entries = BLOCKS[first / BLOCK_LEN].entries().expect("we have visited it");
         let row = &entries[first % BLOCK_LEN..][..ROW_LEN];
         let vacant = row.iter().rfold(0, |bits, entry| bits << 1 | u64::from(entry.is_vacant()));
+        prefetch(entries.get(first % BLOCK_LEN + ROW_LEN..).unwrap_or_default());
         self.row.set(row);
         self.first.set(first);
         self.vacant.set(vacant);
         self.found.update(|found| found + vacant.count_ones());
-        Ok(())
+        Some(())
     }
 
-    fn next_block(&self) -> io::Result<usize> {
+    fn next_block(&self) -> Option<usize> {
         self.leave_block();
-        let at = BLOCKS.iter().position(|block| block.take(BLOCK_LEN / 2));
-        let at = at.ok_or(io::ErrorKind::OutOfMemory)?;
+        let at = BLOCKS.iter().position(|block| block.take(BLOCK_LEN / 2))?;
         EXTENT.fetch_max(at + 1, Relaxed);
-        let serial = BLOCKS[at].visit().inspect_err(|_| BLOCKS[at].leave(0))?;
+        let serial = BLOCKS[at].visit().inspect_err(|_| BLOCKS[at].leave(0)).ok()?;
         self.serial.set(serial);
-        Ok(at)
+        Some(at)
     }
 
     fn leave_block(&self) {

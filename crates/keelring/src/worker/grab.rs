@@ -33,6 +33,15 @@ impl Shared {
         self.tell_loss()?;
         let now = clock::now();
         let mut one = [0];
+        if self.pop(&self.shelves[self.take_turn(1)], now, &mut one) == 1 {
+            return Ok(Page(Handle(one[0])));
+        }
+        self.grab_one_elsewhere(now, deadline)
+    }
+
+    #[inline(never)]
+    fn grab_one_elsewhere(&self, now: Instant, deadline: Duration) -> Result<Page> {
+        let mut one = [0];
         if self.in_turn().any(|(_, shelf)| self.pop(shelf, now, &mut one) == 1) {
             return Ok(Page(Handle(one[0])));
         }
@@ -66,13 +75,21 @@ impl Shared {
         Ok(into.len() - start)
     }
 
-    /// The shelves, starting with the one whose turn it is on this thread.
+    /// The server whose turn it is on this thread, which then counts `pages` more as grabbed.
     #[inline]
-    fn in_turn(&self) -> impl Iterator<Item = (usize, &Shelf)> + Clone {
+    fn take_turn(&self, pages: usize) -> usize {
         // A thread's turn starts from its own address, so that threads differ.
-        let turn = TURN.with(|turn| turn.get().wrapping_add(std::ptr::from_ref(turn).addr() >> 6));
+        let turn = TURN.with(|turn| {
+            turn.replace(turn.get().wrapping_add(pages))
+                .wrapping_add(std::ptr::from_ref(turn).addr() >> 6)
+        });
         let hash = ((turn / RUN) as u32).wrapping_mul(0x9e37_79b9);
-        let first = ((u64::from(hash) * self.shelves.len() as u64) >> 32) as usize;
+        ((u64::from(hash) * self.shelves.len() as u64) >> 32) as usize
+    }
+
+    /// The shelves, starting with the one whose turn it is.
+    fn in_turn(&self) -> impl Iterator<Item = (usize, &Shelf)> + Clone {
+        let first = self.take_turn(0);
         (first..self.shelves.len()).chain(0..first).map(|server| (server, &self.shelves[server]))
     }
 
@@ -91,7 +108,6 @@ impl Shared {
             out[..count].iter().for_each(|&page| self.put_back(Handle(page)));
             return 0;
         }
-        TURN.set(TURN.get().wrapping_add(count));
         count
     }
 
@@ -113,6 +129,7 @@ impl Shared {
                 got += count;
             }
         }
+        self.take_turn(got);
         got
     }
 
