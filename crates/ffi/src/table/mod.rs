@@ -175,3 +175,46 @@ impl Drop for Cursor {
         self.leave_block();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    /// Blocks that have memory, by the kernel's page map.
+    fn resident_blocks() -> usize {
+        let map = std::fs::File::open("/proc/self/pagemap").unwrap();
+        let is_resident = |entries: &&block::Entries| {
+            let (page, mut word) = (entries.as_ptr().addr() / rustix::param::page_size(), [0; 8]);
+            map.read_exact_at(&mut word, 8 * page as u64).unwrap();
+            u64::from_ne_bytes(word) >> 63 == 1
+        };
+        BLOCKS.iter().filter_map(Block::entries).filter(is_resident).count()
+    }
+
+    #[test]
+    fn threads_never_share_an_entry_and_memory_is_given_back() {
+        const EACH: u64 = 250_000;
+        let churn = |thread: u64| {
+            let mut held = Vec::new();
+            for _ in 0..4 {
+                for (number, serial, page) in std::mem::take(&mut held) {
+                    assert_eq!(entry(number).unwrap().contents(), Some((serial, page)));
+                    entry(number).unwrap().seize(serial).unwrap();
+                    remove(number);
+                }
+                for page in thread * EACH..(thread + 1) * EACH {
+                    let (number, serial) = insert(page).unwrap();
+                    held.push((number, serial.get(), page));
+                }
+            }
+        };
+        let threads = [0, 1, 2, 3].map(|thread| std::thread::spawn(move || churn(thread)));
+        threads.into_iter().for_each(|thread| thread.join().unwrap());
+        assert!(resident_blocks() >= 4 * EACH as usize / BLOCK_LEN);
+
+        remove_if(|_| true);
+        assert_eq!(resident_blocks(), BLOCKS_KEPT);
+    }
+}

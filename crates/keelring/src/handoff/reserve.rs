@@ -37,7 +37,7 @@ impl Reserve {
     pub fn len(&self) -> usize {
         // Pairs with `pop`'s CAS: a consumer has read a cell before the producer reuses it.
         let head = self.head.load(Acquire);
-        (self.tail.load(Acquire) - head) as usize
+        (self.tail.load(Relaxed) - head) as usize
     }
 
     /// How many more fit.

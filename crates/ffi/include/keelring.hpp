@@ -1,0 +1,188 @@
+// Keelring for C++17: owners for a client and its pages. See keelring.h for what each call does.
+//
+//     keelring::Client client("pool.toml");
+//     keelring::Page page = client.grab();
+//     page.write(0, "spilled rows", 12);
+//
+// Failures are thrown as keelring::Error. A page may outlive its client, and then does nothing.
+
+#ifndef KEELRING_HPP
+#define KEELRING_HPP
+
+#include <algorithm>
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "keelring.h"
+
+namespace keelring {
+
+inline constexpr size_t page_size = KEELRING_PAGE_SIZE;
+using Deadline = std::chrono::microseconds;
+
+class Error : public std::runtime_error {
+  public:
+    explicit Error(keelring_status status) : runtime_error(keelring_last_error()), status_(status) {}
+    keelring_status status() const noexcept { return status_; }
+
+  private:
+    keelring_status status_;
+};
+
+namespace detail {
+inline void check(keelring_status status) {
+    if (status != KEELRING_OK) throw Error(status);
+}
+
+inline uint64_t us(Deadline deadline) { return std::max(deadline, Deadline::zero()).count(); }
+}  // namespace detail
+
+// Owns one page, or none. Destroying it is the deferred return.
+class Page {
+  public:
+    Page() noexcept = default;
+    explicit Page(keelring_page handle) noexcept : handle_(handle) {}
+    Page(Page&& other) noexcept : handle_(other.release()) {}
+    Page& operator=(Page other) noexcept {
+        std::swap(handle_, other.handle_);
+        return *this;
+    }
+    // If this fails, the page has gone already, with its lease or its client.
+    ~Page() {
+        if (*this) keelring_return(handle_);
+    }
+
+    explicit operator bool() const noexcept { return handle_.serial != 0; }
+    uint32_t server() const noexcept { return handle_.server; }
+    uint32_t index() const noexcept { return handle_.index; }
+    bool is_held() const noexcept { return keelring_check(handle_) == KEELRING_OK; }
+    keelring_page get() const noexcept { return handle_; }
+    [[nodiscard]] keelring_page release() noexcept { return std::exchange(handle_, {}); }
+
+    void read(size_t offset, void* into, size_t len) const {
+        detail::check(keelring_read(handle_, offset, into, len));
+    }
+    void write(size_t offset, const void* from, size_t len) {
+        detail::check(keelring_write(handle_, offset, from, len));
+    }
+
+  private:
+    keelring_page handle_{};
+};
+
+using Pages = std::vector<Page>;
+
+inline keelring_options default_options() {
+    keelring_options options{};
+    options.size = sizeof options;
+    detail::check(keelring_default_options(&options));
+    return options;
+}
+
+// Owns a connection, for all the threads of a process. Destroying it closes it.
+class Client {
+  public:
+    explicit Client(const std::string& pool_file, const keelring_options& options = default_options()) {
+        keelring_client* client = nullptr;
+        detail::check(keelring_connect(pool_file.c_str(), &options, &client));
+        client_.reset(client);
+    }
+
+    // Unlike the destructor, this reports a server that could not be reached.
+    void close() { detail::check(keelring_close(client_.release())); }
+    keelring_client* get() const noexcept { return client_.get(); }
+
+    Page grab() const {
+        keelring_page page;
+        detail::check(keelring_grab(get(), &page));
+        return Page(page);
+    }
+
+    // Gives nothing if the grab is refused as empty, busy or unreachable.
+    std::optional<Page> try_grab(Deadline deadline) const {
+        keelring_page page;
+        keelring_status status = keelring_grab_within(get(), detail::us(deadline), &page);
+        if (status == KEELRING_EMPTY || status == KEELRING_BUSY || status == KEELRING_UNREACHABLE) {
+            return std::nullopt;
+        }
+        detail::check(status);
+        return Page(page);
+    }
+
+    Pages grab_exact(size_t count, Deadline deadline) const {
+        return grab_into(count, [&](keelring_page* pages, size_t*) {
+            return keelring_grab_exact(get(), detail::us(deadline), pages, count);
+        });
+    }
+
+    Pages grab_up_to(size_t count, Deadline deadline) const {
+        return grab_into(count, [&](keelring_page* pages, size_t* got) {
+            return keelring_grab_up_to(get(), detail::us(deadline), pages, count, got);
+        });
+    }
+
+    // If this throws, whichever pages are still held get the deferred return.
+    void return_confirmed(Pages pages, Deadline deadline) const {
+        auto handles = handles_of(pages);
+        detail::check(
+            keelring_return_confirmed(get(), detail::us(deadline), handles.data(), handles.size()));
+        for (Page& page : pages) (void)page.release();
+    }
+
+    void flush(Deadline deadline) const { detail::check(keelring_flush(get(), detail::us(deadline))); }
+
+    // The buffer has pages.size() * page_size bytes.
+    void read(const Pages& pages, void* into) const {
+        detail::check(keelring_read_pages(get(), handles_of(pages).data(), pages.size(), into));
+    }
+    void write(Pages& pages, const void* from) const {
+        detail::check(keelring_write_pages(get(), handles_of(pages).data(), pages.size(), from));
+    }
+
+    keelring_stats stats() const {
+        keelring_stats stats{};
+        stats.size = sizeof stats;
+        detail::check(keelring_get_stats(get(), &stats));
+        return stats;
+    }
+
+    keelring_server_stats stats(uint32_t server) const {
+        keelring_server_stats stats{};
+        stats.size = sizeof stats;
+        detail::check(keelring_get_server_stats(get(), server, &stats));
+        return stats;
+    }
+
+  private:
+    // It allocates first, so that no handle is ever without an owner.
+    template <class Grab>
+    static Pages grab_into(size_t count, Grab grab) {
+        std::vector<keelring_page> handles(count);
+        Pages pages;
+        pages.reserve(count);
+        detail::check(grab(handles.data(), &count));
+        for (size_t at = 0; at < count; at++) pages.emplace_back(handles[at]);
+        return pages;
+    }
+
+    static std::vector<keelring_page> handles_of(const Pages& pages) {
+        std::vector<keelring_page> handles;
+        handles.reserve(pages.size());
+        for (const Page& page : pages) handles.push_back(page.get());
+        return handles;
+    }
+
+    struct Close {
+        void operator()(keelring_client* client) const noexcept { keelring_close(client); }
+    };
+    std::unique_ptr<keelring_client, Close> client_;
+};
+
+}  // namespace keelring
+
+#endif  // KEELRING_HPP
