@@ -1,4 +1,4 @@
-//! One entry of the table, in every order that loom can find, and with each ordering relaxed.
+//! One entry of the table, in the orders that loom explores, and with each ordering relaxed.
 
 #![allow(dead_code, reason = "only the libraries use every part of these files")]
 

@@ -1,4 +1,4 @@
-//! The hand-offs between a client's threads, in every order that loom can find.
+//! The hand-offs between a client's threads, in the orders that loom explores.
 //!
 //! The shipped files are compiled here against `sync`, because `--cfg loom` would change Tokio too.
 //! Each test also relaxes every ordering in its file, one at a time, and requires a model to fail.

@@ -8,6 +8,9 @@ use std::sync::atomic::Ordering::{self, Acquire, Relaxed, Release};
 
 use loom::sync::{Condvar, Mutex, atomic};
 
+/// The most times that a schedule interrupts a thread, unless `LOOM_MAX_PREEMPTIONS` says otherwise.
+const PREEMPTIONS: usize = 3;
+
 /// A call in a shipped file, and which of its orderings is meant.
 type Site = (Location<'static>, usize);
 
@@ -20,7 +23,11 @@ thread_local! {
 /// Checks that the models pass, that they reach every ordering in `source` that is not `Relaxed`,
 /// and that some model fails when any one of those is relaxed.
 pub fn prove(file: &str, source: &str, models: &[fn()]) {
-    let run = || models.iter().for_each(|&model| loom::model(model));
+    let run = || {
+        let mut loom = loom::model::Builder::new();
+        loom.preemption_bound.get_or_insert(PREEMPTIONS);
+        models.iter().for_each(|&model| loom.check(model));
+    };
     run();
 
     let mut sites = SEEN.take();
@@ -61,6 +68,7 @@ pub type AtomicUsize = Atomic<usize>;
 #[derive(Default)]
 pub struct Atomic<T> {
     value: atomic::AtomicU64,
+    touches: atomic::AtomicU64,
     queue: (Mutex<()>, Condvar),
     width: std::marker::PhantomData<T>,
 }
@@ -75,27 +83,34 @@ fn narrow<T: TryFrom<u64>>(value: u64) -> T {
 
 impl<T: Default + TryInto<u64> + TryFrom<u64>> Atomic<T> {
     pub fn new(value: T) -> Self {
-        Atomic { value: wide(value).into(), queue: Default::default(), width: Default::default() }
+        Atomic { value: wide(value).into(), ..Atomic::default() }
+    }
+
+    /// Loom remembers only an atomic's last access, so if two threads load it and the second then
+    /// stores, it never tries that store before the first load. This makes all accesses conflict.
+    fn value(&self) -> &atomic::AtomicU64 {
+        self.touches.fetch_add(1, Relaxed);
+        &self.value
     }
 
     #[track_caller]
     pub fn load(&self, ordering: Ordering) -> T {
-        narrow(self.value.load(weigh(ordering, 0)))
+        narrow(self.value().load(weigh(ordering, 0)))
     }
 
     #[track_caller]
     pub fn store(&self, value: T, ordering: Ordering) {
-        self.value.store(wide(value), weigh(ordering, 0));
+        self.value().store(wide(value), weigh(ordering, 0));
     }
 
     #[track_caller]
     pub fn fetch_add(&self, value: T, ordering: Ordering) -> T {
-        narrow(self.value.fetch_add(wide(value), weigh(ordering, 0)))
+        narrow(self.value().fetch_add(wide(value), weigh(ordering, 0)))
     }
 
     #[track_caller]
     pub fn fetch_sub(&self, value: T, ordering: Ordering) -> T {
-        narrow(self.value.fetch_sub(wide(value), weigh(ordering, 0)))
+        narrow(self.value().fetch_sub(wide(value), weigh(ordering, 0)))
     }
 }
 
@@ -108,7 +123,7 @@ impl AtomicU64 {
         won: Ordering,
         lost: Ordering,
     ) -> Result<u64, u64> {
-        self.value.compare_exchange(old, new, weigh(won, 0), weigh(lost, 1))
+        self.value().compare_exchange(old, new, weigh(won, 0), weigh(lost, 1))
     }
 
     #[track_caller]
@@ -118,7 +133,7 @@ impl AtomicU64 {
         get: Ordering,
         change: impl FnMut(u64) -> Option<u64>,
     ) -> Result<u64, u64> {
-        self.value.fetch_update(weigh(set, 0), weigh(get, 1), change)
+        self.value().fetch_update(weigh(set, 0), weigh(get, 1), change)
     }
 }
 
