@@ -49,6 +49,8 @@ branches! {
     HeadRaceLost,
     /// An FAA drew tickets beyond the tail.
     HeadOvershot,
+    /// A taker pulled a head up to within a lap of its tail.
+    HeadPulledUp,
     /// A giver pulled a tail up to its head.
     TailPulledUp,
     /// A taker passed a slot that was empty or claimed.

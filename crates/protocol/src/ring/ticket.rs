@@ -22,7 +22,8 @@ pub(super) struct Draw {
 
 enum Kind {
     Head,
-    HeadIfStill(u64),
+    /// The head that the CAS expects, and the tickets that it passes over.
+    HeadIfStill(u64, u64),
     Tail,
 }
 
@@ -35,16 +36,18 @@ impl Draw {
         let deeper = pair.into_iter().max_by_key(depth).filter(|lane| depth(lane) > 0);
         let lane = deeper.or_else(|| (0..lanes.len()).max_by_key(depth))?;
         let (head, depth) = (lanes[lane].head, depth(&lane));
-        let count = depth.min(count as u64);
+        let count = depth.min(count as u64).min(remote.layout.lane_len.into());
         if count == 0 {
             return None;
         }
         batch.label("take.draw");
         let address = remote.layout.head(lane as u32);
-        let (old, kind) = if depth >= DEEP + count {
+        // Givers that find no room run the tail ahead. Its last lap names every slot there is.
+        let surplus = (lanes[lane].tail - head).saturating_sub(remote.layout.lane_len.into());
+        let (old, kind) = if surplus == 0 && depth >= DEEP + count {
             (batch.faa(address, count), Kind::Head)
         } else {
-            (batch.cas(address, head, head + count), Kind::HeadIfStill(head))
+            (batch.cas(address, head, head + surplus + count), Kind::HeadIfStill(head, surplus))
         };
         Some(Draw { lane: lane as u32, count, old, kind })
     }
@@ -75,7 +78,7 @@ impl Draw {
         let end = first.saturating_add(self.count);
         let seen = remote.lanes()[self.lane as usize];
         match self.kind {
-            Kind::HeadIfStill(head) if head != first => {
+            Kind::HeadIfStill(head, _) if head != first => {
                 remote.took(Branch::HeadRaceLost);
                 0..0
             }
@@ -83,7 +86,11 @@ impl Draw {
                 remote.took(Branch::HeadOvershot);
                 first..seen.tail
             }
-            Kind::Head | Kind::HeadIfStill(_) => first..end,
+            Kind::HeadIfStill(_, surplus @ 1..) => {
+                remote.took(Branch::HeadPulledUp);
+                first + surplus..end + surplus
+            }
+            Kind::Head | Kind::HeadIfStill(..) => first..end,
             // A batch behind the head would be a straggler from the start.
             Kind::Tail => first.max(seen.head)..end,
         }
