@@ -76,6 +76,11 @@ pub(crate) async fn expect(world: &World, what: &str, limit: Duration, done: imp
     }
 }
 
+/// Time for a seat to be adopted and cleaned, twice over.
+fn limit(world: &World) -> Duration {
+    2 * (world.scenario.geometry.lease + world.scenario.geometry.quarantine)
+}
+
 /// Lets the faults heal, and checks all that must be true afterwards.
 pub(crate) async fn conclude(world: &Rc<World>) {
     heal(world).await;
@@ -115,7 +120,7 @@ async fn heal(world: &Rc<World>) {
     // The judge's rounds hold the recovery to its deadline.
     world.sleep(ms(1_500)).await;
     let recovered = || world.ask(|judge| judge.is_recovered() || !judge.is_timely());
-    expect(world, "the dead are recovered", 4 * world.scenario.geometry.lease, recovered).await;
+    expect(world, "the dead are recovered", limit(world), recovered).await;
     world.resting.set(true);
     world.sleep(PATIENCE).await;
 }
@@ -127,9 +132,8 @@ async fn drain(world: &Rc<World>) {
     let others = world.clients();
     others.iter().skip(geometry.seats as usize - 1).for_each(|client| client.close());
     let (warden, client) = (start_warden(world), Client::start(world, Policy::PLAIN));
-    let limit = 2 * (geometry.lease + geometry.quarantine);
     let seated = || client.opened_at.get().is_some();
-    expect(world, "a fresh client has a seat", limit, seated).await;
+    expect(world, "a fresh client has a seat", limit(world), seated).await;
     warden.kill();
 
     let deadline = world.now() + geometry.lease + ms(5_000);
@@ -148,16 +152,14 @@ async fn drain(world: &Rc<World>) {
 
 /// Closes every client, and lets a warden clear what the dead have left.
 async fn close_all(world: &Rc<World>) {
-    let geometry = world.scenario.geometry;
     world.clients().iter().for_each(|client| client.close());
     start_warden(world);
-    let limit = 2 * (geometry.lease + geometry.quarantine);
     let vacant = || {
         let is_damaged = |seat: &admin::SeatSurvey| seat.state == SeatState::Damaged;
         world.clients().is_empty()
             && survey(world).is_some_and(|at| at.seats.iter().all(is_damaged))
     };
-    expect(world, "every seat is vacant", limit, vacant).await;
+    expect(world, "every seat is vacant", limit(world), vacant).await;
     world.processes.take().iter().for_each(Process::kill);
 }
 

@@ -6,6 +6,9 @@ use keelring_protocol::Policy;
 use keelring_protocol::layout::Geometry;
 use keelring_sim::{Load, Report, STEPS, Suite};
 
+/// The rare paths that take many faults in a row.
+const BY_ORDEAL: [&str; 3] = ["ShareUsedUp", "RoomMade", "HeadPulledUp"];
+
 /// `scripts/mutants` looks for these words.
 fn passes(name: &str) -> Report {
     let (_, suite) = Suite::ALL.into_iter().find(|(known, _)| *known == name).unwrap();
@@ -20,9 +23,8 @@ fn passes(name: &str) -> Report {
 #[test]
 fn storms_break_no_promise_and_take_every_rare_path() {
     let report = passes("storms");
-    // That one takes a dozen faults in a row, and has an ordeal of its own.
-    for (branch, count) in report.branches.iter().filter(|(branch, _)| *branch != "RoomMade") {
-        assert!(*count > 0, "no seed reached {branch}");
+    for (branch, count) in &report.branches {
+        assert!(*count > 0 || BY_ORDEAL.contains(&&**branch), "no seed reached {branch}");
     }
     let rare = ["adopter_death", "damage_repaired", "overtaking_verb", "torn_verb"];
     for fault in rare.into_iter().chain(["verb_after_session", "server_rollback", "clock_drift"]) {
@@ -44,7 +46,9 @@ fn crash_points_break_no_promise_in_any_step() {
 fn ordeals_use_up_no_seats_slots_or_segments() {
     let report = passes("ordeals");
     assert!(report.faults["crash"] >= 2 * 10_000);
-    assert!(report.branches["ShareUsedUp"] > 0 && report.branches["RoomMade"] > 0);
+    for branch in BY_ORDEAL {
+        assert!(report.branches[branch] > 0, "no ordeal reached {branch}");
+    }
 }
 
 #[test]

@@ -1,11 +1,13 @@
-//! Runs that are too long or too large for a storm. Each comes with and without the keep-alive.
+//! Runs that are too long or too large for a storm. Even seeds have the keep-alive.
 
 use std::rc::Rc;
 
 use keelring_protocol::Policy;
 use keelring_protocol::timing::QUARANTINE;
 
+use super::storms;
 use crate::client::Client;
+use crate::dice::Dice;
 use crate::executor::ms;
 use crate::faults::{Blow, Kind};
 use crate::judge::PATIENCE;
@@ -15,7 +17,7 @@ use crate::world::World;
 use crate::{Outcome, fleet, story};
 
 /// The seeds after which the ordeals repeat, with other details.
-pub(super) const COUNT: u64 = 12;
+pub(super) const COUNT: u64 = 20;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let hostile = |pages, batch, lanes, seats| Scenario {
@@ -35,8 +37,17 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         }
         2 => ordeal(fleet, traced, async |world| massacre(world, 24).await),
         3 => ordeal(fleet, traced, async |world| massacre(world, 48).await),
-        4 => ordeal(Scenario { clients: 0, wardens: 1, ..hostile(8, 1, 1, 2) }, traced, choke),
-        _ => ordeal(Scenario { clients: 5, wardens: 1, ..hostile(64, 4, 2, 8) }, traced, outage),
+        4 => {
+            let mut scenario = Scenario { clients: 0, wardens: 1, ..hostile(8, 1, 1, 5) };
+            scenario.geometry.quarantine = QUARANTINE;
+            ordeal(scenario, traced, choke)
+        }
+        5 => ordeal(Scenario { clients: 5, wardens: 1, ..hostile(64, 4, 2, 8) }, traced, outage),
+        // Storms on a pool whose ledgers span many records, and whose records many segments.
+        _ => {
+            let large = Scenario { clients: 3, appetite: 3_000, ..hostile(12_000, 64, 4, 8) };
+            storms::run_on(Scenario { beat: ms(100), ..large }, &Dice::new(seed), traced)
+        }
     }
 }
 
@@ -93,7 +104,8 @@ fn expect_room(world: &World) {
 }
 
 /// A client dies with the whole pool. Its adopter's session breaks in each commit, until the slots
-/// that those leave behind have filled the ring. The pages must still come back in the end.
+/// that those leave behind have filled the ring. The pages must still come back in the end, and
+/// not then idle in the reserves of clients that take the ring for well stocked.
 async fn choke(world: &Rc<World>) {
     let (client, mut left) = (Client::start(world, Policy::PLAIN), world.scenario.geometry.pages);
     while left > 0 {
@@ -108,6 +120,9 @@ async fn choke(world: &Rc<World>) {
         }
     });
     story::expect(world, "the ring is full", ms(60_000), || has_choked(world)).await;
+    for _ in 0..3 {
+        fleet::start_client(world);
+    }
 }
 
 /// Many clients die at once, in a fleet that is larger than one client's watch. There is no warden.

@@ -44,8 +44,12 @@ struct Hunt {
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let dice = Dice::new(seed);
-    let (mut scenario, mut storm) = (scenario(seed, &dice), storm(&dice));
-    storm.hunt = hunt(&dice, &mut scenario, &mut storm);
+    run_on(scenario(seed, &dice), &dice, traced)
+}
+
+pub(super) fn run_on(mut scenario: Scenario, dice: &Dice, traced: bool) -> Outcome {
+    let mut storm = storm(dice);
+    storm.hunt = hunt(dice, &mut scenario, &mut storm);
     World::run(scenario, traced, async move |world| {
         trace!(world, "", "{storm:?}");
         story::supervise(world);
