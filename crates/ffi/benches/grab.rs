@@ -1,15 +1,16 @@
-//! What a grab costs through the shared library, beside one through Rust.
+//! What a grab costs through the static and the shared library, beside one through Rust.
 //!
-//! `cargo bench -p keelring-ffi`. Each thread holds many pages from two clients, one of each kind.
+//! `cargo bench -p keelring-ffi`. Each thread holds many pages from three clients, one of each kind.
 //! In turn, it returns a random few to each, and grabs as many. The turns are short, so noise falls
-//! on both alike. The figures are the median turn's, which is one that the reserve served.
+//! on all alike. The figures are the median turn's, which is one that the reserve served.
 
 #[allow(dead_code)]
 #[path = "../../keelring/tests/client/rig.rs"]
 mod rig;
 
 use std::ffi::{CString, c_char};
-use std::ptr::null;
+use std::hint::black_box;
+use std::ptr::{null, null_mut};
 use std::time::{Duration, Instant};
 
 use keelring::admin::Geometry;
@@ -49,7 +50,7 @@ impl Side for Client {
     }
 }
 
-/// The shipped shared library, called through pointers as a C program calls it.
+/// The exported functions, called through pointers so that none is inlined.
 struct C {
     client: *const ffi::Client,
     grab: unsafe extern "C" fn(*const ffi::Client, *mut Handle) -> Status,
@@ -60,27 +61,40 @@ struct C {
 // SAFETY: any thread may use a client.
 unsafe impl Sync for C {}
 
+type Connect =
+    unsafe extern "C" fn(*const c_char, *const ffi::Options, *mut *mut ffi::Client) -> Status;
+
 impl C {
-    fn connect(rig: &Rig) -> C {
-        type Connect =
-            unsafe extern "C" fn(*const c_char, *const (), *mut *const ffi::Client) -> Status;
-        let pool_file = tempfile::NamedTempFile::new().unwrap();
-        rig.pool.save(pool_file.path()).unwrap();
-        let pool_file = CString::new(pool_file.path().to_str().unwrap()).unwrap();
+    fn linked(rig: &Rig) -> C {
+        black_box(C {
+            client: C::connect(rig, ffi::keelring_connect),
+            grab: ffi::keelring_grab,
+            grab_exact: ffi::keelring_grab_exact,
+            give_back: ffi::keelring_return,
+        })
+    }
+
+    fn loaded(rig: &Rig) -> C {
         let path = std::env::current_exe().unwrap().with_file_name("libkeelring_ffi.so");
         // SAFETY: the types are those of the header, and the library is never unloaded.
         unsafe {
             let library = Box::leak(Box::new(libloading::Library::new(path).unwrap()));
-            let (connect, mut client) = (library.get::<Connect>(b"keelring_connect"), null());
-            let status = connect.unwrap()(pool_file.as_ptr(), null(), &mut client);
-            assert_eq!(status, Status::KEELRING_OK);
             C {
-                client,
+                client: C::connect(rig, *library.get(b"keelring_connect").unwrap()),
                 grab: *library.get(b"keelring_grab").unwrap(),
                 grab_exact: *library.get(b"keelring_grab_exact").unwrap(),
                 give_back: *library.get(b"keelring_return").unwrap(),
             }
         }
+    }
+
+    fn connect(rig: &Rig, connect: Connect) -> *const ffi::Client {
+        let (file, mut client) = (tempfile::NamedTempFile::new().unwrap(), null_mut());
+        rig.pool.save(file.path()).unwrap();
+        let path = CString::new(file.path().to_str().unwrap()).unwrap();
+        // SAFETY: the pointers are valid.
+        assert_eq!(unsafe { connect(path.as_ptr(), null(), &mut client) }, Status::KEELRING_OK);
+        client
     }
 }
 
@@ -156,20 +170,21 @@ fn timed(work: impl FnOnce()) -> f64 {
 
 fn main() {
     let rig = Rig::new(4, Geometry::new(1 << 19).with_seats(16));
-    let (rust, c) = (rig.client(), C::connect(&rig));
-    println!("ns a page           |       grab          |       return");
-    println!("threads   held batch |  Rust     C   ratio |  Rust     C   ratio");
+    let (rust, libraries) = (rig.client(), [C::linked(&rig), C::loaded(&rig)]);
+    println!("ns a page            | grab                            | return");
+    println!("threads   held batch{0}{0}", " |  Rust       static       shared");
     for (threads, held, batch) in
         [(1, 4_000, 1), (1, 400_000, 1), (4, 4_000, 1), (4, 400_000, 1), (1, 400_000, 64)]
     {
         let play = || {
-            let (mut rust, mut c) =
-                (Player::new(&rust, held / threads), Player::new(&c, held / threads));
+            let mut rust = Player::new(&rust, held / threads);
+            let mut players = libraries.each_ref().map(|c| Player::new(c, held / threads));
             for _ in 0..TURNS {
                 rust.turn(batch);
-                c.turn(batch);
+                players.iter_mut().for_each(|player| player.turn(batch));
             }
-            [rust.finish(), c.finish()]
+            let [linked, loaded] = players.map(Player::finish);
+            [rust.finish(), linked, loaded]
         };
         let times: Vec<_> = std::thread::scope(|scope| {
             let threads: Vec<_> = (0..threads).map(|_| scope.spawn(play)).collect();
@@ -177,12 +192,13 @@ fn main() {
         });
         print!("{threads:7} {held:6} {batch:5}");
         for call in 0..2 {
-            let [rust, c] = [0, 1].map(|side| {
+            let [rust, libraries @ ..] = [0, 1, 2].map(|side| {
                 let mut all: Vec<_> = times.iter().flat_map(|time| &time[side][call]).collect();
                 all.sort_by(|a, b| a.total_cmp(b));
                 all[all.len() / 2]
             });
-            print!(" | {rust:5.1} {c:5.1} {:7.2}", c / rust);
+            print!(" | {rust:5.1}");
+            libraries.iter().for_each(|c| print!(" {c:5.1} {:5.2}x", *c / rust));
         }
         println!();
     }
