@@ -128,9 +128,7 @@ impl Page {
 impl Drop for Page {
     #[inline]
     fn drop(&mut self) {
-        if let Some(shared) = &*shared::client_of(self.lease()) {
-            shared.send_back(self.0);
-        }
+        shared::with_client_of(self.lease(), |shared| shared.send_back(self.0));
     }
 }
 

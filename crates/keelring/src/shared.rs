@@ -1,5 +1,6 @@
 //! What a client's workers and its background thread share.
 
+use std::cell::RefCell;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex};
@@ -32,6 +33,24 @@ static SERIALS: [AtomicU32; LeaseId::CLIENTS_MAX] = [const { AtomicU32::new(0) }
 #[inline]
 pub(crate) fn client_of(lease: LeaseId) -> Guard<Option<Arc<Shared>>> {
     CLIENTS[lease.client()].load()
+}
+
+/// Calls `work` with that client, if there is one. Each thread remembers the last one that it
+/// used, which saves two fences on every return.
+#[inline]
+pub(crate) fn with_client_of(lease: LeaseId, work: impl Fn(&Shared)) {
+    thread_local!(static LAST: RefCell<Option<Arc<Shared>>> = const { RefCell::new(None) });
+    let remembered = LAST.try_with(|last| {
+        let mut last = last.borrow_mut();
+        let fits = |last: &Shared| last.number == lease.client() && !last.stopped.load(Acquire);
+        if !last.as_deref().is_some_and(fits) {
+            *last = client_of(lease).clone();
+        }
+        last.as_deref().map(&work);
+    });
+    if remembered.is_err() {
+        client_of(lease).as_deref().map(work);
+    }
 }
 
 pub(crate) struct Shared {

@@ -9,6 +9,7 @@ use keelring_verbs::{
 };
 
 use crate::layout::{HEADER_LEN, Header, Layout, Root, SEAL};
+use crate::timing::RENEWAL;
 use crate::{Branch, Event, Fault, Host, Instant, Unusable};
 
 /// The most bytes that one round trip of a long transfer carries.
@@ -79,6 +80,8 @@ pub struct Remote {
     /// How many clients were last counted.
     pub(crate) clients: Cell<usize>,
     lanes: RefCell<Vec<Lane>>,
+    /// The sum of the heads at some time, and how many batches a second were taken before that.
+    flow: Cell<(Instant, u64, f64)>,
 }
 
 impl Remote {
@@ -96,10 +99,11 @@ impl Remote {
             layout: Layout::new(header.geometry, header.epoch),
             session,
             opened_at: host.now(),
-            host,
             own_seat: Cell::new(None),
             clients: Cell::new(0),
+            flow: Cell::new((host.now(), 0, f64::INFINITY)),
             lanes: RefCell::new(vec![Lane::default(); header.geometry.lanes as usize]),
+            host,
         })
     }
 
@@ -133,6 +137,12 @@ impl Remote {
         let mut next = || words.next().expect("the READ covers the seal and every lane");
         Header::check_seal(self.layout.epoch, next())?;
         self.lanes.borrow_mut().fill_with(|| Lane { head: next(), tail: next() });
+        let (now, (at, before, _)) = (self.now(), self.flow.get());
+        if now - at >= RENEWAL / 2 {
+            let heads = self.lanes().iter().fold(0, |sum, lane| lane.head.wrapping_add(sum));
+            let rate = heads.wrapping_sub(before) as f64 / (now - at).as_secs_f64();
+            self.flow.set((now, heads, rate));
+        }
         Ok(())
     }
 
@@ -143,6 +153,14 @@ impl Remote {
     /// About how many batches the ring has.
     pub(crate) fn depth(&self) -> u64 {
         self.lanes().iter().map(|lane| lane.depth()).sum()
+    }
+
+    /// Whether the ring is so deep that tickets and marks may wait a few renewals: no head will
+    /// reach them meanwhile, and a few batches for each client make little difference to it.
+    pub(crate) fn is_leisurely(&self) -> bool {
+        let (depth, (.., rate)) = (self.depth(), self.flow.get());
+        depth >= 4 * (self.clients.get() + self.lanes().len()) as u64
+            && depth as f64 > rate * (4 * RENEWAL).as_secs_f64()
     }
 
     /// Whether a short batch has somewhere to go.
@@ -179,10 +197,7 @@ impl Remote {
         let mut won = 0;
         for swaps in swaps.chunks(BATCH_VERBS_MAX) {
             let mut batch = Batch::new();
-            for swap in swaps {
-                batch.label(swap.step);
-                batch.cas(swap.address, swap.from, swap.to);
-            }
+            swaps.iter().for_each(|swap| swap.add_to(&mut batch));
             let replies = self.post(batch).await?;
             let found = replies.0.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
             won += found.zip(swaps).filter(|(found, swap)| *found == swap.from).count();
@@ -215,4 +230,11 @@ pub(crate) struct Swap {
     pub address: u64,
     pub from: u64,
     pub to: u64,
+}
+
+impl Swap {
+    pub fn add_to(&self, batch: &mut Batch) {
+        batch.label(self.step);
+        batch.cas(self.address, self.from, self.to);
+    }
 }

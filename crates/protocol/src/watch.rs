@@ -25,8 +25,9 @@ const NEIGHBOURS: u32 = 16;
 /// counts against nobody's lease.
 const GAP_MAX: Duration = Duration::from_millis(750);
 
-/// A running holder renews more often than this.
-const OVERDUE: Duration = Duration::from_millis(250);
+/// A running holder renews more often than this, even on a slow server. Were it shorter, a busy
+/// fleet would all widen their watch at once, and make itself busier.
+const OVERDUE: Duration = Duration::from_millis(500);
 
 /// A client counts the fleet at least once in this many looks.
 const CENSUS_LOOKS: u32 = 16;

@@ -43,6 +43,7 @@ pub(crate) struct Client {
     /// Pages that workers have ever returned, and how many of them have got how far.
     returned: Cell<usize>,
     delivered: Cell<usize>,
+    last_collected: RefCell<Vec<u32>>,
     flush_to: Cell<usize>,
     pub closing: Cell<bool>,
 
@@ -74,6 +75,7 @@ impl Client {
             refused_at: Cell::default(),
             returned: Cell::new(0),
             delivered: Cell::new(0),
+            last_collected: RefCell::default(),
             flush_to: Cell::new(0),
             closing: Cell::new(false),
             outlook: Cell::new(Outlook { supply: Supply::Dry, refill_below: 0, give_at: 1 }),
@@ -237,6 +239,7 @@ impl Desk for Client {
         let (mut reserve, from) = (self.reserve.borrow_mut(), out.len());
         let count = count.min(reserve.len());
         out.extend(reserve.drain(..count));
+        self.last_collected.replace(out[from..].to_vec());
         self.judge(|judge, this| judge.collected(this, &out[from..]));
     }
 
@@ -244,13 +247,17 @@ impl Desk for Client {
         let (mut outbox, from) = (self.outbox.borrow_mut(), out.len());
         let count = count.min(outbox.len());
         out.extend(outbox.drain(..count).map(|(page, _)| page));
+        self.last_collected.replace(out[from..].to_vec());
         self.judge(|judge, this| judge.collected(this, &out[from..]));
     }
 
-    fn delivered(&self) {
-        let collected = self.returned.get() - self.outbox.borrow().len();
-        if self.delivered.replace(collected) != collected {
-            self.judge(|judge, this| judge.delivered(this));
+    fn delivered(&self, except: usize) {
+        let done = (self.returned.get() - self.outbox.borrow().len()).saturating_sub(except);
+        if self.delivered.get() < done {
+            self.delivered.set(done);
+            let last = self.last_collected.borrow();
+            let unconfirmed = &last[last.len().saturating_sub(except)..];
+            self.judge(|judge, this| judge.delivered(this, unconfirmed));
             self.news.raise();
         }
     }

@@ -34,11 +34,12 @@ impl Clerk {
     }
 
     /// Counts the collected pages under `figure`, and completes the flushes that waited for them.
-    fn book_collected(&self, figure: &Figure) {
+    fn book_collected(&self, figure: &Figure, except: usize) {
         let mut outbox = self.counter().outbox.borrow_mut();
-        if outbox.delivered < outbox.collected {
-            figure.add((outbox.collected - outbox.delivered) as usize);
-            outbox.delivered = outbox.collected;
+        let done = outbox.collected.saturating_sub(except as u64);
+        if outbox.delivered < done {
+            figure.add((done - outbox.delivered) as usize);
+            outbox.delivered = done;
             self.office.settle(self.server, &mut outbox);
         }
     }
@@ -109,11 +110,11 @@ impl Desk for Clerk {
         let mut pages = Vec::new();
         self.collect(count, &mut pages);
         self.stock(&pages);
-        self.book_collected(&self.office.shared.figures.reused);
+        self.book_collected(&self.office.shared.figures.reused, 0);
     }
 
-    fn delivered(&self) {
-        self.book_collected(&self.office.shared.figures.delivered);
+    fn delivered(&self, except: usize) {
+        self.book_collected(&self.office.shared.figures.delivered, except);
     }
 
     fn publish(&self, outlook: Outlook) {

@@ -20,6 +20,10 @@ const POP_MAX: usize = 256;
 /// A worker that has waited this long for one server asks all of them.
 const PATIENCE: Duration = Duration::from_millis(2);
 
+/// After this long without a page, hurried grabs are refused without waiting. A shorter hitch is
+/// better waited out: each refusal is a grab lost, and a waiting thread loses only one.
+const FAMINE: Duration = Duration::from_millis(100);
+
 /// A caller that allows longer than this has chosen to wait, and is never turned away early.
 const HURRIED: Duration = Duration::from_millis(20);
 
@@ -181,14 +185,14 @@ impl Shared {
         }
     }
 
-    /// Whether no page has come for longer than `deadline`, and a sibling is waiting already. If
+    /// Whether no page has come for a long time, and a sibling is waiting already. If
     /// all of them slept out their deadlines, call after call, the wake-ups alone would take the
     /// processors from the threads that could end the shortage.
     fn is_hopeless(&self, now: Instant, deadline: Duration) -> bool {
         let since = self.starved_since.load(Relaxed);
         deadline <= HURRIED
             && since != 0
-            && now - Instant(since) >= deadline
+            && now - Instant(since) >= FAMINE
             && self.waiting.load(Relaxed) > 0
     }
 
@@ -269,7 +273,9 @@ impl Wish<'_> {
             chosen += usize::from(ask);
             more |= self.set(server, if ask { pages.div_ceil(parts) } else { 0 });
         }
-        if more {
+        // While grabs are being refused, the links are trying already.
+        let heard = |shelf: &Shelf| now - Instant(shelf.refused_at.load(Relaxed)) < PATIENCE;
+        if more && !shared.shelves.iter().all(heard) {
             shared.bell.ring();
         }
         width >= choice

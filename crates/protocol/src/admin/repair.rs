@@ -54,6 +54,7 @@ async fn repair_from(remote: &Remote, seat: &mut Seat) -> Result<u64, Fault> {
     // The missing pages enter our ledger, and leave it in the ordinary way.
     for ids in left.missing.chunks(MOVES_MAX * layout.geometry.batch as usize) {
         while !seat.commit(remote, ids).await? {
+            seat.finish(remote).await?;
             remote.sleep(RENEWAL).await;
             seat.pace(remote).await?;
         }

@@ -31,11 +31,11 @@ pub trait Desk {
         let mut pages = Vec::new();
         self.collect(count, &mut pages);
         self.stock(&pages);
-        self.delivered();
+        self.delivered(0);
     }
 
-    /// Hears that every page collected so far is in the ring.
-    fn delivered(&self);
+    /// Hears that the pages collected so far are in the ring, but for the last `except`.
+    fn delivered(&self, except: usize);
 
     /// Hears what workers can expect.
     fn publish(&self, outlook: Outlook);

@@ -139,7 +139,14 @@ impl Planner {
         let lingered_at = tally.outbox_since + linger;
         // A waiting worker may be waiting for these very pages.
         let overdue = tally.flushing || low && tally.wanted > 0 || now >= lingered_at;
-        let must_give = tally.outbox >= give_at || tally.outbox > 0 && overdue;
+        // A bulk return is spread over half of its linger, unless the ring would miss it, so that
+        // it does not crowd out other clients' refills.
+        let is_bulk = (2 * give_at..ring.depth * batch / 32).contains(&tally.outbox) && !overdue;
+        let give_max = if is_bulk { give_at } else { MOVES_MAX * batch };
+        let pause = ((lingered_at - now) / 2).mul_f64(give_at as f64 / tally.outbox.max(1) as f64);
+        let next_give_at = if is_bulk { self.traded_at + pause } else { now };
+        let must_give =
+            tally.outbox >= give_at && now >= next_give_at || tally.outbox > 0 && overdue;
         let must_take = tally.reserve < refill_below.max(tally.wanted);
 
         let mut plan = Plan {
@@ -163,7 +170,7 @@ impl Planner {
             let outbox = tally.outbox - plan.reuse;
             let last_chance = !low && now + RENEWAL >= lingered_at;
             if must_give || last_chance || !self.geometry.is_short(outbox) {
-                plan.give = outbox.min(MOVES_MAX * batch);
+                plan.give = outbox.min(give_max);
             }
         }
         if plan.takes + plan.give > 0 {
@@ -173,6 +180,9 @@ impl Planner {
         let keep = tally.wanted + target + if low { target } else { batch.max(target / 4) };
         if tally.reserve > keep && now >= self.restocked_at + HASTE {
             plan.shed = tally.reserve - tally.wanted - target;
+        }
+        if is_bulk {
+            plan.review_at = next_give_at.max(now);
         }
         if tally.reserve > 0 && low {
             plan.review_at = plan.review_at.min(now + HASTE);

@@ -7,6 +7,7 @@ use futures_util::future::select;
 
 use super::refill::{Plan, Planner, RingView};
 use super::{DataPath, Desk, Outlook, Policy, Supply, Tally};
+use crate::layout::MOVES_MAX;
 use crate::ring::{Finding, Place, Sweeper};
 use crate::seat::Seat;
 use crate::timing::REACH;
@@ -20,6 +21,9 @@ const POLL_AHEAD: Duration = Duration::from_millis(32);
 
 /// Stragglers that a sweeper takes even if it needs fewer.
 const RESCUES: usize = 4;
+
+/// After a trade that took this long, the next is half the size.
+const CONGESTED: Duration = Duration::from_millis(100);
 
 /// The pause after a trade that moved nothing although it should have.
 const BACK_OFF: Duration = Duration::from_millis(1);
@@ -38,6 +42,11 @@ pub(super) struct Service<'a> {
     /// Whether our last tickets all named slots without a batch. The ring is then as good as dry.
     drew_blanks: bool,
     tidied_at: Instant,
+    /// The pages that were last collected from the outbox.
+    loaded: usize,
+    /// The most batches to move each way in one trade.
+    window: usize,
+    reuses: bool,
 }
 
 impl<'a> Service<'a> {
@@ -50,6 +59,9 @@ impl<'a> Service<'a> {
             poll: Duration::ZERO,
             drew_blanks: false,
             tidied_at: Instant(0),
+            loaded: usize::MAX,
+            window: MOVES_MAX / 8,
+            reuses: policy.reuse,
             remote,
             seat,
             desk,
@@ -64,7 +76,7 @@ impl<'a> Service<'a> {
         loop {
             self.hand_over();
             if self.seat.leaving.is_empty() {
-                self.desk.delivered();
+                self.desk.delivered(if self.seat.is_finished() { 0 } else { self.loaded });
             }
             let tally = self.desk.tally();
             if tally.closing {
@@ -86,7 +98,9 @@ impl<'a> Service<'a> {
     async fn step(&mut self, tally: Tally) -> Result<(), Fault> {
         let (remote, now) = (self.remote, self.remote.now());
         let ring = RingView { depth: remote.depth() as usize, clients: remote.clients.get() };
-        let plan = self.planner.plan(now, &tally, ring);
+        let mut plan = self.planner.plan(now, &tally, ring);
+        plan.takes = plan.takes.min(self.window);
+        plan.give = plan.give.min(self.window * remote.layout.geometry.batch as usize);
         if self.seat.leaving.is_empty() {
             self.load(&plan);
         }
@@ -112,13 +126,16 @@ impl<'a> Service<'a> {
         let Plan { refill_below, give_at, .. } = plan;
         self.desk.publish(Outlook { supply, refill_below, give_at });
 
+        let may_dawdle = remote.is_leisurely() && !tally.flushing && !self.reuses;
         if takes > 0 || !stragglers.is_empty() || !self.seat.leaving.is_empty() {
             // A commit also renews the lease.
-            self.trade(takes, stragglers).await?;
+            self.trade(takes, stragglers, may_dawdle).await?;
             self.seat.pace(remote).await
+        } else if !self.seat.is_finished() && !may_dawdle {
+            self.seat.finish(remote).await
         } else if remote.now() >= self.seat.renewal_at(remote) {
             self.seat.renew(remote).await
-        } else if self.tidied_at != self.seat.renewed_at {
+        } else if self.seat.is_finished() && self.tidied_at != self.seat.renewed_at {
             self.tidied_at = self.seat.renewed_at;
             self.seat.tidy(remote).await
         } else {
@@ -136,7 +153,10 @@ impl<'a> Service<'a> {
         if plan.reuse > 0 {
             self.desk.reuse(plan.reuse);
         }
-        self.desk.collect(plan.give, leaving);
+        if plan.give > 0 {
+            self.desk.collect(plan.give, leaving);
+            self.loaded = plan.give;
+        }
         if plan.shed > 0 {
             remote.took(Branch::ReserveShed);
             self.desk.unstock(plan.shed, leaving);
@@ -150,9 +170,18 @@ impl<'a> Service<'a> {
         }
     }
 
-    async fn trade(&mut self, takes: usize, stragglers: Vec<Place>) -> Result<(), Fault> {
-        let remote = self.remote;
+    async fn trade(
+        &mut self,
+        takes: usize,
+        stragglers: Vec<Place>,
+        may_dawdle: bool,
+    ) -> Result<(), Fault> {
+        let (remote, began) = (self.remote, self.remote.now());
+        self.seat.draws_ahead = true;
         let moved = self.seat.trade(remote, takes, stragglers).await?;
+        // If a whole fleet's large trades queue at a server, its renewals queue behind them.
+        let congested = remote.now() - began > CONGESTED;
+        self.window = if congested { self.window / 2 } else { self.window + 1 }.clamp(1, MOVES_MAX);
         self.drew_blanks = takes > 0 && self.seat.arrived.is_empty();
         if !self.seat.arrived.is_empty() {
             self.poll = Duration::ZERO;
@@ -160,7 +189,11 @@ impl<'a> Service<'a> {
         }
         // The commit has won, so workers need not wait for the last round trip.
         self.hand_over();
-        self.seat.finish(remote).await?;
+        if may_dawdle && moved {
+            self.seat.finish_later(remote).await?;
+        } else {
+            self.seat.finish(remote).await?;
+        }
         if !moved && (remote.depth() > 0 || !self.seat.leaving.is_empty()) {
             remote.sleep(BACK_OFF).await;
         }

@@ -3,8 +3,9 @@
 use keelring_verbs::{Batch, Bytes, Replies, Word};
 
 use super::Place;
-use super::ticket::Draw;
-use crate::layout::{Mark, Slot, SlotState, Stamp};
+use super::ticket::{Draw, Ticket, Tickets};
+use crate::layout::{Mark, Slot, SlotState};
+use crate::remote::Swap;
 use crate::{Branch, Fault, Remote};
 
 /// Round trips in which new tickets may be drawn.
@@ -57,6 +58,20 @@ impl Attempt {
         Attempt { expect: word, claim, patience: PATIENCE }
     }
 
+    fn take_at(remote: &Remote, ticket: Ticket, mark: Mark) -> Attempt {
+        let (slot, stamp) = remote.layout.locate(ticket.lane, ticket.number);
+        Attempt::take(Place { slot, word: Slot { state: SlotState::Full, stamp } }, mark)
+    }
+
+    fn give_at(remote: &Remote, ticket: Ticket, mark: Mark) -> Attempt {
+        let (slot, stamp) = remote.layout.locate(ticket.lane, ticket.number);
+        Attempt {
+            expect: Slot { state: SlotState::Empty, stamp: stamp.previous() },
+            claim: Place { slot, word: Slot { state: SlotState::Filling(mark), stamp } },
+            patience: 0,
+        }
+    }
+
     fn is_take(&self) -> bool {
         !self.claim.word.is_filling()
     }
@@ -102,27 +117,33 @@ impl Attempt {
 }
 
 impl Claims {
-    /// Claims what it can of `wish`, in two round trips if nobody is in the way.
-    pub async fn acquire(&mut self, remote: &Remote, mark: Mark, wish: Wish) -> Result<(), Fault> {
-        let mut attempts: Vec<Attempt> =
-            wish.stragglers.iter().map(|&place| Attempt::take(place, mark)).collect();
-        for trip in 0..TRIPS_MAX {
-            let mut batch = Batch::new();
-            let posted: Vec<_> = attempts.iter().map(|a| a.post(remote, &mut batch)).collect();
+    /// Claims what it can of `wish`. If nobody is in the way, that takes one round trip with
+    /// tickets at hand, and two without. The swaps that are `due` go along with the first.
+    pub async fn acquire(
+        &mut self,
+        remote: &Remote,
+        mark: Mark,
+        wish: Wish,
+        (at_hand, due): (&mut Tickets, &mut Vec<Swap>),
+    ) -> Result<(), Fault> {
+        let take = |ticket| Attempt::take_at(remote, ticket, mark);
+        let give = |ticket| Attempt::give_at(remote, ticket, mark);
+        let takes = at_hand.for_takes(wish.takes);
+        let gives = at_hand.for_gives(remote, if wish.short { 0 } else { wish.gives });
+        let mut lacking = (wish.takes - takes.len(), wish.gives - gives.len());
+        let stragglers = wish.stragglers.iter().map(|&place| Attempt::take(place, mark));
+        let mut attempts: Vec<Attempt> = stragglers
+            .chain(takes.into_iter().map(take))
+            .chain(gives.into_iter().map(give))
+            .collect();
 
-            // Step 1. Some success in each direction is enough: the caller comes back for more.
-            let (mut takes, mut gives) = (None, None);
-            if trip < DRAWS_MAX {
-                if self.taking.is_empty() && !attempts.iter().any(Attempt::is_take) {
-                    takes = Draw::from_head(remote, &mut batch, wish.takes);
-                }
-                if wish.gives > 0
-                    && self.filling.is_empty()
-                    && attempts.iter().all(Attempt::is_take)
-                {
-                    gives = Some(Draw::from_tail(remote, &mut batch, wish.gives, wish.short));
-                }
-            }
+        for trip in 1..=TRIPS_MAX {
+            let mut batch = Batch::new();
+            due.iter().for_each(|swap| swap.add_to(&mut batch));
+            let posted: Vec<_> = attempts.iter().map(|a| a.post(remote, &mut batch)).collect();
+            let takes = Draw::from_head(remote, &mut batch, lacking.0);
+            let gives =
+                (lacking.1 > 0).then(|| Draw::from_tail(remote, &mut batch, lacking.1, wish.short));
             if batch.is_empty() {
                 break;
             }
@@ -130,21 +151,23 @@ impl Claims {
             self.in_doubt = attempts.iter().map(|attempt| attempt.claim).collect();
             let replies = remote.post_and_look(batch).await?;
             self.in_doubt.clear();
+            due.clear();
 
             attempts = (attempts.into_iter().zip(posted))
                 .filter_map(|(attempt, posted)| self.judge(remote, mark, attempt, posted, &replies))
                 .collect();
-            for (slot, stamp) in places(remote, takes, &replies) {
-                let word = Slot { state: SlotState::Full, stamp };
-                attempts.push(Attempt::take(Place { slot, word }, mark));
-            }
-            for (slot, stamp) in places(remote, gives, &replies) {
-                attempts.push(Attempt {
-                    expect: Slot { state: SlotState::Empty, stamp: stamp.previous() },
-                    claim: Place { slot, word: Slot { state: SlotState::Filling(mark), stamp } },
-                    patience: 0,
-                });
-            }
+            attempts.extend(takes.iter().flat_map(|draw| draw.tickets(remote, &replies)).map(take));
+            attempts.extend(gives.iter().flat_map(|draw| draw.tickets(remote, &replies)).map(give));
+
+            // Some success in each direction is enough: the caller comes back for more.
+            let again = |is_take: bool, none_won: bool, count: usize| {
+                let none_left = attempts.iter().all(|attempt| attempt.is_take() != is_take);
+                if trip < DRAWS_MAX && none_won && none_left { count } else { 0 }
+            };
+            lacking = (
+                again(true, self.taking.is_empty(), wish.takes),
+                again(false, self.filling.is_empty(), wish.gives),
+            );
         }
         Ok(())
     }
@@ -175,15 +198,4 @@ impl Claims {
     pub fn moves(&self) -> impl Iterator<Item = Place> {
         self.taking.iter().map(|(place, _)| *place).chain(self.filling.iter().copied())
     }
-}
-
-/// The slots and laps that a draw's tickets name.
-fn places(
-    remote: &Remote,
-    draw: Option<Draw>,
-    replies: &Replies,
-) -> impl Iterator<Item = (u32, Stamp)> {
-    draw.into_iter().flat_map(move |draw| {
-        draw.tickets(remote, replies).map(move |ticket| remote.layout.locate(draw.lane, ticket))
-    })
 }

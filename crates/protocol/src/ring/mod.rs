@@ -10,6 +10,7 @@ mod ticket;
 
 pub(crate) use claim::{Claims, Wish};
 pub(crate) use sweep::{Finding, Sweeper};
+pub(crate) use ticket::Tickets;
 
 use crate::layout::{Layout, Slot};
 use crate::remote::Swap;

@@ -3,18 +3,61 @@
 //! Nothing is ever subtracted from a counter. A client that stops after a draw leaves a straggler
 //! or a hole, and the sweep deals with both.
 
-use std::ops::Range;
-
 use keelring_verbs::{Batch, Replies, Word};
 
+use crate::layout::MOVES_MAX;
 use crate::{Branch, Remote};
 
 /// A lane with fewer batches than this is drawn from by CAS, which cannot pass the tail.
 const DEEP: u64 = 16;
 
+/// A position in a lane.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Ticket {
+    pub lane: u32,
+    pub number: u64,
+}
+
+/// Tickets that were drawn along with one commit for the next, which then saves a round trip.
+#[derive(Default)]
+pub(crate) struct Tickets {
+    takes: Vec<Ticket>,
+    gives: Vec<Ticket>,
+}
+
+/// The draws that will top up [`Tickets`].
+pub(crate) struct Draws([Option<Draw>; 2]);
+
+impl Tickets {
+    /// Adds draws that leave enough tickets for another trade of about this size.
+    pub fn draw(&self, remote: &Remote, batch: &mut Batch, takes: usize, gives: usize) -> Draws {
+        let lacking = |used: usize, left: &[Ticket]| {
+            (used + usize::from(used > 1)).min(MOVES_MAX).saturating_sub(left.len())
+        };
+        let (takes, gives) = (lacking(takes, &self.takes), lacking(gives, &self.gives));
+        let gives = (gives > 0).then(|| Draw::from_tail(remote, batch, gives, false));
+        Draws([Draw::from_head(remote, batch, takes), gives])
+    }
+
+    pub fn keep(&mut self, remote: &Remote, Draws(draws): Draws, replies: &Replies) {
+        for (tickets, draw) in [&mut self.takes, &mut self.gives].into_iter().zip(draws) {
+            tickets.extend(draw.iter().flat_map(|draw| draw.tickets(remote, replies)));
+        }
+    }
+
+    pub(super) fn for_takes(&mut self, count: usize) -> Vec<Ticket> {
+        self.takes.drain(..count.min(self.takes.len())).collect()
+    }
+
+    pub(super) fn for_gives(&mut self, remote: &Remote, count: usize) -> Vec<Ticket> {
+        self.gives.retain(|ticket| ticket.number >= remote.lanes()[ticket.lane as usize].head);
+        self.gives.drain(..count.min(self.gives.len())).collect()
+    }
+}
+
 /// A draw that has been added to a batch.
 pub(super) struct Draw {
-    pub lane: u32,
+    lane: u32,
     count: u64,
     old: Word,
     kind: Kind,
@@ -73,11 +116,11 @@ impl Draw {
     }
 
     /// The tickets that are worth trying, given the counters that were read behind the draw.
-    pub fn tickets(&self, remote: &Remote, replies: &Replies) -> Range<u64> {
+    pub fn tickets(&self, remote: &Remote, replies: &Replies) -> impl Iterator<Item = Ticket> {
         let first = replies.word(self.old);
         let end = first.saturating_add(self.count);
         let seen = remote.lanes()[self.lane as usize];
-        match self.kind {
+        let numbers = match self.kind {
             Kind::HeadIfStill(head, _) if head != first => {
                 remote.took(Branch::HeadRaceLost);
                 0..0
@@ -93,6 +136,7 @@ impl Draw {
             Kind::Head | Kind::HeadIfStill(..) => first..end,
             // A batch behind the head would be a straggler from the start.
             Kind::Tail => first.max(seen.head)..end,
-        }
+        };
+        numbers.map(|number| Ticket { lane: self.lane, number })
     }
 }

@@ -10,14 +10,14 @@ mod vacate;
 
 use std::time::Duration;
 
-use keelring_verbs::Batch;
+use keelring_verbs::{Batch, Replies};
 
 pub(crate) use adopt::{adopt, clean};
 
 use crate::layout::{Mark, Nameplate, Root, SEAL, SEAL_CONDEMNED, SeatState};
 use crate::ledger::{Ledger, Spares, Staged, Used};
 use crate::remote::Swap;
-use crate::ring::{Claims, Place};
+use crate::ring::{Claims, Place, Tickets};
 use crate::timing::RENEWAL;
 use crate::{Branch, Fault, Instant, Remote, Unusable};
 
@@ -39,10 +39,13 @@ pub(crate) struct Seat {
     yielded_at: Instant,
     /// What the root should say about pages that no worker is using.
     pub has_spare: bool,
+    /// Whether more trades are likely to follow.
+    pub draws_ahead: bool,
 
     ledger: Ledger,
     spares: Spares,
     nameplate: Nameplate,
+    tickets: Tickets,
     claims: Claims,
     /// The record that a CAS in flight would commit, and how many pages of `leaving` it gives.
     staged: Option<(Staged, usize)>,
@@ -75,9 +78,11 @@ impl Seat {
             renewed_at: Instant(0),
             yielded_at: remote.now(),
             has_spare: false,
+            draws_ahead: false,
             ledger: Ledger::new(&remote.layout),
             spares: Spares::default(),
             nameplate: Nameplate::default(),
+            tickets: Tickets::default(),
             claims: Claims::default(),
             staged: None,
             finishes: Vec::new(),
@@ -128,10 +133,14 @@ impl Seat {
         remote.host.next_tick(self.renewed_at + RENEWAL / 3, RENEWAL)
     }
 
-    /// Renews the lease.
+    /// Renews the lease, and removes the marks that are due.
     pub async fn renew(&mut self, remote: &Remote) -> Result<(), Fault> {
         let renewed = Root { has_spare: self.has_spare, ..self.root.renewed() };
-        self.swing(remote, labelled("renew"), renewed).await
+        let mut batch = labelled("renew");
+        self.due.iter().for_each(|swap| swap.add_to(&mut batch));
+        self.swing(remote, batch, renewed).await?;
+        self.due.clear();
+        Ok(())
     }
 
     /// Keeps the lease, and the thread's other tasks, going. Long work calls this often.
@@ -147,8 +156,11 @@ impl Seat {
     }
 
     /// Posts `batch`, and behind it a CAS of the root that must win.
-    async fn swing(&mut self, remote: &Remote, batch: Batch, to: Root) -> Result<(), Fault> {
-        let Err(found) = self.try_swing(remote, batch, to).await? else { return Ok(()) };
+    async fn swing(&mut self, remote: &Remote, batch: Batch, to: Root) -> Result<Replies, Fault> {
+        let found = match self.try_swing(remote, batch, to).await? {
+            Ok(replies) => return Ok(replies),
+            Err(found) => found,
+        };
         let fault = self.explain_loss(remote, found).await?;
         if fault == Fault::Fenced {
             // The CAS was answered, so the WRITEs before it have ended and nothing of ours was
@@ -166,11 +178,12 @@ impl Seat {
         remote: &Remote,
         mut batch: Batch,
         to: Root,
-    ) -> Result<Result<(), Root>, Fault> {
+    ) -> Result<Result<Replies, Root>, Fault> {
         let found = batch.cas(remote.layout.root(self.index), self.root.word(), to.word());
         self.proposals.push(to);
         let (posted_at, challenge) = (remote.now(), remote.session.challenge());
-        let found = remote.post_and_look(batch).await?.word(found);
+        let replies = remote.post_and_look(batch).await?;
+        let found = replies.word(found);
         if found != self.root.word() {
             self.proposals.pop();
             return Ok(Err(Root::from_word(found)));
@@ -181,7 +194,7 @@ impl Seat {
             // The challenge is older than this renewal, so the session dies before the lease.
             remote.session.echo(challenge);
         }
-        Ok(Ok(()))
+        Ok(Ok(replies))
     }
 
     /// Books a word that one of our CASes has put in the root.

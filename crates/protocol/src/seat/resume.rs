@@ -22,7 +22,7 @@ impl Seat {
         loop {
             let fence = self.root.next_tenure(SeatState::Resuming);
             match self.try_swing(remote, labelled("resume.fence"), fence).await? {
-                Ok(()) => break,
+                Ok(_) => break,
                 // Only we write these words, so finding one means that a CAS in doubt won.
                 Err(found) if self.proposals.contains(&found) => {
                     if !found.state.is_leased() {
@@ -47,6 +47,6 @@ impl Seat {
 
         // This closes the earlier tenures: every move that they committed is finished.
         let live = Root { state: SeatState::Live, ..self.root.renewed() };
-        self.swing(remote, labelled("resume.close"), live).await
+        self.swing(remote, labelled("resume.close"), live).await.map(drop)
     }
 }

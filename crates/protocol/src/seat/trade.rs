@@ -8,13 +8,16 @@
 //! | 4. finish | TAKING to EMPTY                   | FILLING to FULL |
 //!
 //! Workers may have a taken page after step 3. A return is confirmed after step 4.
+//!
+//! While the ring is deep, one trade after another needs only two: step 1 goes along with the
+//! commit before, and step 4 with the next claim or renewal.
 
 use std::time::Duration;
 
 use keelring_verbs::Batch;
 
 use super::Seat;
-use crate::layout::{Nameplate, Root};
+use crate::layout::{MOVES_MAX, Nameplate, Root};
 use crate::ledger::{Staged, Used};
 use crate::ring::{Claims, Place, Wish};
 use crate::timing::BROKEN_COMMITS_FREE;
@@ -51,12 +54,11 @@ impl Seat {
     }
 
     async fn claim_and_commit(&mut self, remote: &Remote, wish: Wish) -> Result<bool, Fault> {
-        debug_assert!(self.due.is_empty(), "a record's moves are finished before the next commit");
         if self.has_set_aside_its_share(remote) {
             return Ok(false);
         }
         let mark = self.mark();
-        self.claims.acquire(remote, mark, wish).await?;
+        self.claims.acquire(remote, mark, wish, (&mut self.tickets, &mut self.due)).await?;
         while let Some(&place) = self.claims.unreadable.last() {
             // If the claim was still ours, nobody was writing the body, and it really is bad.
             if remote.swap_all(&[place.undo(&remote.layout)]).await? == 1 {
@@ -71,6 +73,7 @@ impl Seat {
     /// Step 3: commits the claims, and puts `found` in the ledger as if it had been taken. If no
     /// ledger space is free, it withdraws the claims and says so.
     pub async fn commit(&mut self, remote: &Remote, found: &[u32]) -> Result<bool, Fault> {
+        assert!(self.is_finished(), "a record's moves are finished before the next commit");
         let (layout, mark) = (&remote.layout, self.mark());
         let lens = batch_lens(self.leaving.len(), layout.geometry.batch as usize);
         let given = lens.clone().take(self.claims.filling.len()).sum();
@@ -110,7 +113,15 @@ impl Seat {
         let has_spare = self.has_spare || !took.is_empty();
         let root = Root { has_spare, newest: staged.newest, ..self.root.renewed() };
         self.staged = Some((staged, given));
-        self.swing(remote, batch, root).await?;
+        // A crash leaves these tickets unused: a few stragglers and holes. A seat that is being
+        // emptied would always leave some, so it draws none.
+        let (takes, gives) = (self.claims.taking.len(), self.claims.filling.len());
+        let draws = (self.draws_ahead && remote.is_leisurely())
+            .then(|| self.tickets.draw(remote, &mut batch, takes, gives));
+        let replies = self.swing(remote, batch, root).await?;
+        if let Some(draws) = draws {
+            self.tickets.keep(remote, draws, &replies);
+        }
         Ok(true)
     }
 
@@ -140,12 +151,27 @@ impl Seat {
 
     /// Step 4: removes the marks that are due. A crash here leaves the rest to our adopter.
     pub async fn finish(&mut self, remote: &Remote) -> Result<(), Fault> {
-        let now = remote.now();
-        self.due.extend(self.aside.extract_if(.., |(at, _)| *at <= now).map(|(_, swap)| swap));
-        self.due.extend(self.spares.surplus().into_iter().map(|at| at.release(&remote.layout)));
+        self.note_what_is_due(remote);
         remote.swap_all(&self.due).await?;
         self.due.clear();
         Ok(())
+    }
+
+    /// Leaves step 4 to the next trade or renewal, unless there is too much to carry along.
+    pub async fn finish_later(&mut self, remote: &Remote) -> Result<(), Fault> {
+        self.note_what_is_due(remote);
+        if self.due.len() > 4 * MOVES_MAX { self.finish(remote).await } else { Ok(()) }
+    }
+
+    /// Whether step 4 is done.
+    pub fn is_finished(&self) -> bool {
+        self.due.is_empty()
+    }
+
+    fn note_what_is_due(&mut self, remote: &Remote) {
+        let now = remote.now();
+        self.due.extend(self.aside.extract_if(.., |(at, _)| *at <= now).map(|(_, swap)| swap));
+        self.due.extend(self.spares.surplus().into_iter().map(|at| at.release(&remote.layout)));
     }
 
     /// What a seat does when it has nothing to move: shortens its ledger, and makes room for the

@@ -12,6 +12,7 @@ const RETRY: Duration = Duration::from_millis(5);
 impl Seat {
     /// Gives back every page in the ledger, in the ordinary way, and leaves the seat.
     pub async fn vacate(&mut self, remote: &Remote) -> Result<(), Fault> {
+        self.finish(remote).await?;
         self.give_all(remote).await?;
 
         // Every given slot is FULL. A crash from here on leaves only segments to be freed.
@@ -23,13 +24,13 @@ impl Seat {
         let clean = self.root.state == SeatState::Live && self.aside.is_empty();
         let state = if clean { SeatState::Vacant } else { SeatState::Resting };
         let left = Root { has_spare: false, ..self.root.next_tenure(state) };
-        self.swing(remote, labelled("vacate"), left).await
+        self.swing(remote, labelled("vacate"), left).await.map(drop)
     }
 
     async fn give_all(&mut self, remote: &Remote) -> Result<(), Fault> {
         self.leaving.clear();
         self.arrived.clear();
-        self.has_spare = true;
+        (self.has_spare, self.draws_ahead) = (true, false);
         let round = (MOVES_MAX + 1) * remote.layout.geometry.batch as usize;
         let mut buckets = 0..self.ledger.buckets();
         let quarantine = remote.layout.geometry.quarantine;

@@ -171,10 +171,11 @@ impl Judge {
         Ok(())
     }
 
-    /// Hears that the returns collected so far are confirmed.
-    pub fn delivered(&mut self, client: &Rc<Client>) -> Verdict {
+    /// Hears that the returns collected so far are confirmed, but for some.
+    pub fn delivered(&mut self, client: &Rc<Client>, except: &[u32]) -> Verdict {
         let is_late = |hand: &Hand| Rc::ptr_eq(&hand.client, client) && hand.is_leaving();
-        match self.pages.iter().position(|page| page.hands.iter().any(is_late)) {
+        let late = (0..).zip(&self.pages).filter(|(_, page)| page.hands.iter().any(is_late));
+        match late.map(|(id, _)| id).find(|id| !except.contains(id)) {
             Some(id) if self.is_timely() => {
                 let who = &client.process;
                 Err(("late_return", format!("{who} confirmed page {id}, which is not in the ring")))
