@@ -239,7 +239,6 @@ impl Desk for Client {
         let (mut reserve, from) = (self.reserve.borrow_mut(), out.len());
         let count = count.min(reserve.len());
         out.extend(reserve.drain(..count));
-        self.last_collected.replace(out[from..].to_vec());
         self.judge(|judge, this| judge.collected(this, &out[from..]));
     }
 

@@ -1,13 +1,19 @@
-//! A set of page ids that is cheap to change and is only ever read in order.
+//! A set of page ids that is cheap to change and is only ever read bucket by bucket.
 //!
 //! A seat takes and gives any one page by turns, so it holds the pages that it has moved an odd
-//! number of times. A move just appends to a bucket; pairs cancel when the bucket is next read.
+//! number of times. A move is just noted down; pairs cancel when their bucket is next read.
+
+/// Toggles are first noted for this many buckets together. The caches are cold whenever a client
+/// wakes, so appending to each of a thousand buckets would cost a miss for each page.
+const GROUP: usize = 32;
 
 /// The ids that were toggled an odd number of times.
 pub(crate) struct IdSet {
-    /// An id's bucket is `id >> shift`, and the rest fits in 16 bits.
+    /// An id's bucket is `id >> shift`, and its offset there fits in 16 bits.
     shift: u32,
     buckets: Vec<Vec<u16>>,
+    /// For each group of buckets, the toggles that are not in them yet.
+    noted: Vec<Vec<u32>>,
     /// A bit for each id of one bucket. All zero between calls.
     scratch: Vec<u64>,
 }
@@ -15,12 +21,14 @@ pub(crate) struct IdSet {
 impl IdSet {
     /// An empty set, for ids below `pages`.
     pub fn new(pages: u32) -> IdSet {
-        // About as many buckets as ids in each, up to 1,024: few enough to stay in the cache.
+        // About as many buckets as ids in each, up to 1,024 if the offsets allow.
         let bits = pages.next_power_of_two().ilog2();
         let shift = bits.div_ceil(2).max(bits.saturating_sub(10)).min(16);
+        let buckets = pages.div_ceil(1 << shift) as usize;
         IdSet {
             shift,
-            buckets: vec![Vec::new(); pages.div_ceil(1 << shift) as usize],
+            buckets: vec![Vec::new(); buckets],
+            noted: vec![Vec::new(); buckets.div_ceil(GROUP)],
             scratch: vec![0; (1usize << shift).div_ceil(64)],
         }
     }
@@ -36,55 +44,52 @@ impl IdSet {
 
     /// Adds those ids that are absent, and removes those that are present.
     pub fn toggle(&mut self, ids: &[u32]) {
-        let mask = (1 << self.shift) - 1;
         for &id in ids {
-            self.buckets[(id >> self.shift) as usize].push((id & mask) as u16);
+            self.noted[(id >> self.shift) as usize / GROUP].push(id);
         }
     }
 
     /// Replaces a bucket's contents.
     pub fn replace(&mut self, bucket: u32, offsets: Vec<u16>) {
+        self.sort_in(bucket);
         self.buckets[bucket as usize] = offsets;
     }
 
-    /// The offsets of a bucket's ids, in order.
+    /// The offsets of a bucket's ids, in no particular order.
     pub fn offsets(&mut self, bucket: u32) -> &[u16] {
-        let offsets = &mut self.buckets[bucket as usize];
-        if offsets.is_empty() {
-            return offsets;
+        self.sort_in(bucket);
+        let (offsets, odd) = (&mut self.buckets[bucket as usize], &mut self.scratch[..]);
+        for &offset in offsets.iter() {
+            odd[usize::from(offset / 64)] ^= 1 << (offset % 64);
         }
-        // A bit for each word of `scratch`, so that a sparse bucket costs only what it holds.
-        let mut touched = [0u64; 16];
-        for offset in offsets.drain(..).map(usize::from) {
-            self.scratch[offset / 64] ^= 1 << (offset % 64);
-            touched[offset / 4096] |= 1 << (offset / 64 % 64);
+        // Keep the first of each odd one. A branch here would be mispredicted half of the time.
+        let mut kept = 0;
+        for at in 0..offsets.len() {
+            let offset = offsets[at];
+            let word = &mut odd[usize::from(offset / 64)];
+            offsets[kept] = offset;
+            kept += (*word >> (offset % 64) & 1) as usize;
+            *word &= !(1 << (offset % 64));
         }
-        for (group, touched) in touched.into_iter().enumerate() {
-            for word in bits(touched).map(|bit| 64 * group + bit) {
-                let present = bits(std::mem::take(&mut self.scratch[word]));
-                offsets.extend(present.map(|bit| (64 * word + bit) as u16));
-            }
-        }
-        if offsets.capacity() > 4 * offsets.len() + 16 {
-            offsets.shrink_to(2 * offsets.len());
+        offsets.truncate(kept);
+        if offsets.capacity() > (4 * kept).min(kept + 1024) + 64 {
+            offsets.shrink_to(kept);
         }
         offsets
     }
 
-    /// Appends a bucket's ids to `out`, in order.
+    /// Appends a bucket's ids to `out`.
     pub fn list(&mut self, bucket: u32, out: &mut Vec<u32>) {
         let base = bucket << self.shift;
         out.extend(self.offsets(bucket).iter().map(|&offset| base | u32::from(offset)));
     }
-}
 
-/// The positions of a word's set bits.
-fn bits(mut word: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let bit = (word != 0).then(|| word.trailing_zeros() as usize);
-        word &= word.wrapping_sub(1);
-        bit
-    })
+    /// Moves the noted toggles of a bucket's group into their buckets.
+    fn sort_in(&mut self, bucket: u32) {
+        for id in std::mem::take(&mut self.noted[bucket as usize / GROUP]) {
+            self.buckets[(id >> self.shift) as usize].push((id & ((1 << self.shift) - 1)) as u16);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -108,6 +113,7 @@ mod tests {
                 }
                 let mut listed = Vec::new();
                 (0..set.buckets()).for_each(|bucket| set.list(bucket, &mut listed));
+                listed.sort_unstable();
                 assert!(listed.iter().eq(&model));
             }
         }

@@ -173,7 +173,11 @@ impl Judge {
 
     /// Hears that the returns collected so far are confirmed, but for some.
     pub fn delivered(&mut self, client: &Rc<Client>, except: &[u32]) -> Verdict {
-        let is_late = |hand: &Hand| Rc::ptr_eq(&hand.client, client) && hand.is_leaving();
+        // Pages of the reserve may be travelling with the excepted ones.
+        let is_due =
+            |hand: &Hand| except.is_empty() || hand.stage == Stage::Leaving { returned: true };
+        let is_late =
+            |hand: &Hand| Rc::ptr_eq(&hand.client, client) && hand.is_leaving() && is_due(hand);
         let late = (0..).zip(&self.pages).filter(|(_, page)| page.hands.iter().any(is_late));
         match late.map(|(id, _)| id).find(|id| !except.contains(id)) {
             Some(id) if self.is_timely() => {
