@@ -1,19 +1,13 @@
 //! A set of page ids that is cheap to change and is only ever read bucket by bucket.
 //!
 //! A seat takes and gives any one page by turns, so it holds the pages that it has moved an odd
-//! number of times. A move is just noted down; pairs cancel when their bucket is next read.
-
-/// Toggles are first noted for this many buckets together. The caches are cold whenever a client
-/// wakes, so appending to each of a thousand buckets would cost a miss for each page.
-const GROUP: usize = 32;
+//! number of times. A move just appends to a bucket; pairs cancel when the bucket is next read.
 
 /// The ids that were toggled an odd number of times.
 pub(crate) struct IdSet {
     /// An id's bucket is `id >> shift`, and its offset there fits in 16 bits.
     shift: u32,
     buckets: Vec<Vec<u16>>,
-    /// For each group of buckets, the toggles that are not in them yet.
-    noted: Vec<Vec<u32>>,
     /// A bit for each id of one bucket. All zero between calls.
     scratch: Vec<u64>,
 }
@@ -28,7 +22,6 @@ impl IdSet {
         IdSet {
             shift,
             buckets: vec![Vec::new(); buckets],
-            noted: vec![Vec::new(); buckets.div_ceil(GROUP)],
             scratch: vec![0; (1usize << shift).div_ceil(64)],
         }
     }
@@ -44,20 +37,19 @@ impl IdSet {
 
     /// Adds those ids that are absent, and removes those that are present.
     pub fn toggle(&mut self, ids: &[u32]) {
+        let mask = (1 << self.shift) - 1;
         for &id in ids {
-            self.noted[(id >> self.shift) as usize / GROUP].push(id);
+            self.buckets[(id >> self.shift) as usize].push((id & mask) as u16);
         }
     }
 
     /// Replaces a bucket's contents.
     pub fn replace(&mut self, bucket: u32, offsets: Vec<u16>) {
-        self.sort_in(bucket);
         self.buckets[bucket as usize] = offsets;
     }
 
     /// The offsets of a bucket's ids, in no particular order.
     pub fn offsets(&mut self, bucket: u32) -> &[u16] {
-        self.sort_in(bucket);
         let (offsets, odd) = (&mut self.buckets[bucket as usize], &mut self.scratch[..]);
         for &offset in offsets.iter() {
             odd[usize::from(offset / 64)] ^= 1 << (offset % 64);
@@ -72,8 +64,8 @@ impl IdSet {
             *word &= !(1 << (offset % 64));
         }
         offsets.truncate(kept);
-        if offsets.capacity() > (4 * kept).min(kept + 1024) + 64 {
-            offsets.shrink_to(kept);
+        if offsets.capacity() > (4 * kept).min(kept + 4096) + 16 {
+            offsets.shrink_to((2 * kept).min(kept + 1024));
         }
         offsets
     }
@@ -82,13 +74,6 @@ impl IdSet {
     pub fn list(&mut self, bucket: u32, out: &mut Vec<u32>) {
         let base = bucket << self.shift;
         out.extend(self.offsets(bucket).iter().map(|&offset| base | u32::from(offset)));
-    }
-
-    /// Moves the noted toggles of a bucket's group into their buckets.
-    fn sort_in(&mut self, bucket: u32) {
-        for id in std::mem::take(&mut self.noted[bucket as usize / GROUP]) {
-            self.buckets[(id >> self.shift) as usize].push((id & ((1 << self.shift) - 1)) as u16);
-        }
     }
 }
 
