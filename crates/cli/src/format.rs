@@ -37,6 +37,9 @@ pub struct Args {
     /// How long a dead client's seat rests before it is used again [default: 30]
     #[arg(long, value_name = "SECONDS")]
     quarantine_s: Option<u64>,
+    /// Shuffle the page ids, as long use would. Benchmarks need this; nothing else gains from it
+    #[arg(long, value_name = "SEED")]
+    shuffle: Option<u64>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -67,7 +70,8 @@ impl Args {
             ByteSize(offered),
             ByteSize(self.geometry(1).region_len())
         );
-        let format = Format { geometry: self.geometry(pages), shuffle: None, force: self.force };
+        let shuffle = self.shuffle.map(|seed| seed.wrapping_add(server as u64));
+        let format = Format { geometry: self.geometry(pages), shuffle, force: self.force };
         match admin::check_format(pool, server, &format) {
             Err(error @ Error::Unusable { reason: Unusable::InUse(_), .. }) => {
                 bail!("{error}, or destroy their pages with --force")
