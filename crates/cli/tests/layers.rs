@@ -11,6 +11,7 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("keelring", &["verbs", "rdma", "protocol"]),
     ("ffi", &["keelring"]),
     ("stream", &["keelring"]),
+    ("outsider", &["keelring"]),
     ("check", &[]),
     ("sim", &["verbs", "protocol", "check"]),
     ("bench", &["verbs", "protocol", "keelring", "check"]),

@@ -1,0 +1,315 @@
+//! Plays a script on a fleet, and gathers the record.
+
+use std::collections::HashSet;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use std::{fs, thread};
+
+use anyhow::{Result, ensure};
+use keelring::{Client, Options};
+use rustix::process::Signal;
+
+use crate::client::{self, Order};
+use crate::fleet::Fleet;
+use crate::record::{self, Fault, Harm, Kind, MS, NEVER, PROBE, Record, SECOND, Span, Time, now};
+use crate::script::{Act, Blow, Step};
+use crate::shape::{SERVERS, Size};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Victim {
+    Client(usize),
+    Warden(usize),
+    Node(usize),
+    Link(usize),
+}
+
+/// A blow that is still in force.
+struct Wound {
+    blow: Blow,
+    victim: Victim,
+    until: Time,
+    faults: std::ops::Range<usize>,
+}
+
+struct Director {
+    fleet: Fleet,
+    record: Record,
+    wounds: Vec<Wound>,
+    random: fastrand::Rng,
+    interrupted: Arc<AtomicBool>,
+}
+
+pub fn play(size: Size, acts: &[Act], seed: u64) -> Result<Record> {
+    let interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [signal_hook::consts::SIGINT, signal_hook::consts::SIGTERM] {
+        signal_hook::flag::register(signal, interrupted.clone())?;
+    }
+    let stalls = watch_for_stalls();
+    let run = Span { from: now(), to: NEVER };
+    let record = Record {
+        shape: size.shape(),
+        run,
+        calm: run,
+        plenty: vec![run],
+        stalls: vec![],
+        faults: vec![],
+        events: vec![],
+        census: vec![],
+        deaths: vec![],
+    };
+    let (fleet, random) = (Fleet::start(size)?, fastrand::Rng::with_seed(seed));
+    let mut director = Director { fleet, record, wounds: vec![], random, interrupted };
+    director.wait(8.0)?;
+    let from = now();
+    director.wait(2.0)?;
+    director.record.calm = Span { from, to: now() };
+    for act in acts {
+        for (step, seconds) in act.steps(&mut director.random) {
+            director.take(step)?;
+            director.wait(seconds)?;
+        }
+    }
+    director.take_census()?;
+    director.finish(stalls.try_iter().collect())
+}
+
+/// Idle threads that report each time they overslept, so that a stall of the whole machine is not
+/// taken for Keelring's.
+fn watch_for_stalls() -> mpsc::Receiver<Span> {
+    let (sender, receiver) = mpsc::channel();
+    for sender in vec![sender; 4] {
+        thread::spawn(move || {
+            let mut last = now();
+            loop {
+                thread::sleep(Duration::from_millis(5));
+                let from = std::mem::replace(&mut last, now());
+                if last - from > 50 * MS && sender.send(Span { from, to: last }).is_err() {
+                    return;
+                }
+            }
+        });
+    }
+    receiver
+}
+
+impl Director {
+    fn take(&mut self, step: Step) -> Result<()> {
+        match step {
+            Step::Tell(order) => {
+                println!("{:>8} {order:?}", self.record.at(now()));
+                let plenty = self.record.plenty.last_mut().expect("a run starts with plenty");
+                plenty.to = plenty.to.min(now());
+                if order == Order::Churn {
+                    self.record.plenty.push(Span { from: now() + 3 * SECOND, to: NEVER });
+                }
+                self.fleet.order_all(order)
+            }
+            Step::Strike(blow, seconds) => {
+                let victims = self.draw(blow);
+                let first = self.record.faults.len();
+                for &victim in &victims {
+                    let until = now() + (seconds * SECOND as f64) as Time;
+                    let from = self.record.faults.len();
+                    self.strike(blow, victim)?;
+                    let faults = from..self.record.faults.len();
+                    self.wounds.push(Wound { blow, victim, until, faults });
+                }
+                let harms: Vec<_> = self.record.faults[first..].iter().map(|f| f.harm).collect();
+                let (at, shown) = (self.record.at(now()), &harms[..harms.len().min(3)]);
+                println!("{at:>8} {blow:?} x{} for {seconds} s {shown:?}", victims.len());
+                Ok(())
+            }
+        }
+    }
+
+    /// Picks victims that are well. A client behind the proxy is never replaced during a cut.
+    fn draw(&mut self, blow: Blow) -> Vec<Victim> {
+        let clients = |from| (from..self.fleet.clients.len()).map(Victim::Client).collect();
+        let tenth = self.fleet.shape.clients.div_ceil(10);
+        let (mut victims, count): (Vec<_>, _) = match blow {
+            Blow::Pause => (clients(1), tenth),
+            Blow::Kill => (clients(self.fleet.proxied().end), tenth),
+            Blow::Farewell => (clients(self.fleet.proxied().end), 1),
+            Blow::Cut(_) => ((0..SERVERS).map(Victim::Link).collect(), 1),
+            Blow::KillWarden | Blow::PauseWarden => ((0..2).map(Victim::Warden).collect(), 1),
+            _ => ((0..SERVERS).map(Victim::Node).collect(), 1),
+        };
+        let wounded: HashSet<_> = self.wounds.iter().map(|wound| wound.victim).collect();
+        victims.retain(|victim| !wounded.contains(victim));
+        if blow == Blow::Farewell {
+            // A successor that started in an empty pool has no page to return.
+            let founders = self.fleet.clients.len();
+            victims.retain(|&victim| {
+                matches!(victim, Victim::Client(n) if usize::from(self.fleet.clients[n].id) < founders)
+            });
+        }
+        self.random.shuffle(&mut victims);
+        victims.truncate(count);
+        victims
+    }
+
+    fn strike(&mut self, blow: Blow, victim: Victim) -> Result<()> {
+        self.note_death(victim);
+        let (fleet, began) = (&mut self.fleet, now());
+        let pauses = matches!(blow, Blow::Pause | Blow::PauseWarden | Blow::PauseNode);
+        let signal = if pauses { Signal::STOP } else { Signal::KILL };
+        let harms = match (victim, blow) {
+            (Victim::Client(place), Blow::Farewell) => {
+                return fleet.order(fleet.clients[place].id, Order::Farewell);
+            }
+            (Victim::Client(place), _) => {
+                fleet.clients[place].process.signal(signal)?;
+                let client = fleet.clients[place].id;
+                vec![if pauses { Harm::Paused { client } } else { Harm::Killed { client } }]
+            }
+            (Victim::Warden(place), _) => {
+                fleet.wardens[place].signal(signal)?;
+                vec![Harm::Warden]
+            }
+            (Victim::Node(server), _) => {
+                fleet.nodes[server].signal(signal)?;
+                let wipes = matches!(blow, Blow::WipeNode | Blow::RestoreNode);
+                vec![if wipes { Harm::Wiped { server } } else { Harm::Outage { server } }]
+            }
+            (Victim::Link(server), _) => {
+                let Blow::Cut(cut) = blow else { unreachable!("only a cut strikes a link") };
+                fleet.proxies[server].set(Some(cut));
+                let behind = fleet.clients[fleet.proxied()].iter();
+                behind.map(|member| Harm::Cut { client: member.id, server }).collect()
+            }
+        };
+        self.record.faults.extend(harms.into_iter().map(|harm| Fault::new(harm, began)));
+        Ok(())
+    }
+
+    fn heal(&mut self, wound: Wound) -> Result<()> {
+        let (fleet, lifting) = (&mut self.fleet, now());
+        match (wound.victim, wound.blow) {
+            (Victim::Client(n), Blow::Pause) => fleet.clients[n].process.signal(Signal::CONT)?,
+            (Victim::Client(n), blow) => {
+                if blow == Blow::Farewell && !fleet.clients[n].process.has_ended() {
+                    return Ok(());
+                }
+                fleet.clients[n] = fleet.client(n)?;
+            }
+            (Victim::Warden(n), Blow::PauseWarden) => fleet.wardens[n].signal(Signal::CONT)?,
+            (Victim::Warden(n), _) => fleet.wardens[n] = fleet.warden()?,
+            (Victim::Link(n), _) => fleet.proxies[n].set(None),
+            (Victim::Node(n), Blow::PauseNode) => fleet.nodes[n].signal(Signal::CONT)?,
+            (Victim::Node(n), Blow::KillNode) => fleet.nodes[n] = fleet.node(n)?,
+            (Victim::Node(n), blow) => {
+                let (region, copy) = (fleet.region(n), fleet.region(n).with_extension("copy"));
+                if blow == Blow::RestoreNode {
+                    ensure!(Command::new("cp").args([&region, &copy]).status()?.success());
+                    fs::rename(copy, region)?;
+                } else {
+                    fs::remove_file(region)?;
+                }
+                fleet.nodes[n] = fleet.node(n)?;
+                fleet.format(n)?;
+            }
+        }
+        for fault in &mut self.record.faults[wound.faults] {
+            (fault.lifting, fault.ended) = (lifting, now());
+        }
+        Ok(())
+    }
+
+    fn wait(&mut self, seconds: f64) -> Result<()> {
+        let end = now() + (seconds * SECOND as f64) as Time;
+        while now() < end {
+            ensure!(!self.interrupted.load(Relaxed), "interrupted");
+            match self.wounds.iter().position(|wound| wound.until <= now()) {
+                Some(place) => {
+                    let wound = self.wounds.remove(place);
+                    self.heal(wound)?;
+                }
+                None => thread::sleep(Duration::from_millis(2)),
+            }
+        }
+        Ok(())
+    }
+
+    fn note_death(&mut self, victim: Victim) {
+        let process = match victim {
+            Victim::Client(place) => &mut self.fleet.clients[place].process,
+            Victim::Warden(place) => &mut self.fleet.wardens[place],
+            Victim::Node(server) => &mut self.fleet.nodes[server],
+            Victim::Link(_) => return,
+        };
+        if process.has_ended() {
+            self.record.deaths.push(format!("{victim:?} ended by itself"));
+        }
+    }
+
+    /// Has every client list what it holds, and drains the rest with a fresh client.
+    fn take_census(&mut self) -> Result<()> {
+        while !self.wounds.is_empty() {
+            self.wait(0.1)?;
+        }
+        self.take(Step::Tell(Order::Count))?;
+        self.record.run.to = now();
+        let shape = self.fleet.shape;
+        for place in 0..self.fleet.clients.len() {
+            let id = self.fleet.clients[place].id;
+            let [counted, held] =
+                ["counted", "held"].map(|kind| client::file(self.fleet.directory(), id, kind));
+            let threads = if id == PROBE { 1 } else { shape.threads as u64 };
+            while fs::metadata(&counted).map_or(0, |file| file.len()) < threads
+                && !self.fleet.clients[place].process.has_ended()
+            {
+                ensure!(now() < self.record.run.to + 60 * SECOND, "client {id} does not answer");
+                self.wait(0.02)?;
+            }
+            let bytes = fs::read(held).unwrap_or_default();
+            self.record
+                .census
+                .extend(bytes.chunks_exact(4).map(bytemuck::pod_read_unaligned::<u32>));
+        }
+        let client = Client::connect(&self.fleet.pool, Options::default())?;
+        let (mut pages, mut progress) = (vec![], now());
+        loop {
+            // Once the numbers add up, only a surplus is left to look for.
+            let is_short = self.record.census.len() + pages.len() < shape.total() as usize;
+            if client.grab_up_to(1 << 16, Duration::from_millis(20), &mut pages).is_ok() {
+                progress = now();
+            } else if now() - progress > if is_short { 12 * SECOND } else { 2 * SECOND } {
+                break;
+            } else {
+                self.wait(0.002)?;
+            }
+        }
+        println!("{:>8} drained {} pages", self.record.at(now()), pages.len());
+        self.record.census.extend(pages.iter().map(|page| shape.id(page)));
+        std::mem::forget((pages, client));
+        Ok(())
+    }
+
+    fn finish(mut self, mut stalls: Vec<Span>) -> Result<Record> {
+        (0..self.fleet.clients.len()).for_each(|place| self.note_death(Victim::Client(place)));
+        (0..self.fleet.wardens.len()).for_each(|place| self.note_death(Victim::Warden(place)));
+        (0..SERVERS).for_each(|server| self.note_death(Victim::Node(server)));
+        let Director { mut fleet, mut record, .. } = self;
+        fleet.clients.iter_mut().try_for_each(|member| member.process.signal(Signal::KILL))?;
+        fleet.clients.clear();
+        for id in 0..fleet.clients_started {
+            let path = client::file(fleet.directory(), id, "events");
+            if path.exists() {
+                record::read_events(&path, &mut record.events)?;
+            }
+        }
+        let farewells = record.of(Kind::Farewell);
+        let deaths = farewells.map(|e| Fault::new(Harm::Killed { client: e.client }, e.answered));
+        record.faults.extend(deaths.collect::<Vec<_>>());
+        stalls.sort_by_key(|stall| stall.from);
+        for stall in stalls {
+            match record.stalls.last_mut() {
+                Some(last) if stall.from <= last.to => last.to = last.to.max(stall.to),
+                _ => record.stalls.push(stall),
+            }
+        }
+        Ok(record)
+    }
+}

@@ -1,0 +1,61 @@
+//! A second check of Keelring's promises, by someone who read its documents and not its code.
+//!
+//! Real client processes record what they send and get back while clients, wardens, nodes and
+//! links fail. The record is then held against each promise. See journal/independent-check.md.
+
+mod client;
+mod director;
+mod fleet;
+mod judge;
+mod plant;
+mod proxy;
+mod record;
+mod script;
+mod shape;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+
+/// Checks Keelring's promises from the outside. It runs the `keelring` binary that lies beside it.
+#[derive(Parser)]
+struct Arguments {
+    /// How large a pool and fleet to run
+    #[arg(default_value = "small")]
+    size: shape::Size,
+    /// What to put them through
+    #[arg(long, value_delimiter = ',', default_value = "plenty,scarcity,famine")]
+    acts: Vec<script::Act>,
+    /// Picks the victims, and a storm's faults
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Also falsify the record once for each check, and fail unless the check notices (needs --acts brief)
+    #[arg(long)]
+    plant: bool,
+    /// Be this client of a run
+    #[arg(long, hide = true, requires = "pool")]
+    client: Option<u16>,
+    #[arg(long, hide = true)]
+    pool: Option<PathBuf>,
+}
+
+fn main() -> Result<ExitCode> {
+    let Arguments { size, acts, seed, plant, client, pool } = Arguments::parse();
+    if let (Some(id), Some(pool)) = (client, pool) {
+        client::run(size.shape(), pool.parent().context("no run's directory")?, &pool, id)?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let record = director::play(size, &acts, seed)?;
+    let verdict = judge::judge(&record);
+    let checks_work = !plant || plant::all_are_caught(&record, &verdict);
+    verdict.print(&record);
+    let (word, code) = match (verdict.violations.is_empty(), checks_work) {
+        (true, true) => ("PASS", ExitCode::SUCCESS),
+        (true, false) => ("FAIL: a planted violation was missed", ExitCode::FAILURE),
+        (false, _) => ("FAIL", ExitCode::FAILURE),
+    };
+    println!("{word} (seed {seed}, after {} s)", record.at(record::now()));
+    Ok(code)
+}

@@ -1,0 +1,75 @@
+//! Falsifies a real record in one way for each check, to show that the check can fail.
+
+use crate::judge::{VIOLATIONS, Verdict, judge};
+use crate::record::{Event, Harm, Kind, MS, PROBE, Record, SECOND};
+
+/// Whether every planted violation was found.
+pub fn all_are_caught(record: &Record, honest: &Verdict) -> bool {
+    let missed = VIOLATIONS.iter().filter(|violation| {
+        let mut forged = record.clone();
+        let is_planted = plant(violation, &mut forged).is_some();
+        let found = judge(&forged).count(violation).saturating_sub(honest.count(violation));
+        println!(
+            "planted {violation}: found {found}{}",
+            if is_planted { "" } else { " (no place)" }
+        );
+        found == 0
+    });
+    missed.count() == 0
+}
+
+fn plant(violation: &str, record: &mut Record) -> Option<()> {
+    let calm = record.calm;
+    let in_calm = |event: &&Event| (calm.from..calm.to).contains(&event.asked);
+    let grab = *record.of(Kind::Grab).find(in_calm)?;
+    let outage = record.faults.iter().find_map(|fault| match fault.harm {
+        Harm::Outage { server } => Some((server, fault.began + SECOND, fault.lifting)),
+        _ => None,
+    });
+    match violation {
+        "double_hold" => record.events.push(Event { client: u16::MAX, ..grab }),
+        "untold" => record.events.retain(|event| event.kind != Kind::Told),
+        "corrupt" => record.events.iter_mut().find(|event| event.kind == Kind::Read)?.value ^= 1,
+        "lost" => drop(record.census.pop()?),
+        "late_reclaim" => {
+            let kill = *record.faults.iter().rfind(|f| matches!(f.harm, Harm::Killed { .. }))?;
+            hide_grab(record, |grab| grab.asked > kill.began + 3 * SECOND)?;
+        }
+        "evicted" => record.faults.retain(|fault| !matches!(fault.harm, Harm::Paused { .. })),
+        "wrong_page" => record.events.push(Event { page: record.shape.total(), ..grab }),
+        "hung" => {
+            let slow =
+                Event::new(Kind::Slow, grab.client, record.run.from - SECOND, record.run.from);
+            record.events.push(Event { value: 101, ..slow });
+        }
+        "false_empty" => record.events.push(Event { kind: Kind::Empty, ..grab }),
+        "late_return" => {
+            let probe_grabs = record.of(Kind::Grab).filter(|grab| grab.client == PROBE);
+            let last = probe_grabs.map(|grab| grab.asked).max()?;
+            hide_grab(record, |grab| grab.asked == last)?;
+        }
+        "guessed" => {
+            let (server, _, to) = outage?;
+            let run = Event::new(Kind::Run, grab.client, to - 2 * MS, to - MS);
+            record.events.push(Event { servers: 1 << server, value: 1, ..run });
+        }
+        "not_serving" => {
+            let (_, from, to) = outage?;
+            let during = record.events.iter_mut().filter(|e| (from..to).contains(&e.asked));
+            for run in during.filter(|event| event.kind == Kind::Run) {
+                *run = Event { kind: Kind::Busy, value: 1, servers: 0, ..*run };
+            }
+        }
+        _ => record.events.push(Event { kind: Kind::Surprise, ..grab }),
+    }
+    Some(())
+}
+
+/// Makes it seem that one page never reached the probe.
+fn hide_grab(record: &mut Record, is_it: impl Fn(&Event) -> bool) -> Option<()> {
+    let grab = *record.of(Kind::Grab).find(|grab| grab.client == PROBE && is_it(grab))?;
+    record.events.retain(|event| {
+        (event.page, event.client) != (grab.page, PROBE) || event.lease != grab.lease
+    });
+    Some(())
+}

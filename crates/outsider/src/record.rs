@@ -1,0 +1,175 @@
+//! What clients sent and got back, and what was done to them meanwhile.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Result, anyhow};
+use bytemuck::{CheckedBitPattern, NoUninit};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::shape::Shape;
+
+/// Nanoseconds on the monotonic clock, which all processes of a machine share.
+pub type Time = i64;
+pub const MS: Time = 1_000_000;
+pub const SECOND: Time = 1000 * MS;
+pub const NEVER: Time = Time::MAX / 2;
+
+/// The client that asks for every free page whenever the others are idle.
+pub const PROBE: u16 = 0;
+
+pub fn now() -> Time {
+    let time = clock_gettime(ClockId::Monotonic);
+    time.tv_sec * SECOND + time.tv_nsec
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, NoUninit, CheckedBitPattern)]
+#[repr(u8)]
+pub enum Kind {
+    /// A run of grabs gave `value` pages, from the servers whose bits are in `servers`.
+    Run,
+    /// A grab was refused as empty.
+    Empty,
+    /// A grab was refused as busy; `value` is 1 if its run had got nothing.
+    Busy,
+    /// A grab overran its deadline by `value`, not counting time spent waiting for a core.
+    Slow,
+    /// A call answered that `lease` is lost.
+    Told,
+    /// A call failed in a way that no fault explains.
+    Surprise,
+    /// The client killed itself, right after a confirmed return.
+    Farewell,
+    /// The rest are about one followed `page`, held under `lease`. This is written after the grab.
+    Grab,
+    /// Written before the return.
+    Return,
+    Confirmed,
+    /// The page was filled with `value`.
+    Wrote,
+    WriteFailed,
+    /// The page was full of `value`, or of a mixture if that is zero.
+    Read,
+}
+
+/// One call, or one run of calls, which began at `asked` and had ended by `answered`.
+#[derive(Clone, Copy, Debug, NoUninit, CheckedBitPattern)]
+#[repr(C)]
+pub struct Event {
+    pub asked: Time,
+    pub answered: Time,
+    pub value: u32,
+    pub page: u32,
+    pub lease: u32,
+    pub client: u16,
+    pub servers: u8,
+    pub kind: Kind,
+}
+
+impl Event {
+    pub fn new(kind: Kind, client: u16, asked: Time, answered: Time) -> Event {
+        Event { asked, answered, value: 0, page: 0, lease: 0, client, servers: 0, kind }
+    }
+
+    pub fn server(&self) -> usize {
+        self.servers.trailing_zeros() as usize
+    }
+}
+
+/// Appends events with one `write`, so that they outlive a SIGKILL.
+pub fn append(mut file: &File, events: &mut Vec<Event>) {
+    file.write_all(bytemuck::cast_slice(events)).expect("the record's file system is full");
+    events.clear();
+}
+
+pub fn read_events(path: &Path, into: &mut Vec<Event>) -> Result<()> {
+    for bytes in std::fs::read(path)?.chunks_exact(size_of::<Event>()) {
+        let event = bytemuck::checked::try_pod_read_unaligned(bytes);
+        into.push(event.map_err(|error| anyhow!("{}: {error}", path.display()))?);
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Harm {
+    Killed {
+        client: u16,
+    },
+    Paused {
+        client: u16,
+    },
+    Cut {
+        client: u16,
+        server: usize,
+    },
+    Outage {
+        server: usize,
+    },
+    /// An outage after which the server had lost its memory, and was formatted again.
+    Wiped {
+        server: usize,
+    },
+    Warden,
+}
+
+/// A fault was in force from `began` to `lifting`, and wholly over by `ended`.
+#[derive(Clone, Copy, Debug)]
+pub struct Fault {
+    pub harm: Harm,
+    pub began: Time,
+    pub lifting: Time,
+    pub ended: Time,
+}
+
+impl Fault {
+    pub fn new(harm: Harm, began: Time) -> Fault {
+        Fault { harm, began, lifting: NEVER, ended: NEVER }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Span {
+    pub from: Time,
+    pub to: Time,
+}
+
+#[derive(Clone)]
+pub struct Record {
+    pub shape: Shape,
+    pub run: Span,
+    /// A stretch of full load, before the first fault.
+    pub calm: Span,
+    /// When the load left free pages on every server.
+    pub plenty: Vec<Span>,
+    /// When the harness's own idle threads could not run. In order, and apart.
+    pub stalls: Vec<Span>,
+    pub faults: Vec<Fault>,
+    pub events: Vec<Event>,
+    /// Every id that was held at the end, or that a fresh client then drained.
+    pub census: Vec<u32>,
+    /// Processes that ended though nobody ended them.
+    pub deaths: Vec<String>,
+}
+
+impl Record {
+    pub fn of(&self, kind: Kind) -> impl Iterator<Item = &Event> {
+        self.events.iter().filter(move |event| event.kind == kind)
+    }
+
+    /// For how much of this time the machine was stalled.
+    pub fn stalled(&self, from: Time, to: Time) -> Time {
+        let first = self.stalls.partition_point(|stall| stall.to <= from);
+        let within = self.stalls[first..].iter().take_while(|stall| stall.from < to);
+        within.map(|stall| stall.to.min(to) - stall.from.max(from)).sum()
+    }
+
+    /// Seconds into the run.
+    pub fn at(&self, time: Time) -> String {
+        if time >= NEVER { "never".into() } else { format!("{:.3}", seconds(time - self.run.from)) }
+    }
+}
+
+pub fn seconds(time: Time) -> f64 {
+    time as f64 / SECOND as f64
+}
