@@ -52,7 +52,6 @@ pub fn play(size: Size, acts: &[Act], seed: u64) -> Result<Record> {
         shape: size.shape(),
         run,
         calm: run,
-        plenty: vec![run],
         stalls: vec![],
         faults: vec![],
         events: vec![],
@@ -99,11 +98,6 @@ impl Director {
         match step {
             Step::Tell(order) => {
                 println!("{:>8} {order:?}", self.record.at(now()));
-                let plenty = self.record.plenty.last_mut().expect("a run starts with plenty");
-                plenty.to = plenty.to.min(now());
-                if order == Order::Churn {
-                    self.record.plenty.push(Span { from: now() + 3 * SECOND, to: NEVER });
-                }
                 self.fleet.order_all(order)
             }
             Step::Strike(blow, seconds) => {

@@ -140,8 +140,6 @@ pub struct Record {
     pub run: Span,
     /// A stretch of full load, before the first fault.
     pub calm: Span,
-    /// When the load left free pages on every server.
-    pub plenty: Vec<Span>,
     /// When the harness's own idle threads could not run. In order, and apart.
     pub stalls: Vec<Span>,
     pub faults: Vec<Fault>,

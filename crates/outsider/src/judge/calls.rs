@@ -1,12 +1,16 @@
 //! What can be judged from a call alone (promises 3 and 5).
 
-use super::Verdict;
-use crate::record::{Event, Fault, Harm, Kind, MS, Record, SECOND, Time};
+use std::collections::HashSet;
 
-pub fn check(record: &Record, verdict: &mut Verdict) {
+use super::holds::Hold;
+use super::{RECLAIM, Verdict};
+use crate::record::{Event, Harm, Kind, MS, Record, SECOND, Time};
+use crate::shape::SERVERS;
+
+pub fn check(record: &Record, holds: &[Hold], verdict: &mut Verdict) {
     verdict.tally("pages grabbed", record.of(Kind::Run).map(|run| run.value as usize).sum());
     check_deadlines(record, verdict);
-    check_outages(record, verdict);
+    check_outages(record, holds, verdict);
     for event in record.of(Kind::Surprise) {
         let (client, at) = (event.client, record.at(event.asked));
         verdict.flag("surprise", || format!("client {client} got an undocumented error at {at}"));
@@ -28,7 +32,7 @@ fn check_deadlines(record: &Record, verdict: &mut Verdict) {
     }
 }
 
-fn check_outages(record: &Record, verdict: &mut Verdict) {
+fn check_outages(record: &Record, holds: &[Hold], verdict: &mut Verdict) {
     let relevant = [Kind::Run, Kind::Busy, Kind::Empty, Kind::Read, Kind::Wrote];
     let mut calls: Vec<_> = record.events.iter().filter(|e| relevant.contains(&e.kind)).collect();
     calls.sort_unstable_by_key(|call| call.asked);
@@ -59,7 +63,9 @@ fn check_outages(record: &Record, verdict: &mut Verdict) {
                 refused += usize::from(call.kind == Kind::Busy && call.value == 1);
             }
         }
-        if refused > served && others_have_pages(record, fault) {
+        if refused > served
+            && [from, from + SECOND].iter().all(|&t| is_stocked(record, holds, only, t))
+        {
             verdict.flag("not_serving", || {
                 let at = record.at(from);
                 format!(
@@ -71,15 +77,23 @@ fn check_outages(record: &Record, verdict: &mut Verdict) {
     }
 }
 
-/// Whether the other servers were up and stocked at the start of an outage. Any fault but a warden's
-/// locks pages away for a while.
-fn others_have_pages(record: &Record, outage: &Fault) -> bool {
-    let (from, to) = (outage.began, outage.began + 2 * SECOND);
-    let is_other = |fault: &&Fault| match fault.harm {
-        Harm::Outage { .. } | Harm::Wiped { .. } => fault.began != from,
-        Harm::Cut { .. } => fault.began != from && matches!(outage.harm, Harm::Cut { .. }),
-        _ => false,
+/// Whether the servers within reach had more free pages than docs/operations.md says to leave for
+/// reserves and outboxes: a third of a second's traffic.
+fn is_stocked(record: &Record, holds: &[Hold], client: Option<u16>, time: Time) -> bool {
+    let shape = record.shape;
+    let mut is_up = [true; SERVERS];
+    for fault in record.faults.iter().filter(|f| f.began < time && time < f.ended + SECOND) {
+        match fault.harm {
+            Harm::Outage { server } | Harm::Wiped { server } => is_up[server] = false,
+            Harm::Cut { client: cut, server } if Some(cut) == client => is_up[server] = false,
+            _ => {}
+        }
+    }
+    let is_taken = |hold: &&Hold| {
+        let back = hold.freed + if hold.is_returned { 0 } else { RECLAIM };
+        is_up[shape.server(hold.page)] && hold.got < time && time < back
     };
-    record.plenty.iter().any(|plenty| plenty.from < from && to < plenty.to)
-        && !record.faults.iter().filter(is_other).any(|f| f.began < to && f.ended + SECOND > from)
+    let taken: HashSet<_> = holds.iter().filter(is_taken).map(|hold| hold.page).collect();
+    let pages = is_up.iter().filter(|&&is_up| is_up).count() * shape.pages as usize;
+    pages.saturating_sub(taken.len() << shape.follow_bits) as f64 > shape.pages_per_s / 3.0
 }

@@ -117,7 +117,7 @@ pub fn judge(record: &Record) -> Verdict {
     holds::check_overlaps(record, &holds, &mut leases, &mut verdict);
     leases.check(&mut verdict);
     gaps::check(record, &holds, &mut verdict);
-    calls::check(record, &mut verdict);
+    calls::check(record, &holds, &mut verdict);
     check_census(record, &mut verdict);
     verdict
 }
