@@ -341,7 +341,7 @@ impl<'a> Worker<'a> {
 }
 
 /// How long this thread has been runnable without a core, in all. Zero if the kernel does not say.
-fn time_queued() -> Time {
+pub fn time_queued() -> Time {
     let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
     text.split(' ').nth(1).and_then(|field| field.parse().ok()).unwrap_or(0)
 }

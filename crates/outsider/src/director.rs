@@ -13,7 +13,9 @@ use rustix::process::Signal;
 
 use crate::client::{self, Order};
 use crate::fleet::Fleet;
-use crate::record::{self, Fault, Harm, Kind, MS, NEVER, PROBE, Record, SECOND, Span, Time, now};
+use crate::record::{
+    self, Event, Fault, Harm, Kind, MS, NEVER, PROBE, Record, SECOND, Span, Time, now,
+};
 use crate::script::{Act, Blow, Step};
 use crate::shape::{SERVERS, Size};
 
@@ -124,6 +126,7 @@ impl Director {
         let tenth = self.fleet.shape.clients.div_ceil(10);
         let (mut victims, count): (Vec<_>, _) = match blow {
             Blow::Pause => (clients(1), tenth),
+            Blow::PauseAll => (clients(1), usize::MAX),
             Blow::Kill => (clients(self.fleet.proxied().end), tenth),
             Blow::Farewell => (clients(self.fleet.proxied().end), 1),
             Blow::Cut(_) => ((0..SERVERS).map(Victim::Link).collect(), 1),
@@ -147,7 +150,8 @@ impl Director {
     fn strike(&mut self, blow: Blow, victim: Victim) -> Result<()> {
         self.note_death(victim);
         let (fleet, began) = (&mut self.fleet, now());
-        let pauses = matches!(blow, Blow::Pause | Blow::PauseWarden | Blow::PauseNode);
+        let pauses =
+            matches!(blow, Blow::Pause | Blow::PauseAll | Blow::PauseWarden | Blow::PauseNode);
         let signal = if pauses { Signal::STOP } else { Signal::KILL };
         let harms = match (victim, blow) {
             (Victim::Client(place), Blow::Farewell) => {
@@ -181,7 +185,9 @@ impl Director {
     fn heal(&mut self, wound: Wound) -> Result<()> {
         let (fleet, lifting) = (&mut self.fleet, now());
         match (wound.victim, wound.blow) {
-            (Victim::Client(n), Blow::Pause) => fleet.clients[n].process.signal(Signal::CONT)?,
+            (Victim::Client(n), Blow::Pause | Blow::PauseAll) => {
+                fleet.clients[n].process.signal(Signal::CONT)?
+            }
             (Victim::Client(n), blow) => {
                 if blow == Blow::Farewell && !fleet.clients[n].process.has_ended() {
                     return Ok(());
@@ -263,6 +269,7 @@ impl Director {
                 .extend(bytes.chunks_exact(4).map(bytemuck::pod_read_unaligned::<u32>));
         }
         let client = Client::connect(&self.fleet.pool, Options::default())?;
+        self.ask_too_much(&client);
         let (mut pages, mut progress) = (vec![], now());
         loop {
             // Once the numbers add up, only a surplus is left to look for.
@@ -279,6 +286,18 @@ impl Director {
         self.record.census.extend(pages.iter().map(|page| shape.id(page)));
         std::mem::forget((pages, client));
         Ok(())
+    }
+
+    /// A grab that gathers many pages and is then refused must keep its deadline too.
+    fn ask_too_much(&mut self, client: &Client) {
+        let (count, deadline) = (self.fleet.shape.total() as usize / 2, 500 * MS);
+        let (queued, asked) = (client::time_queued(), now());
+        let _ = client.grab_exact(count, Duration::from_nanos(deadline as u64), &mut vec![]);
+        let slow = Event::new(Kind::Slow, self.fleet.clients_started, asked, now());
+        let overrun = slow.answered - asked - deadline - (client::time_queued() - queued);
+        if overrun > 100 * MS {
+            self.record.events.push(Event { value: (overrun / MS) as u32, ..slow });
+        }
     }
 
     fn finish(mut self, mut stalls: Vec<Span>) -> Result<Record> {

@@ -10,6 +10,8 @@ pub enum Blow {
     Kill,
     /// SIGSTOP for a tenth of the clients.
     Pause,
+    /// SIGSTOP for every client.
+    PauseAll,
     /// One client returns a page, confirmed, and kills itself.
     Farewell,
     /// Between one server and the clients behind the proxy.
@@ -110,6 +112,7 @@ impl Act {
                     }
                 }
                 steps.insert(random.usize(..26), (Strike(RestoreNode, 0.5), 0.0));
+                steps.insert(random.usize(..26), (Strike(PauseAll, 5.0), 0.0));
                 steps.extend([(Tell(Idle), 16.0), (Tell(Churn), 2.0)]);
                 steps
             }
