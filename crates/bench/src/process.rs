@@ -9,7 +9,8 @@ use std::sync::{Arc, LazyLock, mpsc};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{
-    Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal,
+    Pid, Signal, getpid, getppid, getpriority_process, kill_process,
+    set_parent_process_death_signal, setpriority_process,
 };
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tempfile::TempDir;
@@ -99,6 +100,15 @@ impl Drop for Process {
         self.kill();
         let _ = self.0.wait();
     }
+}
+
+/// How far the library's background threads go ahead of the workers.
+pub(crate) const LINK_PRIORITY: i32 = 10;
+
+/// Raises a thread's priority, if we may.
+pub(crate) fn promote(thread: Pid, by: i32) {
+    let thread = Some(thread);
+    _ = getpriority_process(thread).and_then(|nice| setpriority_process(thread, nice - by));
 }
 
 /// The kernel kills a child when the *thread* that started it ends, so one that never does starts all.

@@ -32,8 +32,10 @@ const OVERDUE: Duration = Duration::from_millis(500);
 /// A client counts the fleet at least once in this many looks.
 const CENSUS_LOOKS: u32 = 16;
 
-/// Adoptions that a warden runs at once, and that a client does, which has workers to serve.
-const ADOPTIONS_MAX: [usize; 2] = [8, 2];
+/// Adoptions that a warden runs at once. A client has workers to serve, and runs fewer unless too
+/// few others are left to share them.
+const ADOPTIONS_MAX: usize = 8;
+const ADOPTIONS_MIN: usize = 2;
 
 /// One client's watch over one server. It outlives sessions.
 #[derive(Default)]
@@ -82,10 +84,11 @@ impl Watcher {
                 jobs.push(Box::pin(clean(remote, rested)));
             }
 
+            let at_once = if seated { self.share_of(dead.len()) } else { ADOPTIONS_MAX };
             let period = if seated { WATCH } else { WATCH / 2 };
             let mut tick = remote.host.sleep_until(remote.host.next_tick(remote.now(), period));
             loop {
-                while jobs.len() < ADOPTIONS_MAX[usize::from(seated)] && !dead.is_empty() {
+                while jobs.len() < at_once && !dead.is_empty() {
                     let (seat, root) = dead.swap_remove(remote.pick(dead.len()));
                     jobs.push(Box::pin(adopt(remote, seat, root)));
                 }
@@ -96,6 +99,15 @@ impl Watcher {
                 }
             }
         }
+    }
+
+    /// How many of the dead seats a client adopts at once.
+    fn share_of(&self, dead: usize) -> usize {
+        if dead <= ADOPTIONS_MIN {
+            return ADOPTIONS_MIN;
+        }
+        let others = self.seats.iter().flatten().filter(|seat| seat.is_running()).count();
+        (dead / (others + 1)).clamp(ADOPTIONS_MIN, ADOPTIONS_MAX)
     }
 
     /// Reads the roots that need watching, and lists the seats among them that are not vacant.

@@ -14,6 +14,7 @@ use super::contents::Contents;
 use super::custody::Custody;
 use super::recorder::Notes;
 use super::{Allocator, Site};
+use crate::process::{LINK_PRIORITY, promote};
 
 const GRAB_PAGES: usize = 4096;
 const DEADLINE: Duration = Duration::from_millis(5);
@@ -26,6 +27,8 @@ const REPORT_S: f64 = 0.1;
 pub(super) fn probe<A: Allocator>(site: Site<'_, A>) -> Result<()> {
     let (agent, clock) = (site.agent, site.agent.clock());
     agent.await_start()?;
+    // This one thread must outeat the whole fleet, even when the cores are full.
+    promote(rustix::thread::gettid(), LINK_PRIORITY);
     let mut probes = agent.assignment.workload.probes.clone();
     probes.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     for probe in probes {

@@ -12,7 +12,8 @@ use redis::{Connection, Direction, ErrorKind, Pipeline, RedisResult, Value, from
 use rustix::time::{ClockId, clock_gettime};
 
 use super::client::{Front, Shelf};
-use super::{FREE, HOLDERS, Holder, LINK_PRIORITY, log, promote};
+use super::{FREE, HOLDERS, Holder, log};
+use crate::process::{LINK_PRIORITY, promote};
 
 /// The time between looks at an empty list.
 const POLL: Duration = Duration::from_millis(10);

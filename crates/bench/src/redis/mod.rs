@@ -26,19 +26,18 @@ use anyhow::{Context, Result, ensure};
 use keelring::Pool;
 use keelring::admin::Format;
 use redis::{Connection, RedisResult};
-use rustix::process::{Pid, getpriority_process, setpriority_process};
+use rustix::process::Pid;
 
 pub(crate) use client::Client;
 pub(crate) use warden::watch;
 
-use crate::Process;
+use crate::process::{Process, promote};
 
 const FREE: &str = "free";
 const HOLDERS: &str = "holders";
 
-/// How far the servers and the background threads go ahead of the workers: as far as Keelring's.
+/// How far the servers go ahead of the workers: as far as the memory nodes do.
 const SERVER_PRIORITY: i32 = 15;
-const LINK_PRIORITY: i32 = 10;
 
 const START_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -89,12 +88,6 @@ pub(crate) fn format(pool: &Pool, server: usize, format: &Format) -> RedisResult
     redis::cmd("FLUSHALL").exec(&mut connection)?;
     ids.chunks(256 * batch)
         .try_for_each(|ids| redis::Cmd::rpush(FREE, log::pack(ids, batch)).exec(&mut connection))
-}
-
-/// Raises a thread's priority, if we may.
-fn promote(thread: Pid, by: i32) {
-    let thread = Some(thread);
-    _ = getpriority_process(thread).and_then(|nice| setpriority_process(thread, nice - by));
 }
 
 fn connect(pool: &Pool, server: usize) -> RedisResult<Connection> {
