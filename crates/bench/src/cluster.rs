@@ -118,7 +118,7 @@ impl Cluster {
         command.args(self.spec.latency_us.map(|us| format!("--latency-us={us}")));
         command.args(self.spec.atomics_per_s.map(|rate| format!("--atomics-per-s={rate}")));
         command.args((!self.spec.keep_alive).then_some("--no-keep-alive"));
-        let mut node = Process::spawn(command)?;
+        let mut node = Process::spawn_server(command)?;
         let mut line = String::new();
         BufReader::new(node.child().stdout.as_mut().expect("it is piped")).read_line(&mut line)?;
         ensure!(

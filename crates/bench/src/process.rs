@@ -57,6 +57,14 @@ impl Process {
         Ok(Self(child))
     }
 
+    /// Starts a server, at the priority that a memory node takes for itself. Otherwise a restart
+    /// would wait behind all the workers, for many seconds if they fill the cores.
+    pub(crate) fn spawn_server(command: Command) -> Result<Self> {
+        let server = Self::spawn(command)?;
+        promote(Pid::from_child(&server.0), SERVER_PRIORITY);
+        Ok(server)
+    }
+
     /// The child, for its pipes.
     pub fn child(&mut self) -> &mut Child {
         &mut self.0
@@ -102,7 +110,8 @@ impl Drop for Process {
     }
 }
 
-/// How far the library's background threads go ahead of the workers.
+/// How far the memory nodes, and the library's background threads, go ahead of the workers.
+const SERVER_PRIORITY: i32 = 15;
 pub(crate) const LINK_PRIORITY: i32 = 10;
 
 /// Raises a thread's priority, if we may.

@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 use keelring_protocol::run_warden;
 use tokio::sync::oneshot;
 
-use crate::background::{Runtime, server};
+use crate::background::{Runtime, outrank_workers, server};
 use crate::stats::Activity;
 use crate::{Error, Options, Pool, Result, ServerStats, Stats};
 
@@ -31,6 +31,8 @@ impl Warden {
         let (stop, stopped) = oneshot::channel();
         let (started, start) = std::sync::mpsc::channel();
         let watch = move || {
+            // A starved adopter renews a seat just often enough to keep it from a faster one.
+            outrank_workers();
             let runtime = match Runtime::new() {
                 Ok(runtime) => runtime,
                 Err(error) => return drop(started.send(Err(error))),

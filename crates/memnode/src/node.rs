@@ -11,6 +11,7 @@ use futures_util::future::select;
 use keelring_verbs::handshake::{self, Hello, Purpose, Verdict};
 use keelring_verbs::keep_alive::{Lifeline, Roster, now};
 use keelring_verbs::{Challenge, Greeting, KEEP_ALIVE};
+use rustix::process::{getpriority_process, setpriority_process};
 use tokio::net::TcpStream;
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
@@ -55,6 +56,7 @@ impl Node {
         let (ready, is_ready) = std::sync::mpsc::channel();
         let (stop, stopped) = oneshot::channel();
         let thread = thread::Builder::new().name("memnode-door".into()).spawn(move || {
+            outrank_clients();
             LocalSet::new().block_on(&runtime, async {
                 match open() {
                     Ok((address, origin, serving)) => {
@@ -163,4 +165,13 @@ impl Reception {
         }
         Some(session)
     }
+}
+
+/// A NIC does not wait for a core, so this thread and the workers that it starts go ahead of
+/// others, where we are allowed to. The door must too: after an outage, a client that is let in
+/// seconds later than the others loses its lease to them.
+fn outrank_clients() {
+    const NICE: i32 = -15;
+    let thread = Some(rustix::thread::gettid());
+    _ = getpriority_process(thread).and_then(|nice| setpriority_process(thread, nice.min(NICE)));
 }

@@ -14,7 +14,6 @@ use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
 use rustix::io::Errno;
-use rustix::process::{getpriority_process, setpriority_process};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
 };
@@ -50,9 +49,6 @@ impl Worker {
         let (watched, agenda, scratch) = (Slab::new(), BinaryHeap::new(), vec![0; TURN_BYTES]);
         let state = Loop { index, machine, epoll, timer, alarm: 0, watched, agenda, scratch };
         let thread = thread::Builder::new().name(format!("memnode-{index}")).spawn(move || {
-            // A NIC does not wait for a core, so we go ahead of others where we are allowed to.
-            let thread = Some(rustix::thread::gettid());
-            _ = getpriority_process(thread).and_then(|nice| setpriority_process(thread, nice - 15));
             state.run(&arrivals).expect("epoll and timerfd accept valid arguments");
         })?;
         Ok(Self { bell, running: Some((sender, thread)) })

@@ -26,18 +26,14 @@ use anyhow::{Context, Result, ensure};
 use keelring::Pool;
 use keelring::admin::Format;
 use redis::{Connection, RedisResult};
-use rustix::process::Pid;
 
 pub(crate) use client::Client;
 pub(crate) use warden::watch;
 
-use crate::process::{Process, promote};
+use crate::Process;
 
 const FREE: &str = "free";
 const HOLDERS: &str = "holders";
-
-/// How far the servers go ahead of the workers: as far as the memory nodes do.
-const SERVER_PRIORITY: i32 = 15;
 
 const START_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -68,8 +64,7 @@ pub(crate) fn start(pool: &Pool, server: usize, dir: &Path) -> Result<Process> {
     std::fs::write(&config, settings.join("\n"))?;
     let mut command = Command::new("redis-server");
     command.arg(config).current_dir(dir).stdin(Stdio::null()).stdout(Stdio::null());
-    let (mut process, began) = (Process::spawn(command)?, Instant::now());
-    promote(Pid::from_child(process.child()), SERVER_PRIORITY);
+    let (mut process, began) = (Process::spawn_server(command)?, Instant::now());
     while let Err(error) = connect(pool, server) {
         let may_yet = process.exited().is_none() && began.elapsed() < START_PATIENCE;
         ensure!(may_yet, "redis-server {server} did not start: {error}");

@@ -18,5 +18,4 @@ mod one_head_counter;
 mod server_restarts;
 mod spoiled_books;
 mod stalled_claimer;
-mod storm;
 mod whole_fleet;

@@ -17,8 +17,7 @@ use futures_util::future::{Either, select};
 use keelring_protocol::Link;
 
 use clerk::Clerk;
-use host::outrank_workers;
-pub(crate) use host::{Runtime, server};
+pub(crate) use host::{Runtime, outrank_workers, server};
 use office::Office;
 
 use crate::handoff::Bell;

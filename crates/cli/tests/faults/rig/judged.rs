@@ -5,8 +5,6 @@ use std::path::Path;
 use keelring_bench::{Report, Workload};
 use keelring_check::{ClientId, Seen, Violation};
 
-use crate::commands::KEELRING;
-
 /// What any run can check.
 const ALWAYS: [Violation; 5] = [
     Violation::DoubleHold,
@@ -26,7 +24,8 @@ pub fn judge(name: &str, toml: &str, also: &[Violation]) -> Report {
 /// `also`. Its report and its history are kept, in case the test fails.
 #[track_caller]
 pub fn judge_workload(workload: &Workload, also: &[Violation]) -> Report {
-    let report = keelring_bench::run(KEELRING.as_ref(), workload, &mut |_| {}).unwrap();
+    let program = Path::new(env!("CARGO_BIN_EXE_keelring"));
+    let report = keelring_bench::run(program, workload, &mut |_| {}).unwrap();
     let file =
         Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("{}.history.json", workload.name));
     std::fs::write(&file, serde_json::to_vec(&report.history).unwrap()).unwrap();

@@ -1,9 +1,16 @@
 //! workloads/storm.toml: every kind of fault at once.
+//!
+//! It is a program of its own so that it runs alone. It fills two cores with threads that outrank
+//! any other test's.
+
+#[allow(dead_code)]
+#[path = "faults/rig/judged.rs"]
+mod judged;
 
 use keelring_bench::Workload;
 use keelring_check::Violation;
 
-use crate::rig::{judge_workload, struck};
+use judged::{judge_workload, struck};
 
 #[test]
 fn no_promise_is_broken_and_all_ten_are_checked() {
