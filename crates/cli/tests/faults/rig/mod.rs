@@ -14,7 +14,7 @@ use keelring_bench::workload::PoolSpec;
 use keelring_check::{PageId, terms};
 
 pub use books::Books;
-pub use judged::{judge, judge_workload, last_recovery, struck};
+pub use judged::{judge, last_recovery, struck};
 pub use puppet::{Order, Puppet, Refusal, Trap};
 pub use tap::{Moment, tap};
 
