@@ -45,8 +45,10 @@ impl Store {
             self.client.write_pages(&mut pages, bytes).map(|()| pages)
         };
         // A lost lease costs these bytes nothing. If it took earlier ones, their reader finds out.
+        // A server that lost its memory is unusable only until it has been formatted.
         let pages = self.persist(attempt, |error| {
-            matches!(error, keelring::Error::Busy(_) | keelring::Error::LeaseLost { .. })
+            use keelring::Error::{Busy, LeaseLost, Unusable};
+            matches!(error, Busy(_) | LeaseLost { .. } | Unusable { .. })
         })?;
         Ok(Extent { start, pages, checksum: crc32fast::hash(bytes) })
     }

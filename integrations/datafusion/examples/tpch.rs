@@ -166,9 +166,8 @@ fn digest(batches: &[RecordBatch], mut rows_left: usize) -> Result<u64> {
 
 /// The client's figures, once they show the pages that have been dropped.
 fn settled_stats(client: &Client) -> Stats {
-    // A lost lease fails one flush, and the query has reported that already.
-    let _ =
-        client.flush(Duration::from_secs(10)).or_else(|_| client.flush(Duration::from_secs(10)));
+    // Each server's lost lease fails one flush.
+    while let Err(keelring::Error::LeaseLost { .. }) = client.flush(Duration::from_secs(10)) {}
     client.stats()
 }
 
