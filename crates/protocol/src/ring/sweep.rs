@@ -40,8 +40,11 @@ pub(crate) enum Finding {
 /// One client's memory of its earlier sweeps.
 #[derive(Default)]
 pub(crate) struct Sweeper {
-    /// For each lane, the first ticket whose slot could hold a batch, now or later.
+    /// For each lane, the first ticket whose slot could hold a batch, now or later,
     floors: Vec<u64>,
+    /// but for these lanes' tickets. A dead client's claim would otherwise hold a floor down for a
+    /// whole quarantine, and every sweep would read up to a lap.
+    laggards: Vec<(u32, u64)>,
     /// The tails at some time, and those at least [`HOLE_AGE`] before that.
     recent: (Instant, Vec<Lane>),
     aged: Vec<Lane>,
@@ -68,8 +71,8 @@ struct Notes {
 }
 
 impl Sweeper {
-    /// Reads the slots between each lane's floor and its tail as last seen. `pace` runs between
-    /// the round trips of a long sweep.
+    /// Reads the laggards, and the slots between each lane's floor and its tail as last seen.
+    /// `pace` runs between the round trips of a long sweep.
     pub async fn sweep(
         &mut self,
         remote: &Remote,
@@ -109,7 +112,11 @@ impl Sweeper {
     /// The tickets to inspect, cut so that one READ fetches each stretch.
     fn stretches(&mut self, remote: &Remote, lanes: &[Lane]) -> Vec<(u32, Range<u64>)> {
         let len = u64::from(remote.layout.lane_len);
-        let mut stretches = Vec::new();
+        // Once a tail is a lap ahead, a later ticket names the same slot.
+        let counts =
+            |&(lane, ticket): &(u32, u64)| ticket >= lanes[lane as usize].tail.saturating_sub(len);
+        let laggards = self.laggards.drain(..).filter(counts);
+        let mut stretches: Vec<_> = laggards.map(|(lane, at)| (lane, at..at + 1)).collect();
         for (lane, (floor, seen)) in self.floors.iter_mut().zip(lanes).enumerate() {
             *floor = seen.tail.saturating_sub(len).max(*floor);
             let mut start = *floor;
@@ -124,20 +131,24 @@ impl Sweeper {
 
     fn inspect(&mut self, remote: &Remote, lane: u32, ticket: u64, word: Slot, notes: &mut Notes) {
         let (slot, stamp) = remote.layout.locate(lane, ticket);
-        let (place, lane) = (Place { slot, word }, lane as usize);
+        let (place, floor) = (Place { slot, word }, &mut self.floors[lane as usize]);
+        let aged = self.aged.get(lane as usize).is_some_and(|aged| ticket < aged.tail);
+        // Only a giver with a later ticket can fill a settled slot.
+        let settled = word.state == SlotState::Empty && !word.stamp.is_before(stamp);
+        let fits = aged && ticket == *floor && self.laggards.len() < NOTES_MAX;
+        let lags = !settled && (ticket < *floor || fits);
+        self.laggards.extend(lags.then_some((lane, ticket)));
+        *floor += u64::from(ticket == *floor && (settled || lags));
+
         match word.state {
-            // Only a giver with a later ticket can fill this slot now.
-            SlotState::Empty if !word.stamp.is_before(stamp) => {
-                self.floors[lane] += u64::from(self.floors[lane] == ticket);
-            }
+            SlotState::Empty if settled => {}
             SlotState::Empty => {
-                let aged = self.aged.get(lane).is_some_and(|aged| ticket < aged.tail);
                 if aged && notes.holes.len() < NOTES_MAX {
                     notes.holes.push(place.swap(&remote.layout, "sweep", Slot { stamp, ..word }));
                 }
             }
             SlotState::Full if self.spoiled.contains(&place) => notes.spoiled = true,
-            SlotState::Full if ticket >= remote.lanes()[lane].head => notes.ahead = true,
+            SlotState::Full if ticket >= remote.lanes()[lane as usize].head => notes.ahead = true,
             SlotState::Full if notes.full.len() < NOTES_MAX => notes.full.push(place),
             SlotState::Full => {}
             SlotState::Filling(_) | SlotState::Taking(_) => notes.marked.push(place),
