@@ -53,6 +53,10 @@ branches! {
     HeadPulledUp,
     /// A giver pulled a tail up to its head.
     TailPulledUp,
+    /// Tickets were drawn along with a commit, for the next.
+    DrewAhead,
+    /// A commit's marks were left to the next trade or renewal.
+    FinishPostponed,
     /// A taker passed a slot that was empty or claimed.
     TakerPassed,
     /// A taker found a batch from another lap in its slot.
@@ -61,6 +65,8 @@ branches! {
     GiverPassed,
     /// A sweep found a batch behind the head.
     StragglerFound,
+    /// A sweep's floor passed a slot that stays unsettled.
+    LaggardNoted,
     /// A sweep closed a slot whose giver never came.
     HoleClosed,
     /// A sweep undid the claim of a closed tenure.

@@ -137,7 +137,10 @@ impl Sweeper {
         let settled = word.state == SlotState::Empty && !word.stamp.is_before(stamp);
         let fits = aged && ticket == *floor && self.laggards.len() < NOTES_MAX;
         let lags = !settled && (ticket < *floor || fits);
-        self.laggards.extend(lags.then_some((lane, ticket)));
+        if lags {
+ remote.took(Branch::LaggardNoted);
+ self.laggards.push((lane, ticket));
+}
         *floor += u64::from(ticket == *floor && (settled || lags));
 
         match word.state {

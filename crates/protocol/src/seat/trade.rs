@@ -120,6 +120,7 @@ impl Seat {
             .then(|| self.tickets.draw(remote, &mut batch, takes, gives));
         let replies = self.swing(remote, batch, root).await?;
         if let Some(draws) = draws {
+            remote.took(Branch::DrewAhead);
             self.tickets.keep(remote, draws, &replies);
         }
         Ok(true)
@@ -160,7 +161,11 @@ impl Seat {
     /// Leaves step 4 to the next trade or renewal, unless there is too much to carry along.
     pub async fn finish_later(&mut self, remote: &Remote) -> Result<(), Fault> {
         self.note_what_is_due(remote);
-        if self.due.len() > 4 * MOVES_MAX { self.finish(remote).await } else { Ok(()) }
+        if self.due.len() > 4 * MOVES_MAX {
+ return self.finish(remote).await;
+}
+ remote.took(Branch::FinishPostponed);
+ Ok(())
     }
 
     /// Whether step 4 is done.

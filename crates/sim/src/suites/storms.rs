@@ -67,6 +67,8 @@ pub(super) fn scenario(seed: u64, dice: &Dice) -> Scenario {
         1..6 => (dice.within(20..=28), 1, 1),
         // Batches that are long enough to be short.
         6..20 => (dice.within(12..=64), dice.within(4..=8), dice.within(1..=2)),
+        // A ring so deep that tickets are drawn ahead, and marks removed later.
+        20..26 => (dice.within(56..=80), 2, dice.within(1..=2)),
         _ => (dice.within(1..=12), dice.within(1..=3), dice.within(1..=3)),
     };
     let seats = if dice.percent(4) { 24 } else { clients + dice.within(0..=4) };
