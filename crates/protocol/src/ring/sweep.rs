@@ -21,6 +21,9 @@ const HOLE_AGE: Duration = Duration::from_millis(250);
 /// The most holes that one sweep closes, and the most stragglers that it remembers.
 const NOTES_MAX: usize = 8 * MOVES_MAX;
 
+/// A batch that is ahead of its head is left to a ticket, unless this many blank ones come first.
+const BLANKS_MAX: u64 = 8;
+
 /// How long a look at the seats stands, if it found spare pages and if it found none.
 const CENSUS_AGE: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
 
@@ -138,11 +141,12 @@ impl Sweeper {
         let fits = aged && ticket == *floor && self.laggards.len() < NOTES_MAX;
         let lags = !settled && (ticket < *floor || fits);
         if lags {
- remote.took(Branch::LaggardNoted);
- self.laggards.push((lane, ticket));
-}
+            remote.took(Branch::LaggardNoted);
+            self.laggards.push((lane, ticket));
+        }
         *floor += u64::from(ticket == *floor && (settled || lags));
 
+        let head = remote.lanes()[lane as usize].head;
         match word.state {
             SlotState::Empty if settled => {}
             SlotState::Empty => {
@@ -151,7 +155,10 @@ impl Sweeper {
                 }
             }
             SlotState::Full if self.spoiled.contains(&place) => notes.spoiled = true,
-            SlotState::Full if ticket >= remote.lanes()[lane as usize].head => notes.ahead = true,
+            SlotState::Full if ticket >= head => {
+                let is_nearest = !std::mem::replace(&mut notes.ahead, true);
+                notes.full.extend((is_nearest && ticket - head >= BLANKS_MAX).then_some(place));
+            }
             SlotState::Full if notes.full.len() < NOTES_MAX => notes.full.push(place),
             SlotState::Full => {}
             SlotState::Filling(_) | SlotState::Taking(_) => notes.marked.push(place),

@@ -162,10 +162,10 @@ impl Seat {
     pub async fn finish_later(&mut self, remote: &Remote) -> Result<(), Fault> {
         self.note_what_is_due(remote);
         if self.due.len() > 4 * MOVES_MAX {
- return self.finish(remote).await;
-}
- remote.took(Branch::FinishPostponed);
- Ok(())
+            return self.finish(remote).await;
+        }
+        remote.took(Branch::FinishPostponed);
+        Ok(())
     }
 
     /// Whether step 4 is done.
