@@ -94,10 +94,11 @@ impl Blow {
             }
             Kind::CutRequests | Kind::CutReplies | Kind::CutBoth => {
                 let span = span + world.dice.up_to(RESEND);
-                if kind != Kind::CutReplies {
+                // What an earlier cut holds back is already due at its end, so it cannot be extended.
+                if kind != Kind::CutReplies && now >= victim.requests_cut.until() {
                     victim.requests_cut.begin(now, span);
                 }
-                if kind != Kind::CutRequests {
+                if kind != Kind::CutRequests && now >= victim.replies_cut.until() {
                     victim.replies_cut.begin(now, span);
                 }
                 extend(&victim.link_troubled_until, now + span);

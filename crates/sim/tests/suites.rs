@@ -6,8 +6,9 @@ use keelring_protocol::Policy;
 use keelring_protocol::layout::Geometry;
 use keelring_sim::{Load, Report, STEPS, Suite};
 
-/// The rare paths that take many faults in a row.
-const BY_ORDEAL: [&str; 3] = ["ShareUsedUp", "RoomMade", "HeadPulledUp"];
+/// The rare paths that a storm seldom reaches, and an ordeal must.
+const BY_ORDEAL: [&str; 5] =
+    ["HeadOvershot", "TailPulledUp", "ShareUsedUp", "RoomMade", "HeadPulledUp"];
 
 /// `scripts/mutants` looks for these words.
 fn passes(name: &str) -> Report {
@@ -38,6 +39,9 @@ fn crash_points_break_no_promise_in_any_step() {
     // The script's own faults strike some steps in every run, and the others must be struck too.
     for step in STEPS {
         assert!(report.steps_struck.contains_key(step), "the script never takes the step {step}");
+    }
+    for branch in ["DrewAhead", "FinishPostponed", "StragglerFound"] {
+        assert!(report.branches[branch] >= report.seeds / 2, "the script misses {branch}");
     }
     assert_eq!(report.faults["crash_point"], report.seeds);
 }

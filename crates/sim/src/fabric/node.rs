@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::time::Duration;
 
-use keelring_protocol::layout::{Geometry, Layout, PAGE_SIZE, Root, SEAL};
+use keelring_protocol::layout::{Geometry, Layout, PAGE_SIZE, Root, SEAL, Slot, SlotState};
 use keelring_verbs::{Greeting, Op, Verb};
 
 use crate::executor::Time;
@@ -73,6 +73,13 @@ impl Node {
     /// The page that an address lies in.
     pub fn page(&self, address: u64) -> Option<u32> {
         Some((address.checked_sub(self.layout.page(0))? / PAGE_SIZE as u64) as u32)
+    }
+
+    /// The state in which a verb would leave a slot, if it is a CAS on one.
+    pub fn slot_state(&self, verb: Verb) -> Option<SlotState> {
+        let Op::Cas { swap, .. } = verb.op else { return None };
+        let slots = self.layout.slot(0)..self.layout.owner(0);
+        slots.contains(&verb.address).then(|| Slot::from_word(swap).state)
     }
 
     /// Says what is wrong with a verb, if anything is.

@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::task::{Poll, Waker};
 
+use keelring_protocol::layout::SlotState;
 use keelring_verbs::{Batch, Challenge, InDoubt, Op, Replies, Verb};
 
 use super::connection::{Connection, timestamp};
@@ -81,6 +82,11 @@ impl Pipeline {
                 self.send(connection, &posted, flight, verbs);
             }
             self.answer(connection);
+        } else if posted.batch.labels().iter().any(|step| step.ends_with(".commit"))
+            && !world.scenario.keep_alive
+        {
+            // The client cannot tell that nothing was sent.
+            process.commit_broke();
         }
 
         poll_fn(move |context| match (posted.answer.get(), connection.ended_at.get()) {
@@ -182,7 +188,14 @@ impl Pipeline {
                 world.executor.sleep_until(free_at.get() - world.scenario.atomic_gap).await;
             }
         }
+        let mut filled = false;
         for sent in self.sent.borrow_mut().drain(..count) {
+            // The judge must see a batch in the ring, however briefly it is there.
+            match world.node.slot_state(sent.verb) {
+                Some(SlotState::Full) => filled = true,
+                Some(SlotState::Taking(_)) if std::mem::take(&mut filled) => audit(connection),
+                _ => {}
+            }
             sent.execute(connection, 0..len(sent.verb));
             sent.complete(connection);
         }

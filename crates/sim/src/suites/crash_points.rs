@@ -46,7 +46,7 @@ pub(super) fn count() -> u64 {
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let (place, variant) = (seed as usize / VARIANTS.len(), seed as usize % VARIANTS.len());
     let (kind, span, keep_alive) = VARIANTS[variant];
-    let scenario = Scenario { keep_alive, ..Scenario::calm(1, 6, 2, 1, 5) };
+    let scenario = Scenario { keep_alive, ..Scenario::calm(1, 52, 2, 1, 5) };
     World::run(scenario, traced, async move |world| {
         story::supervise(world);
         let stage = world.clone();
@@ -71,7 +71,7 @@ async fn script(world: &Rc<World>) {
     let [survivor, giver, taker] = [(); 3].map(|()| Client::start(world, Policy::PLAIN));
 
     // One client dies with a give that is committed and not finished.
-    aim(&giver, "give.commit", 4, Kind::Crash);
+    aim(&giver, "give.finish", 0, Kind::Crash);
     act(&giver, 4, 2);
     // Another loses its session with a claim in doubt, and dies with a second one not committed.
     at(620).await;
@@ -79,19 +79,24 @@ async fn script(world: &Rc<World>) {
     act(&taker, 1, 0);
     at(640).await;
     aim(&taker, "take.claim", 1, Kind::Crash);
-    // The third loses its session with a ticket drawn, and leaves a hole.
+    // The third trades while the ring is deep, with tickets drawn ahead.
+    for round in 0..3 {
+        at(1_000 + 20 * round).await;
+        act(&survivor, 2, 2);
+    }
+    // It loses its session with a ticket drawn, and leaves a hole.
     at(5_200).await;
     aim(&survivor, "give.draw", 1, Kind::Reset);
     act(&survivor, 2, 2);
     // It sweeps up all that the dead have left, and closes.
     at(5_400).await;
-    for _ in 0..4 {
-        act(&survivor, 6, 0);
-        world.sleep(PATIENCE).await;
+    for _ in 0..12 {
+        act(&survivor, 52, 0);
+        world.sleep(PATIENCE / 3).await;
     }
     survivor.close();
     // The quarantine ends.
-    at(9_300).await;
+    at(9_500).await;
 }
 
 /// Starts a worker that grabs some pages, writes one, and returns some.

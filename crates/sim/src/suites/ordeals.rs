@@ -43,6 +43,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             ordeal(scenario, traced, choke)
         }
         5 => ordeal(Scenario { clients: 5, wardens: 1, ..hostile(64, 4, 2, 8) }, traced, outage),
+        6 => ordeal(Scenario { clients: 0, ..hostile(32, 1, 1, 4) }, traced, stale_taker),
         // Storms on a pool whose ledgers span many records, and whose records many segments.
         _ => {
             let large = Scenario { clients: 3, appetite: 3_000, ..hostile(12_000, 64, 4, 8) };
@@ -107,10 +108,8 @@ fn expect_room(world: &World) {
 /// that those leave behind have filled the ring. The pages must still come back in the end, and
 /// not then idle in the reserves of clients that take the ring for well stocked.
 async fn choke(world: &Rc<World>) {
-    let (client, mut left) = (Client::start(world, Policy::PLAIN), world.scenario.geometry.pages);
-    while left > 0 {
-        left -= client.grab(left as usize, PATIENCE).await.map_or(0, |pages| pages.len() as u32);
-    }
+    let client = Client::start(world, Policy::PLAIN);
+    grab_all(&client).await;
     Blow { kind: Kind::Crash, span: ms(0) }.strike(&client.process);
     let stage = world.clone();
     world.spawn(async move {
@@ -123,6 +122,28 @@ async fn choke(world: &Rc<World>) {
     for _ in 0..3 {
         fleet::start_client(world);
     }
+}
+
+/// A taker sees a deep lane, and is paused before its FAA while another client drains that lane.
+/// Its tickets are beyond the tail, and what is given next must still be found.
+async fn stale_taker(world: &Rc<World>) {
+    let [slow, greedy] = [(); 2].map(|()| Client::start(world, Policy::PLAIN));
+    let pause = Blow { kind: Kind::Pause, span: ms(1_000) };
+    world.traps.arm(Trap::at_step("take.draw", 0, pause).only_for(&slow.process));
+    let waiter = slow.clone();
+    slow.process.spawn(async move { _ = waiter.grab(4, PATIENCE).await });
+    world.sleep(ms(100)).await;
+    let pages = grab_all(&greedy).await;
+    world.sleep(pause.span + PATIENCE).await;
+    greedy.give_back(&pages);
+}
+
+async fn grab_all(client: &Client) -> Vec<u32> {
+    let (count, mut pages) = (client.world().scenario.geometry.pages as usize, Vec::new());
+    while pages.len() < count {
+        pages.extend(client.grab(count - pages.len(), PATIENCE).await.unwrap_or_default());
+    }
+    pages
 }
 
 /// Many clients die at once, in a fleet that is larger than one client's watch. There is no warden.
