@@ -82,6 +82,18 @@ impl Node {
         slots.contains(&verb.address).then(|| Slot::from_word(swap).state)
     }
 
+    /// Whether an address lies in a body that nobody is filling, or a segment that nobody owns.
+    pub fn is_unclaimed(&self, address: u64) -> bool {
+        let layout = &self.layout;
+        let index = |first, second| ((address - first) / (second - first)) as u32;
+        if (layout.body(0)..layout.body(layout.slots())).contains(&address) {
+            let slot = index(layout.body(0), layout.body(1));
+            return !Slot::from_word(self.word(layout.slot(slot))).is_filling();
+        }
+        (layout.segment(0)..layout.segment(layout.segments)).contains(&address)
+            && self.word(layout.owner(index(layout.segment(0), layout.segment(1)))) == 0
+    }
+
     /// Says what is wrong with a verb, if anything is.
     pub fn check(&self, verb: Verb, formatting: bool) -> Result<(), &'static str> {
         let layout = &self.layout;

@@ -77,7 +77,15 @@ impl Judge {
     pub fn landed_late(&mut self, world: &World, verb: Verb, delay: Duration) -> Verdict {
         let overdue = !world.scenario.keep_alive && delay > world.scenario.quarantine_min();
         self.overdue |= overdue;
-        self.spoilable |= overdue && matches!(verb.op, Op::Write { .. });
+        let is_write = matches!(verb.op, Op::Write { .. });
+        self.spoilable |= overdue && is_write;
+        // Whether it then does harm is a matter of luck, which a run should not need.
+        if is_write && !overdue && self.is_timely() && world.node.is_unclaimed(verb.address) {
+            return Err((
+                "unsound",
+                format!("a WRITE, {delay:.3?} late, hit memory that was freed"),
+            ));
+        }
         Ok(())
     }
 

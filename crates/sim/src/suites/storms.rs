@@ -118,7 +118,10 @@ fn hunt(dice: &Dice, scenario: &mut Scenario, storm: &mut Storm) -> Option<Hunt>
     let fatal = dice.pick(&[Kind::Reset, Kind::Crash, Kind::Pause]);
     let (step, verbs, kind, span, times) = match dice.below(24) {
         // WRITEs that land just within the quarantine, and those that land beyond it.
-        0 => (commit, 0..=1, late, 1_500..=3_900, 4),
+        0 | 9 => {
+            scenario.geometry.quarantine = ms(8_000);
+            (commit, 0..=1, late, 3_000..=7_900, 4)
+        }
         1 | 2 => (commit, 0..=1, late, 4_000..=10_000, 4),
         // Adopters that stop at any point, one after another.
         3 => ("adopt.fence", 0..=25, fatal, 0..=1_500, 4),
@@ -132,7 +135,11 @@ fn hunt(dice: &Dice, scenario: &mut Scenario, storm: &mut Storm) -> Option<Hunt>
         // Writes to pages that dawdle while their pages change hands.
         6 => ("page.write", 0..=0, Kind::StallData, 0..=5_000, 30),
         // Givers that come back to a slot which a sweep has closed.
-        7 => ("give.claim", 0..=0, Kind::Pause, 300..=1_500, 30),
+        7 => {
+            scenario.geometry.pages = scenario.geometry.pages.min(4);
+            (scenario.appetite, scenario.beat, storm.kinds) = (1, ms(40), Vec::new());
+            ("give.claim", 0..=0, Kind::Pause, 600..=1_500, 30)
+        }
         // Cleaners that come back to a seat which has a new holder.
         8 if dice.percent(50) => {
             (storm.length, storm.kinds, scenario.wardens) = (ms(20_000), vec![Kind::Crash], 2);
