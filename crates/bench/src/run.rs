@@ -16,6 +16,8 @@ use crate::{Cluster, Report, Workload};
 const STUCK_S: f64 = 300.0;
 /// How long the drain goes on without finding a page: longer than any page may take to come back.
 const DRAIN_PATIENCE_S: f64 = LEASE + RECLAIM + 3.0;
+/// How long it then waits to hear Empty, without which `false_empty` may go unchecked.
+const EMPTY_PATIENCE_S: f64 = 3.0;
 
 /// How far a run has come.
 #[derive(Clone, Copy, Debug)]
@@ -137,9 +139,13 @@ pub(crate) fn drain(fleet: &mut Fleet, drainer: ClientId, progress: Watcher<'_>)
             count_at = now + 0.1 + 3.0 * (fleet.clock.now() - now);
             progress(Progress { phase: "draining", done: 1.0 - missing as f64 / at_first as f64 });
         }
-        let mut latest =
-            fleet.record.history.events.iter().rev().take_while(|event| event.client == drainer);
-        let is_dry = latest.any(|event| event.seen == Seen::Dry && event.span.to > progressed);
+        let has_seen = |seen| {
+            let events = fleet.record.history.events.iter().rev();
+            let mut latest = events.take_while(|event| event.client == drainer);
+            latest.any(|event| event.seen == seen && event.span.to > progressed)
+        };
+        let is_dry =
+            has_seen(Seen::Dry) && (has_seen(Seen::Empty) || now - progressed > EMPTY_PATIENCE_S);
         if (missing == 0 && is_dry) || now - progressed > DRAIN_PATIENCE_S {
             fleet.record.history.missing = Some(missing);
             return Ok(missing);
