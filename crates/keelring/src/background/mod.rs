@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, join_all, select};
 use keelring_protocol::Link;
 
 use clerk::Clerk;
@@ -22,6 +22,7 @@ use office::Office;
 
 use crate::handoff::Bell;
 use crate::shared::Shared;
+use crate::stats::Activity;
 use crate::{Busy, Error, Options, Result, clock};
 
 /// A closing client waits this long for a server that does not answer.
@@ -73,21 +74,26 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     _ = answering.await;
     office.answer();
 
-    let mut abandoned = Vec::new();
+    let closings = links.into_iter().zip(&shared.shelves).map(|(link, shelf)| async move {
+        matches!(select(link, pin!(patience(&shelf.activity))).await, Either::Left((Ok(()), _)))
+    });
+    let left = join_all(closings).await;
+    let abandoned: Vec<_> = (0..left.len())
+        .filter(|&server| !left[server] && office.counters[server].is_seated())
+        .collect();
+    if abandoned.is_empty() { Ok(()) } else { Err(Error::Busy(Busy::Unreachable(abandoned))) }
+}
+
+/// Ends when a closing client should give a server up.
+async fn patience(activity: &Activity) {
     let began = clock::now();
-    for (server, link) in links.into_iter().enumerate() {
-        let hopeless = async {
-            let silent = || shared.shelves[server].activity.problem.load().is_some();
-            while clock::now() < began + if silent() { CLOSE_SILENCE } else { CLOSE_MAX } {
-                tokio::time::sleep(CLOSE_SILENCE / 10).await;
-            }
-        };
-        let left = matches!(select(link, pin!(hopeless)).await, Either::Left((Ok(()), _)));
-        if !left && office.counters[server].is_seated() {
-            abandoned.push(server);
+    let mut answered = began;
+    while clock::now() < (answered + CLOSE_SILENCE).min(began + CLOSE_MAX) {
+        tokio::time::sleep(CLOSE_SILENCE / 10).await;
+        if activity.problem.load().is_none() {
+            answered = clock::now();
         }
     }
-    if abandoned.is_empty() { Ok(()) } else { Err(Error::Busy(Busy::Unreachable(abandoned))) }
 }
 
 /// Tells waiting workers that the thread has ended, however it did.

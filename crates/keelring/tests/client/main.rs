@@ -1,9 +1,11 @@
 //! The library's public calls, against real memory nodes.
 
+mod hiccup;
 mod rig;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use keelring::admin::Geometry;
@@ -114,6 +116,16 @@ fn closing_takes_back_pages_that_are_still_held() {
     drop(stale);
     client.flush(PATIENCE).unwrap();
     assert_eq!(rig.audit(0).held, pages.len() as u64);
+}
+
+#[test]
+fn a_long_close_outlasts_a_broken_session() {
+    let rig = Rig::new(1, small(100));
+    let options = Options { intercept: Some(Arc::new(hiccup::intercept)), ..Options::default() };
+    let client = Client::connect(&rig.pool, options).unwrap();
+    let _held = client.grab_within(PATIENCE).unwrap();
+    client.close().unwrap();
+    rig.assert_all_free();
 }
 
 #[test]
