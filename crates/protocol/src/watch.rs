@@ -4,6 +4,7 @@
 //! one of them has a running client, which watches those after it in turn. When none has, or one
 //! misses a renewal, it looks at every seat until all is well again. A warden always does.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
@@ -36,6 +37,10 @@ const CENSUS_LOOKS: u32 = 16;
 /// few others are left to share them.
 const ADOPTIONS_MAX: usize = 8;
 const ADOPTIONS_MIN: usize = 2;
+
+/// After losing this many races for dead seats, a watcher waits for its next look. Otherwise each
+/// of a thousand watchers would try each of a thousand seats.
+const RACES_MAX: usize = 4;
 
 /// One client's watch over one server. It outlives sessions.
 #[derive(Default)]
@@ -73,6 +78,7 @@ impl Watcher {
             let seats = vec![None; remote.layout.geometry.seats as usize];
             *self = Watcher { epoch: remote.layout.epoch, seats, ..Watcher::default() };
         }
+        let races_lost = &Cell::new(0);
         let mut jobs = FuturesUnordered::<Pending<Result<(), Fault>>>::new();
         loop {
             let seen = alongside(&mut jobs, self.look(remote)).await?;
@@ -85,12 +91,20 @@ impl Watcher {
             }
 
             let at_once = if seated { self.share_of(dead.len()) } else { ADOPTIONS_MAX };
+            let lost_before = races_lost.get();
             let period = if seated { WATCH } else { WATCH / 2 };
             let mut tick = remote.host.sleep_until(remote.host.next_tick(remote.now(), period));
             loop {
+                if races_lost.get() - lost_before >= RACES_MAX {
+                    dead.clear();
+                }
                 while jobs.len() < at_once && !dead.is_empty() {
                     let (seat, root) = dead.swap_remove(remote.pick(dead.len()));
-                    jobs.push(Box::pin(adopt(remote, seat, root)));
+                    jobs.push(Box::pin(async move {
+                        let won = adopt(remote, seat, root).await?;
+                        races_lost.update(|lost| lost + usize::from(!won));
+                        Ok(())
+                    }));
                 }
                 match select(&mut tick, jobs.next()).await {
                     Either::Left(_) => break,
@@ -149,8 +163,11 @@ impl Watcher {
         if wide {
             remote.clients.set(1 + sightings().filter(|s| s.root.state == SeatState::Live).count());
         }
-        let mut near = (0..neighbours).filter_map(|i| self.seats[((next + i) % count) as usize]);
-        self.calm = near.any(|s| s.is_running()) && !sightings().any(|s| s.is_overdue());
+        // Only trouble nearby raises the alarm, but it lasts until there is none anywhere.
+        let near = || (0..neighbours).filter_map(|i| self.seats[((next + i) % count) as usize]);
+        self.calm = near().any(|s| s.is_running())
+            && !near().any(|s| s.is_overdue())
+            && (self.calm || !sightings().any(|s| s.is_overdue()));
         Ok(seen)
     }
 

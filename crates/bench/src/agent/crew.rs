@@ -18,6 +18,8 @@ pub(super) fn work<A: Allocator>(site: Site<'_, A>, number: u32) -> Result<()> {
     let deck = workload.load.deck(workload.seed);
     let filled = Barrier::new(workload.clients.threads as usize);
     let live = |thread| {
+        // On Linux this is the calling thread's alone, and lowering it needs no right.
+        _ = rustix::process::nice(workload.clients.nice().into());
         let mut worker = Worker::new(site, &deck, number, thread);
         if !agent.assignment.replaces {
             worker.fill().unwrap_or_else(|error| agent.fail(&error));

@@ -125,6 +125,8 @@ pub struct Clients {
     pub reuse: Option<bool>,
     /// A grab's deadline.
     pub deadline_ms: Option<f64>,
+    /// How far the workers lower their own priority; see [`Clients::nice`].
+    pub nice: Option<u8>,
 }
 
 impl Default for Clients {
@@ -137,11 +139,18 @@ impl Default for Clients {
             linger_ms: None,
             reuse: None,
             deadline_ms: None,
+            nice: None,
         }
     }
 }
 
 impl Clients {
+    /// The workers' nice value. A fleet's workers would never share cores with another machine's
+    /// background thread, or with a NIC. So when thousands share one machine, they give way.
+    pub fn nice(&self) -> u8 {
+        self.nice.unwrap_or(if self.count * self.threads >= 1000 { 19 } else { 0 })
+    }
+
     /// What each connects with.
     pub fn options(&self) -> Options {
         let or_ms =
@@ -159,6 +168,7 @@ impl Clients {
     pub(super) fn validate(&self) -> Result<()> {
         within("clients.count", self.count, 1.0, 8000.0)?;
         within("clients.threads", self.threads, 1.0, 1024.0)?;
+        within("clients.nice", self.nice(), 0.0, 19.0)?;
         within("clients.reserve_ms", self.reserve_ms.unwrap_or(0.0), 0.0, 60e3)?;
         within("clients.linger_ms", self.linger_ms.unwrap_or(0.0), 0.0, 60e3)?;
         within("clients.deadline_ms", self.deadline_ms.unwrap_or(0.0), 0.0, 60e3)?;

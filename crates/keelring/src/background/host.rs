@@ -35,7 +35,7 @@ impl Runtime {
 /// Leases and refills should not wait behind workers that fill every core.
 pub(crate) fn outrank_workers() {
     let thread = Some(rustix::thread::gettid());
-    _ = getpriority_process(thread).and_then(|nice| setpriority_process(thread, nice - 10));
+    _ = getpriority_process(thread).and_then(|nice| setpriority_process(thread, nice - 5));
 }
 
 /// One server of a pool, for the protocol. Call this inside a [`Runtime`].

@@ -22,7 +22,7 @@ const PATIENCE: Duration = Duration::from_millis(2);
 
 /// After this long without a page, hurried grabs are refused without waiting. A shorter hitch is
 /// better waited out: each refusal is a grab lost, and a waiting thread loses only one.
-const FAMINE: Duration = Duration::from_millis(100);
+const FAMINE: Duration = Duration::from_millis(50);
 
 /// A caller that allows longer than this has chosen to wait, and is never turned away early.
 const HURRIED: Duration = Duration::from_millis(20);

@@ -10,22 +10,22 @@ use crate::ring::Place;
 use crate::{Branch, Event, Fault, Remote};
 
 /// Adopts a seat whose root has stood still at `root` for its whole lease, and gives its pages
-/// back. Losing the seat to another adopter is not an error.
-pub(crate) async fn adopt(remote: &Remote, index: u16, root: Root) -> Result<(), Fault> {
+/// back. Says whether it did, or lost the seat to another adopter.
+pub(crate) async fn adopt(remote: &Remote, index: u16, root: Root) -> Result<bool, Fault> {
     // Adopt 1, the fence: the old holder can commit nothing more. A crash from here on leaves a
     // root that stands still, and is adopted again after a short lease.
     let mut seat = Seat::seen(remote, index, root);
     let fence = root.next_tenure(SeatState::Settling);
     if seat.try_swing(remote, labelled("adopt.fence"), fence).await?.is_err() {
         remote.took(Branch::AdoptionRaceLost);
-        return Ok(());
+        return Ok(false);
     }
     match seat.settle_and_vacate(remote).await {
         Err(Fault::Fenced) => {
             remote.took(Branch::AdopterSuperseded);
-            Ok(())
+            Ok(false)
         }
-        outcome => outcome,
+        outcome => outcome.map(|()| true),
     }
 }
 
