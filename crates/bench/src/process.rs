@@ -111,8 +111,8 @@ impl Drop for Process {
 }
 
 /// How far the memory nodes, and the library's background threads, go ahead of the workers.
-const SERVER_PRIORITY: i32 = 15;
-pub(crate) const LINK_PRIORITY: i32 = 10;
+const SERVER_PRIORITY: i32 = 20;
+pub(crate) const LINK_PRIORITY: i32 = 5;
 
 /// Raises a thread's priority, if we may.
 pub(crate) fn promote(thread: Pid, by: i32) {

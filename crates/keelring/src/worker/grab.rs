@@ -173,14 +173,14 @@ impl Shared {
             }
             let is_widest = wish.ask(now, most - got, now - began);
             // Finding every server empty ends the wait, if it was found during this very call.
-            let expired = now >= began + deadline;
+            let expired = now + time_to_put_back(got) >= began + deadline;
             let empty_since = self.empty_since(now);
             if expired || empty_since.is_some_and(|since| since >= began) {
                 wish.leave_word();
                 _ = self.starved_since.compare_exchange(0, began.0, Relaxed, Relaxed);
                 return Err(self.refusal(now, empty_since.is_some()));
             }
-            let left = (began + deadline) - now;
+            let left = (began + deadline) - (now + time_to_put_back(got));
             self.news.wait(news, if is_widest { left } else { left.min(PATIENCE) });
         }
     }
@@ -238,6 +238,11 @@ impl Shared {
         }
         refusal
     }
+}
+
+/// A grab of millions of pages that fails must give up early enough to put them back in time.
+fn time_to_put_back(pages: usize) -> Duration {
+    Duration::from_nanos(50 * pages.saturating_sub(1 << 19) as u64)
 }
 
 thread_local! {

@@ -196,7 +196,7 @@ impl Planner {
         // What may wait here, in the reserve and again in the outbox, without starving others.
         let allowance = match low {
             false => (ring.depth * batch / ring.clients.max(1)).max(demand / 8),
-            true if now < self.grabbed_at + IDLE => batch.min(demand / 8),
+            true if now < self.grabbed_at + IDLE => batch.min(self.recent as usize / 4),
             true => 0,
         };
         // Taking whole batches overshoots, which is slack of its own.
