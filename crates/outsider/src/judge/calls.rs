@@ -1,9 +1,9 @@
 //! What can be judged from a call alone (promises 3 and 5).
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use super::holds::Hold;
-use super::{RECLAIM, Verdict};
+use super::{PAUSE_SURVIVED, RECLAIM, Verdict};
 use crate::record::{Event, Harm, Kind, MS, Record, SECOND, Time};
 use crate::shape::SERVERS;
 
@@ -36,6 +36,17 @@ fn check_outages(record: &Record, holds: &[Hold], verdict: &mut Verdict) {
     let relevant = [Kind::Run, Kind::Busy, Kind::Empty, Kind::Read, Kind::Wrote];
     let mut calls: Vec<_> = record.events.iter().filter(|e| relevant.contains(&e.kind)).collect();
     calls.sort_unstable_by_key(|call| call.asked);
+    // A client that wakes without its leases is refused for its own fault, not for the server's.
+    let mut wakings = HashMap::<u16, Vec<Time>>::new();
+    for fault in record.faults.iter().filter(|fault| fault.ended - fault.began > PAUSE_SURVIVED) {
+        if let Harm::Paused { client } = fault.harm {
+            wakings.entry(client).or_default().push(fault.lifting);
+        }
+    }
+    let is_rejoining = |call: &Event| {
+        let mut wakings = wakings.get(&call.client).into_iter().flatten();
+        wakings.any(|&woke| (woke..woke + SECOND / 2).contains(&call.answered))
+    };
     for fault in &record.faults {
         let (server, only) = match fault.harm {
             Harm::Outage { server } | Harm::Wiped { server } => (server, None),
@@ -58,7 +69,7 @@ fn check_outages(record: &Record, holds: &[Hold], verdict: &mut Verdict) {
                     format!("client {client}: {kind:?} at {at}, in {:?} since {began}", fault.harm)
                 });
             }
-            if call.asked < from + SECOND {
+            if call.asked < from + SECOND && !is_rejoining(call) {
                 served += usize::from(call.kind == Kind::Run);
                 refused += usize::from(call.kind == Kind::Busy && call.value == 1);
             }
