@@ -107,7 +107,10 @@ impl<'a> Worker<'a> {
             match order {
                 Order::Count if order != last => self.count(),
                 Order::Idle | Order::Trickle if id == PROBE => while self.grab(1 << 14) > 0 {},
-                Order::Churn | Order::Hoard if id == PROBE => self.give_back(self.held.len()),
+                Order::Churn | Order::Hoard if id == PROBE => {
+                    let pages = std::mem::take(&mut self.held);
+                    self.release(pages, false);
+                }
                 Order::Churn => {
                     self.grab(if self.held.len() + run < holding { 3 * run } else { run });
                     self.give_back(self.held.len().saturating_sub(holding).min(4 * run));
@@ -191,11 +194,11 @@ impl<'a> Worker<'a> {
 
     /// Returns pages picked at random. Those with contents are read first, and some of them stay.
     fn give_back(&mut self, count: usize) {
-        let Process { id, shape, .. } = *self.process;
+        let shape = self.process.shape;
         let mut leaving = Vec::with_capacity(count);
         for _ in 0..count {
             let mut page = self.held.swap_remove(fastrand::usize(..self.held.len()));
-            if id != PROBE && shape.inks(shape.id(&page)) && self.read(&page) && fastrand::bool() {
+            if shape.inks(shape.id(&page)) && self.read(&page) && fastrand::bool() {
                 self.write(&mut page);
                 self.held.push(page);
             } else {

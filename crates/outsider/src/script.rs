@@ -41,7 +41,7 @@ pub enum Act {
     Scarcity,
     /// An empty pool, where a probe times each page that comes back (41 s)
     Famine,
-    /// Overlapping faults drawn from the seed, then an empty pool (42 s)
+    /// Overlapping faults drawn from the seed, then an empty pool (about 42 s)
     Storm,
     /// A little of each, for the test suite (32 s)
     Brief,

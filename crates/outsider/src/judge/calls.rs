@@ -34,7 +34,8 @@ fn check_deadlines(record: &Record, verdict: &mut Verdict) {
 
 fn check_outages(record: &Record, holds: &[Hold], verdict: &mut Verdict) {
     let relevant = [Kind::Run, Kind::Busy, Kind::Empty, Kind::Read, Kind::Wrote];
-    let mut calls: Vec<_> = record.events.iter().filter(|e| relevant.contains(&e.kind)).collect();
+    let mut calls: Vec<_> =
+        record.events.iter().filter(|e| relevant.contains(&e.kind)).copied().collect();
     calls.sort_unstable_by_key(|call| call.asked);
     // A client that wakes without its leases is refused for its own fault, not for the server's.
     let mut wakings = HashMap::<u16, Vec<Time>>::new();

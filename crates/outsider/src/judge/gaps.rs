@@ -137,10 +137,11 @@ impl Gaps<'_> {
             }
         }
         // After an outage, watchers must see a seat stand still for a whole lease again.
+        let outage = Harm::Outage { server: home };
+        let outages: Vec<_> = self.record.faults.iter().filter(|f| f.harm == outage).collect();
         for mut reclaim in reclaims {
-            for fault in &self.record.faults {
-                let is_outage = fault.harm == Harm::Outage { server: home };
-                if is_outage && fault.began < reclaim.to && fault.ended > reclaim.from {
+            for fault in &outages {
+                if fault.began < reclaim.to && fault.ended > reclaim.from {
                     reclaim.to = reclaim.to.max(fault.ended + RECLAIM);
                 }
             }
