@@ -137,10 +137,9 @@ impl Director {
         victims.retain(|victim| !wounded.contains(victim));
         if blow == Blow::Farewell {
             // A successor that started in an empty pool has no page to return.
-            let founders = self.fleet.clients.len();
-            victims.retain(|&victim| {
-                matches!(victim, Victim::Client(n) if usize::from(self.fleet.clients[n].id) < founders)
-            });
+            let clients = &self.fleet.clients;
+            let is_founder = |place: usize| usize::from(clients[place].id) == place;
+            victims.retain(|&victim| matches!(victim, Victim::Client(place) if is_founder(place)));
         }
         self.random.shuffle(&mut victims);
         victims.truncate(count);

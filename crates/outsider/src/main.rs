@@ -31,7 +31,7 @@ struct Arguments {
     /// Picks the victims, and a storm's faults
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Also falsify the record once for each check, and fail unless the check notices (needs --acts brief)
+    /// With `--acts brief`: falsify the record once for each check, and fail unless it notices
     #[arg(long)]
     plant: bool,
     /// Be this client of a run

@@ -86,7 +86,8 @@ impl Gaps<'_> {
                     [freed, owed.from, refused, grabbed].map(|time| self.record.at(time));
                 let (server, by) = (self.record.shape.server(page), last.map(|hold| hold.lease.0));
                 format!(
-                    "page {page} of server {server}, freed by {by:?} at {freed}, due {due}, refused {refused}, grabbed {grabbed}"
+                    "page {page} of server {server}, freed by {by:?} at {freed}, \
+                     due {due}, refused {refused}, grabbed {grabbed}"
                 )
             };
             if last.is_some_and(|hold| !hold.is_returned) {

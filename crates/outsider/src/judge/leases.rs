@@ -118,7 +118,10 @@ impl<'a> Leases<'a> {
                 let Event { client, kind, page, lease, .. } = *call;
                 let (at, told) = (self.record.at(call.asked), own.map(|e| self.record.at(e.asked)));
                 verdict.flag("untold", || {
-                    format!("client {client}: {kind:?} of page {page} at {at} under lease {lease}, told {told:?}")
+                    format!(
+                        "client {client}: {kind:?} of page {page} at {at} \
+                         under lease {lease}, told {told:?}"
+                    )
                 });
             }
         }

@@ -1,0 +1,122 @@
+# The independent check
+
+Keelring's own checker was written by people who know the protocol, and may share its blind spots.
+`crates/outsider` was written by someone who read the promises, the operator's guide, `--help` and
+the rendered API, and none of the code, the design or the other checkers.
+
+    scripts/outsider             # 12 clients, every page followed; 2 minutes
+    scripts/outsider tenth       # 64 clients x 48 threads
+    scripts/outsider tidewell    # 640 x 48, 4 x 67,108,864 pages, 25 M pages/s; a quiet 32-core machine
+    scripts/outsider small --acts storm,storm --seed 4
+
+## What is promised, and how it is judged
+
+| Promise | Name | It fails if |
+|---|---|---|
+| 1: one holder | `double_hold` | two holds of a page overlap, also within a process, and the earlier holder had no cause to lose its lease; or an id is in the final census twice |
+| 1: told first | `untold` | after another client got a page of a lease, a call succeeds under that lease, or on that server before `LeaseLost` |
+| 1, 5: contents | `corrupt` | a read of all 4 KiB differs from the holder's last successful write |
+| 2: nothing lost | `lost` | the ids held at the end, and those that a fresh client drains, miss one |
+| 2: back in lease + 5 s, also if a warden dies meanwhile | `late_reclaim` | a dead or frozen client's page is not back when due |
+| 2: idleness, a 2 s pause or an outage costs no lease | `evicted` | a `LeaseLost` has no cause of its own: a silence of over 2 s, or a wiped server |
+| 3: a real page | `wrong_page` | its server or index does not exist |
+| 3: prompt | `hung` | a grab overruns by 100 ms, not counting pauses, stalls and its wait for a core |
+| 3: a true `Empty` | `false_empty` | any client hears it while a page has been free for 1 s |
+| 4, 5: back in 1 s: deferred from an idle client, confirmed from one that dies at once, behind stalled clients, after an outage | `late_return` | the probe asks in vain after the page is due |
+| 5: no guessing | `guessed` | from 1 s into an outage or cut, that server's page is grabbed, read or written, or the answer is `Empty` |
+| 5: the others serve | `not_serving` | in an outage's second second most runs get nothing, though the other servers have free pages |
+| Only the listed errors | `surprise` | a call fails otherwise, or a process ends by itself |
+
+The documents also promise these, which the same runs exercise: a node restarted on its region keeps
+everything; a blank node, or one on a copy of its region, is refused until it is formatted, and its
+holders are told; clients rejoin by themselves; a client starts while a server is down; a write
+that arrives late reaches no new holder.
+
+## Method
+
+Real client processes use the public API against real `keelring memnode` and `keelring warden`
+processes, with the shipped defaults, on an aged pool that is 82% held. Clients are unequal. Workers
+grab in runs by all three calls, and return at random, deferred, confirmed or flushed. A grab is
+recorded after it ends and a return before it begins, each with a `write` that outlives a SIGKILL.
+Every run and refusal is recorded. At the larger sizes one id in 64 or 1,024, picked by hash, is
+followed page by page, and the census still counts every id.
+
+Faults are SIGKILL and SIGSTOP of clients, wardens and nodes, short and past the lease; restarts
+intact, blank and from a copy; and cuts of requests, replies or both. Up to eight clients sit behind
+the proxy that cuts. It holds bytes back and delivers them late, which is worse than losing them.
+
+A free page is invisible in a stocked pool. So the clients first hoard until it is dry, then go idle,
+and a probe asks every 2 ms while pages are returned one at a time and holders are killed.
+
+Four idle threads record each time that they oversleep by 50 ms. That time is added to the deadlines
+it touches, and is printed with the verdict.
+
+`--plant` falsifies the real record once for each of the 13 checks, and fails unless each fires. That
+is the run in `cargo test`.
+
+**What it cannot see.** A client that stops may just have claimed any free page, so its fault excuses
+pages freed before it until its own are due. The deadlines therefore bite in the `famine` act, where
+faults come one by one, and little in a `storm`, whose "slowest" figures include excused waits. A
+client that dies while adopting is excused in the same way; a warden is not. It takes 100 ms of
+`Busy` to show that a page is late. RDMA, `--no-keep-alive`, other policies, drifting clocks, running
+out of seats and repair are not tried.
+
+## Runs
+
+All were on a busy 32-core machine (load average 40 to 290), under `nice -n -10`. The acts are the
+default ones unless named.
+
+| Code | Run | Pages grabbed | Slowest reclaim, return, return after an outage | Result |
+|---|---|---|---|---|
+| 8c3c11c | small, brief, planted | 0.9 M | -, 0.03 s, - | clean; 13 of 13 found |
+| | small | 2.0 M | 4.3, 0.02, 0.53 s | `not_serving` 2: mistake A |
+| | tenth | 207 M | 5.3, 0.05, 0.54 s | clean |
+| | small, two storms, seeds 1 to 3 | 4.9 M | | clean |
+| 07e02f7 | small, plenty, printing free pages | 1.3 M | | `not_serving` 1: mistake A |
+| d4f3eca | small | 2.0 M | 5.0, 0.03 s, - | clean |
+| | small, brief, planted | 0.9 M | -, 0.03 s, - | clean; 13 of 13 found |
+| | small, two storms, seeds 4 to 6 | 5.0 M | | clean |
+| | tenth, two storms, seed 7 | 161 M | | **`hung` 1** (124 ms over); `not_serving` 1: mistake B |
+| | tenth, one storm, seed 7, printing refusals | 102 M | | **`hung` 1** (146 ms over) |
+| 0f78345 | tenth | 207 M | 4.6, 0.04, 0.57 s | clean; finding 1 was not fixed, but stayed under 100 ms |
+| | small, two storms, seed 7 | 1.6 M | | clean |
+| | `cargo test` | | | passed |
+| | tenth, two storms, seed 7, after mending B | 180 M | | clean; finding 1 likewise |
+| | small, brief, planted | 0.9 M | -, 0.02 s, - | clean; 13 of 13 found |
+
+Short programs tried single cases too. These held: absurd counts, offsets and deadlines; a page of
+another client; `close` racing 16 writers (26 times); a page dropped by a thread that then ends or
+sleeps; 60 restarts of a node in a row; a 37 s outage; `format --force` under a holder; an old state
+copied over a stopped node's region.
+
+### The checker's own mistakes
+
+- **A.** `not_serving` assumed that the other servers have pages when the pool is 82% held. The
+  record showed that they had none: 2, 5 and 4 free pages, against 21,370 on the dead one. It now
+  counts them in the record (8dbe7b3), and so also judges the outages that it used to skip.
+- **B.** It blamed an outage for the refusals of 50 clients that had just woken without their
+  leases. In a repeat, 3,610 runs of such clients were refused within 0.2 s, and none of the others'.
+  A client's calls no longer count for that check in the half second after a long pause (281d5bd).
+
+## Findings
+
+No page was held twice, corrupted, lost, late or guessed, and no client was evicted.
+
+1. **A refused `grab_exact` overruns its deadline** (promise 3), by more the more it had gathered.
+   Asking for 30 M of 33 M free pages, deadlines of 200, 300 and 500 ms ended after 369, 562 and
+   959 ms, with no wait for a core. The census now asks for too much. Also, a count far beyond the
+   pool was refused as `Contention`, whose remedy is to try again, and not as `TooFew`.
+2. **A slow client sits on free pages in a dry pool.** After one burst, a client that grabbed ten
+   pages a second kept 248 at 1 s, 53 at 2 s and the last until 4.5 s, while another was refused as
+   busy throughout. That breaks no promise as worded, but the documents did not say it.
+3. **Free pages pile up on a server that was down.** Two seconds after a 5 s outage it had 92% of
+   them. When it failed again, the other three ran dry within a second. Sizing did not warn of it.
+4. **"Pages held there stay yours"**, said of `Busy(Unreachable)`, is untrue when it is the link that
+   is cut, for longer than a lease. The client cannot tell the two apart, and the promises did not
+   say what a partition costs.
+5. **A restored region is not always brought up blank.** With its `.witness` restored too, from just
+   before a successful write, the page read back its older contents. After a rollback of 1 s under a
+   running node, reads also succeeded with old contents, for 56 ms, until the client noticed.
+6. **Undocumented waits.** `read` and `connect` take no deadline, and blocked for 1.0 s on a stopped
+   server. A dropped page is said to be in the ring within a second, with no limit on volume: after
+   one drop of 33 M pages, a flush took 1.25 s.
