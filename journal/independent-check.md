@@ -78,7 +78,7 @@ default ones unless named.
 | | small, two storms, seeds 4 to 6 | 5.0 M | | clean |
 | | tenth, two storms, seed 7 | 161 M | | **`hung` 1** (124 ms over); `not_serving` 1: mistake B |
 | | tenth, one storm, seed 7, printing refusals | 102 M | | **`hung` 1** (146 ms over) |
-| 0f78345 | tenth | 207 M | 4.6, 0.04, 0.57 s | clean; finding 1 was not fixed, but stayed under 100 ms |
+| 57e555a | tenth | 207 M | 4.6, 0.04, 0.57 s | clean; finding 1 was not fixed, but stayed under 100 ms |
 | | small, two storms, seed 7 | 1.6 M | | clean |
 | | `cargo test` | | | passed |
 | | tenth, two storms, seed 7, after mending B | 180 M | | clean; finding 1 likewise |
@@ -96,7 +96,7 @@ copied over a stopped node's region.
   counts them in the record (8dbe7b3), and so also judges the outages that it used to skip.
 - **B.** It blamed an outage for the refusals of 50 clients that had just woken without their
   leases. In a repeat, 3,610 runs of such clients were refused within 0.2 s, and none of the others'.
-  A client's calls no longer count for that check in the half second after a long pause (281d5bd).
+  A client's calls no longer count for that check in the half second after a long pause (a237bff).
 
 ## Findings
 
