@@ -60,9 +60,9 @@ impl Spares {
         self.ready.split_off(self.ready.len() - count)
     }
 
-    /// Claims the segments that the next small record will need.
+    /// Claims the segments that the next record is likely to need.
     pub async fn replenish(&mut self, remote: &Remote, owner: Mark) -> Result<(), Fault> {
-        self.claim(remote, owner, SPARE_MIN).await
+        self.claim(remote, owner, SPARE_MIN.max(self.appetite)).await
     }
 
     /// Removes the segments that the next records are unlikely to need.

@@ -135,7 +135,7 @@ impl<'a> Service<'a> {
             self.seat.finish(remote).await
         } else if remote.now() >= self.seat.renewal_at(remote) {
             self.seat.renew(remote).await
-        } else if self.seat.is_finished() && self.tidied_at != self.seat.renewed_at {
+        } else if self.tidied_at != self.seat.renewed_at {
             self.tidied_at = self.seat.renewed_at;
             self.seat.tidy(remote).await
         } else {

@@ -185,10 +185,12 @@ impl Seat {
         if self.has_set_aside_its_share(remote) {
             return self.finish(remote).await;
         }
-        if self.ledger.is_bloated(&remote.layout) && self.commit(remote, &[]).await? {
-            remote.took(Branch::LedgerTidied);
+        if self.is_finished() {
+            if self.ledger.is_bloated(&remote.layout) && self.commit(remote, &[]).await? {
+                remote.took(Branch::LedgerTidied);
+            }
+            self.finish(remote).await?;
         }
-        self.finish(remote).await?;
         let mark = self.mark();
         self.spares.replenish(remote, mark).await
     }
