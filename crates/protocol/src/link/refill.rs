@@ -169,7 +169,9 @@ impl Planner {
                 missing.div_ceil(batch).min(MOVES_MAX).min((tally.room - plan.reuse) / batch);
             let outbox = tally.outbox - plan.reuse;
             let last_chance = !low && now + RENEWAL >= lingered_at;
-            if must_give || last_chance || !self.geometry.is_short(outbox) {
+            // A give would lengthen the wait of a worker that found the reserve empty.
+            let is_cold = tally.reserve < tally.wanted;
+            if must_give || !is_cold && (last_chance || !self.geometry.is_short(outbox)) {
                 plan.give = outbox.min(give_max);
             }
         }
