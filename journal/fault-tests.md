@@ -32,13 +32,13 @@ All on a shared machine, with a load average of 100 to 300.
 1. **A late write said that it had worked.** Without the keep-alive, a client that froze inside a write
    woke, overwrote the next holder's pages, and returned `Ok`. The overwriting is a documented limit,
    but the `Ok` broke promise 1. A read already checked the lease again afterwards. Now a write does.
-2. **Pages lay unheld for 6 s while a probe went hungry** (storm, 2 cores: 482 `late_return`). A client
-   swept only when it saw every lane empty, which 64 givers seldom allow. It has not come back since
-   8f72ce9, in which a taker whose tickets are all blank sweeps too.
+2. **Pages lay unheld for 6 s while a probe went hungry** (storm, 2 cores: 482 `late_return`). They were
+   probably stragglers: a client swept only when it saw every lane empty, which 64 givers seldom allow.
+   It has not come back since 8f72ce9, in which a taker whose tickets are all blank sweeps too.
 3. **Three clients were evicted after a restart.** Background threads had been given a higher priority,
    and on two full cores a thread without one then made almost no progress. The node's door was such a
-   thread. It let clients in seconds apart, so the first were counting against the leases of the last,
-   which then paused for 2 s. The door now has the priority of the node's workers.
+   thread. The three had not been served 2.6 s after the restart, and then paused for 2 s, while those
+   that had been let in were counting against their leases. The door now has the priority of the node's workers.
 4. **Two dead seats on one server stayed full for over 11 s.** The warden had been left behind too. It gets
    the first chance to adopt, and a starved adopter can renew a seat just often enough to keep it. That
    cause is inferred, not observed: the history does not say who adopts. The warden now has the priority.
