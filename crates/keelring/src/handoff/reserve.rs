@@ -23,7 +23,8 @@ impl Reserve {
         Reserve {
             head: CachePadded::new(AtomicU64::new(0)),
             tail: CachePadded::new(AtomicU64::new(0)),
-            cells: (0..capacity).map(|_| AtomicU64::new(0)).collect(),
+            // Not zero, so that the memory is faulted in now rather than during refills.
+            cells: (0..capacity).map(|_| AtomicU64::new(u64::MAX)).collect(),
         }
     }
 

@@ -197,7 +197,7 @@ impl Planner {
         let demand = self.follow_demand(now, tally);
         // What may wait here, in the reserve and again in the outbox, without starving others.
         let allowance = match low {
-            false => (ring.depth * batch / ring.clients.max(1)).max(demand / 8),
+            false => (2 * ring.depth * batch / ring.clients.max(1)).max(demand / 8),
             true if now < self.grabbed_at + IDLE => batch.min(self.recent as usize / 4),
             true => 0,
         };
@@ -208,7 +208,7 @@ impl Planner {
         Levels {
             target,
             refill_below: less_slack(demand.max(target).div_ceil(4)).min(target - target / 4),
-            give_at: allowance.clamp(batch, MOVES_MAX / 2 * batch),
+            give_at: allowance.clamp(2 * batch, MOVES_MAX / 2 * batch),
         }
     }
 
