@@ -120,3 +120,15 @@ No page was held twice, corrupted, lost, late or guessed, and no client was evic
 6. **Undocumented waits.** `read` and `connect` take no deadline, and blocked for 1.0 s on a stopped
    server. A dropped page is said to be in the ring within a second, with no limit on volume: after
    one drop of 33 M pages, a flush took 1.25 s.
+
+## What was done about them
+
+1. Fixed in a7add0c: a grab of millions of pages now gives up early enough to put them back. A count
+   beyond the pool is still `Contention` until the grab has gathered every free page.
+2. Changed in a7add0c: while the ring is low, a client keeps only what its last tenth of a second of
+   demand calls for. [promises.md](../docs/promises.md) says what remains.
+3. Not changed; [operations.md](../docs/operations.md) now says so under sizing.
+4. The documents are corrected.
+5. Stated as a limit. A counter written behind each page write would let a client notice the first
+   case; we did not build it.
+6. Stated as limits.
