@@ -5,7 +5,7 @@
 //! pool. What the agents saw adds up to a [`Record`], and a [`Report`] measures and judges that.
 //! [`machines`] does the same with the clients spread over many machines.
 //!
-//! Clients are driven and judged only through the library's public interface, so that nothing here
+//! Clients are driven and judged only through the library's public interface, so that no verdict
 //! trusts the allocator's books.
 
 pub mod agent;
@@ -17,6 +17,7 @@ pub mod machines;
 pub mod plot;
 mod process;
 mod record;
+mod recovery;
 mod redis;
 mod report;
 mod run;

@@ -66,6 +66,13 @@ pub struct Report {
     /// The violations, and the times of reclaims and returns.
     #[serde(flatten)]
     pub verdict: Verdict,
+    /// From a lease's expiry until the servers' own books showed all of the crashed client's pages
+    /// in the ring. The verdict does not use it.
+    #[serde(default)]
+    pub seats_emptied_s_max: Option<f64>,
+    /// The crashes that this covers.
+    #[serde(default)]
+    pub seats_emptied_measured: u64,
     /// The bound on the error between machines' clocks that the verdict allows for.
     pub clock_error_s: f64,
     /// Each measured second.
@@ -182,6 +189,8 @@ impl Report {
             faults,
             stalls: record.history.faults.iter().filter(is_stall).count() as u64,
             verdict: judge(&record.history),
+            seats_emptied_s_max: None,
+            seats_emptied_measured: 0,
             clock_error_s: record.history.clock_error,
             series,
             marks,

@@ -10,6 +10,7 @@ use crate::agent::{Order, Role};
 use crate::clock::Clock;
 use crate::director::Director;
 use crate::fleet::Fleet;
+use crate::recovery::RecoveryTimer;
 use crate::{Cluster, Report, Workload};
 
 /// How long agents may all stay silent about an order.
@@ -51,10 +52,13 @@ pub fn run(
     let end = start + f64::from(workload.seconds);
     fleet.tell(Order::Start(start));
     let mut director = Director::new(workload, start)?;
+    let mut timer =
+        (!workload.pool.redis).then(|| RecoveryTimer::start(cluster.pool(), fleet.clock));
     let (mut cpu_at_start, mut cpu_at_end) = (None, None);
     while cpu_at_end.is_none() || !director.is_done(fleet.clock.now()) {
         fleet.poll()?;
         director.act(&mut fleet, Some(&mut cluster))?;
+        timer.iter_mut().for_each(|timer| timer.follow(&fleet.record.history.faults));
         cluster.check()?;
         let now = fleet.clock.now();
         cpu_at_start = cpu_at_start.or_else(|| (now >= start).then(|| cluster.cpu_s()));
@@ -76,7 +80,12 @@ pub fn run(
 
     let server_cpu_s = cpu_at_end.zip(cpu_at_start).map(|(end, start)| end - start);
     fleet.record.shift(-start);
-    Ok(Report::new(workload, std::mem::take(&mut fleet.record), server_cpu_s))
+    let emptied = timer.map(RecoveryTimer::finish).unwrap_or_default();
+    Ok(Report {
+        seats_emptied_s_max: emptied.iter().copied().reduce(f64::max),
+        seats_emptied_measured: emptied.len() as u64,
+        ..Report::new(workload, std::mem::take(&mut fleet.record), server_cpu_s)
+    })
 }
 
 /// Every agent that a workload begins with.

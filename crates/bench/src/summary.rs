@@ -100,12 +100,19 @@ impl Report {
 
     fn promises(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let verdict = &self.verdict;
+        if let Some(emptied_s) = self.seats_emptied_s_max {
+            let crashes = self.seats_emptied_measured;
+            let time = format!("within {emptied_s:.2} s of expiry, in {crashes} crashes");
+            row(f, "seats emptied", format_args!("{time} (by the servers' books)"))?;
+        }
         if let Some(reclaim_s) = verdict.reclaim_s_max {
             let crashes = verdict.reclaims_measured;
             row(
                 f,
                 "reclaim",
-                format_args!("within {reclaim_s:.2} s of expiry, in {crashes} crashes"),
+                format_args!(
+                    "grabbed again within {reclaim_s:.2} s of expiry, in {crashes} crashes"
+                ),
             )?;
         }
         if let Some(return_s) = verdict.return_s_max {

@@ -109,13 +109,18 @@ pub fn main() -> Result<()> {
     play(&agent).or_else(|error| agent.fail(&error))
 }
 
+/// The name under which an agent takes its seats.
+pub(crate) fn client_name(client: ClientId) -> String {
+    format!("bench-{client}")
+}
+
 fn play(agent: &Arc<Agent>) -> Result<()> {
     let Assignment { role, workload, client, .. } = &agent.assignment;
     let pool = Pool::load(&agent.assignment.pool_file)?;
     if workload.pool.redis {
         return play_redis(agent, pool);
     }
-    let name = format!("bench-{client}");
+    let name = client_name(*client);
     let options =
         Options { name, intercept: saboteur::intercept(agent)?, ..workload.clients.options() };
     if let Role::Warden(_) = role {
