@@ -2,8 +2,10 @@
 //! any fault begin again.
 
 mod data;
+mod demand;
 mod desk;
 mod refill;
+mod search;
 mod serve;
 
 use std::convert::Infallible;

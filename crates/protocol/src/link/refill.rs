@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use super::Tally;
+use super::demand::Demand;
 use crate::Instant;
 use crate::layout::{Geometry, MOVES_MAX};
 use crate::timing::{LINGER_MAX, RENEWAL};
@@ -21,10 +22,6 @@ const IDLE: Duration = Duration::from_millis(100);
 
 /// The ring is low when it has fewer batches than one a lane, and this many more.
 const DEPTH_MIN: usize = 2;
-
-/// Demand is followed over these multiples of [`Policy::reserve`].
-const RECENT: f64 = 0.5;
-const LASTING: f64 = 4.0;
 
 /// How much a client keeps at hand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,16 +91,23 @@ struct Levels {
     give_at: usize,
 }
 
+/// What the outbox calls for.
+struct Duty {
+    /// Whether it must be given now,
+    is_due: bool,
+    /// or would be before the next renewal.
+    is_due_soon: bool,
+    /// The most pages to give at once.
+    most: usize,
+    give_at: usize,
+    review_at: Instant,
+}
+
 /// Follows one client's demand on one server.
 pub struct Planner {
     policy: Policy,
     geometry: Geometry,
-    /// Pages handed out, fading quickly and slowly: one follows a burst up, the other is steady.
-    recent: f64,
-    lasting: f64,
-    handed_out: u64,
-    planned_at: Instant,
-    grabbed_at: Instant,
+    demand: Demand,
     traded_at: Instant,
     restocked_at: Instant,
 }
@@ -114,11 +118,7 @@ impl Planner {
         Planner {
             policy,
             geometry,
-            recent: 0.0,
-            lasting: 0.0,
-            handed_out: tally.handed_out,
-            planned_at: now,
-            grabbed_at: Instant(0),
+            demand: Demand::new(policy.reserve, now, tally.handed_out),
             traded_at: Instant(0),
             restocked_at: now,
         }
@@ -133,46 +133,27 @@ impl Planner {
     pub fn plan(&mut self, now: Instant, tally: &Tally, ring: RingView) -> Plan {
         let batch = self.geometry.batch as usize;
         let low = ring.depth < self.geometry.lanes as usize + DEPTH_MIN;
+        self.demand.follow(now, tally.handed_out);
         let Levels { target, refill_below, give_at } = self.levels(now, tally, ring, low);
+        let duty = self.duty(now, tally, ring, low, give_at);
+        let Duty { give_at, review_at, .. } = duty;
+        let mut plan =
+            Plan { takes: 0, give: 0, shed: 0, reuse: 0, refill_below, give_at, review_at };
 
-        let linger = if low { self.policy.linger.min(HASTE) } else { self.policy.linger };
-        let lingered_at = tally.outbox_since + linger;
-        // A waiting worker may be waiting for these very pages.
-        let overdue = tally.flushing || low && tally.wanted > 0 || now >= lingered_at;
-        // A bulk return is spread over half of its linger, unless the ring would miss it, so that
-        // it does not crowd out other clients' refills.
-        let is_bulk = (2 * give_at..ring.depth * batch / 32).contains(&tally.outbox) && !overdue;
-        let give_max = if is_bulk { give_at } else { MOVES_MAX * batch };
-        let pause = ((lingered_at - now) / 2).mul_f64(give_at as f64 / tally.outbox.max(1) as f64);
-        let next_give_at = if is_bulk { self.traded_at + pause } else { now };
-        let must_give =
-            tally.outbox >= give_at && now >= next_give_at || tally.outbox > 0 && overdue;
-        let must_take = tally.reserve < refill_below.max(tally.wanted);
-
-        let mut plan = Plan {
-            takes: 0,
-            give: 0,
-            shed: 0,
-            reuse: 0,
-            refill_below,
-            give_at: if linger <= HASTE && tally.outbox == 0 { 1 } else { give_at },
-            review_at: if tally.outbox > 0 { lingered_at } else { Instant::NEVER },
-        };
         // Whatever woke us, do all that is worth doing, so that nothing need wake us again soon.
-        if must_give || must_take || now >= self.traded_at + HASTE {
-            let mut missing = (target + tally.wanted).saturating_sub(tally.reserve);
+        let must_take = tally.reserve < refill_below.max(tally.wanted);
+        if duty.is_due || must_take || now >= self.traded_at + HASTE {
+            let missing = (target + tally.wanted).saturating_sub(tally.reserve);
             if self.policy.reuse && !low && !tally.flushing {
                 plan.reuse = missing.min(tally.outbox).min(tally.room);
-                missing -= plan.reuse;
             }
-            plan.takes =
-                missing.div_ceil(batch).min(MOVES_MAX).min((tally.room - plan.reuse) / batch);
-            let outbox = tally.outbox - plan.reuse;
-            let last_chance = !low && now + RENEWAL >= lingered_at;
+            let [missing, room, outbox] =
+                [missing, tally.room, tally.outbox].map(|n| n - plan.reuse);
+            plan.takes = missing.div_ceil(batch).min(MOVES_MAX).min(room / batch);
             // A give would lengthen the wait of a worker that found the reserve empty.
             let is_cold = tally.reserve < tally.wanted;
-            if must_give || !is_cold && (last_chance || !self.geometry.is_short(outbox)) {
-                plan.give = outbox.min(give_max);
+            if duty.is_due || !is_cold && (duty.is_due_soon || !self.geometry.is_short(outbox)) {
+                plan.give = outbox.min(duty.most);
             }
         }
         if plan.takes + plan.give > 0 {
@@ -183,22 +164,42 @@ impl Planner {
         if tally.reserve > keep && now >= self.restocked_at + HASTE {
             plan.shed = tally.reserve - tally.wanted - target;
         }
-        if is_bulk {
-            plan.review_at = next_give_at.max(now);
-        }
         if tally.reserve > 0 && low {
             plan.review_at = plan.review_at.min(now + HASTE);
         }
         plan
     }
 
-    fn levels(&mut self, now: Instant, tally: &Tally, ring: RingView, low: bool) -> Levels {
+    fn duty(&self, now: Instant, tally: &Tally, ring: RingView, low: bool, give_at: usize) -> Duty {
+        let (batch, outbox) = (self.geometry.batch as usize, tally.outbox);
+        let linger = if low { self.policy.linger.min(HASTE) } else { self.policy.linger };
+        let lingered_at = tally.outbox_since + linger;
+        // A waiting worker may be waiting for these very pages.
+        let overdue = tally.flushing || low && tally.wanted > 0 || now >= lingered_at;
+        let duty = Duty {
+            is_due: outbox >= give_at || outbox > 0 && overdue,
+            is_due_soon: !low && now + RENEWAL >= lingered_at,
+            most: MOVES_MAX * batch,
+            give_at: if linger <= HASTE && outbox == 0 { 1 } else { give_at },
+            review_at: if outbox > 0 { lingered_at } else { Instant::NEVER },
+        };
+        // A bulk return is spread over half of its linger, unless the ring would miss it, so that
+        // it does not crowd out other clients' refills.
+        if overdue || !(2 * give_at..ring.depth * batch / 32).contains(&outbox) {
+            return duty;
+        }
+        let pause = ((lingered_at - now) / 2).mul_f64(give_at as f64 / outbox as f64);
+        let next_at = self.traded_at + pause;
+        Duty { is_due: now >= next_at, most: give_at, review_at: next_at.max(now), ..duty }
+    }
+
+    fn levels(&self, now: Instant, tally: &Tally, ring: RingView, low: bool) -> Levels {
         let batch = self.geometry.batch as usize;
-        let demand = self.follow_demand(now, tally);
+        let demand = self.demand.expected();
         // What may wait here, in the reserve and again in the outbox, without starving others.
         let allowance = match low {
             false => (2 * ring.depth * batch / ring.clients.max(1)).max(demand / 8),
-            true if now < self.grabbed_at + IDLE => batch.min(self.recent as usize / 4),
+            true if now < self.demand.grabbed_at + IDLE => batch.min(self.demand.recent() / 4),
             true => 0,
         };
         // Taking whole batches overshoots, which is slack of its own.
@@ -210,23 +211,6 @@ impl Planner {
             refill_below: less_slack(demand.max(target).div_ceil(4)).min(target - target / 4),
             give_at: allowance.clamp(2 * batch, MOVES_MAX / 2 * batch),
         }
-    }
-
-    /// About how many pages workers grab in `policy.reserve`.
-    fn follow_demand(&mut self, now: Instant, tally: &Tally) -> usize {
-        let grabbed = (tally.handed_out - self.handed_out) as f64;
-        let elapsed = (now - self.planned_at).div_duration_f64(self.policy.reserve);
-        if grabbed > 0.0 {
-            self.grabbed_at = now;
-        }
-        (self.handed_out, self.planned_at) = (tally.handed_out, now);
-        if self.policy.reserve.is_zero() {
-            return 0;
-        }
-        let fade = |level: f64, by: f64| level * (1.0 - by).max(0.0) + grabbed / by.max(1.0);
-        self.recent = fade(self.recent, elapsed / RECENT);
-        self.lasting = fade(self.lasting, elapsed / LASTING);
-        self.recent.max(self.lasting / LASTING) as usize
     }
 
     /// What even an idle client keeps, so that a burst does not start cold: its share of a

@@ -6,18 +6,13 @@ use std::time::Duration;
 use futures_util::future::select;
 
 use super::refill::{Plan, Planner, RingView};
-use super::{DataPath, Desk, Outlook, Policy, Supply, Tally};
+use super::search::Search;
+use super::{DataPath, Desk, Outlook, Policy, Tally};
 use crate::layout::MOVES_MAX;
-use crate::ring::{Finding, Place, Sweeper};
+use crate::ring::Place;
 use crate::seat::Seat;
 use crate::timing::REACH;
 use crate::{Branch, Fault, Instant, Remote};
-
-/// The shortest and longest time between looks at a dry ring while workers wait.
-const POLL: [Duration; 2] = [Duration::from_micros(250), Duration::from_millis(16)];
-
-/// The time between looks at a dry ring while nobody waits.
-const POLL_AHEAD: Duration = Duration::from_millis(32);
 
 /// Stragglers that a sweeper takes even if it needs fewer.
 const RESCUES: usize = 4;
@@ -35,12 +30,7 @@ pub(super) struct Service<'a> {
     desk: &'a dyn Desk,
     path: Rc<DataPath>,
     planner: Planner,
-    sweeper: Sweeper,
-    /// What the last sweep found, and when it began.
-    swept: (Supply, Instant),
-    poll: Duration,
-    /// Whether our last tickets all named slots without a batch. The ring is then as good as dry.
-    drew_blanks: bool,
+    search: Search,
     tidied_at: Instant,
     /// The pages that were last collected from the outbox.
     loaded: usize,
@@ -54,10 +44,7 @@ impl<'a> Service<'a> {
         Service {
             path: Rc::new(DataPath::new(remote)),
             planner: Planner::new(policy, remote.layout.geometry, remote.now(), &desk.tally()),
-            sweeper: Sweeper::default(),
-            swept: (Supply::Dry, Instant(0)),
-            poll: Duration::ZERO,
-            drew_blanks: false,
+            search: Search::new(),
             tidied_at: Instant(0),
             loaded: usize::MAX,
             window: MOVES_MAX / 8,
@@ -97,41 +84,37 @@ impl<'a> Service<'a> {
     /// Does the next thing that needs doing, or waits for one.
     async fn step(&mut self, tally: Tally) -> Result<(), Fault> {
         let (remote, now) = (self.remote, self.remote.now());
+        let batch = remote.layout.geometry.batch as usize;
         let ring = RingView { depth: remote.depth() as usize, clients: remote.clients.get() };
         let mut plan = self.planner.plan(now, &tally, ring);
         plan.takes = plan.takes.min(self.window);
-        plan.give = plan.give.min(self.window * remote.layout.geometry.batch as usize);
+        plan.give = plan.give.min(self.window * batch);
         if self.seat.leaving.is_empty() {
             self.load(&plan);
         }
         self.seat.has_spare = tally.reserve + tally.outbox + self.seat.leaving.len() > 0;
 
-        let poll = if tally.wanted > 0 { self.poll } else { self.poll.max(POLL_AHEAD) };
-        let poll_at = if plan.takes > 0 { self.swept.1 + poll } else { Instant::NEVER };
+        let search_at =
+            if plan.takes > 0 { self.search.next_at(tally.wanted > 0) } else { Instant::NEVER };
         let mut stragglers = Vec::new();
-        if (ring.depth == 0 || self.drew_blanks) && now >= poll_at {
-            stragglers = self.search().await?;
+        if self.search.is_needed(remote) && now >= search_at {
+            stragglers = self.search.run(remote, self.seat, self.desk).await?;
             // What we do not need is shed, and so is ahead of the heads again.
-            let room =
-                tally.room.saturating_sub(plan.reuse) / remote.layout.geometry.batch as usize;
+            let room = tally.room.saturating_sub(plan.reuse) / batch;
             stragglers.truncate(plan.takes.max(RESCUES).min(room));
         }
         let takes = if remote.depth() > 0 && stragglers.is_empty() { plan.takes } else { 0 };
-        let supply = if remote.depth() > 0 || !stragglers.is_empty() {
-            self.swept.0 = Supply::Dry;
-            Supply::Stocked
-        } else {
-            self.swept.0
-        };
+        let supply = self.search.supply(remote.depth() > 0 || !stragglers.is_empty());
         let Plan { refill_below, give_at, .. } = plan;
         self.desk.publish(Outlook { supply, refill_below, give_at });
 
-        let may_dawdle = remote.is_leisurely() && !tally.flushing && !self.reuses;
+        // Reuse needs every collected page to be in the ring already.
+        let may_postpone = remote.is_leisurely() && !tally.flushing && !self.reuses;
         if takes > 0 || !stragglers.is_empty() || !self.seat.leaving.is_empty() {
             // A commit also renews the lease.
-            self.trade(takes, stragglers, may_dawdle).await?;
+            self.trade(takes, stragglers, may_postpone).await?;
             self.seat.pace(remote).await
-        } else if !self.seat.is_finished() && !may_dawdle {
+        } else if !self.seat.is_finished() && !may_postpone {
             self.seat.finish(remote).await
         } else if remote.now() >= self.seat.renewal_at(remote) {
             self.seat.renew(remote).await
@@ -139,8 +122,8 @@ impl<'a> Service<'a> {
             self.tidied_at = self.seat.renewed_at;
             self.seat.tidy(remote).await
         } else {
-            if now < poll_at {
-                let wake_at = self.seat.renewal_at(remote).min(plan.review_at).min(poll_at);
+            if now < search_at {
+                let wake_at = self.seat.renewal_at(remote).min(plan.review_at).min(search_at);
                 select(self.desk.bell(), remote.host.sleep_until(wake_at)).await;
             }
             Ok(())
@@ -174,7 +157,7 @@ impl<'a> Service<'a> {
         &mut self,
         takes: usize,
         stragglers: Vec<Place>,
-        may_dawdle: bool,
+        may_postpone: bool,
     ) -> Result<(), Fault> {
         let (remote, began) = (self.remote, self.remote.now());
         self.seat.draws_ahead = true;
@@ -182,14 +165,13 @@ impl<'a> Service<'a> {
         // If a whole fleet's large trades queue at a server, its renewals queue behind them.
         let congested = remote.now() - began > CONGESTED;
         self.window = if congested { self.window / 2 } else { self.window + 1 }.clamp(1, MOVES_MAX);
-        self.drew_blanks = takes > 0 && self.seat.arrived.is_empty();
+        self.search.after_trade(takes > 0, !self.seat.arrived.is_empty());
         if !self.seat.arrived.is_empty() {
-            self.poll = Duration::ZERO;
             self.planner.restocked(remote.now());
         }
         // The commit has won, so workers need not wait for the last round trip.
         self.hand_over();
-        if may_dawdle && moved {
+        if may_postpone && moved {
             self.seat.finish_later(remote).await?;
         } else {
             self.seat.finish(remote).await?;
@@ -208,29 +190,6 @@ impl<'a> Service<'a> {
             self.desk.stock(&self.seat.arrived);
             self.seat.arrived.clear();
         }
-    }
-
-    /// Looks again at a ring that was dry, with READs, and sweeps it if it still is.
-    async fn search(&mut self) -> Result<Vec<Place>, Fault> {
-        let (remote, began) = (self.remote, self.remote.now());
-        self.poll = (2 * self.poll).clamp(POLL[0], POLL[1]);
-        self.swept = (Supply::Dry, began);
-        if !std::mem::take(&mut self.drew_blanks) {
-            remote.look().await?;
-            if remote.depth() > 0 {
-                return Ok(Vec::new());
-            }
-        }
-        self.sweeper.spoiled.append(&mut self.seat.spoiled);
-        match self.sweeper.sweep(remote, async || self.seat.pace(remote).await).await? {
-            Finding::Stragglers(stragglers) => return Ok(stragglers),
-            // The sweep leaves our own seat out, so our own returns must not be waiting.
-            _ if !self.seat.leaving.is_empty() || self.desk.tally().outbox > 0 => {}
-            Finding::Unsure => {}
-            Finding::Empty => self.swept.0 = Supply::Empty(began),
-            Finding::Spoiled => self.swept.0 = Supply::Spoiled(began),
-        }
-        Ok(Vec::new())
     }
 }
 
