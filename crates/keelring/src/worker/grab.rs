@@ -1,4 +1,7 @@
 //! Grabs: a pop from a reserve, or else a wait for the background thread.
+//!
+//! They avoid the heap. `malloc` has locks, and on full cores a thread that holds one may not run
+//! again for far longer than a grab's deadline.
 
 use std::cell::Cell;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -46,13 +49,12 @@ impl Shared {
     #[inline(never)]
     fn grab_one_elsewhere(&self, now: Instant, deadline: Duration) -> Result<Page> {
         let mut one = [0];
-        if self.in_turn().any(|(_, shelf)| self.pop(shelf, now, &mut one) == 1) {
-            return Ok(Page(Handle(one[0])));
+        let mut gather =
+            |now| usize::from(self.in_turn().any(|(_, shelf)| self.pop(shelf, now, &mut one) == 1));
+        if gather(now) == 0 {
+            self.grab_cold(1, 1, now, deadline, gather).map_err(|refusal| self.refuse(refusal))?;
         }
-        let mut pages = Vec::with_capacity(1);
-        self.grab_cold(1, 1, now, deadline, &mut pages, 0)
-            .map_err(|refusal| self.refuse(refusal))?;
-        Ok(pages.pop().expect("a grab that succeeds has its least number of pages"))
+        Ok(Page(Handle(one[0])))
     }
 
     /// Appends from `least` to `most` pages to `into`, or none.
@@ -66,8 +68,15 @@ impl Shared {
         self.tell_loss()?;
         let (now, start) = (clock::now(), into.len());
         let got = self.pop_all(now, most, into);
+        let gather = |now| {
+            self.pop_all(now, most - (into.len() - start), into);
+            if into.len() - start >= least {
+                self.put_back_stale(now, into, start);
+            }
+            into.len() - start
+        };
         if got < least
-            && let Err(refusal) = self.grab_cold(least, most, now, deadline, into, start)
+            && let Err(refusal) = self.grab_cold(least, most, now, deadline, gather)
         {
             let partial = into.len() > start;
             into.drain(start..).for_each(|page| self.put_back(Handle(page.into_raw())));
@@ -137,8 +146,15 @@ impl Shared {
         got
     }
 
-    /// Waits until `into` has `least` pages after `start`. On failure, those that came are left
-    /// there.
+    /// A slow grab's first pages may have come long ago, and their server or lease gone since.
+    fn put_back_stale(&self, now: Instant, pages: &mut Vec<Page>, start: usize) {
+        let stale = |page: &mut Page| {
+            !self.shelves[page.server()].in_reach(now) || !self.may_hand_out(page.lease())
+        };
+        pages.extract_if(start.., stale).for_each(|page| self.put_back(Handle(page.into_raw())));
+    }
+
+    /// Waits until `gather`, which pops what it can and says how many pages it has, has `least`.
     #[cold]
     fn grab_cold(
         &self,
@@ -146,8 +162,7 @@ impl Shared {
         most: usize,
         began: Instant,
         deadline: Duration,
-        into: &mut Vec<Page>,
-        start: usize,
+        mut gather: impl FnMut(Instant) -> usize,
     ) -> Result<()> {
         self.figures.cold_grabs.add(1);
         if self.is_hopeless(began, deadline) {
@@ -158,16 +173,7 @@ impl Shared {
         loop {
             let (news, now) = (self.news.count(), clock::now());
             self.tell_loss()?;
-            self.pop_all(now, most - (into.len() - start), into);
-            if into.len() - start >= least {
-                // The first pages may have come long ago, and their server or lease gone since.
-                let stale = |page: &mut Page| {
-                    !self.shelves[page.server()].in_reach(now) || !self.may_hand_out(page.lease())
-                };
-                into.extract_if(start.., stale)
-                    .for_each(|page| self.put_back(Handle(page.into_raw())));
-            }
-            let got = into.len() - start;
+            let got = gather(now);
             if got >= least {
                 return Ok(());
             }
@@ -210,8 +216,10 @@ impl Shared {
         let unreachable = self.unreachable(now, |_| true);
         let none_left = unreachable.len() == self.shelves.len();
         let unusable = |(server, shelf): (usize, &Shelf)| {
-            let fault = match shelf.activity.problem.load().as_deref() {
-                Some(fault @ Fault::Unusable(_)) if none_left => fault.clone(),
+            // A thread's first load allocates.
+            let problem = none_left.then(|| shelf.activity.problem.load_full()).flatten();
+            let fault = match problem.as_deref() {
+                Some(fault @ Fault::Unusable(_)) => fault.clone(),
                 _ if empty && matches!(shelf.supply(), Supply::Spoiled(_)) => {
                     Unusable::Spoiled.into()
                 }

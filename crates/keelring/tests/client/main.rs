@@ -1,5 +1,6 @@
 //! The library's public calls, against real memory nodes.
 
+mod heap;
 mod hiccup;
 mod rig;
 
@@ -75,6 +76,17 @@ fn a_caller_that_never_waits_still_gets_pages() {
     let options = Options { policy: Policy::PLAIN, ..Options::default() };
     let client = Client::connect(&rig.pool, options).unwrap();
     eventually(|| client.grab_within(Duration::ZERO).ok());
+}
+
+#[test]
+fn a_new_thread_waits_for_a_page_and_is_refused_one_without_the_heap() {
+    let rig = Rig::new(1, small(1));
+    let options = Options { policy: Policy::PLAIN, deadline: PATIENCE, ..Options::default() };
+    let client = Client::connect(&rig.pool, options).unwrap();
+    let grab_twice = || heap::allocations_in(|| (client.grab(), client.grab()));
+    let (allocations, grabs) = std::thread::scope(|scope| scope.spawn(grab_twice).join().unwrap());
+    assert!(matches!(grabs, (Ok(_), Err(Error::Empty))), "{grabs:?}");
+    assert_eq!((allocations, client.stats().cold_grabs), (0, 2));
 }
 
 #[test]
