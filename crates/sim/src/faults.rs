@@ -94,7 +94,7 @@ impl Blow {
             }
             Kind::CutRequests | Kind::CutReplies | Kind::CutBoth => {
                 let span = span + world.dice.up_to(RESEND);
-                // What an earlier cut holds back is already due at its end, so it cannot be extended.
+                // A cut cannot be extended: what it holds back is already due at its end.
                 if kind != Kind::CutReplies && now >= victim.requests_cut.until() {
                     victim.requests_cut.begin(now, span);
                 }

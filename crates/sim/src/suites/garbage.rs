@@ -5,6 +5,7 @@
 //! whole. Packed words have no checksum, and a forger can mend one, so then all that must hold is
 //! that nothing panics or spins, no verb leaves the region, and every page id exists.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 
@@ -43,10 +44,9 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let dice = Dice::new(seed);
     let len = 1 + SCRIBBLE_LEN * dice.within(1..=SCRIBBLES_MAX);
     // Small changes and extreme values get further than uniform ones.
-    let byte = |_| dice.pick(&[0, 0, 1, 0xff, dice.below(256) as u8]);
     let scribbles = (1..len).map(|at| match at % SCRIBBLE_LEN {
         1..=4 => dice.below(256) as u8,
-        _ => byte(at),
+        _ => dice.pick(&[0, 0, 1, 0xff, dice.below(256) as u8]),
     });
     run_input(std::iter::once(seed as u8).chain(scribbles).collect(), traced)
 }
@@ -107,8 +107,8 @@ fn corrupt(world: &Rc<World>, scribble: &[u8; SCRIBBLE_LEN], guarded: bool) {
 
     let mut memory = world.node.memory.borrow_mut();
     let field = |at: usize| u32::from_le_bytes(*memory[at..].first_chunk().expect("in range"));
-    let (record_len, body_len) =
-        (12 + field(record + 8) as usize, 4 + 4 * field(body + 4) as usize);
+    let record_end = record + (16 + field(record + 8) as usize).min(256);
+    let body_end = body + (8 + 4 * field(body + 4) as usize).min(layout.body_len());
     let mut xor =
         |at: usize| memory[at..].iter_mut().zip(noise).for_each(|(byte, bits)| *byte ^= bits);
     match part % if guarded { 4 } else { 12 } {
@@ -120,16 +120,8 @@ fn corrupt(world: &Rc<World>, scribble: &[u8; SCRIBBLE_LEN], guarded: bool) {
         5 => xor(layout.root(seat) as usize),
         6 => xor(word(layout.slot(0), layout.owner(0))),
         7 => xor(word(layout.owner(0), layout.body(0))),
-        8 => forge(
-            &mut memory,
-            body,
-            body + 4..body + 4 + body_len.min(layout.body_len() - 4),
-            place,
-            noise,
-        ),
-        9 | 10 => {
-            forge(&mut memory, record, record + 4..record + 4 + record_len.min(252), place, noise)
-        }
+        8 => forge(&mut memory, body, body + 4..body_end, place, noise),
+        9 | 10 => forge(&mut memory, record, record + 4..record_end, place, noise),
         _ => {
             // Nobody reads a header twice, so a copy is as good.
             let mut header = memory[..HEADER_LEN].to_vec();
@@ -144,13 +136,7 @@ fn corrupt(world: &Rc<World>, scribble: &[u8; SCRIBBLE_LEN], guarded: bool) {
 }
 
 /// Changes bytes under a checksum, and mends it. A CRC is linear, so its context does not matter.
-fn forge(
-    memory: &mut [u8],
-    sum_at: usize,
-    covered: std::ops::Range<usize>,
-    place: usize,
-    noise: [u8; 8],
-) {
+fn forge(memory: &mut [u8], sum_at: usize, covered: Range<usize>, place: usize, noise: [u8; 8]) {
     let before = crc32fast::hash(&memory[covered.clone()]);
     let bytes = memory[covered.clone()].iter_mut().skip(place % covered.len());
     bytes.zip(noise).take(1 + place / 256 % 8).for_each(|(byte, bits)| *byte ^= bits);
