@@ -21,3 +21,6 @@ That also removed a rule that we had planned, to hold back a page with a data WR
 session had timed out: it would have delayed that page's return by 3 s after a half-second cut, against
 promise 4. Without the keep-alive, the client keeps a list and waits out the quarantine, and stops
 moving if the list outgrows its share of the ring's slack.
+
+**The [simulator](simulator.md) corrected two things here.** A seat that can never be emptied never
+rests, so a stuck adopter now ends the quarantine itself. And the share stopped clients far too soon.

@@ -14,7 +14,8 @@ impl Seat {
         if restarted {
             // Memory that went back to just after our last root CAS would pass the fence below.
             // So we rely on nothing that we did since.
-            self.due.append(&mut self.finishes);
+            self.due.retain(|swap| !self.finishes.contains(swap));
+            self.due.extend(&self.finishes);
             self.due.extend(self.spares.ready.drain(..).map(|at| at.release(&remote.layout)));
         }
 

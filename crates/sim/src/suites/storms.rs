@@ -143,7 +143,9 @@ fn hunt(dice: &Dice, scenario: &mut Scenario, storm: &mut Storm) -> Option<Hunt>
         // Cleaners that come back to a seat which has a new holder.
         8 if dice.percent(50) => {
             (storm.length, storm.kinds, scenario.wardens) = (ms(20_000), vec![Kind::Crash], 2);
-            ("clean", 0..=4, Kind::Pause, 4_500..=7_000, 3)
+            scenario.geometry.seats = scenario.clients as u32;
+            scenario.geometry.quarantine = ms(4_000);
+            ("clean", 2..=2, Kind::Pause, 4_500..=7_000, 3)
         }
         _ => return None,
     };

@@ -1,0 +1,104 @@
+# The simulator, and what it found
+
+**The problem.** A model checker had covered the hand-off of one batch. The counters, the ledger,
+leases, resumes, the sweep and the refill policy were reasoning only, and real processes reach the
+moment between two verbs too seldom to test them.
+
+`keelring sim` runs the shipped `Link`, warden and operator's commands in virtual time, about 13 ms of
+a core for a seed. `--trace SEED` tells one run, verb by verb. [Its modules](../crates/sim/src/lib.rs)
+are listed at the top of the crate.
+
+| Suite | What it does | In the tests |
+|---|---|---|
+| `storms` | 1 to 250 pages, up to 5 clients, 16 kinds of fault, three in four aimed between two verbs | 4,000 seeds |
+| `crash-points` | one script that takes all 21 steps; each of 16 faults at each of its 781 places | all 12,496 |
+| `ordeals` | 10,000 crashes in a row; links that flap for 5 minutes; half, and all, of 48 clients killed; 30 s outages; a ring choked on purpose; storms on 12,000 pages | 20 |
+| `garbage` | clients, wardens and a repair on memory that is being corrupted, also under forged checksums | 2,000 |
+
+## What it found in the protocol
+
+Under the faults that the design allows for, no run has lost a page or given one to two clients. What
+it found is one doubling after a rollback, and four ways to miss a deadline.
+
+| # | Found as | The fault | The fix |
+|---|---|---|---|
+| 1 | `stuck`, `late_reclaim`; 5 of 30,000 seeds | Adopters that died in turn left their FILLING slots set aside until the ring was full. Those are freed when the seat has rested, and it rests when its pages are given: **a wedge for ever**. | An adopter that is stuck for a whole quarantine frees them itself. One commit gives at most a sixteenth of the ring. |
+| 2 | `late_return`; about 50 of 20,000 | Without the keep-alive, a client stopped for the whole quarantine once 9 marks were set aside. One large commit could do that, and so could claims behind which nothing had been written. | Only unanswered WRITEs set memory aside, and four such commits are free. Beyond that it must stop: WRITEs in doubt are unbounded, and memory is not. That is now a stated limit. |
+| 3 | `unsound`; 15 of 20,000 | Memory that went back to between a commit and its finish had the very root that the client expected. The resume closed the tenure, so a sweep could undo a committed take: **pages in two places**. | After a restart, a resume finishes its last moves again and drops its spare segments. |
+| 4 | `lost`; 1 of 60,000 | Givers that found no room drew hundreds of laps of tickets. The ring then looked well stocked for many seconds, so nobody shed a reserve, and a drain starved. | A taker pulls the head up to within a lap of the tail. |
+| 5 | `late_return`; 1 of 400,000 | On a slow fabric a taker needed over 300 ms to walk past dead givers' slots, while its own sweep had seen the batch behind them. | A sweep takes a batch that lies behind 8 or more blank tickets. |
+
+Two more came from reading the code while building the judge.
+
+- **A segment with a WRITE in doubt was reused under the same mark** once its quarantine was over. A
+  WRITE later than that would have passed the checksum, and spliced an old record into the ledger.
+  100,000 seeds aimed at it never showed it: it needs a long, slow ledger. Such a segment is now freed.
+- **One dead giver's slot held every sweeper's floor down** for 30 s, so each poll of a dry ring read up
+  to a lap. In a one-off run (131,072 pages in batches of 16, 32 hungry clients, 5 s) sweeps read 8 MB
+  without crashes and 382 MB after four. With a short list of such slots below the floor, 12 MB.
+
+## The judge
+
+| Choice | Other option | Why |
+|---|---|---|
+| The shipped audit after each step that changes what it reads, **and** a record of what each client was told | either alone | The audit cannot see a client that uses a page after losing it. The record sees a loss only at the final drain, long after its cause. |
+| A refusal is judged against each page's own deadline | ask whether the page is in a FULL slot | Nobody sweeps until the ring is dry, so "back" has to mean that whoever asks gets it. |
+| Stamps and tenures start just short of their wrap | narrow fields | The code that runs is the code that ships. |
+| Each seed has only some kinds of fault, and some hunt one step | all kinds, evenly | Evenly, 60,000 seeds spoiled 10 pools and never tidied a ledger. Now 4,000 do each about 15 times. |
+
+**What it excuses**, each a limit in [the promises](../docs/promises.md): damage, once a WRITE has
+landed later than the quarantine, if a repair then mends it; deadlines while no process can watch,
+while set-aside slots fill the whole ring, and after a client's fifth broken commit; a second for each
+failed adopter beyond two; and after a rollback, all but exclusivity and the final count.
+
+**It was wrong more often than the protocol.** It blamed a client for pages that arrived after it had
+begun to close; for a reach that was 2 ms long on a slow clock; and for a page that passed through the
+ring within one step of the server. It counted a stall as over while a pause kept the client from
+noticing it. It let verbs through between two cuts that overlapped. And it did not know that an RDMA
+node which serves old sessions but greets nobody is a partition for whoever has no session.
+
+**Not simulated:** a client's threads ([loom](checking-the-hand-offs.md) has those, and `hung` is left
+to real processes), more than one server, and the time that computing takes. Slot, root and owner words
+have no checksum: with those corrupted, only "no panic, no spin, no page that does not exist" is checked.
+
+## The recorded run
+
+MILLION
+
+`cargo +nightly fuzz run -s none memory` made 25,853 runs in 200 s, and `--suite garbage` 50,000 seeds,
+with no failure.
+
+## Planted bugs
+
+`scripts/mutants` plants the 29 bugs of [mutants.toml](../scripts/mutants.toml), each in a copy of the
+source. Only a broken promise counts as a catch; a missed branch or a compile error does not. MUTTIME
+
+Three survived at first, and each showed a gap in the tests, not a harmless bug.
+
+| Survivor | The gap | Now |
+|---|---|---|
+| a giver that ignores the slot's stamp | it must pause after its draw, on a dry ring, until a sweep closes the hole | a hunt for that |
+| a cleaner that does not check the root again | it must pause for a quarantine, until the seat has a new holder | a hunt, in a longer storm |
+| a close that outruns a write | both queues always stalled together, and the late bytes had to be read to be seen | the data queue stalls alone, and the judge sees each write land |
+
+One was dropped: taking out fix 4 breaks a promise only on a fabric too slow for the ordeal that was
+meant to catch it. That the fix runs at all is checked, as a rare path.
+
+## Cold grabs, in simulated time
+
+A grab that finds the reserve empty should take at most four round trips. `keelring sim --cold-grabs`
+runs one of Tidewell's servers for 4 s: 67,108,864 shuffled pages, 80% held by 640 clients, 6.25 M
+pages/s each way at random times, 3 us a round trip, 2 M atomics/s. Processors and bandwidth are free.
+Few grabs are cold with the shipped reserve, so it also runs with none.
+
+| Code, with no reserve | Cold grabs | p50 | p99 | p99.9 | max | within 12 us |
+|---|---|---|---|---|---|---|
+| three round trips a take | 24,674 | 9.1 us | 10.1 | 10.6 | 20.7 | 99.98% |
+| tickets drawn ahead, marks removed later | 33,218 | 8.5 | 15.0 | 18.8 | 21.5 | 93.3% |
+| and spare segments claimed while marks wait | 33,436 | 8.5 | 12.0 | 13.5 | 17.4 | 99.3% |
+| **and no optional give on a cold trade** | 28,030 | **7.0** | **9.5** | **10.4** | 15.8 | **99.99%** |
+
+Saving a round trip first made the tail worse. A seat that always had marks waiting was never idle, so
+it claimed ledger space on the grab's path; and the give that came along added a round trip and half a
+microsecond for each atomic. With the shipped reserve, 31 of 1,817,363 grabs were cold, and the slowest
+took 12.0 us. Before the last two changes it was 41, and only 41% of them were within 12 us.
