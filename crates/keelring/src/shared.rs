@@ -10,7 +10,7 @@ use crossbeam_utils::CachePadded;
 use keelring_protocol::{Instant, Supply};
 
 use crate::handoff::{
-    Bell, ChuteEnd, ChuteTop, Flushes, Leases, PerThread, Reserve, Signal, chute,
+    Bell, Bin, ChuteEnd, ChuteTop, Flushes, Leases, PerThread, Reserve, Signal, chute,
 };
 use crate::stats::{Activity, Figure};
 use crate::worker::Transfer;
@@ -21,6 +21,9 @@ const RESERVE_LEN: usize = 1 << 16;
 
 /// Returns in each chunk of a worker's chute.
 pub(crate) const CHUNK_LEN: usize = 512;
+
+/// Room for the pages of refused grabs: a few dozen of a few hundred pages each.
+const LEFTOVERS_LEN: usize = 1 << 13;
 
 /// The process's clients, by number. A page finds its client here, so it needs no pointer.
 static CLIENTS: [ArcSwapOption<Shared>; LeaseId::CLIENTS_MAX] =
@@ -71,7 +74,9 @@ pub(crate) struct Shared {
 
     /// Each worker's returns go down a chute of its own.
     pub workers: PerThread<ChuteTop<CHUNK_LEN>, Tray>,
-    /// About how many returns are in the chutes.
+    /// Pages that refused grabs had already popped.
+    pub leftovers: Bin,
+    /// About how many pages are in the chutes and the leftovers.
     pub in_chutes: CachePadded<AtomicUsize>,
     /// The worker that brings `in_chutes` to this rings the bell.
     pub gather_at: CachePadded<AtomicUsize>,
@@ -154,6 +159,7 @@ impl Shared {
             waiting: CachePadded::default(),
             starved_since: AtomicU64::new(0),
             workers: PerThread::new(),
+            leftovers: Bin::new(LEFTOVERS_LEN),
             in_chutes: CachePadded::default(),
             gather_at: CachePadded::default(),
             transfer_bell: Bell::new().map_err(Error::io("make an eventfd"))?,

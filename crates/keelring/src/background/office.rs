@@ -64,7 +64,7 @@ impl Office {
         self.counters.iter().for_each(|counter| counter.bell.notify_one());
     }
 
-    /// Empties the chutes into the outboxes.
+    /// Empties the chutes and the leftovers into the outboxes.
     pub fn gather(&self) {
         let (shared, now) = (&*self.shared, clock::now());
         // A flush covers what was returned before it was asked for, so read the requests first.
@@ -76,15 +76,17 @@ impl Office {
             })
             .collect();
         shared.in_chutes.store(0, Relaxed);
+        let mut sort = |page| {
+            let page = Handle(page);
+            if let Some((lease, .., outbox)) = books.get_mut(page.lease().server())
+                && *lease == page.lease()
+            {
+                outbox.pages.push_back(page.index());
+            }
+        };
+        shared.leftovers.drain(&mut sort);
         for tray in shared.workers.iter() {
-            tray.returns.lock().expect("only this thread locks it").drain(|page| {
-                let page = Handle(page);
-                if let Some((lease, .., outbox)) = books.get_mut(page.lease().server())
-                    && *lease == page.lease()
-                {
-                    outbox.pages.push_back(page.index());
-                }
-            });
+            tray.returns.lock().expect("only this thread locks it").drain(&mut sort);
         }
 
         let since = self.gathered_at.replace(now);

@@ -5,6 +5,7 @@
 //! a cell and not yet filled it.
 
 mod bell;
+mod bin;
 mod chute;
 mod flushes;
 mod leases;
@@ -13,6 +14,7 @@ mod reserve;
 mod signal;
 
 pub(crate) use bell::Bell;
+pub(crate) use bin::Bin;
 pub(crate) use chute::{ChuteEnd, ChuteTop, chute};
 pub(crate) use flushes::Flushes;
 pub(crate) use leases::Leases;

@@ -14,7 +14,13 @@ impl Shared {
     /// The deferred return. The background thread drops pages whose lease is gone.
     #[inline]
     pub fn send_back(&self, page: Handle) {
-        let at_least = match self.as_worker(|chute, _| chute.push(page.0)) % COUNT_STEP {
+        self.announce(self.as_worker(|chute, _| chute.push(page.0)));
+    }
+
+    /// Counts the page that brought a chute or the leftovers to `count`, and rings if asked to.
+    #[inline]
+    fn announce(&self, count: usize) {
+        let at_least = match count % COUNT_STEP {
             0 => self.in_chutes.fetch_add(COUNT_STEP, Relaxed) + COUNT_STEP,
             _ => 1,
         };
@@ -31,7 +37,10 @@ impl Shared {
     #[cold]
     pub fn put_back(&self, page: Handle) {
         self.figures.put_back.add(1);
-        self.send_back(page);
+        match self.leftovers.put(page.0) {
+            Some(count) => self.announce(count),
+            None => self.send_back(page),
+        }
     }
 
     /// Waits until every page of these leases that was returned before is in the ring.

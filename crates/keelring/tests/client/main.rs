@@ -90,6 +90,16 @@ fn a_new_thread_waits_for_a_page_and_is_refused_one_without_the_heap() {
 }
 
 #[test]
+fn a_refused_grab_puts_its_pages_back_without_the_heap() {
+    let rig = Rig::new(1, small(100));
+    let (client, mut pages) = (rig.client(), Vec::with_capacity(101));
+    let grab = || heap::allocations_in(|| client.grab_exact(101, PATIENCE, &mut pages));
+    let outcome = std::thread::scope(|scope| scope.spawn(grab).join().unwrap());
+    assert!(matches!(outcome, (0, Err(Error::Busy(Busy::TooFew)))), "{outcome:?}");
+    assert_eq!(drain(&client).len(), 100);
+}
+
+#[test]
 fn threads_churn_and_a_flush_covers_all_of_them() {
     let rig = Rig::new(2, small(50_000));
     let client = rig.client();

@@ -5,6 +5,8 @@
 
 #![allow(dead_code, reason = "only the library uses every part of its files")]
 
+#[path = "../../src/handoff/bin.rs"]
+mod bin;
 #[path = "../../src/handoff/chute.rs"]
 mod chute;
 #[path = "../../src/handoff/flushes.rs"]
@@ -42,6 +44,11 @@ fn the_reserve() {
 #[test]
 fn the_chute() {
     prove!("chute.rs", a_chute_delivers_in_order_across_chunks);
+}
+
+#[test]
+fn the_bin() {
+    prove!("bin.rs", a_bin_delivers_what_it_accepts_once);
 }
 
 #[test]
@@ -97,6 +104,18 @@ fn a_reserve_is_never_overdrawn() {
     });
     reserve.push(1..=1);
     reserve.push(2..=2);
+}
+
+/// Both workers want the only cell.
+fn a_bin_delivers_what_it_accepts_once() {
+    let bin = Rc::new(bin::Bin::new(1));
+    let workers = [1, 2].map(|page| on(&bin, move |bin| bin.put(page).is_none().then_some(page)));
+    let mut pages = Vec::new();
+    bin.drain(|page| pages.push(page));
+    pages.extend(workers.into_iter().filter_map(|worker| worker.join().unwrap()));
+    bin.drain(|page| pages.push(page));
+    pages.sort();
+    assert_eq!(pages, [1, 2]);
 }
 
 fn a_chute_delivers_in_order_across_chunks() {

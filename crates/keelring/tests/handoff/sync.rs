@@ -104,6 +104,11 @@ impl<T: Default + TryInto<u64> + TryFrom<u64>> Atomic<T> {
     }
 
     #[track_caller]
+    pub fn swap(&self, value: T, ordering: Ordering) -> T {
+        narrow(self.value().swap(wide(value), weigh(ordering, 0)))
+    }
+
+    #[track_caller]
     pub fn fetch_add(&self, value: T, ordering: Ordering) -> T {
         narrow(self.value().fetch_add(wide(value), weigh(ordering, 0)))
     }
