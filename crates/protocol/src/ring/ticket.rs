@@ -3,8 +3,6 @@
 //! Nothing is ever subtracted from a counter. A client that stops after a draw leaves a straggler
 //! or a hole, and the sweep deals with both.
 
-use std::sync::LazyLock;
-
 use keelring_verbs::{Batch, Replies, Word};
 
 use crate::layout::MOVES_MAX;
@@ -12,25 +10,6 @@ use crate::{Branch, Remote};
 
 /// A lane with fewer batches than this is drawn from by CAS, which cannot pass the tail.
 const DEEP: u64 = 16;
-
-/// Which verb draws tickets, for comparing them.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Drawing {
-    /// FAA, except from the head of a shallow lane.
-    Mixed,
-    /// FAA always. A CAS only pulls up a counter that has fallen behind.
-    Faa,
-    /// CAS always, from heads and tails.
-    Cas,
-}
-
-static DRAWING: LazyLock<Drawing> =
-    LazyLock::new(|| match std::env::var("KEELRING_DRAW").as_deref() {
-        Err(_) | Ok("mixed") => Drawing::Mixed,
-        Ok("faa") => Drawing::Faa,
-        Ok("cas") => Drawing::Cas,
-        Ok(other) => panic!("KEELRING_DRAW is {other}; choose mixed, faa or cas"),
-    });
 
 /// A position in a lane.
 #[derive(Clone, Copy, Debug)]
@@ -89,8 +68,6 @@ enum Kind {
     /// The head that the CAS expects, and the tickets that it passes over.
     HeadIfStill(u64, u64),
     Tail,
-    /// The tail that the CAS expects, and the tickets that it passes over.
-    TailIfStill(u64, u64),
 }
 
 impl Draw {
@@ -110,12 +87,7 @@ impl Draw {
         let address = remote.layout.head(lane as u32);
         // Givers that find no room run the tail ahead. Its last lap names every slot there is.
         let surplus = (lanes[lane].tail - head).saturating_sub(remote.layout.lane_len.into());
-        let by_faa = match *DRAWING {
-            Drawing::Mixed => depth >= DEEP + count,
-            Drawing::Faa => true,
-            Drawing::Cas => false,
-        };
-        let (old, kind) = if surplus == 0 && by_faa {
+        let (old, kind) = if surplus == 0 && depth >= DEEP + count {
             (batch.faa(address, count), Kind::Head)
         } else {
             (batch.cas(address, head, head + surplus + count), Kind::HeadIfStill(head, surplus))
@@ -134,22 +106,12 @@ impl Draw {
         }
         batch.label("give.draw");
         let (address, seen) = (remote.layout.tail(lane as u32), lanes[lane]);
-        let count = count as u64;
-        if *DRAWING == Drawing::Cas {
-            let behind = seen.head.saturating_sub(seen.tail);
-            let old = batch.cas(address, seen.tail, seen.tail + behind + count);
-            return Draw {
-                lane: lane as u32,
-                count,
-                old,
-                kind: Kind::TailIfStill(seen.tail, behind),
-            };
-        }
         if seen.tail < seen.head {
             remote.took(Branch::TailPulledUp);
             batch.cas(address, seen.tail, seen.head);
             batch.fence();
         }
+        let count = count as u64;
         Draw { lane: lane as u32, count, old: batch.faa(address, count), kind: Kind::Tail }
     }
 
@@ -174,8 +136,6 @@ impl Draw {
             Kind::Head | Kind::HeadIfStill(..) => first..end,
             // A batch behind the head would be a straggler from the start.
             Kind::Tail => first.max(seen.head)..end,
-            Kind::TailIfStill(tail, _) if tail != first => 0..0,
-            Kind::TailIfStill(_, behind) => (first + behind).max(seen.head)..end + behind,
         };
         numbers.map(|number| Ticket { lane: self.lane, number })
     }
