@@ -110,7 +110,7 @@ impl Writer<'_> {
                 ids.swap(id as usize, random.usize(..=id as usize));
             }
             // A session that says nothing for seconds is ended by the keep-alive.
-            if id % (1 << 22) == (1 << 22) - 1 {
+            if id % (1 << 19) == (1 << 19) - 1 {
                 self.write(SEAL, &[0; 8]).await?;
                 self.flush().await?;
             }
