@@ -8,6 +8,8 @@ pub(crate) struct IdSet {
     /// An id's bucket is `id >> shift`, and its offset there fits in 16 bits.
     shift: u32,
     buckets: Vec<Vec<u16>>,
+    /// How many offsets at the front of each bucket are known to have no pairs among them.
+    settled: Vec<usize>,
     /// A bit for each id of one bucket. All zero between calls.
     scratch: Vec<u64>,
 }
@@ -22,6 +24,7 @@ impl IdSet {
         IdSet {
             shift,
             buckets: vec![Vec::new(); buckets],
+            settled: vec![0; buckets],
             scratch: vec![0; (1usize << shift).div_ceil(64)],
         }
     }
@@ -46,11 +49,16 @@ impl IdSet {
     /// Replaces a bucket's contents.
     pub fn replace(&mut self, bucket: u32, offsets: Vec<u16>) {
         self.buckets[bucket as usize] = offsets;
+        self.settled[bucket as usize] = 0;
     }
 
     /// The offsets of a bucket's ids, in no particular order.
     pub fn offsets(&mut self, bucket: u32) -> &[u16] {
         let (offsets, odd) = (&mut self.buckets[bucket as usize], &mut self.scratch[..]);
+        let settled = &mut self.settled[bucket as usize];
+        if offsets.len() == *settled {
+            return offsets;
+        }
         for &offset in offsets.iter() {
             odd[usize::from(offset / 64)] ^= 1 << (offset % 64);
         }
@@ -64,6 +72,7 @@ impl IdSet {
             *word &= !(1 << (offset % 64));
         }
         offsets.truncate(kept);
+        *settled = kept;
         if offsets.capacity() > (4 * kept).min(kept + 4096) + 16 {
             offsets.shrink_to((2 * kept).min(kept + 1024));
         }
