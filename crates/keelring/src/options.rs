@@ -7,8 +7,8 @@ use keelring_verbs::Fabric;
 
 use crate::Policy;
 
-/// Wraps the way to each server. It is called on the background thread, once for each, with the
-/// server's place in the pool file. Tests use it to cut a link, or to stop between two verbs.
+/// Wraps the way to each server. It is called once for each, on the thread that will use it, with
+/// the server's place in the pool file. Tests use it to cut a link, or to stop between two verbs.
 pub type Intercept = Arc<dyn Fn(usize, Box<dyn Fabric>) -> Box<dyn Fabric> + Send + Sync>;
 
 /// How a client or a warden behaves.

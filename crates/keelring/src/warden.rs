@@ -17,17 +17,24 @@ use crate::{Error, Options, Pool, Result, ServerStats, Stats};
 pub struct Warden {
     pool: Pool,
     servers: Vec<(Arc<Activity>, Arc<AtomicBool>)>,
-    thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+    threads: Vec<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
 impl Warden {
-    /// Starts watching, on one background thread. Servers that cannot be used yet are tried again,
-    /// and [`stats`](Self::stats) says why.
+    /// Starts watching, on one thread for each server, since recovering a large client takes a
+    /// core. Servers that cannot be used yet are tried again, and [`stats`](Self::stats) says why.
     pub fn start(pool: &Pool, options: Options) -> Result<Warden> {
         pool.check()?;
         let servers = pool.servers.iter().map(|_| Default::default()).collect();
-        let mut warden = Warden { pool: pool.clone(), servers, thread: None };
-        let (pool, servers) = (pool.clone(), warden.servers.clone());
+        let mut warden = Warden { pool: pool.clone(), servers, threads: Vec::new() };
+        for index in 0..pool.servers.len() {
+            warden.watch(index, options.clone())?;
+        }
+        Ok(warden)
+    }
+
+    fn watch(&mut self, index: usize, options: Options) -> Result<()> {
+        let (pool, (activity, reachable)) = (self.pool.clone(), self.servers[index].clone());
         let (stop, stopped) = oneshot::channel();
         let (started, start) = std::sync::mpsc::channel();
         let watch = move || {
@@ -39,23 +46,20 @@ impl Warden {
             };
             _ = started.send(Ok(()));
             runtime.block_on(async {
-                let phase = fastrand::u64(..);
-                for (index, (activity, reachable)) in servers.into_iter().enumerate() {
-                    let server = server(&pool, index, &options, phase, activity.clone());
-                    tokio::task::spawn_local(async move {
-                        run_warden(&server, |problem| {
-                            reachable.store(problem.is_none(), Relaxed);
-                            activity.set_problem(index, problem);
-                        })
-                        .await
-                    });
-                }
+                let server = server(&pool, index, &options, fastrand::u64(..), activity.clone());
+                tokio::task::spawn_local(async move {
+                    run_warden(&server, |problem| {
+                        reachable.store(problem.is_none(), Relaxed);
+                        activity.set_problem(index, problem);
+                    })
+                    .await
+                });
                 _ = stopped.await;
             });
         };
         let thread = std::thread::Builder::new().name("keelring".into()).spawn(watch);
-        warden.thread = Some((stop, thread.map_err(Error::io("start the warden's thread"))?));
-        start.recv().unwrap_or(Err(Error::Closed)).map(|()| warden)
+        self.threads.push((stop, thread.map_err(Error::io("start a thread of the warden"))?));
+        start.recv().unwrap_or(Err(Error::Closed))
     }
 
     /// What it has done so far.
@@ -71,7 +75,7 @@ impl Warden {
 
 impl Drop for Warden {
     fn drop(&mut self) {
-        if let Some((stop, thread)) = self.thread.take() {
+        for (stop, thread) in self.threads.drain(..) {
             drop(stop);
             _ = thread.join();
         }
