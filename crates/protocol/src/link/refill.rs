@@ -110,6 +110,7 @@ pub struct Planner {
     demand: Demand,
     traded_at: Instant,
     restocked_at: Instant,
+    shed_at: Instant,
 }
 
 impl Planner {
@@ -121,6 +122,7 @@ impl Planner {
             demand: Demand::new(policy.reserve, now, tally.handed_out),
             traded_at: Instant(0),
             restocked_at: now,
+            shed_at: Instant(0),
         }
     }
 
@@ -156,6 +158,11 @@ impl Planner {
                 plan.give = outbox.min(duty.most);
             }
         }
+        // What we shed can make the ring look stocked. Others must get a chance at it.
+        if tally.wanted == 0 && self.demand.grabbed_at <= self.shed_at && now < self.shed_at + IDLE
+        {
+            plan.takes = 0;
+        }
         if plan.takes + plan.give > 0 {
             self.traded_at = now;
         }
@@ -163,6 +170,7 @@ impl Planner {
         let keep = tally.wanted + target + if low { target } else { batch.max(target / 4) };
         if tally.reserve > keep && now >= self.restocked_at + HASTE {
             plan.shed = tally.reserve - tally.wanted - target;
+            self.shed_at = now;
         }
         if tally.reserve > 0 && low {
             plan.review_at = plan.review_at.min(now + HASTE);

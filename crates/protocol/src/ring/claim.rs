@@ -6,7 +6,7 @@ use super::Place;
 use super::ticket::{Draw, Ticket, Tickets};
 use crate::layout::{Mark, Slot, SlotState};
 use crate::remote::Swap;
-use crate::{Branch, Fault, Remote};
+use crate::{Branch, Fault, Instant, Remote};
 
 /// Round trips in which new tickets may be drawn.
 const DRAWS_MAX: usize = 6;
@@ -29,6 +29,8 @@ pub(crate) struct Wish {
     pub gives: usize,
     /// Whether the batch to give is short.
     pub short: bool,
+    /// Nothing is claimed after this.
+    pub until: Instant,
 }
 
 /// A seat's claims that are not committed yet. They outlive a broken session.
@@ -138,6 +140,9 @@ impl Claims {
             .collect();
 
         for trip in 1..=TRIPS_MAX {
+            if remote.now() > wish.until {
+                break;
+            }
             let mut batch = Batch::new();
             due.iter().for_each(|swap| swap.add_to(&mut batch));
             let posted: Vec<_> = attempts.iter().map(|a| a.post(remote, &mut batch)).collect();

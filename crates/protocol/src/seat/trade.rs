@@ -23,8 +23,8 @@ use crate::ring::{Claims, Place, Wish};
 use crate::timing::BROKEN_COMMITS_FREE;
 use crate::{Branch, Event, Fault, Instant, Remote};
 
-/// We post no WRITE on a lease that was confirmed longer ago than this. Memory that is set aside
-/// can then be hit only by a process that freezes between that check and the post.
+/// We claim no slot and post no WRITE on a lease that was confirmed longer ago than this. Only a
+/// process that freezes between that check and the post can then outlast the quarantine.
 const WRITE_AGE_MAX: Duration = Duration::from_secs(2);
 
 impl Seat {
@@ -49,7 +49,8 @@ impl Seat {
         }
         let gives = batch_lens(self.leaving.len(), geometry.batch as usize);
         let gives = gives.take(remote.layout.gives_max()).count();
-        let wish = Wish { takes, stragglers, gives, short: short(&self.leaving) };
+        let wish =
+            Wish { takes, stragglers, gives, short: short(&self.leaving), ..Wish::default() };
         self.claim_and_commit(remote, wish).await
     }
 
@@ -58,6 +59,7 @@ impl Seat {
             return Ok(false);
         }
         let mark = self.mark();
+        let wish = Wish { until: self.renewed_at + WRITE_AGE_MAX, ..wish };
         self.claims.acquire(remote, mark, wish, (&mut self.tickets, &mut self.due)).await?;
         while let Some(&place) = self.claims.unreadable.last() {
             // If the claim was still ours, nobody was writing the body, and it really is bad.
