@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use keelring_check::terms::{LEASE, RECLAIM};
-use keelring_check::{ClientId, Seen};
+use keelring_check::{ClientId, Event, Seen, Span};
 
 use crate::agent::{Order, Role};
 use crate::clock::Clock;
@@ -19,6 +19,9 @@ const STUCK_S: f64 = 300.0;
 const DRAIN_PATIENCE_S: f64 = LEASE + RECLAIM + 3.0;
 /// How long it then waits to hear Empty, without which `false_empty` may go unchecked.
 const EMPTY_PATIENCE_S: f64 = 3.0;
+/// A stream of returns lasts longer than any one of them may take.
+const STREAM_PAGES: u32 = 15;
+const STREAM_GAP_S: f64 = 0.1;
 
 /// How far a run has come.
 #[derive(Clone, Copy, Debug)]
@@ -72,9 +75,11 @@ pub fn run(
     let drainer = fleet.spawn(Role::Drain)?;
     if drain(&mut fleet, drainer, progress)? == 0 {
         // The hardest return: a single page, from a client that stays idle.
-        fleet.tell(Order::ReturnOne);
-        await_agents(&mut fleet, "draining", progress)?;
-        drain(&mut fleet, drainer, progress)?;
+        let missing = time_returns(&mut fleet, drainer, 1, progress)?;
+        if missing == 0 && !workload.probes.is_empty() {
+            // A steady stream of late pages looks like stock to a probe, but not to the drainer.
+            time_returns(&mut fleet, drainer, STREAM_PAGES, progress)?;
+        }
     }
     cluster.check()?;
 
@@ -86,6 +91,26 @@ pub fn run(
         seats_emptied_measured: emptied.len() as u64,
         ..Report::new(workload, std::mem::take(&mut fleet.record), server_cpu_s)
     })
+}
+
+/// Has each idle client drop so many pages, one at a time, while only the drainer asks for any.
+/// Returns how many pages are then missing.
+fn time_returns(
+    fleet: &mut Fleet,
+    drainer: ClientId,
+    pages: u32,
+    progress: Watcher<'_>,
+) -> Result<u64> {
+    let began = fleet.clock.now();
+    for page in 0..pages {
+        fleet.clock.sleep_until(began + f64::from(page) * STREAM_GAP_S);
+        fleet.tell(Order::ReturnOne);
+        await_agents(fleet, "draining", progress)?;
+    }
+    let missing = drain(fleet, drainer, progress)?;
+    let span = Span::new(began, fleet.clock.now());
+    fleet.record.history.events.push(Event { client: drainer, span, seen: Seen::Alone });
+    Ok(missing)
 }
 
 /// Every agent that a workload begins with.

@@ -112,7 +112,10 @@ pub enum Seen {
     /// A grab was refused as Empty.
     Empty,
     /// Throughout the span the client asked for every page there was, and kept running out.
+    /// The span ends with a refusal.
     Dry,
+    /// Throughout the span no other client asked for pages, so none had cause to claim one.
+    Alone,
     /// A grab outlasted its deadline.
     Overdue {
         /// By how many seconds, not counting any that the thread spent waiting for a core.

@@ -5,11 +5,15 @@
 //! a *witness* inside that absence: an Empty, or a stretch in which a hungry client ran dry. And
 //! the page may have been in a struck client's reserve, so the witness must come from a *calm*
 //! time, when whatever any struck client had was due back.
+//!
+//! Nor can a client see another claim a page, which counts as grabbing it. While others ask too, a
+//! return therefore gets `IDLE` on top of `RETURN`. When the hungry client is alone, it gets only
+//! the scheduler's `HANG`.
 
 use std::collections::BTreeMap;
 
 use crate::leases::Leases;
-use crate::terms::{IDLE, LEASE, OUTAGE, PAUSE, RECLAIM, RETURN};
+use crate::terms::{HANG, IDLE, LEASE, OUTAGE, PAUSE, RECLAIM, RETURN};
 use crate::{Blow, ClientId, Event, Fault, History, Seen, Span, Verdict, Violation};
 
 /// A drought is on record up to a refusal, and the grab that ended it can be this much later.
@@ -50,7 +54,7 @@ pub(crate) fn judge(history: &History, custody: &[Event], leases: &Leases, verdi
         if by_empty {
             verdict.found(Violation::FalseEmpty, 1, finding);
         }
-        if by_drought {
+        if by_drought || witnesses.refused_alone(absence) {
             verdict.found(Violation::LateReturn, 1, finding);
         }
     }
@@ -120,6 +124,10 @@ struct Witnesses {
     /// Grabs that were answered Empty after at least `IDLE` of calm, in order.
     empties: Vec<Span>,
     dry: Vec<Span>,
+    /// When a hungry client was refused.
+    refusals: Vec<f64>,
+    /// When only one client was asking.
+    alone: Vec<Span>,
     clock_error: f64,
 }
 
@@ -135,12 +143,16 @@ impl Witnesses {
         let mut empties: Vec<Span> = spans_of(Seen::Empty).filter(is_calm).collect();
         empties.sort_by(|a, b| a.from.total_cmp(&b.from));
         let droughts = Span::union(spans_of(Seen::Dry), 0.0);
-        let dry = droughts
-            .iter()
-            .flat_map(|drought| calms.iter().map(|calm| calm.intersection(*drought)));
+        let calm_parts = |spans: Vec<Span>| {
+            let parts =
+                spans.iter().flat_map(|span| calms.iter().map(|calm| calm.intersection(*span)));
+            parts.filter(|part| part.seconds() > 0.0).collect()
+        };
         Self {
             empties,
-            dry: dry.filter(|dry| dry.seconds() > 0.0).collect(),
+            dry: calm_parts(droughts),
+            refusals: spans_of(Seen::Dry).map(|dry| dry.to).collect(),
+            alone: calm_parts(spans_of(Seen::Alone).collect()),
             clock_error: history.clock_error,
         }
     }
@@ -153,6 +165,13 @@ impl Witnesses {
             &self.empties[self.empties.partition_point(|empty| empty.from < free.from + IDLE)..];
         let by_empty = later.first().is_some_and(|empty| empty.to < free.to);
         (by_empty, self.dry.iter().any(|dry| dry.intersection(free).seconds() > IDLE))
+    }
+
+    /// Whether the only client that was asking was refused while this returned page was due.
+    fn refused_alone(&self, absence: Span) -> bool {
+        let due = Span::new(absence.from + RETURN + HANG, absence.to).widened(-self.clock_error);
+        self.alone.iter().any(|alone| alone.contains(absence))
+            && self.refusals.iter().any(|&refusal| due.from < refusal && refusal < due.to)
     }
 }
 

@@ -171,6 +171,16 @@ fn a_return_is_late_only_if_somebody_went_without() {
 }
 
 #[test]
+fn a_return_that_nobody_else_can_have_claimed_gets_one_second() {
+    let refused_at =
+        |moment| story().during(0.0, moment, Seen::Dry).during(4.0, 5.3, Seen::Unheld(0));
+    refused_at(5.2).during(3.0, 9.0, Seen::Alone).shows(&[LateReturn]);
+    refused_at(5.05).during(3.0, 9.0, Seen::Alone).shows(&[]);
+    refused_at(5.2).during(4.5, 9.0, Seen::Alone).shows(&[]);
+    refused_at(5.2).during(3.0, 9.0, Seen::Alone).fault(4.0, 4.5, Blow::Outage(0)).shows(&[]);
+}
+
+#[test]
 fn a_crashed_clients_pages_are_due_nine_seconds_later() {
     let crashed = || story().fault(10.0, 10.0, Blow::Crash(A.client));
     let verdict = judge(&crashed().at(15.5, B_TOOK_FROM_A).0);

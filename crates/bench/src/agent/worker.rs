@@ -153,6 +153,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
         self.moving.extend(self.held.pop());
         let had_one = !self.moving.is_empty();
         self.give_back(false);
+        self.site.recorder.add(&mut self.notes);
         had_one
     }
 
@@ -176,7 +177,8 @@ impl<'a, A: Allocator> Worker<'a, A> {
 
     fn run(&mut self, calls: usize, due: f64) {
         self.sleep_until(due);
-        if due > self.core_wait.0 + 5.0 {
+        // A long wait for a core before the run must not excuse a grab that hangs in it.
+        if due > self.core_wait.0 + 5.0 || self.clock.now() - due > terms::HANG / 4.0 {
             self.core_wait = (due, core_wait_s());
         }
         let asked = self.clock.now();
