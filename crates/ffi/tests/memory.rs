@@ -31,10 +31,8 @@ fn entries_are_used_again_after_returns_a_lost_lease_and_a_close() {
 
     rig.format(0, true).unwrap();
     rig::eventually(|| (read(pages[0]) == Err(KEELRING_LEASE_LOST)).then_some(()));
-    // This thread is in the middle of some block, but a new one starts at the front.
-    let refill =
-        |client: &C| std::thread::scope(|scope| scope.spawn(|| client.grab(HELD)).join().unwrap());
-    assert!(extent(&refill(&client)) <= HELD + 8192);
+    // This thread first fills the block of 4,096 that it is in, wherever that is.
+    assert!(extent(&client.grab(HELD)[4096..]) <= HELD + 8192);
     drop(client);
-    assert!(extent(&refill(&C::connect(&rig))) <= HELD + 8192);
+    assert!(extent(&C::connect(&rig).grab(HELD)) <= HELD + 8192);
 }

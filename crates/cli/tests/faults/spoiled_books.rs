@@ -67,6 +67,7 @@ fn a_dead_clients_ledger_is_damaged() {
     holder.process.kill();
     holder.await_death();
     let booked = admin::audit(cluster.pool(), 0).unwrap().held as usize;
+    assert!((held.len()..=held.len() + BATCH).contains(&booked), "its ledger has {booked} pages");
     for segment in books.segments() {
         let address = books.layout.segment(segment) + 100;
         books.write(address, &[!books.read(address, 1)[0]]);

@@ -55,6 +55,8 @@ impl Scene {
         assert!(claims.iter().any(is_aimed_at), "the trap missed: {claims:?}");
 
         let left = admin::audit(self.cluster.pool(), 0).unwrap().free as usize;
+        let taken = claims.iter().filter(|(_, slot)| !slot.is_filling()).count() * BATCH;
+        assert!(left + taken + BATCH >= PAGES - HELD, "the claimer keeps all but {left} pages");
         while self.books.laps() < laps + 3 {
             let pages = gather(&self.other, left);
             assert!(ids(&pages).is_disjoint(&self.held));
