@@ -62,5 +62,5 @@ All on a shared machine, with a load average of 100 to 300.
 - A large late write could lose its race with the news of the lost lease, and never land. The rig now
   holds that news back until the write has ended, which is the worst case.
 
-**Still open.** On 2 full cores the storm's `return_s_max` is 1.3 to 1.8 s. The checker counts a violation
-only from 2 s, since a page that a starved client has taken from the ring counts as grabbed.
+[changed-tests.md](changed-tests.md) has a second opinion on each of these, and says why the storm's
+`return_s_max` is 1.3 to 1.8 s on 2 full cores.

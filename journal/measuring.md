@@ -60,8 +60,8 @@ average rose to 80) reported 266 `late_return` under that rule: pages unheld for
 not kept, so we do not know whether the machine starved, the rule was wrong or the allocator was. That
 is why there is `--history`. Now a page that had been free for over a second counts as stock and ends
 a drought, and fresher pages do not. A probe is then dry for all but its first second. The price: a
-steady stream of late pages hides itself from a probe. The single page that each idle client drops at
-the end of every run does not have that weakness.
+steady stream of late pages hides itself from a probe. The pages that idle clients drop after the load
+do not have that weakness ([changed-tests.md](changed-tests.md)).
 
 **A hung grab** on a crowded machine is usually a thread without a core. The kernel's count of that
 wait is subtracted. A thread that oversleeps by 0.4 s reports a stall, which excuses the allocator as

@@ -1,0 +1,64 @@
+# Fault tests that were changed
+
+When a fault test fails, we fix the system. A test that is itself wrong may be replaced only by one as
+strict, and somebody who did not write the change checks that. This is the record of those checks.
+All runs were on a busy 32-core machine (load average 60 to 215).
+
+## Is a return late on two full cores?
+
+There the storm reports a `return_s_max` of 1.3 to 1.8 s. Promise 4 says 1 s, and the checker objected
+only from 2 s. To see where the time goes, a throw-away build stamped each page at every hand-over, in
+`taskset -c 28,29 keelring bench workloads/storm.toml`. It traced 2,137 absences of 1.0 to 2.8 s, from
+the last seconds of the two probes, when no fault was in force.
+
+| Where the page spent most of that time | Absences |
+|---|---|
+| in the reserves of clients that had claimed it, and whose workers waited for a core | 1,724 |
+| in the returner's outbox | 204 |
+| on its way into the ring, or in it | 209 |
+
+All but 13 had been claimed by a client within 1 s, which the promise counts as grabbed. Many were then
+shed and claimed again several times. **The 13 were late**: claimed after at most 1.16 s, and ten of them
+not known to be in the ring before 1.0 to 1.08 s. Their starved background threads collected them 0.2 to
+0.4 s after the linger's end, and took 0.3 to 0.4 s over one trade. No pause or outage explains it. The
+limit is now in [promises.md](../docs/promises.md).
+
+**Under load the checker cannot judge at 1 s.** It sees grabs and not claims, so it would have convicted
+all 2,137. Even its 2 s are no proof there, and a `late_return` from a probe on full cores may be such a
+claimed page. We keep that rule, since it has found stragglers before.
+
+**Once the load has stopped, it can.** The drainer is then the only client that asks. Its being refused
+1.1 s after a return is now a violation; the 0.1 s is the scheduler's, as for `hung`. A workload with a
+probe also ends with a stream: each client drops a page every 0.1 s for 1.5 s. Two bugs were planted in
+the real client, with 4 clients, 50,000 pages/s and a probe of 5 s:
+
+| Planted bug | `late_return` before | Now | `return_s_max` now |
+|---|---|---|---|
+| none | 0 | 0 | 0.13 s |
+| returns linger for 1.4 s | 0 | 8 | 1.39 s |
+| each return restarts a linger of 0.4 s | 0 | 2 | 1.77 s |
+
+The storm passes the new rule, also on two cores, where the slowest such return took 0.19 s. Under load,
+only the simulator sees claims, and it judges at exactly 1 s.
+
+## The changes
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| eb7c2db: an old page ends a probe's drought | Yes. It convicted pages that others had claimed, as traced above. Whether that caused the 266 `late_return` before it cannot be known: the history was not kept. | **It was not**: a stream of late pages hid itself, and on two full cores a probe is dry for only a fifth to a third of its time. The stream above restores that case. Lateness that needs a full load is left to the simulator. |
+| 439c629: the C table's memory test refills from a new thread | Yes. A thread first fills the block that it is in, wherever that lies. | **It was not**: nothing checked any more that the old thread comes back to the front. Now that thread refills again, and only its first 4,096 entries are exempt. The check after a close is the original. |
+| 4f3cd61: DataFusion's kill is judged by a drain, not by the audit | Yes. A slot that was claimed and never committed is there for whoever needs it. | **It was not**: the drainer could adopt the seat itself, so a useless warden passed. Now the audit must show nothing held before the drainer starts, and both share the 9 s. Tried on a killed and a stopped holder (4.3, 4.1 s), but not with the engine. |
+| 3c2fde1: the scripts allow for a reserve's leftovers | Yes. How many slots a trade claims is not promised. The tap that lets a late write win is stricter. | **Not quite**: two tests took their expected counts from the audit, and would have accepted any. Both are bounded again, to within a batch. |
+| 32ec1ba: the storm runs alone, and servers start at their priority | Yes. `whole_fleet` met the storm only by the order of the tests, and the storm's threads outrank it. The slow newcomer was fixed as well. | Yes. No limit or workload changed, and `whole_fleet` passed on two cores beside eight busy loops. |
+| 31de375: the probe gets a priority; 62749dc: the drain waits for Empty | They left checks without a witness. | Stricter. |
+| 8dbe7b3: `not_serving` counts the other servers' free pages | Yes. They had none. | Yes. It skips a stock below the documented sizing, judges outages that it used to skip, and its planted violation is still found. |
+| a237bff: it skips a client for 0.5 s after a long pause | Yes. That client has no lease anywhere, by its own fault. | Yes. Its successes are skipped too, and other clients still count. |
+| e565f03, and 02e2b95 after it: the simulator's `delivered` has exceptions | The interface changed. | Yes. The excepted pages are those that no flush is told of, and shed ones. Their own deadline still runs. A new planted bug, `confirmed-unfinished`, is caught at seed 0. |
+| 5914c74: workers run at nice 19 from 1,000 threads | No test is that large, and the outsider has its own workers. | For `tidewell-faults.toml` **it was not**. `hung` forgave all of a thread's waits for a core in up to 5 s before the call, and those grow with nice. The count is now read afresh when a run begins 25 ms late. |
+| 8a32032: shorter runs on Soft-RoCE | Not claimed; it saved time. | **It was not**: `fleet` no longer required `late_return` to have been checked. It does again. Its probes of 2 s cannot convict, but the drain's new rule can. The shorter probe of `clients` ends before the victim's pages are due, and the drain takes over. |
+| a914cac: the simulator waits `2 x (lease + quarantine)` for recovery, not 4 leases | Yes. A choked ring is promised nothing until the quarantine ends. | Yes. It is a backstop, the same 16 s with the shortest quarantine, and the judge's rounds hold each page to its own deadline. |
+| c63b588: a simulated cut does not extend another; crash points on a deep ring | Yes. What the first cut held back was already due. | Yes. Every step must still be struck, and the rare paths that left the storms are required of the ordeals. |
+
+**Still lenient.** A worker that oversleeps by 0.4 s reports a stall, which counts as a pause of its whole
+client even if the background thread ran. Stalls suspend the deadlines, and one of over 2.25 s excuses an
+eviction. Nice 19 makes them likelier, so read a verdict together with `stalls`, or set `clients.nice = 0`.
