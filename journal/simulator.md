@@ -70,7 +70,7 @@ with no failure.
 
 ## Planted bugs
 
-`scripts/mutants` plants the 29 bugs of [mutants.toml](../scripts/mutants.toml), each in a copy of the
+`scripts/mutants` plants the 30 bugs of [mutants.toml](../scripts/mutants.toml), each in a copy of the
 source. Only a broken promise counts as a catch; a missed branch or a compile error does not. MUTTIME
 
 Three survived at first, and each showed a gap in the tests, not a harmless bug.
