@@ -13,6 +13,7 @@ differences showed only when the cable was damaged or the node stopped.
 | On Soft-RoCE | In the emulator | What changed |
 |---|---|---|
 | A READ whose reply is lost **reads again**, after whatever was posted behind it. With 10% of replies lost, an unfenced WRITE overtook the READ in 9 and in 14 of 100 tries. With a fence, in 0. | Strict order. Fences were not even sent, so a missing one could never show. | The wire carries fences, and every seventh batch reads as late as they allow. The simulator's verbs overtake too. |
+| With packets lost both ways, a CAS behind a WRITE can **succeed without its reply**, and leave its buffer as it was. A client then took a commit that had won for lost, and pages were doubled. | A reply, or an error. | Each buffer is marked before it is posted. A mark that survives breaks the session, and the resume learns the truth ([changed-tests.md](changed-tests.md)). |
 | One lost packet stalls a queue for 134 ms. A cut gives `RETRY_EXC_ERR` after 0.945 s, the same whether or not the verb ran. | Silence for 1 s. | Near enough for the emulator. The simulator got the stall. |
 | A WRITE that the network holds back lands after the same client's next session has begun, unless the node has destroyed the old queue pair. | The same. | Nothing; a test now shows both sides. |
 | A stopped node serves its old sessions for ever, and greets nobody. | A stopped node does nothing. | The simulator has such a node. The bench does not count it as an outage. |

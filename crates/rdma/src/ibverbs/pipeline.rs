@@ -5,16 +5,25 @@
 //! completes in the order of posting, which makes all of the bookkeeping first in, first out.
 
 use std::collections::VecDeque;
+use std::hash::{BuildHasher, RandomState};
 use std::io::Read;
+use std::sync::LazyLock;
 
 use keelring_verbs::{Batch, Op, Replies, Verb};
 use tokio::sync::oneshot;
+
+use crate::Error;
 
 /// The most pieces that one queue has on the wire.
 pub const DEPTH: usize = 64;
 
 /// The size of a buffer: a page moves in one piece.
 pub const PIECE_LEN_MAX: usize = 4096;
+
+/// Stands where a reply will end, until the reply arrives. Soft-RoCE can take the acknowledgement
+/// of a resent WRITE for that of a later READ or atomic, and report success with nothing fetched.
+/// It is random, so that no region holds it. A READ of less than a word has no room for it.
+static NO_REPLY: LazyLock<[u8; 8]> = LazyLock::new(|| RandomState::new().hash_one(0).to_ne_bytes());
 
 /// One queue's unfinished batches.
 #[derive(Default)]
@@ -64,20 +73,30 @@ impl Pipeline {
         Some((piece, buffer))
     }
 
-    /// Copies out the bytes of the WRITE that [`Self::next`] gave last.
-    pub fn fill(&mut self, buffer: &mut [u8]) {
-        self.payload.read_exact(buffer).expect("a batch's payload matches its WRITEs");
+    /// Prepares the buffer of the piece that [`Self::next`] gave last.
+    pub fn fill(&mut self, piece: Verb, buffer: &mut [u8]) {
+        if let Op::Write { len } = piece.op {
+            let bytes = &mut buffer[..len as usize];
+            self.payload.read_exact(bytes).expect("a batch's payload matches its WRITEs");
+        } else if let Some(end) = buffer[..piece.op.reply_len()].last_chunk_mut() {
+            *end = *NO_REPLY;
+        }
     }
 
-    /// Retires the oldest piece, given what is in its buffer.
-    pub fn complete(&mut self, buffer: &[u8]) {
+    /// Retires the oldest piece, given what is in its buffer. After an error, drop the pipeline.
+    pub fn complete(&mut self, buffer: &[u8]) -> Result<(), Error> {
         let (piece, batch) = (self.pieces.pop_front().zip(self.batches.front_mut()))
             .expect("only posted pieces complete");
-        batch.replies.extend_from_slice(&buffer[..piece.op.reply_len()]);
+        let reply = &buffer[..piece.op.reply_len()];
+        if reply.ends_with(&*NO_REPLY) {
+            return Err(Error::Verbs(format!("{:?} succeeded without a reply", piece.op)));
+        }
+        batch.replies.extend_from_slice(reply);
         batch.pieces_left -= 1;
         self.posted -= 1;
         self.oldest = (self.oldest + 1) % DEPTH;
         self.deliver();
+        Ok(())
     }
 
     fn deliver(&mut self) {
@@ -125,6 +144,16 @@ mod tests {
     }
 
     #[test]
+    fn a_completion_that_brought_no_reply_is_an_error() {
+        let (mut pipeline, mut batch, mut buffer) = (Pipeline::default(), Batch::new(), [7; 8]);
+        batch.cas(0, 1, 2);
+        let mut replies = pipeline.push(&batch);
+        let (piece, _) = pipeline.next().unwrap();
+        pipeline.fill(piece, &mut buffer);
+        assert!(pipeline.complete(&buffer).is_err() && replies.try_recv().is_err());
+    }
+
+    #[test]
     fn a_buffer_is_reused_only_after_its_piece_completed() {
         let mut pipeline = Pipeline::default();
         let mut batch = Batch::new();
@@ -132,7 +161,7 @@ mod tests {
         let _replies = pipeline.push(&batch);
         let buffers = std::iter::from_fn(|| pipeline.next()).map(|(_, buffer)| buffer);
         assert!(buffers.eq(0..DEPTH));
-        pipeline.complete(&[0; PIECE_LEN_MAX]);
+        pipeline.complete(&[0; PIECE_LEN_MAX]).unwrap();
         assert_eq!(pipeline.next().map(|(_, buffer)| buffer), Some(0));
     }
 }

@@ -94,12 +94,10 @@ impl Requester {
                 let request = list.construct_wr(id as u64, WorkRequestFlags::Signaled | fence);
                 // SAFETY: the pipeline gives out a buffer only when its last piece has completed.
                 let buffer = unsafe { self.buffers.get(id) };
+                pipeline.fill(piece, buffer);
                 let (request, len) = match piece.op {
                     Op::Read { len } => (request.setup_read(key, address), len),
-                    Op::Write { len } => {
-                        pipeline.fill(&mut buffer[..len as usize]);
-                        (request.setup_write(key, address), len)
-                    }
+                    Op::Write { len } => (request.setup_write(key, address), len),
                     Op::Cas { expect, swap } => {
                         (request.setup_atomic_compare_swap(key, address, expect, swap), 8)
                     }
@@ -138,7 +136,7 @@ impl Requester {
             }
             let id = completion.wr_id() as usize;
             // SAFETY: the device is done with this buffer.
-            self.pipelines[id / DEPTH].complete(unsafe { self.buffers.get(id) });
+            self.pipelines[id / DEPTH].complete(unsafe { self.buffers.get(id) })?;
             progressed[id / DEPTH] = true;
         }
         Ok(progressed)
