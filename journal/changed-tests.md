@@ -41,6 +41,25 @@ the real client, with 4 clients, 50,000 pages/s and a probe of 5 s:
 The storm passes the new rule, also on two cores, where the slowest such return took 0.19 s. Under load,
 only the simulator sees claims, and it judges at exactly 1 s.
 
+## A double hold on real verbs
+
+The first run of `scripts/soft-roce --guest fleet` after these changes failed: 21 `double_hold`, one
+`evicted` and two `late_return`. Four more runs, made to catch it again, passed.
+
+The pages had come back a lease after the eviction, and twice. That fits a client that took a winning
+commit for a lost one and undid its claims. And so it was: when the acknowledgements of a WRITE and of the
+atomic behind it are both lost, Soft-RoCE reports the atomic as a success and leaves its buffer as it was.
+The transport now marks each buffer before it posts, and a mark that survives breaks the session. A READ
+of under eight bytes has no room for a mark; the allocator makes none, but a holder can.
+
+| `fleet` | Before | After |
+|---|---|---|
+| 0.5% loss, as shipped | 1 of 5 runs failed | 0 of 4; one missing reply caught |
+| 3% loss | 35 pages lost; 31 doubled; a server condemned; one run could not format | 0 of 4; seven caught |
+
+`fleet` was left as it is. It meets this too seldom, so a new test of the cable provokes it within
+about 40 tries, and fails without the mark.
+
 ## The changes
 
 | Change | Was the old test wrong? | Is the new one as strict? |

@@ -80,6 +80,30 @@ fn an_atomic_runs_once_however_often_it_is_sent() {
     });
 }
 
+/// When both acknowledgements are lost, Soft-RoCE takes that of the resent WRITE for the atomic's.
+#[test]
+fn an_atomic_behind_a_write_is_answered_truly_or_not_at_all() {
+    run(async {
+        let rig = RdmaRig::start(false);
+        for _ in 0..3 {
+            let session = connect(&rig).await;
+            let first = load(&*session, Control, 0).await.unwrap();
+            let _lossy = Damage::at("node0", "delay 200us loss 25%");
+            for count in first..first + 100 {
+                let mut batch = store(8, count);
+                let ticket = batch.faa(0, 1);
+                match session.post(Control, batch).await {
+                    Ok(replies) => assert_eq!(replies.word(ticket), count),
+                    Err(why) => {
+                        println!("after {} tries: {why}", count - first);
+                        break;
+                    }
+                }
+            }
+        }
+    });
+}
+
 /// The same error, whether the verb was lost on its way there or ran and lost its reply.
 #[test]
 fn a_cut_link_is_in_doubt_within_the_silence() {
