@@ -30,8 +30,9 @@ const GAP_MAX: Duration = Duration::from_millis(750);
 /// fleet would all widen their watch at once, and make itself busier.
 const OVERDUE: Duration = Duration::from_millis(500);
 
-/// A client counts the fleet at least once in this many looks.
-const CENSUS_LOOKS: u32 = 16;
+/// A client looks at every seat at least once in this many looks. If the neighbour that watched a
+/// dead seat dies too, we have then timed most of that seat's lease already.
+const CENSUS_LOOKS: u32 = 8;
 
 /// Adoptions that a warden runs at once. A client has workers to serve, and runs fewer unless too
 /// few others are left to share them.
@@ -49,12 +50,17 @@ pub(crate) struct Watcher {
     seats: Vec<Option<Sighting>>,
     looks: u32,
     calm: bool,
+    looked_at: Instant,
+    /// For how long, in all, we have been running and the server answering.
+    watched: Duration,
 }
 
 #[derive(Clone, Copy)]
 struct Sighting {
     root: Root,
     at: Instant,
+    /// The watcher's `watched` at that time.
+    watched: Duration,
     /// How long we have watched the root have this value.
     still: Duration,
     /// Whether we have ever seen it change.
@@ -148,13 +154,15 @@ impl Watcher {
         let replies = remote.post_and_look(batch).await?;
 
         let (now, mut seen) = (remote.now(), Vec::new());
+        let gap = now - std::mem::replace(&mut self.looked_at, now);
+        self.watched += if gap <= GAP_MAX { gap } else { Duration::ZERO };
         for (from, read) in reads {
             for (seat, word) in (from as u16..).zip(replies.words(read)) {
                 let root = Root::from_word(word);
                 let watched =
                     root.state != SeatState::Vacant && Some(seat) != remote.own_seat.get();
                 let sighting = &mut self.seats[usize::from(seat)];
-                *sighting = watched.then(|| sight(*sighting, root, now));
+                *sighting = watched.then(|| sight(*sighting, root, now, self.watched));
                 seen.extend(watched.then_some(seat));
             }
         }
@@ -187,14 +195,14 @@ impl Watcher {
     }
 }
 
-fn sight(before: Option<Sighting>, root: Root, now: Instant) -> Sighting {
+fn sight(before: Option<Sighting>, root: Root, at: Instant, watched: Duration) -> Sighting {
     let Some(before) = before.filter(|before| before.root == root) else {
-        return Sighting { root, at: now, still: Duration::ZERO, moved: before.is_some() };
+        return Sighting { root, at, watched, still: Duration::ZERO, moved: before.is_some() };
     };
     // A quarantine only waits for time to pass, whoever was running.
-    let gap = now - before.at;
-    let counts = gap <= GAP_MAX || root.state == SeatState::Resting;
-    Sighting { at: now, still: before.still + if counts { gap } else { Duration::ZERO }, ..before }
+    let is_resting = root.state == SeatState::Resting;
+    let counted = if is_resting { at - before.at } else { watched - before.watched };
+    Sighting { at, watched, still: before.still + counted, ..before }
 }
 
 /// Runs `main` to its end, and the jobs meanwhile.
