@@ -3,7 +3,7 @@
 **The problem.** The simulator has one thread, and x86 hides most mistakes of ordering. So nothing tested
 what passes between the workers and the background thread.
 
-`crates/keelring/tests/handoff` compiles the shipped reserve, chute, signal, leases and flushes against
+`crates/keelring/tests/handoff` compiles the shipped reserve, chute, bin, signal, leases and flushes against
 loom, and `crates/ffi/tests/entry.rs` does so for a C handle's record. `--cfg loom` would change Tokio too,
 so the files take their atomics from `super::sync`, and the tests include them by path. I chose loom over
 shuttle because shuttle treats every atomic as sequentially consistent.
