@@ -164,7 +164,8 @@ pub(crate) fn drain(fleet: &mut Fleet, drainer: ClientId, progress: Watcher<'_>)
     loop {
         fleet.poll()?;
         let now = fleet.clock.now();
-        if missing > 0 && now > count_at {
+        // However long the last count took, only a fresh one can show that nothing has turned up.
+        if missing > 0 && now > count_at.min(progressed + DRAIN_PATIENCE_S) {
             let before = std::mem::replace(&mut missing, fleet.missing());
             if missing < before {
                 progressed = fleet.clock.now();
