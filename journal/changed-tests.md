@@ -81,3 +81,21 @@ about 40 tries, and fails without the mark.
 **Still lenient.** A worker that oversleeps by 0.4 s reports a stall, which counts as a pause of its whole
 client even if the background thread ran. Stalls suspend the deadlines, and one of over 2.25 s excuses an
 eviction. Nice 19 makes them likelier, so read a verdict together with `stalls`, or set `clients.nice = 0`.
+
+## A second check, by reading only
+
+Somebody else read the repairs above and the later changes to tests. Nothing was run for it.
+
+| Change | As strict? | Can it fail a correct system? |
+|---|---|---|
+| dfe1ab1: a return is judged at 1.1 s in the drain | Stricter: the old rule stays. Refusals are on record every 0.1 s, so a page is surely convicted only from about 1.25 s. | Only after most of a second of starvation. The witness may be a Busy, timed when it was noted, and the drainer reports no stalls, so its own starvation would be blamed on the returner. |
+| dfe1ab1: `hung` reads the wait for a core afresh | Stricter. Waits that made no run 25 ms late are still forgiven for up to 5 s. | No. The reading precedes the call. |
+| 629dc45: two scripts bound the audit's counts | Stricter, by the bound. | **Rarely, yes.** A puppet that took too much reports once its reserve is small, but what it shed is in its ledger until the give commits. A kill in between breaks the bound. It should wait for its ledger instead. |
+| 629dc45: the C table, DataFusion, `fleet`, a planted bug | Yes. | No. DataFusion's 9 s now include the drain's own time. |
+| fbbd583, 89995d9: a completion without a reply | New. The cable's test can pass without meeting the fault; the unit test always meets it. | No. It accepts a broken session, and has no time limit. |
+| d3cd132: the drain counts again before it calls pages lost | Yes. A stale count proved nothing, and the patience is the same. | No. |
+| fab8cfe: the hunt for slow cleaners | **Sharper, but narrower.** It pauses a cleaner at one verb, not at any of five, with no spare seat and only the short quarantine. The crash points still pause it at the others. It excuses none of the seeds that failed, which needed a rollback. | No. |
+| 1c26162: the planted bug `watch-never-widens` | **No.** It now removes the periodic wide look as well, so it is easier to catch, and no planted bug shows that widening after a death is needed. | No. |
+
+9ce779e forges the same bytes as before. No other commit up to d3cd132 loosens a limit, a timing, a
+workload or a seed.
