@@ -99,3 +99,6 @@ Somebody else read the repairs above and the later changes to tests. Nothing was
 
 9ce779e forges the same bytes as before. No other commit up to d3cd132 loosens a limit, a timing, a
 workload or a seed.
+
+The race in the new bounds of 629dc45 was closed as its reviewer proposed: those tests now wait, before any
+fault, until the audit shows that the holder has given its surplus back. The bounds are unchanged.

@@ -63,7 +63,8 @@ fn a_very_late_commit_spoils_the_batches_in_its_old_slots() {
 #[test]
 fn a_dead_clients_ledger_is_damaged() {
     let cluster = cluster(&spec(1));
-    let (books, (mut holder, held)) = (Books::of(&cluster), Puppet::holding(&cluster, 4 * BATCH));
+    let (books, (mut holder, held)) =
+        (Books::of(&cluster), Puppet::holding_alone(&cluster, 4 * BATCH));
     holder.process.kill();
     holder.await_death();
     let booked = admin::audit(cluster.pool(), 0).unwrap().held as usize;

@@ -36,7 +36,7 @@ impl Scene {
     /// Sends the claimer into the trap, just behind its claim.
     fn new(role: Role, trap: fn(Moment, &str) -> Order) -> Scene {
         let cluster = cluster(&spec(1));
-        let (mut claimer, held) = Puppet::holding(&cluster, HELD);
+        let (mut claimer, held) = Puppet::holding_alone(&cluster, HELD);
         let (other, books) = (bystander(cluster.pool()), Books::of(&cluster));
         let (step, order) = match role {
             Role::Giver => ("give.claim", Order::Drop(MOVED)),

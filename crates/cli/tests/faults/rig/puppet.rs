@@ -79,6 +79,16 @@ impl Puppet {
         (puppet, held)
     }
 
+    /// The same on a server of its own, once the surplus that it took is back in the ring.
+    pub fn holding_alone(cluster: &Cluster, count: usize) -> (Puppet, BTreeSet<PageId>) {
+        let holding = Puppet::holding(cluster, count);
+        eventually(|| {
+            let audit = keelring::admin::audit(cluster.pool(), 0).unwrap();
+            (audit.quiet && audit.held + audit.moving <= (count + BATCH) as u64).then_some(())
+        });
+        holding
+    }
+
     pub fn start(cluster: &Cluster, role: Order) -> Puppet {
         let (ours, theirs) = UnixStream::pair().unwrap();
         ours.set_read_timeout(Some(2 * PATIENCE)).unwrap();
