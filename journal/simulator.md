@@ -11,14 +11,14 @@ are listed at the top of the crate.
 | Suite | What it does | In the tests |
 |---|---|---|
 | `storms` | 1 to 250 pages, up to 5 clients, 16 kinds of fault, three in four aimed between two verbs | 4,000 seeds |
-| `crash-points` | one script that takes all 21 steps; each of 16 faults at each of its 781 places | all 12,496 |
+| `crash-points` | one script that takes all 21 steps; each of 16 faults at each of its 780 or so places | all, about 12,500 |
 | `ordeals` | 10,000 crashes in a row; links that flap for 5 minutes; half, and all, of 48 clients killed; 30 s outages; a ring choked on purpose; storms on 12,000 pages | 20 |
 | `garbage` | clients, wardens and a repair on memory that is being corrupted, also under forged checksums | 2,000 |
 
 ## What it found in the protocol
 
 Under the faults that the design allows for, no run has lost a page or given one to two clients. What
-it found is one doubling after a rollback, and four ways to miss a deadline.
+it found is a doubling after a rollback, a leaked slot, and six ways to miss a deadline.
 
 | # | Found as | The fault | The fix |
 |---|---|---|---|
@@ -27,6 +27,10 @@ it found is one doubling after a rollback, and four ways to miss a deadline.
 | 3 | `unsound`; 15 of 20,000 | Memory that went back to between a commit and its finish had the very root that the client expected. The resume closed the tenure, so a sweep could undo a committed take: **pages in two places**. | After a restart, a resume finishes its last moves again and drops its spare segments. |
 | 4 | `lost`; 1 of 60,000 | Givers that found no room drew hundreds of laps of tickets. The ring then looked well stocked for many seconds, so nobody shed a reserve, and a drain starved. | A taker pulls the head up to within a lap of the tail. |
 | 5 | `late_return`; 1 of 400,000 | On a slow fabric a taker needed over 300 ms to walk past dead givers' slots, while its own sweep had seen the batch behind them. | A sweep takes a batch that lies behind 8 or more blank tickets. |
+| 6 | `unsound`; 3 of 300,000 | Fix 3 forgot the moves once it had queued them, so a second restart in mid-resume brought fault 3 back. | It keeps them. |
+| 7 | `lost`; 2 of 500,000 | An idle client shed its reserve because the ring was low. That made the ring look stocked, so it took the batches back within 30 us, every 20 ms, and a waiting client starved for 9 s. | After a shed it takes nothing for 100 ms, unless a worker grabs or waits. |
+| 8 | `leaked`; 1 of 500,000 | A client that woke after its seat had been adopted and cleaned claimed a slot, and lost its session. Nobody would remove that mark. | No slot is claimed on a lease older than 2 s. |
+| 9 | `late_reclaim`; 3 of 800,000 | A client left a dead seat to the neighbour that watched it. When that one died just before adopting, the lease was timed again from zero. | Far seats are timed between wide looks, which now come every 2.4 s. |
 
 Two more came from reading the code while building the judge.
 
@@ -63,7 +67,19 @@ have no checksum: with those corrupted, only "no panic, no spin, no page that do
 
 ## The recorded run
 
-MILLION
+`keelring sim --seeds 100000 --first-seed N --threads 8 --json`, ten times, took 22 minutes of a busy
+machine: **1,000,000 seeds, of which 6 failed**. They ran 4.06 billion verbs, 676 million audits and 176
+days of virtual time, with 1.8 million crashes (329,000 of adopters) and 2,375 repairs. The rarest path
+was taken 432 times. The faults were fixed while it ran, so no one commit has had the whole million.
+
+| Seeds | Code | Failed |
+|---|---|---|
+| 0 to 499,999 | 4dfc82a, with the resume of fab8cfe | 212803 (fault 8); 278066, 323092 (7); 386925, 447230 (9) |
+| 500,000 to 799,999 | 4e8d777 | 617626 (9) |
+| 800,000 to 999,999 | 1c26162 | none |
+
+All six pass at 1c26162, but a fix changes what a seed does, so that alone proves little. Seeds 212803,
+386925 and 447230 were also replayed with only the fix, which leaves them the same up to the fault.
 
 `cargo +nightly fuzz run -s none memory` made 25,853 runs in 200 s, and `--suite garbage` 50,000 seeds,
 with no failure.
@@ -71,7 +87,8 @@ with no failure.
 ## Planted bugs
 
 `scripts/mutants` plants the 30 bugs of [mutants.toml](../scripts/mutants.toml), each in a copy of the
-source. Only a broken promise counts as a catch; a missed branch or a compile error does not. MUTTIME
+source. Only a broken promise counts as a catch; a missed branch or a compile error does not. It took
+3 minutes on 8 busy cores, and 7.5 on 2.
 
 Three survived at first, and each showed a gap in the tests, not a harmless bug.
 
@@ -82,7 +99,8 @@ Three survived at first, and each showed a gap in the tests, not a harmless bug.
 | a close that outruns a write | both queues always stalled together, and the late bytes had to be read to be seen | the data queue stalls alone, and the judge sees each write land |
 
 One was dropped: taking out fix 4 breaks a promise only on a fabric too slow for the ordeal that was
-meant to catch it. That the fix runs at all is checked, as a rare path.
+meant to catch it. That the fix runs at all is checked, as a rare path. And since fix 9 makes up for
+a watch that widens late, that bug became a watch that never looks beyond the neighbours.
 
 ## Cold grabs, in simulated time
 
