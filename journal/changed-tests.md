@@ -102,3 +102,6 @@ workload or a seed.
 
 The race in the new bounds of 629dc45 was closed as its reviewer proposed: those tests now wait, before any
 fault, until the audit shows that the holder has given its surplus back. The bounds are unchanged.
+
+The wider hunt for slow cleaners, which fab8cfe had narrowed, is back beside the narrow one. The first form of
+`watch-never-widens` is not: no test shows that widening the watch after a death is still needed.

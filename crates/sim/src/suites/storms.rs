@@ -147,6 +147,11 @@ fn hunt(dice: &Dice, scenario: &mut Scenario, storm: &mut Storm) -> Option<Hunt>
             scenario.geometry.quarantine = ms(4_000);
             ("clean", 2..=2, Kind::Pause, 4_500..=7_000, 3)
         }
+        // Cleaners that pause at any of their first verbs.
+        8 if dice.percent(50) => {
+            (storm.length, storm.kinds, scenario.wardens) = (ms(20_000), vec![Kind::Crash], 2);
+            ("clean", 0..=4, Kind::Pause, 4_500..=7_000, 3)
+        }
         _ => return None,
     };
     scenario.keep_alive &= step != commit;
