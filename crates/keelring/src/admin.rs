@@ -19,7 +19,16 @@ const AUDIT_ATTEMPTS: usize = 3;
 /// holds something else. If it is interrupted, the server is refused until it is formatted again.
 pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
     format.geometry.check().map_err(Error::Invalid)?;
-    Errand::new(pool, server)?.run(async |server| protocol::format(server, format).await)
+    // It computes for seconds. On full cores, at a worker's priority, its session would lapse.
+    let work = || {
+        background::raise_priority(20);
+        Errand::new(pool, server)?.run(async |server| protocol::format(server, format).await)
+    };
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, work);
+        let outcome = thread.map_err(Error::io("start a thread"))?.join();
+        outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
 }
 
 /// Says whether [`format()`] would refuse, and changes nothing.

@@ -31,11 +31,15 @@ impl Runtime {
     }
 }
 
-/// Raises the calling thread's priority, where the process may (`CAP_SYS_NICE` or `RLIMIT_NICE`).
 /// Leases and refills should not wait behind workers that fill every core.
 pub(crate) fn outrank_workers() {
+    raise_priority(5);
+}
+
+/// Lowers the calling thread's nice value, where the process may (`CAP_SYS_NICE` or `RLIMIT_NICE`).
+pub(crate) fn raise_priority(by: i32) {
     let thread = Some(rustix::thread::gettid());
-    _ = getpriority_process(thread).and_then(|nice| setpriority_process(thread, nice - 5));
+    _ = getpriority_process(thread).and_then(|nice| setpriority_process(thread, nice - by));
 }
 
 /// One server of a pool, for the protocol. Call this inside a [`Runtime`].

@@ -17,7 +17,7 @@ use futures_util::future::{Either, join_all, select};
 use keelring_protocol::Link;
 
 use clerk::Clerk;
-pub(crate) use host::{Runtime, outrank_workers, server};
+pub(crate) use host::{Runtime, outrank_workers, raise_priority, server};
 use office::Office;
 
 use crate::handoff::Bell;
