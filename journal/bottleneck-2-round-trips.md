@@ -33,5 +33,9 @@ largest client grew from 15 to 17 MiB. Its branch-free cancelling of pairs staye
 thread's debts, 48 times for each page transfer: 3.6% of the machine. And the reserve's 2 MiB were faulted
 in during the first 26 s of a wide run; they now are at connect.
 
+**Tried last, on the full-size machine, and not kept.** For wide, which still misses 41%: workers at nice 8
+instead of 19 (50%), and `SCHED_BATCH` for everything, to batch wake-ups (48%). For the p99: 256 pages from
+each server in turn instead of 64, with a smaller buffer on the stack (2.30 us against 2.43, within the noise).
+
 **What is left.** A wake-up for each client and period is the floor of this design, and 2,560 clients pay it
 four times as often as 640. On real NICs the nodes' share vanishes and a round trip needs no system call.
