@@ -17,10 +17,10 @@ use std::time::Duration;
 use keelring_verbs::Batch;
 
 use super::Seat;
-use crate::layout::{MOVES_MAX, Nameplate, Root};
+use crate::layout::{MOVES_MAX, Nameplate, Root, SeatState};
 use crate::ledger::{Staged, Used};
 use crate::ring::{Claims, Place, Wish};
-use crate::timing::BROKEN_COMMITS_FREE;
+use crate::timing::{ADOPTER_LEASE, BROKEN_COMMITS_FREE};
 use crate::{Branch, Event, Fault, Instant, Remote};
 
 /// We claim no slot and post no WRITE on a lease that was confirmed longer ago than this. Only a
@@ -59,7 +59,7 @@ impl Seat {
             return Ok(false);
         }
         let mark = self.mark();
-        let wish = Wish { until: self.renewed_at + WRITE_AGE_MAX, ..wish };
+        let wish = Wish { until: self.renewed_at + self.write_age_max(), ..wish };
         self.claims.acquire(remote, mark, wish, (&mut self.tickets, &mut self.due)).await?;
         while let Some(&place) = self.claims.unreadable.last() {
             // If the claim was still ours, nobody was writing the body, and it really is bad.
@@ -89,7 +89,7 @@ impl Seat {
             self.withdraw(remote, Instant(0));
             return Ok(false);
         }
-        while remote.now() - self.renewed_at > WRITE_AGE_MAX {
+        while remote.now() - self.renewed_at > self.write_age_max() {
             self.renew(remote).await?;
         }
 
@@ -126,6 +126,12 @@ impl Seat {
             self.tickets.keep(remote, draws, &replies);
         }
         Ok(true)
+    }
+
+    /// An adopter can be fenced sooner than a client, and a WRITE that it posted after that would
+    /// not have the whole quarantine to land in.
+    fn write_age_max(&self) -> Duration {
+        if self.root.state == SeatState::Live { WRITE_AGE_MAX } else { ADOPTER_LEASE }
     }
 
     /// Books a commit that won, and gives back the segments that the ledger no longer needs.
