@@ -145,3 +145,19 @@ bin has a model like the other hand-offs. The same load had `hung` in three runs
 in none of five after, the first of which had only f139578. It had always come in the first second of
 the warm-up, which the short runs have too. A grab still allocates to name unreachable servers in its
 error, to grow the caller's `Vec`, and if more than 8,192 pages are put back at once.
+
+## The harder workloads
+
+At 23ab7c1, on four servers and 24 client machines of 4 cores: one run each, with no drain and no declared
+faults, so `lost` and the three kinds of lateness were not judged. Nothing that was judged was violated.
+
+| Workload | Grabbed | p99 | Misses | Worst second | Refused | Reserves | Broken links inferred |
+|---|---|---|---|---|---|---|---|
+| wide, 20 s | 25.14 | 1.8 us | 0.85% | 2.8% | 1.4 M | 1.8% | 100 |
+| scarce, 20 s | 21.76 | 5,243 us | 13% | 46% | 27 M | 0.9% | 13 |
+| tidewell-faults, 56 s | 24.87 | 1.2 us | 0.059% | 0.10% | 72 | 1.3% | 1 |
+
+We had put scarce's misses on one machine down to a lack of processors. That is not the whole story: here it
+ran well for seven seconds, then missed 8 to 46% in nearly every later one, with the held share still at 97%.
+We have not found the cause. The first thing to try is the allowance in `link/refill.rs`, which shrinks every
+reserve as the ring gets shallower, whatever the round trip is.

@@ -81,6 +81,12 @@ was taken 432 times. The faults were fixed while it ran, so no one commit has ha
 All six pass at 1c26162, but a fix changes what a seed does, so that alone proves little. Seeds 212803,
 386925 and 447230 were also replayed with only the fix, which leaves them the same up to the fault.
 
+**A second million**, all at 803548e (`keelring sim --seeds 1000000`), had one failure: seed 186475, without the
+keep-alive. A superseded adopter posted a WRITE more than a second after it was fenced, which a lease of 2 s
+allowed, and so the WRITE had less than the whole quarantine to land in. We first made seats rest 2 s longer;
+that failed two of the ordeals, so we left them alone and took it out. Now an adopter posts no WRITE
+on a lease older than its own 500 ms (5f14e0c).
+
 `cargo +nightly fuzz run -s none memory` made 25,853 runs in 200 s, and `--suite garbage` 50,000 seeds,
 with no failure.
 
