@@ -132,3 +132,56 @@ No page was held twice, corrupted, lost, late or guessed, and no client was evic
 5. Stated as a limit. A counter written behind each page write would let a client notice the first
    case; we did not build it.
 6. Stated as limits.
+
+## The final check
+
+A second outsider, who had not read the allocator either, repeated the check on an isolated 32-core
+virtual machine. The five promises in the README and in [promises.md](../docs/promises.md) are still
+those of the table above. The figures given under their limits (volumes, seats, quarantine) are not judged.
+
+**No page was held twice, corrupted, lost, late or guessed, and no client was evicted. But at full
+size the check fails as it stands:** `not_serving` fired in all three such runs that finished, and
+`hung` once in two of them. Neither is fixed. The run with lower priority for the clients was clean,
+and does not replace them.
+
+These are all the runs, in order. Limits, timing, workload and seed (1) were never changed.
+
+| # | Code | Run | Pages grabbed | Slowest reclaim, return, return after an outage | Result |
+|---|---|---|---|---|---|
+| 1 | 803548e | tidewell | | | **aborted** after 90 to 100 s, with the machine saturated |
+| 2 | | tidewell, to see the error | | | **aborted** likewise: the format of the wiped server starved and lost its session. Fixed in 4a0f8e1 |
+| 3 | 4a0f8e1 | tidewell | 1,938 M | 6.3, 0.33, 0.58 s | **`not_serving` 8** |
+| 4 | | tidewell, under `nice -n 14` | 1,917 M | 6.5, 0.33, 0.62 s | clean |
+| 5 | | tenth | 207 M | 5.3, 0.04, 0.56 s | clean |
+| 6 | | tidewell, printing free pages | 1,909 M | 7.3, 0.33, 0.62 s | **`not_serving` 14, `hung` 1** (215 ms over) |
+| 7 | | the same | 1,925 M | 7.0, 0.33, 0.77 s | **`not_serving` 8, `hung` 1** (107 ms over) |
+
+Runs 6 and 7 were made to explain run 3; they add only a printout after the faults are over.
+
+Each full-size run that finished had 820 faults. It judged 1.8 M holds, about 97,000 reads, 47,000 to
+51,000 reclaims, 1,800 lost leases, 3,000 `Empty` answers and over a million calls in outages, and its
+census found each of the 268,435,456 ids exactly once. The checks not named in the table counted 0.
+Before the faults, the pool moved 25.5 M pages a second with no run cut short; in run 6, when the
+machine's host was busier, it moved 23.2 M and 9% of the runs were cut short.
+
+**`not_serving`** counts one for each client and cut. Every case that was printed (five a run) is
+one of the eight clients behind the proxy, cut off from one server: in the cut's second second, more
+of its runs were refused as `Busy` than served, though servers within its reach had free pages.
+
+- In runs 3 and 7 they came while every worker was hoarding, at twice the usual demand, and run 6
+  looked the same at that point. In runs 6 and 7, the server that had just been formatted then had
+  24 to 37 M free pages and the others 2 to 3 M each, and the cut was to one of those others. The cut
+  clients got nothing in 58 to 73% of their runs, and all other clients in 32 to 48%.
+- The cut did not start it. In the three seconds before, 48 to 76% of the other clients' runs got
+  nothing, while that server had 50 M free pages or more. Its stock never fell faster than 16 M pages
+  a second, against a demand of 51 M. So **when nearly all free pages are on one server, a full
+  machine refuses many grabs although the pool is far from empty.** The answer was `Busy`, which is true.
+- Run 6 also failed in two earlier cuts, without hoarding. In the one that was printed, the three servers
+  within reach had 18 M free pages, and the other clients were refused in 5% of their runs or fewer.
+
+The record cannot say how much of this is the allocator, and how much is 30,720 workers, the nodes and
+the proxy sharing 32 cores. Runs 4 and 5 suggest the cores, but each is a single run.
+
+**`hung`** was one grab in each of two runs, later than the 100 ms allowed even after its wait for a
+core and the machine's stalls were subtracted. Its cause is unknown. Another 80 to 782 slow grabs in
+each full-size run were put down to the machine, and none at a tenth of the size.
