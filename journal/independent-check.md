@@ -157,6 +157,7 @@ These are all the runs, in order. Limits, timing, workload and seed (1) were nev
 | 7 | | the same | 1,925 M | 7.0, 0.33, 0.77 s | **`not_serving` 8, `hung` 1** (107 ms over) |
 
 Runs 6 and 7 were made to explain run 3; they add only a printout after the faults are over.
+One change to the protocol, 5f14e0c, came after these runs and is not covered by them.
 
 Each full-size run that finished had 820 faults. It judged 1.8 M holds, about 97,000 reads, 47,000 to
 51,000 reclaims, 1,800 lost leases, 3,000 `Empty` answers and over a million calls in outages, and its
