@@ -104,10 +104,14 @@ impl Cluster {
     pub fn restart(&mut self, server: usize) -> Result<()> {
         self.kill(server);
         self.nodes[server] = Some(match self.spec.redis {
-            true => redis::start(&self.pool, server, self.scratch.path())?,
+            true => redis::start(&self.pool, server, self.scratch.path(), self.is_real_time())?,
             false => self.start_node(server)?,
         });
         Ok(())
+    }
+
+    fn is_real_time(&self) -> bool {
+        self.spec.real_time == Some(true)
     }
 
     fn start_node(&self, server: usize) -> Result<Process> {
@@ -118,7 +122,7 @@ impl Cluster {
         command.args(self.spec.latency_us.map(|us| format!("--latency-us={us}")));
         command.args(self.spec.atomics_per_s.map(|rate| format!("--atomics-per-s={rate}")));
         command.args((!self.spec.keep_alive).then_some("--no-keep-alive"));
-        let mut node = Process::spawn_server(command)?;
+        let mut node = Process::spawn_server(command, self.is_real_time())?;
         let mut line = String::new();
         BufReader::new(node.child().stdout.as_mut().expect("it is piped")).read_line(&mut line)?;
         ensure!(

@@ -58,8 +58,20 @@ impl Process {
     }
 
     /// Starts a server, at the priority that a memory node takes for itself. Otherwise a restart
-    /// would wait behind all the workers, for many seconds if they fill the cores.
-    pub(crate) fn spawn_server(command: Command) -> Result<Self> {
+    /// would wait behind all the workers, for many seconds if they fill the cores. With `real_time`
+    /// it never waits for a core, as a NIC does not, if we have the right to arrange that.
+    pub(crate) fn spawn_server(mut command: Command, real_time: bool) -> Result<Self> {
+        if real_time {
+            let lowest = libc::sched_param { sched_priority: 1 };
+            // SAFETY: between fork and exec the closure makes one system call, which only reads
+            // `lowest`.
+            unsafe {
+                command.pre_exec(move || {
+                    libc::sched_setscheduler(0, libc::SCHED_RR, &lowest);
+                    Ok(())
+                })
+            };
+        }
         let server = Self::spawn(command)?;
         promote(Pid::from_child(&server.0), SERVER_PRIORITY);
         Ok(server)

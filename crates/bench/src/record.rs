@@ -103,6 +103,7 @@ impl Calls {
 pub(crate) struct Usage {
     pub(crate) returned: u64,
     pub(crate) atomics: u64,
+    pub(crate) round_trips: u64,
     pub(crate) cold_grabs: u64,
     pub(crate) cpu_us: u64,
     pub(crate) background_cpu_us: u64,
@@ -113,6 +114,7 @@ impl Usage {
         Self {
             returned: op(self.returned, other.returned),
             atomics: op(self.atomics, other.atomics),
+            round_trips: op(self.round_trips, other.round_trips),
             cold_grabs: op(self.cold_grabs, other.cold_grabs),
             cpu_us: op(self.cpu_us, other.cpu_us),
             background_cpu_us: op(self.background_cpu_us, other.background_cpu_us),

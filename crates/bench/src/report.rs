@@ -43,6 +43,8 @@ pub struct Report {
     pub cold_grabs: u64,
     /// All clients' and wardens' atomics, for each page grabbed.
     pub atomics_per_page: f64,
+    /// Their round trips, but for those that read or write pages.
+    pub round_trips_per_s: f64,
     /// Pages that were written whole and read back.
     pub bulk_pages_per_s: f64,
     /// Cores used by the memory nodes, if they were ours.
@@ -177,6 +179,7 @@ impl Report {
             calls: calls.map(|(outcome, count)| (outcome.into(), count)).into(),
             cold_grabs: used.cold_grabs,
             atomics_per_page: used.atomics as f64 / all.pages.max(1) as f64,
+            round_trips_per_s: used.round_trips as f64 / seconds,
             bulk_pages_per_s: all.bulk_pages as f64 / seconds,
             cores_servers: server_cpu_s.map(|cpu_s| cpu_s / seconds),
             cores_background: used.background_cpu_us as f64 / 1e6 / seconds,

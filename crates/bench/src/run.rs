@@ -42,7 +42,9 @@ pub fn run(
 ) -> Result<Report> {
     workload.validate()?;
     progress(Progress { phase: "formatting", done: 0.0 });
-    let mut cluster = Cluster::start(program, &workload.pool, workload.seed)?;
+    let real_time = workload.pool.real_time.or(Some(workload.clients.nice() > 0));
+    let spec = crate::workload::PoolSpec { real_time, ..workload.pool.clone() };
+    let mut cluster = Cluster::start(program, &spec, workload.seed)?;
     let mut fleet = Fleet::new(program, workload, &cluster.pool_file(), Clock::zero_in(0.0), None)?;
     for role in roles(workload) {
         fleet.spawn(role)?;

@@ -62,6 +62,8 @@ pub(crate) struct Shared {
     first_serial: u32,
     pub shelves: Box<[Shelf]>,
     pub leases: Leases,
+    /// A worker that finds fewer pages than this left in the reserves rings the bell.
+    pub refill_below: AtomicUsize,
     pub closing: AtomicBool,
     /// Whether the background thread has ended.
     pub stopped: AtomicBool,
@@ -99,12 +101,12 @@ pub(crate) struct Shelf {
     /// Workers may be given pages until this instant.
     reach: AtomicU64,
     supply: AtomicU64,
-    /// The worker that leaves fewer pages than this in the reserve rings the bell.
-    pub refill_below: AtomicUsize,
     /// Pages that workers are waiting for.
     pub wanted: CachePadded<AtomicUsize>,
     /// When a grab last gave up waiting for this server.
     pub refused_at: AtomicU64,
+    /// When its link goes for pages without being rung; or zero.
+    pub takes_at: AtomicU64,
     pub flushes: Flushes,
     /// Whether the first session has begun or failed.
     pub tried: AtomicBool,
@@ -152,6 +154,7 @@ impl Shared {
             first_serial,
             shelves: pool.servers.iter().map(|_| Shelf::new()).collect(),
             leases: Leases::new((0..pool.servers.len()).map(first_lease)),
+            refill_below: AtomicUsize::new(0),
             closing: AtomicBool::new(false),
             stopped: AtomicBool::new(false),
             bell: Bell::new().map_err(Error::io("make an eventfd"))?,
@@ -233,6 +236,11 @@ impl Shared {
         }
     }
 
+    /// The pages in the reserves that workers may be given.
+    pub fn reserves(&self, now: Instant) -> usize {
+        self.shelves.iter().filter(|shelf| shelf.in_reach(now)).map(|at| at.reserve.len()).sum()
+    }
+
     /// The servers that are out of reach, of those that `matter`.
     pub fn unreachable(&self, now: Instant, matter: impl Fn(usize) -> bool) -> Vec<usize> {
         (0..self.shelves.len())
@@ -277,9 +285,9 @@ impl Shelf {
             reserve: Reserve::new(RESERVE_LEN),
             reach: AtomicU64::new(0),
             supply: AtomicU64::new(0),
-            refill_below: AtomicUsize::new(0),
             wanted: CachePadded::default(),
             refused_at: AtomicU64::new(0),
+            takes_at: AtomicU64::new(0),
             flushes: Flushes::default(),
             tried: AtomicBool::new(false),
             activity: Arc::default(),

@@ -115,12 +115,16 @@ impl Activity {
 
     /// Notes why the server cannot be used, or that it can again.
     pub fn set_problem(&self, server: usize, problem: Option<&Fault>) {
+        // A swap visits every thread, and an outage has the same problem twenty times a second.
+        if self.problem.load().as_deref() == problem {
+            return;
+        }
         let before = self.problem.swap(problem.cloned().map(Into::into));
         match (before.as_deref(), problem) {
             (Some(_), None) => log::info!("server {server} is in use again"),
             (Some(Fault::Unreachable(_)), Some(Fault::Unreachable(_))) => {}
-            (before, Some(fault)) if before != problem => log::warn!("server {server}: {fault}"),
-            _ => {}
+            (_, Some(fault)) => log::warn!("server {server}: {fault}"),
+            (None, None) => {}
         }
     }
 

@@ -59,6 +59,8 @@ branches! {
     FinishPostponed,
     /// A taker passed a slot that was empty or claimed.
     TakerPassed,
+    /// A taker that was too early for its giver kept the ticket.
+    TicketKept,
     /// A taker found a batch from another lap in its slot.
     TakerMetOtherLap,
     /// A giver's slot was in use.

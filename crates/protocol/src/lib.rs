@@ -21,21 +21,25 @@
 //! | module    | idea |
 //! |-----------|------|
 //! | [`layout`] | what a server's memory holds, and how each word is packed |
+//! | `flow`    | how fast a ring's batches are taken |
 //! | `remote`  | one session with a formatted server |
 //! | `ring`    | tickets, claims on slots, and the sweep for stragglers |
 //! | `ledger`  | the log of what a seat holds |
 //! | `seat`    | the lease, and moving batches between the ring and a ledger |
 //! | `watch`   | finding and adopting the seats of dead clients |
-//! | `link`    | one client's whole life on one server, and its refill policy |
+//! | `refill`  | how many pages a client takes from which server, and when it gives |
+//! | `link`    | one client's whole life on one server |
 //! | [`admin`] | format, survey, audit and repair |
 
 pub mod admin;
 mod event;
 mod fault;
+mod flow;
 mod host;
 pub mod layout;
 mod ledger;
 mod link;
+mod refill;
 mod remote;
 mod ring;
 mod seat;
@@ -45,8 +49,6 @@ mod watch;
 pub use event::{Branch, Event};
 pub use fault::{Fault, Unusable};
 pub use host::{Host, Instant};
-pub use link::{
-    DataError, DataPath, Desk, Link, Outlook, Plan, Planner, Policy, RingView, Supply, Tally,
-    run_warden,
-};
+pub use link::{DataError, DataPath, Desk, Link, Outlook, Supply, run_warden};
+pub use refill::{Plan, Planner, Policy, RingView, Tally};
 pub use remote::{Remote, Server};

@@ -8,12 +8,19 @@ use keelring_verbs::{
     BATCH_BYTES_MAX, BATCH_VERBS_MAX, Batch, Bytes, Fabric, Queue, Replies, Session,
 };
 
+use crate::flow::Flow;
 use crate::layout::{HEADER_LEN, Header, Layout, Root, SEAL};
 use crate::timing::RENEWAL;
 use crate::{Branch, Event, Fault, Host, Instant, Unusable};
 
 /// The most bytes that one round trip of a long transfer carries.
 pub(crate) const CHUNK: usize = BATCH_BYTES_MAX / 2;
+
+/// More clients than this are a crowd.
+const CROWD: usize = 64;
+
+/// Rivals get in each other's way when the lanes have fewer batches than this.
+const CONTESTED_BELOW: u64 = 4;
 
 /// A memory server as the pool file describes it, and the means to reach it.
 pub struct Server {
@@ -80,8 +87,7 @@ pub struct Remote {
     /// How many clients were last counted.
     pub(crate) clients: Cell<usize>,
     lanes: RefCell<Vec<Lane>>,
-    /// The sum of the heads at some time, and how many batches a second were taken before that.
-    flow: Cell<(Instant, u64, f64)>,
+    pub(crate) flow: Cell<Flow>,
 }
 
 impl Remote {
@@ -101,7 +107,7 @@ impl Remote {
             opened_at: host.now(),
             own_seat: Cell::new(None),
             clients: Cell::new(0),
-            flow: Cell::new((host.now(), 0, f64::INFINITY)),
+            flow: Cell::default(),
             lanes: RefCell::new(vec![Lane::default(); header.geometry.lanes as usize]),
             host,
         })
@@ -137,12 +143,8 @@ impl Remote {
         let mut next = || words.next().expect("the READ covers the seal and every lane");
         Header::check_seal(self.layout.epoch, next())?;
         self.lanes.borrow_mut().fill_with(|| Lane { head: next(), tail: next() });
-        let (now, (at, before, _)) = (self.now(), self.flow.get());
-        if now - at >= RENEWAL / 2 {
-            let heads = self.lanes().iter().fold(0, |sum, lane| lane.head.wrapping_add(sum));
-            let rate = heads.wrapping_sub(before) as f64 / (now - at).as_secs_f64();
-            self.flow.set((now, heads, rate));
-        }
+        let heads = self.lanes().iter().fold(0, |sum, lane| lane.head.wrapping_add(sum));
+        self.flow.update(|flow| flow.saw(self.now(), heads));
         Ok(())
     }
 
@@ -155,12 +157,27 @@ impl Remote {
         self.lanes().iter().map(|lane| lane.depth()).sum()
     }
 
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.clients.get() > CROWD
+    }
+
+    /// In a crowd, about how many other clients take from the ring in one tick. Otherwise zero.
+    pub(crate) fn rivals(&self) -> usize {
+        let batches = self.flow.get().taken_by_others_in(RENEWAL);
+        if self.is_crowded() { batches.min(self.clients.get() as u64) as usize } else { 0 }
+    }
+
+    /// Whether many others are after the same few batches.
+    pub(crate) fn is_contested(&self) -> bool {
+        self.rivals() > CROWD / 2 && self.depth() < CONTESTED_BELOW * self.lanes().len() as u64
+    }
+
     /// Whether the ring is so deep that tickets and marks may wait a few renewals: no head will
     /// reach them meanwhile, and a few batches for each client make little difference to it.
     pub(crate) fn is_leisurely(&self) -> bool {
-        let (depth, (.., rate)) = (self.depth(), self.flow.get());
+        let depth = self.depth();
         depth >= 4 * (self.clients.get() + self.lanes().len()) as u64
-            && depth as f64 > rate * (4 * RENEWAL).as_secs_f64()
+            && self.flow.get().taken_in(4 * RENEWAL).is_some_and(|taken| depth > taken)
     }
 
     /// Whether a short batch has somewhere to go.

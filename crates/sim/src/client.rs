@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::future::select;
 use keelring_protocol::timing::{EMPTY_AGE_MAX, REACH};
 use keelring_protocol::{
-    DataPath, Desk, Fault, Host, Instant, Link, Outlook, Policy, Supply, Tally,
+    DataPath, Desk, Fault, Host, Instant, Link, Outlook, Planner, Policy, Supply, Tally,
 };
 use keelring_verbs::Pending;
 
@@ -78,7 +78,12 @@ impl Client {
             last_collected: RefCell::default(),
             flush_to: Cell::new(0),
             closing: Cell::new(false),
-            outlook: Cell::new(Outlook { supply: Supply::Dry, refill_below: 0, give_at: 1 }),
+            outlook: Cell::new(Outlook {
+                supply: Supply::Dry,
+                refill_below: 0,
+                give_at: 1,
+                takes_at: None,
+            }),
             reach: Cell::default(),
             path: RefCell::default(),
             lease: Cell::new(0),
@@ -90,7 +95,8 @@ impl Client {
         });
         process.client.replace(Rc::downgrade(&client));
         let (server, name) = (process.server(), process.to_string());
-        let link = Link { server, name, policy, desk: client.clone() };
+        let planner = Rc::new(RefCell::new(Planner::new(policy)));
+        let link = Link { server, name, planner, desk: client.clone() };
         process.start(async move { link.run().await });
         trace!(world, process, "{policy:?}");
         client
@@ -118,7 +124,9 @@ impl Client {
             }
             if !std::mem::replace(&mut waiting, true) {
                 self.wanted.update(|wanted| wanted + count);
-                self.ring();
+                if self.outlook.get().takes_at.is_none() {
+                    self.ring();
+                }
             }
             select(pin!(self.news.wait()), &mut deadline).await;
         };
@@ -202,11 +210,13 @@ impl Client {
 
 impl Desk for Client {
     fn tally(&self) -> Tally {
+        self.outlook.update(|outlook| Outlook { takes_at: None, ..outlook });
         let (reserve, outbox) = (self.reserve.borrow().len(), self.outbox.borrow());
         let refused = self.process.now() - self.refused_at.get() < REFUSAL_AGE;
         Tally {
             reserve,
             room: self.world().scenario.reserve_max - reserve,
+            reserves: reserve,
             handed_out: self.handed_out.get(),
             wanted: self.wanted.get().max(refused.into()),
             outbox: outbox.len(),
@@ -223,6 +233,9 @@ impl Desk for Client {
             }
         })
     }
+
+    /// A simulated client has one link.
+    fn rouse_others(&self) {}
 
     fn stock(&self, pages: &[u32]) {
         assert!(pages.len() <= self.tally().room, "the reserve overflows");

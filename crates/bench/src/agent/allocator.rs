@@ -59,6 +59,8 @@ pub struct Counters {
     pub returned: u64,
     /// Remote atomics.
     pub atomics: u64,
+    /// Round trips for the allocator's own work.
+    pub round_trips: u64,
     /// Grabs that found the reserve empty.
     pub cold_grabs: u64,
     /// Pages in the reserve now.
@@ -66,8 +68,8 @@ pub struct Counters {
 }
 
 impl From<Stats> for Counters {
-    fn from(Stats { returned, atomics, cold_grabs, reserved, .. }: Stats) -> Self {
-        Self { returned, atomics, cold_grabs, reserved }
+    fn from(Stats { returned, atomics, round_trips, cold_grabs, reserved, .. }: Stats) -> Self {
+        Self { returned, atomics, round_trips, cold_grabs, reserved }
     }
 }
 

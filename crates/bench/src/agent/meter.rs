@@ -29,13 +29,13 @@ impl Meter {
     /// What has been used since the last reading.
     pub(super) fn read(
         &mut self,
-        Counters { returned, atomics, cold_grabs, .. }: Counters,
+        Counters { returned, atomics, round_trips, cold_grabs, .. }: Counters,
     ) -> Usage {
         let cpu = clock_gettime(ClockId::ProcessCPUTime);
         let cpu_us = (cpu.tv_sec * 1_000_000 + cpu.tv_nsec / 1000) as u64;
         let background_cpu_us =
             self.background.iter().map(|path| numbers::<1>(path)[0] / 1000).sum();
-        let total = Usage { returned, atomics, cold_grabs, cpu_us, background_cpu_us };
+        let total = Usage { returned, atomics, round_trips, cold_grabs, cpu_us, background_cpu_us };
         total.combine(std::mem::replace(&mut self.last, total), u64::saturating_sub)
     }
 }

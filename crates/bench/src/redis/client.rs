@@ -36,12 +36,23 @@ pub(super) struct Front {
     pub(super) shelves: Vec<Shelf>,
     /// Pages that workers are waiting for, from each server.
     pub(super) wanted: AtomicUsize,
+    /// Wake the background thread when the reserves fall below this.
+    pub(super) refill_below: AtomicUsize,
     pub(super) flushes_asked: AtomicU64,
     pub(super) flushes_done: AtomicU64,
     pub(super) closing: AtomicBool,
     pub(super) news: Signal,
     pub(super) returned: AtomicU64,
+    /// Pages that left the reserves without a worker wanting them.
+    pub(super) shed: AtomicU64,
+    pub(super) round_trips: AtomicU64,
     cold_grabs: AtomicU64,
+}
+
+impl Front {
+    pub(super) fn reserves(&self) -> usize {
+        self.shelves.iter().map(|shelf| shelf.reserve.len()).sum()
+    }
 }
 
 /// One server's part of that.
@@ -49,8 +60,6 @@ pub(super) struct Shelf {
     pub(super) reserve: Reserve,
     /// Until when the lease is certain, in the nanoseconds of [`now`].
     pub(super) reach: AtomicU64,
-    /// Wake the background thread when the reserve falls below this.
-    pub(super) refill_below: AtomicUsize,
     outbox: Mutex<Outbox>,
 }
 
@@ -79,19 +88,18 @@ impl Client {
     ) -> RedisResult<Self> {
         let (mut front, mut links, mut data) = (Front::default(), Vec::new(), Vec::new());
         for server in 0..pool.servers.len() {
-            links.push(Link::join(connect(pool, server)?, spec.geometry(), policy)?);
+            links.push(Link::join(connect(pool, server)?, server, spec.geometry())?);
             data.push(connect(pool, server)?.into());
             front.shelves.push(Shelf {
                 reserve: Reserve::new(RESERVE_LEN),
                 reach: 0.into(),
-                refill_below: 0.into(),
                 outbox: Mutex::default(),
             });
         }
         let front = Arc::new(front);
         let shared = front.clone();
         let thread = std::thread::Builder::new()
-            .spawn(move || link::serve(&shared, links).unwrap_or_else(on_failure))?;
+            .spawn(move || link::serve(&shared, links, policy).unwrap_or_else(on_failure))?;
         Ok(Self { front, thread, data })
     }
 
@@ -131,8 +139,11 @@ impl Client {
             let shelf = &shelves[server];
             while got < most && now.0 < shelf.reach.load(Relaxed) {
                 let (count, left) = shelf.reserve.pop(&mut popped[..N.min(most - got)]);
-                if left < shelf.refill_below.load(Relaxed)
-                    && shelf.refill_below.swap(0, Relaxed) != 0
+                let refill_below = &self.front.refill_below;
+                if Reserve::is_time_to_count(count, left)
+                    && left < refill_below.load(Relaxed)
+                    && self.front.reserves() < refill_below.load(Relaxed)
+                    && refill_below.swap(0, Relaxed) != 0
                 {
                     self.ring();
                 }
@@ -295,8 +306,9 @@ impl Allocator for Client {
         Counters {
             returned: front.returned.load(Relaxed),
             atomics: 0,
+            round_trips: front.round_trips.load(Relaxed),
             cold_grabs: front.cold_grabs.load(Relaxed),
-            reserved: front.shelves.iter().map(|shelf| shelf.reserve.len() as u64).sum(),
+            reserved: front.reserves() as u64,
         }
     }
 

@@ -29,19 +29,25 @@ pub(super) fn now() -> Instant {
 }
 
 /// Serves the workers until they close.
-pub(super) fn serve(front: &Front, mut links: Vec<Link>) -> RedisResult<()> {
+pub(super) fn serve(front: &Front, mut links: Vec<Link>, policy: Policy) -> RedisResult<()> {
     promote(rustix::thread::gettid(), LINK_PRIORITY);
+    let (mut planner, period) = (Planner::new(policy), RENEWAL.as_nanos() as u64);
+    let phase = fastrand::u64(..period);
     while !front.closing.load(SeqCst) {
+        let began = now();
+        let tick_at = Instant(began.0 + period - (began.0 + phase) % period);
         let flush = front.flushes_asked.load(SeqCst);
         let flushing = flush > front.flushes_done.load(SeqCst);
         let mut wake_at = Instant::NEVER;
-        for (link, shelf) in links.iter_mut().zip(&front.shelves) {
-            wake_at = wake_at.min(link.post(shelf, front.wanted.load(SeqCst), flushing)?);
+        for link in &mut links {
+            wake_at = wake_at.min(link.post(front, &mut planner, (began, tick_at), flushing)?);
         }
         let mut is_news = flushing;
         for (link, shelf) in links.iter_mut().zip(&front.shelves) {
             if let Some(trip) = link.trip.take() {
-                link.complete(&trip, shelf)?;
+                let pages = link.complete(&trip, shelf)?;
+                planner.traded(link.server, now(), trip.takes, pages);
+                front.round_trips.fetch_add(1, Relaxed);
                 front.returned.fetch_add(trip.returned as u64, Relaxed);
                 is_news = true;
             }
@@ -59,15 +65,13 @@ pub(super) fn serve(front: &Front, mut links: Vec<Link>) -> RedisResult<()> {
 pub(super) struct Link {
     connection: Connection,
     holder: Holder,
+    server: usize,
     batch: usize,
-    planner: Planner,
     view: RingView,
     renewed_at: Instant,
     /// A copy of the log, and how many of its ids are held.
     logged: Vec<u32>,
     held: usize,
-    /// Pages that left the reserve without a worker wanting them.
-    shed: u64,
     trip: Option<Trip>,
 }
 
@@ -82,8 +86,8 @@ struct Trip {
 impl Link {
     pub(super) fn join(
         mut connection: Connection,
+        server: usize,
         geometry: Geometry,
-        policy: Policy,
     ) -> RedisResult<Self> {
         let holder = Holder(redis::cmd("CLIENT").arg("ID").query(&mut connection)?);
         redis::pipe()
@@ -94,49 +98,56 @@ impl Link {
             connection,
             holder,
             batch: geometry.batch as usize,
-            planner: Planner::new(policy, geometry, now(), &Tally::default()),
-            view: RingView { depth: 0, clients: 1 },
+            server,
+            view: RingView { geometry, depth: 0, clients: 1 },
             renewed_at: Instant(0),
             logged: Vec::new(),
             held: 0,
-            shed: 0,
             trip: None,
         })
     }
 
     /// Sends whatever is due, and says when to be called again.
-    fn post(&mut self, shelf: &Shelf, wanted: usize, flushing: bool) -> RedisResult<Instant> {
-        let (now, reserve, mut outbox) = (now(), &shelf.reserve, shelf.outbox());
+    fn post(
+        &mut self,
+        front: &Front,
+        planner: &mut Planner,
+        (now, tick_at): (Instant, Instant),
+        flushing: bool,
+    ) -> RedisResult<Instant> {
+        let shelf = &front.shelves[self.server];
+        let (reserve, mut outbox) = (&shelf.reserve, shelf.outbox());
+        let popped: u64 = front.shelves.iter().map(|shelf| shelf.reserve.popped()).sum();
         let tally = Tally {
             reserve: reserve.len(),
             room: reserve.room(),
-            handed_out: reserve.popped() - self.shed,
-            wanted,
+            reserves: front.reserves(),
+            handed_out: popped - front.shed.load(Relaxed),
+            wanted: front.wanted.load(SeqCst),
             outbox: outbox.pages.len(),
             outbox_since: outbox.since,
             flushing,
             closing: false,
         };
-        let plan = self.planner.plan(now, &tally, self.view);
+        let plan = planner.plan(self.server, (now, tick_at), &tally, self.view);
         reserve.push(outbox.pages.drain(..plan.reuse).map(u64::from));
         let returned = if flushing { tally.outbox } else { plan.give };
         let mut given: Vec<u32> = outbox.pages.drain(..returned).collect();
         outbox.give_at = plan.give_at;
         drop(outbox);
-        shelf.refill_below.store(plan.refill_below, Relaxed);
+        front.refill_below.store(plan.refill_below, Relaxed);
         let mut shed = vec![0; plan.shed];
         let (count, _) = reserve.pop(&mut shed);
-        self.shed += count as u64;
+        front.shed.fetch_add(count as u64, Relaxed);
         given.extend(shed[..count].iter().map(|&id| id as u32));
 
-        let due_at = self.renewed_at
-            + match (plan.takes, self.view.depth) {
-                (0, _) => RENEWAL,
-                (_, 0) => POLL,
-                _ => Duration::ZERO,
-            };
+        let due_at = match (plan.takes, self.view.depth) {
+            (0, _) if self.renewed_at + RENEWAL + RENEWAL / 3 > tick_at => tick_at,
+            (1.., 0) => self.renewed_at + POLL,
+            _ => now,
+        };
         if given.is_empty() && now < due_at {
-            return Ok(due_at.min(plan.review_at));
+            return Ok(if plan.rouses { now } else { due_at.min(plan.review_at) });
         }
         let pipe = self.trade(&given, plan.takes);
         self.connection.send_packed_command(&pipe.get_packed_pipeline())?;
@@ -169,7 +180,8 @@ impl Link {
         pipe
     }
 
-    fn complete(&mut self, trip: &Trip, shelf: &Shelf) -> RedisResult<()> {
+    /// Reads the reply, and says how many pages it brought.
+    fn complete(&mut self, trip: &Trip, shelf: &Shelf) -> RedisResult<usize> {
         // MULTI and each command are acknowledged first.
         for _ in 0..=trip.commands {
             self.connection.recv_response()?.extract_error()?;
@@ -181,18 +193,17 @@ impl Link {
         if !is_renewed {
             return Err((ErrorKind::Client, "the lease has expired").into());
         }
-        (self.view, self.renewed_at) = (RingView { depth, clients }, trip.posted_at);
+        (self.view, self.renewed_at) = (RingView { depth, clients, ..self.view }, trip.posted_at);
         shelf.reach.store((trip.posted_at + REACH).0, Relaxed);
 
         let before = self.logged.len();
         for blob in &replies[replies.len() - trip.takes..] {
             if let Value::BulkString(blob) = blob {
                 self.logged.extend(log::unpack(blob));
-                self.planner.restocked(now());
             }
         }
         self.held += shelf.reserve.push(self.logged[before..].iter().map(|&id| id.into()));
-        Ok(())
+        Ok(self.logged.len() - before)
     }
 
     /// Gives back everything.

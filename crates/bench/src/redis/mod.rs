@@ -52,7 +52,7 @@ impl Holder {
 }
 
 /// Starts one server of the pool without persistence, and waits until it answers.
-pub(crate) fn start(pool: &Pool, server: usize, dir: &Path) -> Result<Process> {
+pub(crate) fn start(pool: &Pool, server: usize, dir: &Path, real_time: bool) -> Result<Process> {
     let is_installed = Command::new("redis-server").arg("--version").output().is_ok();
     ensure!(is_installed, "pool.redis needs redis-server; run `apt-get install redis-server`");
     let (host, port) = pool.servers[server].rsplit_once(':').context("an address has a port")?;
@@ -64,7 +64,7 @@ pub(crate) fn start(pool: &Pool, server: usize, dir: &Path) -> Result<Process> {
     std::fs::write(&config, settings.join("\n"))?;
     let mut command = Command::new("redis-server");
     command.arg(config).current_dir(dir).stdin(Stdio::null()).stdout(Stdio::null());
-    let (mut process, began) = (Process::spawn_server(command)?, Instant::now());
+    let (mut process, began) = (Process::spawn_server(command, real_time)?, Instant::now());
     while let Err(error) = connect(pool, server) {
         let may_yet = process.exited().is_none() && began.elapsed() < START_PATIENCE;
         ensure!(may_yet, "redis-server {server} did not start: {error}");

@@ -36,6 +36,8 @@ pub struct PoolSpec {
     pub atomics_per_s: Option<u64>,
     /// Whether the servers stop late writes.
     pub keep_alive: bool,
+    /// Whether the servers run in real time, as NICs do. By default, if the workers are niced.
+    pub real_time: Option<bool>,
     /// How many wardens watch the pool.
     pub wardens: u32,
     /// The addresses that the servers take turns to listen on, if not loopback.
@@ -60,6 +62,7 @@ impl Default for PoolSpec {
             latency_us: None,
             atomics_per_s: None,
             keep_alive: true,
+            real_time: None,
             wardens: 1,
             hosts: Vec::new(),
             rdma: None,

@@ -52,19 +52,22 @@ impl Clerk {
 impl Desk for Clerk {
     fn tally(&self) -> Tally {
         let (shared, shelf, now) = (&self.office.shared, self.shelf(), clock::now());
-        let servers = shared.shelves.len() as u64;
         if now - self.office.gathered_at.get() >= GATHER_AGE {
             self.office.gather();
         }
         let outbox = self.counter().outbox.borrow();
+        // A worker makes its wish and then reads this, so either it rings or we see the wish.
+        shelf.takes_at.store(0, SeqCst);
         // A refused grab leaves word before it withdraws its wish, so in this order we see one.
         let wanted = shelf.wanted.load(SeqCst);
         let refused = now - Instant(shelf.refused_at.load(Relaxed)) < REFUSAL_AGE;
         Tally {
             reserve: shelf.reserve.len(),
             room: shelf.reserve.room(),
+            reserves: shared.reserves(now),
             // Demand that went unmet still counts, or a short reserve would never grow.
-            handed_out: shelf.handed_out() + shared.figures.turned_away.get() / servers,
+            handed_out: shared.shelves.iter().map(Shelf::handed_out).sum::<u64>()
+                + shared.figures.turned_away.get(),
             wanted: wanted.max(refused.into()),
             outbox: outbox.pages.len(),
             outbox_since: outbox.since,
@@ -76,6 +79,11 @@ impl Desk for Clerk {
     fn bell(&self) -> Pending<'_, ()> {
         self.office.ask_for_returns();
         Box::pin(self.counter().bell.notified())
+    }
+
+    fn rouse_others(&self) {
+        let others = self.office.counters.iter().enumerate().filter(|(at, _)| *at != self.server);
+        others.for_each(|(_, counter)| counter.bell.notify_one());
     }
 
     fn stock(&self, pages: &[u32]) {
@@ -120,7 +128,8 @@ impl Desk for Clerk {
     fn publish(&self, outlook: Outlook) {
         let shelf = self.shelf();
         self.counter().give_at.set(outlook.give_at);
-        shelf.refill_below.store(outlook.refill_below, Relaxed);
+        self.office.shared.refill_below.store(outlook.refill_below, Relaxed);
+        shelf.takes_at.store(outlook.takes_at.map_or(0, |at| at.0), Relaxed);
         if shelf.supply() != outlook.supply {
             shelf.set_supply(outlook.supply);
             self.tell_workers();

@@ -6,6 +6,7 @@ mod host;
 mod office;
 mod transfer;
 
+use std::cell::RefCell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use futures_util::future::{Either, join_all, select};
-use keelring_protocol::Link;
+use keelring_protocol::{Link, Planner};
 
 use clerk::Clerk;
 pub(crate) use host::{Runtime, outrank_workers, raise_priority, server};
@@ -47,13 +48,14 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     let ear = listen(&shared.bell)?;
     let office = Rc::new(Office::new(shared.clone()));
     tokio::task::spawn_local(transfer::serve(office.clone(), listen(&shared.transfer_bell)?));
+    let planner = Rc::new(RefCell::new(Planner::new(options.policy)));
     let phase = fastrand::u64(..);
     let links: Vec<_> = (shared.shelves.iter().enumerate())
         .map(|(index, shelf)| {
             let link = Link {
                 server: server(&shared.pool, index, &options, phase, shelf.activity.clone()),
                 name: options.name.clone(),
-                policy: options.policy,
+                planner: planner.clone(),
                 desk: Rc::new(Clerk { office: office.clone(), server: index }),
             };
             tokio::task::spawn_local(async move { link.run().await })

@@ -6,6 +6,9 @@ use crossbeam_utils::CachePadded;
 
 use super::sync::AtomicU64;
 
+/// Consumers add up all their reserves each time that one has fallen by this much.
+const COUNT_STEP: usize = 128;
+
 /// A consumer copies values out first, and then claims them with one CAS. If the producer has
 /// overwritten them meanwhile, the head has moved, so the CAS loses and the copy is thrown away.
 pub struct Reserve {
@@ -78,6 +81,14 @@ impl Reserve {
                 Err(moved) => head = moved,
             }
         }
+    }
+
+    /// Whether a pop that got `count` values and `left` others should add up all the reserves.
+    #[inline]
+    pub fn is_time_to_count(count: usize, left: usize) -> bool {
+        // Near the end, the steps halve.
+        let changed = (left + count) ^ left;
+        changed >= COUNT_STEP || changed > left
     }
 
     #[inline]

@@ -10,6 +10,7 @@ use std::time::Duration;
 use keelring_protocol::timing::EMPTY_AGE_MAX;
 use keelring_protocol::{Fault, Instant, Supply, Unusable};
 
+use crate::handoff::Reserve;
 use crate::page::Handle;
 use crate::shared::{Shared, Shelf};
 use crate::{Busy, Error, LeaseId, Page, Pool, Result, clock};
@@ -113,8 +114,8 @@ impl Shared {
             return 0;
         }
         let (count, left) = shelf.reserve.pop(out);
-        if left < shelf.refill_below.load(Relaxed) && shelf.refill_below.swap(0, Relaxed) != 0 {
-            self.bell.ring();
+        if Reserve::is_time_to_count(count, left) && left < self.refill_below.load(Relaxed) {
+            self.ring_if_low(now);
         }
         // We may have stalled since the check above. The oldest page tells for all of them.
         if count > 0 && !self.may_hand_out(Handle(out[0]).lease()) {
@@ -122,6 +123,14 @@ impl Shared {
             return 0;
         }
         count
+    }
+
+    #[inline(never)]
+    fn ring_if_low(&self, now: Instant) {
+        let is_low = self.reserves(now) < self.refill_below.load(Relaxed);
+        if is_low && self.refill_below.swap(0, Relaxed) != 0 {
+            self.bell.ring();
+        }
     }
 
     #[inline]
@@ -167,6 +176,7 @@ impl Shared {
         self.figures.cold_grabs.add(1);
         if self.is_hopeless(began, deadline) {
             self.figures.turned_away.add(least.min(WISH_PART));
+            self.shelves.iter().for_each(|shelf| shelf.refused_at.store(began.0, Relaxed));
             return Err(self.refusal(began, self.empty_since(began).is_some()));
         }
         let mut wish = Wish::new(self);
@@ -191,15 +201,16 @@ impl Shared {
         }
     }
 
-    /// Whether no page has come for a long time, and a sibling is waiting already. If
-    /// all of them slept out their deadlines, call after call, the wake-ups alone would take the
+    /// Whether no link will even ask for pages in time; or none has come for long, and a sibling is
+    /// waiting already. If all workers slept out their deadlines, call after call, the wake-ups alone would take the
     /// processors from the threads that could end the shortage.
     fn is_hopeless(&self, now: Instant, deadline: Duration) -> bool {
         let since = self.starved_since.load(Relaxed);
-        deadline <= HURRIED
-            && since != 0
-            && now - Instant(since) >= FAMINE
-            && self.waiting.load(Relaxed) > 0
+        let is_famine = since != 0 && now - Instant(since) >= FAMINE;
+        let in_reach = self.shelves.iter().filter(|shelf| shelf.in_reach(now));
+        let first_take = in_reach.map(|shelf| Instant(shelf.takes_at.load(Relaxed))).min();
+        let is_pausing = first_take.is_some_and(|at| at > now + HURRIED);
+        deadline <= HURRIED && (is_pausing || is_famine && self.waiting.load(Relaxed) > 0)
     }
 
     /// When the oldest of the servers' findings was made, if all are recent and say "no pages".
@@ -280,15 +291,14 @@ impl Wish<'_> {
         let parts = pages.div_ceil(WISH_PART).min(choice).max(1);
         let width = if waited < PATIENCE { parts } else { choice };
 
-        let (mut chosen, mut more) = (0, false);
+        let (mut chosen, mut is_news) = (0, false);
         for (server, shelf) in shared.in_turn() {
             let ask = choice == 0 || chosen < width && stocked(shelf);
             chosen += usize::from(ask);
-            more |= self.set(server, if ask { pages.div_ceil(parts) } else { 0 });
+            let more = self.set(server, if ask { pages.div_ceil(parts) } else { 0 });
+            is_news |= more && shelf.in_reach(now) && shelf.takes_at.load(SeqCst) == 0;
         }
-        // While grabs are being refused, the links are trying already.
-        let heard = |shelf: &Shelf| now - Instant(shelf.refused_at.load(Relaxed)) < PATIENCE;
-        if more && !shared.shelves.iter().all(heard) {
+        if is_news {
             shared.bell.ring();
         }
         width >= choice

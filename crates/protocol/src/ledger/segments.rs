@@ -37,7 +37,7 @@ pub(crate) struct Spares {
     /// Segments that were free when last seen.
     candidates: Vec<u32>,
     /// How many the recent records needed, at most.
-    appetite: usize,
+    appetite: f64,
 }
 
 impl Spares {
@@ -51,7 +51,7 @@ impl Spares {
         self.claim(remote, owner, count).await?;
         let enough = self.ready.len() >= count;
         // A seat that cannot get enough must not sit on what it got.
-        self.appetite = if enough { count.max(self.appetite) } else { 0 };
+        self.appetite = if enough { self.appetite.max(count as f64) } else { 0.0 };
         Ok(enough)
     }
 
@@ -62,13 +62,13 @@ impl Spares {
 
     /// Claims the segments that the next record is likely to need.
     pub async fn replenish(&mut self, remote: &Remote, owner: Mark) -> Result<(), Fault> {
-        self.claim(remote, owner, SPARE_MIN.max(self.appetite)).await
+        self.claim(remote, owner, SPARE_MIN.max(self.appetite.round() as usize)).await
     }
 
     /// Removes the segments that the next records are unlikely to need.
     pub fn surplus(&mut self) -> Vec<Segment> {
-        let keep = SPARE_MIN + 2 * self.appetite;
-        self.appetite = self.appetite * 7 / 8;
+        let keep = SPARE_MIN + (3.0 * self.appetite) as usize;
+        self.appetite *= 15.0 / 16.0;
         self.ready.split_off(keep.min(self.ready.len()))
     }
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use keelring_verbs::Pending;
 
 use super::DataPath;
-use crate::{Fault, Instant};
+use crate::{Fault, Instant, Tally};
 
 /// One server's reserve and outbox, as the link sees them. The workers are on the other side.
 pub trait Desk {
@@ -13,8 +13,11 @@ pub trait Desk {
     fn tally(&self) -> Tally;
 
     /// Waits until the tally may have changed in a way that matters: a worker is waiting, the
-    /// reserve has fallen below [`Outlook::refill_below`], or returns should be given.
+    /// reserves have fallen below [`Outlook::refill_below`], or returns should be given.
     fn bell(&self) -> Pending<'_, ()>;
+
+    /// Rings the bells of the client's other links.
+    fn rouse_others(&self);
 
     /// Adds pages to the reserve. They fit in [`Tally::room`].
     fn stock(&self, pages: &[u32]);
@@ -53,36 +56,18 @@ pub trait Desk {
     fn lose_lease(&self);
 }
 
-/// The state of a [`Desk`].
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Tally {
-    /// Pages in the reserve.
-    pub reserve: usize,
-    /// How many more it has room for.
-    pub room: usize,
-    /// Pages that workers have ever taken from it, or were refused at once.
-    pub handed_out: u64,
-    /// Pages that workers are waiting for.
-    pub wanted: usize,
-    /// Pages in the outbox.
-    pub outbox: usize,
-    /// The oldest of them was returned no earlier than this.
-    pub outbox_since: Instant,
-    /// Whether a worker is waiting for the outbox to be delivered.
-    pub flushing: bool,
-    /// Whether the client is closing. Workers can then no longer use any page.
-    pub closing: bool,
-}
-
 /// What a link tells the workers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outlook {
     /// Whether waiting for this server's pages is worth while.
     pub supply: Supply,
-    /// Ring the bell when the reserve falls below this.
+    /// Ring the bell when [`Tally::reserves`] falls below this.
     pub refill_below: usize,
     /// Ring the bell when the outbox has this many pages.
     pub give_at: usize,
+    /// When the link goes for pages, if no wish could make that sooner. A worker that waits then
+    /// need not ring. This holds until the next [`Desk::tally`].
+    pub takes_at: Option<Instant>,
 }
 
 /// Whether a server has free pages.

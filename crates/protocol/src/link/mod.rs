@@ -2,12 +2,11 @@
 //! any fault begin again.
 
 mod data;
-mod demand;
 mod desk;
-mod refill;
 mod search;
 mod serve;
 
+use std::cell::RefCell;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::rc::Rc;
@@ -15,14 +14,13 @@ use std::rc::Rc;
 use futures_util::future::{Either, select};
 
 pub use data::{DataError, DataPath};
-pub use desk::{Desk, Outlook, Supply, Tally};
-pub use refill::{Plan, Planner, Policy, RingView};
+pub use desk::{Desk, Outlook, Supply};
 use serve::Service;
 
 use crate::seat::Seat;
 use crate::timing::{REACH, RECONNECT, WATCH};
 use crate::watch::Watcher;
-use crate::{Fault, Remote, Server, Unusable};
+use crate::{Fault, Planner, Remote, Server, Unusable};
 
 /// A client's dealings with one server.
 pub struct Link {
@@ -30,8 +28,8 @@ pub struct Link {
     pub server: Server,
     /// What operators see as the client's name.
     pub name: String,
-    /// How much to keep at hand.
-    pub policy: Policy,
+    /// Says what to take and give. All of a client's links share it.
+    pub planner: Rc<RefCell<Planner>>,
     /// The workers.
     pub desk: Rc<dyn Desk>,
 }
@@ -87,7 +85,7 @@ impl Link {
             remote.host.sleep_until(seat.renewal_at(remote).min(remote.opened_at + wait)).await;
             seat.pace(remote).await?;
         }
-        Service::new(remote, seat, &*self.desk, self.policy).run().await
+        Service::new(self, remote, seat).run().await
     }
 
     /// Waits for a seat, unless the client closes first. The watch goes on, and may free one.

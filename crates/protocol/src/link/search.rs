@@ -1,10 +1,15 @@
 //! Looking for pages in a ring that seems dry, more and more slowly while there are none.
+//!
+//! A crowd of hungry clients would all go for the same few batches, and keep each other from them.
+//! So in a crowd they take turns, and only a few of them sweep.
 
 use std::time::Duration;
 
 use super::{Desk, Supply};
+use crate::remote::Lane;
 use crate::ring::{Finding, Place, Sweeper};
 use crate::seat::Seat;
+use crate::timing::turn;
 use crate::{Fault, Instant, Remote};
 
 /// The shortest and longest time between searches while workers wait.
@@ -14,14 +19,24 @@ const PAUSE_MAX: Duration = Duration::from_millis(16);
 /// The time between searches while nobody waits.
 const PAUSE_AHEAD: Duration = Duration::from_millis(32);
 
+/// About how many of a crowd's takers sweep a ring in one tick.
+const SWEEPERS: usize = 32;
+
+/// One of a crowd that got nothing may try this often in a turn.
+const TRIES: u32 = 4;
+
 pub(super) struct Search {
     sweeper: Sweeper,
-    /// What the last search found, until the ring is seen to have batches again.
+    /// What the last sweep found, until the ring is seen to have batches again.
     finding: Supply,
+    /// When it began, and the counters then, if it found no batch.
+    in_vain: Option<(Instant, Vec<Lane>)>,
     began_at: Instant,
     pause: Duration,
-    /// Whether our last tickets all named slots without a batch. The ring is then as good as dry.
-    drew_blanks: bool,
+    /// Whether to sweep before we draw again: our last tickets were all blanks, or it is our lot.
+    must_sweep: bool,
+    /// When we last went for batches, and whether we got any.
+    tried: (Instant, bool),
 }
 
 impl Search {
@@ -29,25 +44,42 @@ impl Search {
         Search {
             sweeper: Sweeper::default(),
             finding: Supply::Dry,
+            in_vain: None,
             began_at: Instant(0),
             pause: Duration::ZERO,
-            drew_blanks: false,
+            must_sweep: false,
+            tried: (Instant(0), false),
         }
     }
 
     /// Whether tickets alone are unlikely to find a batch.
-    pub fn is_needed(&self, remote: &Remote) -> bool {
-        remote.depth() == 0 || self.drew_blanks
+    pub fn is_needed(&self, remote: &Remote, seat: &Seat) -> bool {
+        self.must_sweep || seat.batches_in_sight(remote) == 0
     }
 
-    /// When the next search may begin.
-    pub fn next_at(&self, workers_wait: bool) -> Instant {
-        self.began_at + if workers_wait { self.pause } else { self.pause.max(PAUSE_AHEAD) }
+    /// When we may next go for batches, by ticket or by a search.
+    pub fn next_at(&self, remote: &Remote, seat: &Seat, workers_wait: bool) -> Instant {
+        let pause = if workers_wait { self.pause } else { PAUSE_AHEAD };
+        let at = if self.is_needed(remote, seat) { self.began_at + pause } else { Instant(0) };
+        let (tried_at, got_pages) = self.tried;
+        // At a ring that stands still, there is no telling how many of a crowd are waiting.
+        let is_dry = !got_pages && remote.is_crowded() && seat.batches_in_sight(remote) == 0;
+        // Rivals that get nothing do not show, so there are more than we can count.
+        let rivals = remote.clients.get().min(TRIES as usize * remote.rivals());
+        let period = match (remote.is_contested(), is_dry) {
+            (true, _) if got_pages => turn(rivals),
+            (true, _) => turn(rivals) / TRIES,
+            (false, true) => turn(remote.clients.get()) / TRIES,
+            (false, false) => return at,
+        };
+        at.max(remote.host.next_tick(tried_at, period))
     }
 
-    /// Hears how a trade went.
-    pub fn after_trade(&mut self, drew_tickets: bool, got_pages: bool) {
-        self.drew_blanks = drew_tickets && !got_pages;
+    /// Hears how a trade went that went for batches, by ticket or for stragglers.
+    pub fn after_take(&mut self, remote: &Remote, by_ticket: bool, got_pages: bool) {
+        self.must_sweep =
+            if remote.is_contested() { is_our_lot(remote) } else { by_ticket && !got_pages };
+        self.tried = (remote.now(), got_pages);
         if got_pages {
             self.pause = Duration::ZERO;
         }
@@ -69,23 +101,41 @@ impl Search {
         seat: &mut Seat,
         desk: &dyn Desk,
     ) -> Result<Vec<Place>, Fault> {
-        (self.finding, self.began_at) = (Supply::Dry, remote.now());
+        let now = remote.now();
+        (self.began_at, self.tried) = (now, (now, false));
         self.pause = (2 * self.pause).clamp(PAUSE_MIN, PAUSE_MAX);
-        if !std::mem::take(&mut self.drew_blanks) {
+        if !std::mem::take(&mut self.must_sweep) {
             remote.look().await?;
-            if remote.depth() > 0 {
+            let is_unchanged = |(at, lanes): &(Instant, Vec<Lane>)| {
+                remote.is_crowded()
+                    && now < *at + turn(remote.clients.get())
+                    && *lanes == *remote.lanes()
+            };
+            if self.in_vain.as_ref().is_some_and(is_unchanged) {
+                return Ok(Vec::new());
+            }
+            self.finding = Supply::Dry;
+            if remote.depth() > 0 || remote.is_contested() && !is_our_lot(remote) {
                 return Ok(Vec::new());
             }
         }
+        (self.finding, self.in_vain) = (Supply::Dry, None);
+        let lanes = remote.lanes().clone();
         self.sweeper.spoiled.append(&mut seat.spoiled);
         match self.sweeper.sweep(remote, async || seat.pace(remote).await).await? {
             Finding::Stragglers(stragglers) => return Ok(stragglers),
             // The sweep leaves our own seat out, so our own returns must not be waiting.
             _ if !seat.leaving.is_empty() || desk.tally().outbox > 0 => {}
             Finding::Unsure => {}
-            Finding::Empty => self.finding = Supply::Empty(self.began_at),
-            Finding::Spoiled => self.finding = Supply::Spoiled(self.began_at),
+            Finding::Empty => self.finding = Supply::Empty(now),
+            Finding::Spoiled => self.finding = Supply::Spoiled(now),
         }
+        self.in_vain = Some((now, lanes));
         Ok(Vec::new())
     }
+}
+
+/// Draws lots among the rivals for the duty to sweep.
+fn is_our_lot(remote: &Remote) -> bool {
+    remote.pick(remote.rivals()) < SWEEPERS
 }

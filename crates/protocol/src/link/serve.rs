@@ -1,18 +1,18 @@
 //! The loop that serves a client's workers from its seat.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::select;
 
-use super::refill::{Plan, Planner, RingView};
 use super::search::Search;
-use super::{DataPath, Desk, Outlook, Policy, Tally};
+use super::{DataPath, Desk, Link, Outlook};
 use crate::layout::MOVES_MAX;
 use crate::ring::Place;
 use crate::seat::Seat;
-use crate::timing::REACH;
-use crate::{Branch, Fault, Instant, Remote};
+use crate::timing::{REACH, RENEWAL};
+use crate::{Branch, Fault, Instant, Plan, Planner, Remote, RingView, Tally};
 
 /// Stragglers that a sweeper takes even if it needs fewer.
 const RESCUES: usize = 4;
@@ -28,30 +28,30 @@ pub(super) struct Service<'a> {
     remote: &'a Remote,
     seat: &'a mut Seat,
     desk: &'a dyn Desk,
+    planner: &'a RefCell<Planner>,
+    server: usize,
     path: Rc<DataPath>,
-    planner: Planner,
     search: Search,
     tidied_at: Instant,
     /// The pages that were last collected from the outbox.
     loaded: usize,
     /// The most batches to move each way in one trade.
     window: usize,
-    reuses: bool,
 }
 
 impl<'a> Service<'a> {
-    pub fn new(remote: &'a Remote, seat: &'a mut Seat, desk: &'a dyn Desk, policy: Policy) -> Self {
+    pub fn new(link: &'a Link, remote: &'a Remote, seat: &'a mut Seat) -> Self {
         Service {
             path: Rc::new(DataPath::new(remote)),
-            planner: Planner::new(policy, remote.layout.geometry, remote.now(), &desk.tally()),
+            desk: &*link.desk,
+            planner: &link.planner,
+            server: link.server.index as usize,
             search: Search::new(),
             tidied_at: Instant(0),
             loaded: usize::MAX,
             window: MOVES_MAX / 8,
-            reuses: policy.reuse,
             remote,
             seat,
-            desk,
         }
     }
 
@@ -84,9 +84,13 @@ impl<'a> Service<'a> {
     /// Does the next thing that needs doing, or waits for one.
     async fn step(&mut self, tally: Tally) -> Result<(), Fault> {
         let (remote, now) = (self.remote, self.remote.now());
-        let batch = remote.layout.geometry.batch as usize;
-        let ring = RingView { depth: remote.depth() as usize, clients: remote.clients.get() };
-        let mut plan = self.planner.plan(now, &tally, ring);
+        let (geometry, depth) = (remote.layout.geometry, self.seat.batches_in_sight(remote));
+        let ring = RingView { geometry, depth, clients: remote.clients.get() };
+        let (batch, tick_at) = (geometry.batch as usize, remote.host.next_tick(now, RENEWAL));
+        let mut plan = self.planner.borrow_mut().plan(self.server, (now, tick_at), &tally, ring);
+        if plan.rouses {
+            self.desk.rouse_others();
+        }
         plan.takes = plan.takes.min(self.window);
         plan.give = plan.give.min(self.window * batch);
         if self.seat.leaving.is_empty() {
@@ -94,22 +98,30 @@ impl<'a> Service<'a> {
         }
         self.seat.has_spare = tally.reserve + tally.outbox + self.seat.leaving.len() > 0;
 
-        let search_at =
-            if plan.takes > 0 { self.search.next_at(tally.wanted > 0) } else { Instant::NEVER };
+        let take_at = match plan.takes {
+            0 => Instant::NEVER,
+            _ => self.search.next_at(remote, self.seat, tally.wanted > 0),
+        };
         let mut stragglers = Vec::new();
-        if self.search.is_needed(remote) && now >= search_at {
+        if now >= take_at && self.search.is_needed(remote, self.seat) {
             stragglers = self.search.run(remote, self.seat, self.desk).await?;
             // What we do not need is shed, and so is ahead of the heads again.
             let room = tally.room.saturating_sub(plan.reuse) / batch;
             stragglers.truncate(plan.takes.max(RESCUES).min(room));
         }
-        let takes = if remote.depth() > 0 && stragglers.is_empty() { plan.takes } else { 0 };
-        let supply = self.search.supply(remote.depth() > 0 || !stragglers.is_empty());
+        let by_ticket =
+            now >= take_at && !self.search.is_needed(remote, self.seat) && stragglers.is_empty();
+        let takes = if by_ticket { plan.takes } else { 0 };
+        let supply =
+            self.search.supply(self.seat.batches_in_sight(remote) > 0 || !stragglers.is_empty());
         let Plan { refill_below, give_at, .. } = plan;
-        self.desk.publish(Outlook { supply, refill_below, give_at });
+        let is_soonest = take_at <= now.max(self.search.next_at(remote, self.seat, true));
+        let takes_at = is_soonest.then_some(take_at.max(now));
+        self.desk.publish(Outlook { supply, refill_below, give_at, takes_at });
 
         // Reuse needs every collected page to be in the ring already.
-        let may_postpone = remote.is_leisurely() && !tally.flushing && !self.reuses;
+        let reuses = self.planner.borrow().policy().reuse;
+        let may_postpone = remote.is_leisurely() && !tally.flushing && !reuses;
         if takes > 0 || !stragglers.is_empty() || !self.seat.leaving.is_empty() {
             // A commit also renews the lease.
             self.trade(takes, stragglers, may_postpone).await?;
@@ -122,8 +134,8 @@ impl<'a> Service<'a> {
             self.tidied_at = self.seat.renewed_at;
             self.seat.tidy(remote).await
         } else {
-            if now < search_at {
-                let wake_at = self.seat.renewal_at(remote).min(plan.review_at).min(search_at);
+            if now < take_at {
+                let wake_at = self.seat.renewal_at(remote).min(plan.review_at).min(take_at);
                 select(self.desk.bell(), remote.host.sleep_until(wake_at)).await;
             }
             Ok(())
@@ -161,14 +173,15 @@ impl<'a> Service<'a> {
     ) -> Result<(), Fault> {
         let (remote, began) = (self.remote, self.remote.now());
         self.seat.draws_ahead = true;
+        let goes_for_batches = takes > 0 || !stragglers.is_empty();
         let moved = self.seat.trade(remote, takes, stragglers).await?;
         // If a whole fleet's large trades queue at a server, its renewals queue behind them.
         let congested = remote.now() - began > CONGESTED;
         self.window = if congested { self.window / 2 } else { self.window + 1 }.clamp(1, MOVES_MAX);
-        self.search.after_trade(takes > 0, !self.seat.arrived.is_empty());
-        if !self.seat.arrived.is_empty() {
-            self.planner.restocked(remote.now());
+        if goes_for_batches {
+            self.search.after_take(remote, takes > 0, !self.seat.arrived.is_empty());
         }
+        self.planner.borrow_mut().traded(self.server, remote.now(), takes, self.seat.arrived.len());
         // The commit has won, so workers need not wait for the last round trip.
         self.hand_over();
         if may_postpone && moved {
@@ -196,5 +209,6 @@ impl<'a> Service<'a> {
 impl Drop for Service<'_> {
     fn drop(&mut self) {
         self.path.set_renewed_at(None);
+        self.planner.borrow_mut().forget(self.server);
     }
 }

@@ -3,7 +3,7 @@
 use keelring_verbs::{Batch, Bytes, Replies, Word};
 
 use super::Place;
-use super::ticket::{Draw, Ticket, Tickets};
+use super::ticket::{Draw, Early, Ticket, Tickets};
 use crate::layout::{Mark, Slot, SlotState};
 use crate::remote::Swap;
 use crate::{Branch, Fault, Instant, Remote};
@@ -52,17 +52,22 @@ struct Attempt {
     expect: Slot,
     claim: Place,
     patience: u8,
+    /// The ticket to keep for a later trade, if its giver takes longer than our patience.
+    early: Option<Early>,
 }
 
 impl Attempt {
     fn take(Place { slot, word }: Place, mark: Mark) -> Attempt {
         let claim = Place { slot, word: Slot { state: SlotState::Taking(mark), ..word } };
-        Attempt { expect: word, claim, patience: PATIENCE }
+        Attempt { expect: word, claim, patience: 0, early: None }
     }
 
-    fn take_at(remote: &Remote, ticket: Ticket, mark: Mark) -> Attempt {
-        let (slot, stamp) = remote.layout.locate(ticket.lane, ticket.number);
-        Attempt::take(Place { slot, word: Slot { state: SlotState::Full, stamp } }, mark)
+    fn take_at(remote: &Remote, early: Early, mark: Mark) -> Attempt {
+        let (slot, stamp) = remote.layout.locate(early.ticket.lane, early.ticket.number);
+        let place = Place { slot, word: Slot { state: SlotState::Full, stamp } };
+        // Among rivals, trying again at once would only slow the giver.
+        let patience = if remote.rivals() > 0 { 0 } else { PATIENCE };
+        Attempt { patience, early: Some(early), ..Attempt::take(place, mark) }
     }
 
     fn give_at(remote: &Remote, ticket: Ticket, mark: Mark) -> Attempt {
@@ -71,6 +76,7 @@ impl Attempt {
             expect: Slot { state: SlotState::Empty, stamp: stamp.previous() },
             claim: Place { slot, word: Slot { state: SlotState::Filling(mark), stamp } },
             patience: 0,
+            early: None,
         }
     }
 
@@ -98,7 +104,13 @@ impl Attempt {
     }
 
     /// What to try next, given the word that made the CAS lose.
-    fn retry(self, remote: &Remote, found: Slot, mark: Mark) -> Option<Attempt> {
+    fn retry(
+        self,
+        remote: &Remote,
+        found: Slot,
+        mark: Mark,
+        at_hand: &mut Tickets,
+    ) -> Option<Attempt> {
         match found.state {
             SlotState::Full if self.is_take() => {
                 remote.took(Branch::TakerMetOtherLap);
@@ -111,6 +123,10 @@ impl Attempt {
                 Some(Attempt { patience: self.patience - 1, ..self })
             }
             _ => {
+                if let Some(early) = self.early.filter(|_| self.is_ahead_of_giver(found)) {
+                    remote.took(Branch::TicketKept);
+                    at_hand.keep_early(early, remote.now());
+                }
                 remote.took(if self.is_take() { Branch::TakerPassed } else { Branch::GiverPassed });
                 None
             }
@@ -128,17 +144,21 @@ impl Claims {
         wish: Wish,
         (at_hand, due): (&mut Tickets, &mut Vec<Swap>),
     ) -> Result<(), Fault> {
-        let take = |ticket| Attempt::take_at(remote, ticket, mark);
+        let take = |ticket| Attempt::take_at(remote, Early::new(ticket, remote.now()), mark);
+
         let give = |ticket| Attempt::give_at(remote, ticket, mark);
-        let takes = at_hand.for_takes(wish.takes);
+        let early = at_hand.for_retries(remote.now(), wish.takes);
+        let takes = at_hand.for_takes(wish.takes - early.len());
         let gives = at_hand.for_gives(remote, if wish.short { 0 } else { wish.gives });
-        let mut lacking = (wish.takes - takes.len(), wish.gives - gives.len());
+        let mut lacking = (wish.takes - early.len() - takes.len(), wish.gives - gives.len());
         let stragglers = wish.stragglers.iter().map(|&place| Attempt::take(place, mark));
         let mut attempts: Vec<Attempt> = stragglers
+            .chain(early.into_iter().map(|early| Attempt::take_at(remote, early, mark)))
             .chain(takes.into_iter().map(take))
             .chain(gives.into_iter().map(give))
             .collect();
 
+        let mut own = None;
         for trip in 1..=TRIPS_MAX {
             if remote.now() > wish.until {
                 break;
@@ -146,7 +166,7 @@ impl Claims {
             let mut batch = Batch::new();
             due.iter().for_each(|swap| swap.add_to(&mut batch));
             let posted: Vec<_> = attempts.iter().map(|a| a.post(remote, &mut batch)).collect();
-            let takes = Draw::from_head(remote, &mut batch, lacking.0);
+            let takes = Draw::from_head(remote, &mut batch, lacking.0, own);
             let gives =
                 (lacking.1 > 0).then(|| Draw::from_tail(remote, &mut batch, lacking.1, wish.short));
             if batch.is_empty() {
@@ -159,36 +179,46 @@ impl Claims {
             due.clear();
 
             attempts = (attempts.into_iter().zip(posted))
-                .filter_map(|(attempt, posted)| self.judge(remote, mark, attempt, posted, &replies))
+                .filter_map(|(attempt, posted)| {
+                    let found = self.book(remote, attempt, posted, &replies)?;
+                    attempt.retry(remote, found, mark, at_hand)
+                })
                 .collect();
             attempts.extend(takes.iter().flat_map(|draw| draw.tickets(remote, &replies)).map(take));
-            attempts.extend(gives.iter().flat_map(|draw| draw.tickets(remote, &replies)).map(give));
+            for ticket in gives.iter().flat_map(|draw| draw.tickets(remote, &replies)) {
+                own.get_or_insert(ticket);
+                attempts.push(give(ticket));
+            }
 
-            // Some success in each direction is enough: the caller comes back for more.
+            // Some success in each direction is enough: the caller comes back for more. Among rivals
+            // only the first draw is repeated, since it went by counters that were a tick old.
             let again = |is_take: bool, none_won: bool, count: usize| {
                 let none_left = attempts.iter().all(|attempt| attempt.is_take() != is_take);
                 if trip < DRAWS_MAX && none_won && none_left { count } else { 0 }
             };
             lacking = (
-                again(true, self.taking.is_empty(), wish.takes),
+                again(
+                    true,
+                    self.taking.is_empty() && (trip == 1 || !remote.is_contested()),
+                    wish.takes,
+                ),
                 again(false, self.filling.is_empty(), wish.gives),
             );
         }
         Ok(())
     }
 
-    /// Books an attempt that won, or says how to try again.
-    fn judge(
+    /// Books an attempt that won, or gives the word that made it lose.
+    fn book(
         &mut self,
         remote: &Remote,
-        mark: Mark,
         attempt: Attempt,
         (found, body): (Word, Option<Bytes>),
         replies: &Replies,
-    ) -> Option<Attempt> {
+    ) -> Option<Slot> {
         let (found, claim) = (replies.word(found), attempt.claim);
         if found != attempt.expect.word() {
-            return attempt.retry(remote, Slot::from_word(found), mark);
+            return Some(Slot::from_word(found));
         }
         let decode = |body| remote.layout.decode_body(claim.slot, claim.word.stamp, body);
         match body.map(|body| decode(replies.bytes(body))) {

@@ -13,6 +13,7 @@ use keelring_verbs::Batch;
 use super::Place;
 use crate::layout::{MOVES_MAX, Root, SeatState, Slot, SlotState};
 use crate::remote::{CHUNK, Lane, Swap};
+use crate::timing::RENEWAL;
 use crate::{Branch, Fault, Instant, Remote};
 
 /// A giver has this long to use its ticket before a sweep may close the slot.
@@ -71,6 +72,9 @@ struct Notes {
     spoiled: bool,
     /// Whether a batch is still ahead of its head, and so is left to a ticket.
     ahead: bool,
+    /// How far behind a head a batch may be, and yet be left to a rival that has its ticket.
+    spoken_for: u64,
+    is_spoken_for: bool,
 }
 
 impl Sweeper {
@@ -87,7 +91,9 @@ impl Sweeper {
             self.aged = std::mem::replace(&mut self.recent, (remote.now(), lanes.clone())).1;
         }
 
-        let mut notes = Notes::default();
+        let by_rivals =
+            if remote.rivals() > 0 { remote.flow.get().taken_by_others_in(2 * RENEWAL) } else { 0 };
+        let mut notes = Notes { spoken_for: by_rivals / lanes.len() as u64, ..Notes::default() };
         let mut stretches = self.stretches(remote, &lanes).into_iter().peekable();
         loop {
             let mut batch = Batch::new();
@@ -159,6 +165,7 @@ impl Sweeper {
                 let is_nearest = !std::mem::replace(&mut notes.ahead, true);
                 notes.full.extend((is_nearest && ticket - head >= BLANKS_MAX).then_some(place));
             }
+            SlotState::Full if head - ticket <= notes.spoken_for => notes.is_spoken_for = true,
             SlotState::Full if notes.full.len() < NOTES_MAX => notes.full.push(place),
             SlotState::Full => {}
             SlotState::Filling(_) | SlotState::Taking(_) => notes.marked.push(place),
@@ -191,6 +198,7 @@ impl Sweeper {
             notes.full.rotate_left(start);
             Ok(Finding::Stragglers(notes.full))
         } else if notes.ahead
+            || notes.is_spoken_for
             || closed.len() < notes.marked.len()
             || !self.seats_are_bare(remote, lanes).await?
         {

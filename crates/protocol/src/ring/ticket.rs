@@ -3,13 +3,19 @@
 //! Nothing is ever subtracted from a counter. A client that stops after a draw leaves a straggler
 //! or a hole, and the sweep deals with both.
 
+use std::time::Duration;
+
 use keelring_verbs::{Batch, Replies, Word};
 
 use crate::layout::MOVES_MAX;
-use crate::{Branch, Remote};
+use crate::{Branch, Instant, Remote};
 
 /// A lane with fewer batches than this is drawn from by CAS, which cannot pass the tail.
 const DEEP: u64 = 16;
+
+/// An early ticket is tried again after the first of these, and dropped after the second.
+const RETRY: Duration = Duration::from_millis(10);
+const KEPT_FOR: Duration = Duration::from_millis(400);
 
 /// A position in a lane.
 #[derive(Clone, Copy, Debug)]
@@ -18,11 +24,31 @@ pub(super) struct Ticket {
     pub number: u64,
 }
 
+/// A ticket for taking that is kept for a while if its giver has not finished. To drop it would
+/// make a straggler of the batch.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Early {
+    pub ticket: Ticket,
+    until: Instant,
+}
+
+impl Early {
+    pub fn new(ticket: Ticket, now: Instant) -> Early {
+        Early { ticket, until: now + KEPT_FOR }
+    }
+}
+
+fn is_ripe(&(early, tried_at): &(Early, Instant), now: Instant) -> bool {
+    (tried_at + RETRY..early.until).contains(&now)
+}
+
 /// Tickets that were drawn along with one commit for the next, which then saves a round trip.
 #[derive(Default)]
 pub(crate) struct Tickets {
     takes: Vec<Ticket>,
     gives: Vec<Ticket>,
+    /// Tickets for taking that came too early for their givers, and when each was last tried.
+    early: Vec<(Early, Instant)>,
 }
 
 /// The draws that will top up [`Tickets`].
@@ -36,13 +62,28 @@ impl Tickets {
         };
         let (takes, gives) = (lacking(takes, &self.takes), lacking(gives, &self.gives));
         let gives = (gives > 0).then(|| Draw::from_tail(remote, batch, gives, false));
-        Draws([Draw::from_head(remote, batch, takes), gives])
+        Draws([Draw::from_head(remote, batch, takes, None), gives])
     }
 
     pub fn keep(&mut self, remote: &Remote, Draws(draws): Draws, replies: &Replies) {
         for (tickets, draw) in [&mut self.takes, &mut self.gives].into_iter().zip(draws) {
             tickets.extend(draw.iter().flat_map(|draw| draw.tickets(remote, replies)));
         }
+    }
+
+    /// How many early tickets are worth another try.
+    pub fn ripe(&self, now: Instant) -> usize {
+        self.early.iter().filter(|early| is_ripe(early, now)).count()
+    }
+
+    pub(super) fn keep_early(&mut self, early: Early, now: Instant) {
+        self.early.retain(|(early, _)| now < early.until);
+        self.early.push((early, now));
+    }
+
+    pub(super) fn for_retries(&mut self, now: Instant, count: usize) -> Vec<Early> {
+        let ripe = self.early.extract_if(.., |early| is_ripe(early, now));
+        ripe.take(count).map(|(early, _)| early).collect()
     }
 
     pub(super) fn for_takes(&mut self, count: usize) -> Vec<Ticket> {
@@ -71,10 +112,19 @@ enum Kind {
 }
 
 impl Draw {
-    /// Draws up to `count` tickets for taking, unless every lane looks empty.
-    pub fn from_head(remote: &Remote, batch: &mut Batch, count: usize) -> Option<Draw> {
+    /// Draws up to `count` tickets for taking, unless every lane looks empty. It stops short of
+    /// `own`, a ticket with which we have yet to give.
+    pub fn from_head(
+        remote: &Remote,
+        batch: &mut Batch,
+        count: usize,
+        own: Option<Ticket>,
+    ) -> Option<Draw> {
         let lanes = remote.lanes();
-        let depth = |lane: &usize| lanes[*lane].depth();
+        let depth = |&lane: &usize| {
+            let own = own.filter(|own| own.lane as usize == lane).map_or(u64::MAX, |at| at.number);
+            lanes[lane].depth().min(own.saturating_sub(lanes[lane].head))
+        };
         let pair = [remote.pick(lanes.len()), remote.pick(lanes.len())];
         let deeper = pair.into_iter().max_by_key(depth).filter(|lane| depth(lane) > 0);
         let lane = deeper.or_else(|| (0..lanes.len()).max_by_key(depth))?;
@@ -137,6 +187,9 @@ impl Draw {
             // A batch behind the head would be a straggler from the start.
             Kind::Tail => first.max(seen.head)..end,
         };
+        if !matches!(self.kind, Kind::Tail) {
+            remote.flow.update(|flow| flow.drew(numbers.end.saturating_sub(numbers.start)));
+        }
         numbers.map(|number| Ticket { lane: self.lane, number })
     }
 }

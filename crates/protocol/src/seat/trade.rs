@@ -176,6 +176,11 @@ impl Seat {
         Ok(())
     }
 
+    /// About how many batches we could take by ticket.
+    pub fn batches_in_sight(&self, remote: &Remote) -> usize {
+        remote.depth() as usize + self.tickets.ripe(remote.now())
+    }
+
     /// Whether step 4 is done.
     pub fn is_finished(&self) -> bool {
         self.due.is_empty()

@@ -20,14 +20,15 @@ pub(super) struct Demand {
 }
 
 impl Demand {
-    pub fn new(horizon: Duration, now: Instant, handed_out: u64) -> Demand {
+    pub fn new(horizon: Duration) -> Demand {
+        let never = Instant(0);
         Demand {
             horizon,
             recent: 0.0,
             lasting: 0.0,
-            handed_out,
-            seen_at: now,
-            grabbed_at: Instant(0),
+            handed_out: 0,
+            seen_at: never,
+            grabbed_at: never,
         }
     }
 
@@ -51,9 +52,18 @@ impl Demand {
         self.recent.max(self.lasting / LASTING) as usize
     }
 
-    /// About how many they grabbed in the last half of one.
-    pub fn recent(&self) -> usize {
-        self.recent as usize
+    /// About how many they grab in `span`.
+    pub fn expected_in(&self, span: Duration) -> usize {
+        (self.expected() as f64 * self.horizons(span)) as usize
+    }
+
+    /// The same, going only by the last half of a horizon.
+    pub fn recent_in(&self, span: Duration) -> usize {
+        (self.recent / RECENT * self.horizons(span)) as usize
+    }
+
+    fn horizons(&self, span: Duration) -> f64 {
+        if self.horizon.is_zero() { 0.0 } else { span.div_duration_f64(self.horizon) }
     }
 }
 
@@ -65,7 +75,7 @@ mod tests {
     fn it_finds_a_steady_rate_however_often_it_looks_and_then_forgets_it() {
         for step_ms in [1, 20, 150] {
             let at = |ms: u64| Instant(ms * 1_000_000);
-            let mut demand = Demand::new(Duration::from_millis(200), at(0), 0);
+            let mut demand = Demand::new(Duration::from_millis(200));
             (0..=6000).step_by(step_ms).for_each(|ms| demand.follow(at(ms), 10 * ms));
             assert!((1950..=2050).contains(&demand.expected()), "{}", demand.expected());
             (6000..15_000).step_by(step_ms).for_each(|ms| demand.follow(at(ms), 60_000));

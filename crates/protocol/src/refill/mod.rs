@@ -1,0 +1,257 @@
+//! The refill policy: how many pages to take from which server, and which to give. It only does
+//! arithmetic.
+//!
+//! A client must wake up to renew its leases anyway, and a commit is a renewal. So its reserves
+//! together hold enough to last from one tick to the next, and each tick begins a *round* of trades
+//! that refills them and empties the outboxes. If they run low sooner, one server tops them up.
+//!
+//! Workers take any server's pages, so one [`Planner`] serves all of a client's links. It spares a
+//! ring that has few pages, and hurries only when every ring does. Even then it hurries less the
+//! larger the fleet is: a shortage must not multiply the work that it takes to end it.
+
+mod demand;
+mod duty;
+mod policy;
+mod sources;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use demand::Demand;
+use duty::Duty;
+pub use policy::Policy;
+pub use sources::RingView;
+use sources::Sources;
+
+use crate::Instant;
+use crate::layout::MOVES_MAX;
+use crate::timing::RENEWAL;
+
+/// Workers have this long to use pages that have arrived, before any are shed.
+const GRACE: Duration = Duration::from_millis(20);
+
+/// A client that has not grabbed for this long keeps no pages of a ring that is low.
+const IDLE: Duration = Duration::from_millis(100);
+
+/// Reserves may hold this many times the client's share of the rings.
+const SHARES_MAX: usize = 3;
+
+/// The batches that go to one server before the next gets any, in a round and between rounds. In
+/// a round every link makes a round trip anyway.
+const ROUND_LOT: usize = 2;
+const TOP_UP_LOT: usize = 8;
+
+/// How things stand with the workers. All is about one server, unless it says otherwise.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    /// Pages in the reserve.
+    pub reserve: usize,
+    /// How many more it has room for.
+    pub room: usize,
+    /// Pages in the reserves of all servers that are in reach.
+    pub reserves: usize,
+    /// Pages that workers have ever taken from any reserve, or were refused at once.
+    pub handed_out: u64,
+    /// Pages that workers are waiting for.
+    pub wanted: usize,
+    /// Pages in the outbox.
+    pub outbox: usize,
+    /// The oldest of them was returned no earlier than this.
+    pub outbox_since: Instant,
+    /// Whether a worker is waiting for the outbox to be delivered.
+    pub flushing: bool,
+    /// Whether the client is closing. Workers can then no longer use any page.
+    pub closing: bool,
+}
+
+/// What one link should do now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Plan {
+    /// Batches to take.
+    pub takes: usize,
+    /// Pages to give from the outbox.
+    pub give: usize,
+    /// Pages to give from the reserve.
+    pub shed: usize,
+    /// Pages to move from the outbox to the reserve, before any are given.
+    pub reuse: usize,
+    /// Whether the other links should plan too, because there are batches for them to take.
+    pub rouses: bool,
+    /// Plan again when the reserves fall below this,
+    pub refill_below: usize,
+    /// or the outbox reaches this,
+    pub give_at: usize,
+    /// or at this time.
+    pub review_at: Instant,
+}
+
+/// Sizes for all the reserves together.
+struct Levels {
+    /// What a round fills them to.
+    target: usize,
+    /// Below this they cannot wait for the next round,
+    low: usize,
+    /// and are filled to this.
+    top_up: usize,
+}
+
+/// Follows one client's demand, and plans for all its links.
+pub struct Planner {
+    policy: Policy,
+    demand: Demand,
+    sources: Sources,
+    /// The tick that ends the current round.
+    tick_at: Instant,
+    shed_at: Instant,
+}
+
+impl Planner {
+    /// One that has seen no demand and no server yet.
+    pub fn new(policy: Policy) -> Planner {
+        Planner {
+            policy,
+            demand: Demand::new(policy.reserve),
+            sources: Sources::default(),
+            tick_at: Instant(0),
+            shed_at: Instant(0),
+        }
+    }
+
+    /// What it was told to aim for.
+    pub fn policy(&self) -> Policy {
+        self.policy
+    }
+
+    /// Decides what a server's link does now. `tick_at` is the client's next tick.
+    pub fn plan(
+        &mut self,
+        server: usize,
+        (now, tick_at): (Instant, Instant),
+        tally: &Tally,
+        ring: RingView,
+    ) -> Plan {
+        self.demand.follow(now, tally.handed_out);
+        let joins_round = self.sources.see(server, (now, tick_at), ring);
+        let begins_round = std::mem::replace(&mut self.tick_at, tick_at) != tick_at;
+        let levels = self.levels(now, tally, ring);
+        let duty = Duty::new(self, server, now, tally);
+        let mut plan = Plan {
+            refill_below: levels.low,
+            give_at: duty.give_at,
+            review_at: duty.review_at.min(tick_at),
+            ..Plan::default()
+        };
+
+        let unplaced = self.order(now, tally, &levels, begins_round, duty.is_due);
+        if tally.reserves < levels.low {
+            // All that can be done is being done, unless an order turns out to be late.
+            plan.refill_below = if self.sources.expected(now) > 0 { tally.reserves / 2 } else { 0 };
+        }
+        plan.rouses = self.sources.has_news_for_others(server);
+        let (source, batch) = (self.sources.get(server), ring.batch());
+        let waited_for = tally.wanted.saturating_sub(tally.reserve);
+        // What no ring seems to have, a link whose ring seems dry must search for.
+        let sought = waited_for.max(if ring.depth == 0 { unplaced } else { 0 });
+        if self.policy.reuse && !ring.is_low() && !tally.flushing {
+            plan.reuse = (source.ordered_pages() + sought).min(tally.outbox).min(tally.room);
+        }
+        let takes = source.order.saturating_sub(plan.reuse.div_ceil(batch));
+        plan.takes = (takes.max(sought.saturating_sub(plan.reuse).div_ceil(batch)))
+            .min(MOVES_MAX)
+            .min((tally.room - plan.reuse) / batch);
+        self.sources.amend_order(server, plan.takes);
+
+        let outbox = tally.outbox - plan.reuse;
+        let rides_along = plan.takes > 0 && ring.depth > 0 && !ring.geometry.is_short(outbox);
+        let is_worth_it = rides_along || joins_round && (duty.is_due_soon || outbox >= batch);
+        // A give would lengthen the wait of a worker for a ring that can serve it at once.
+        if duty.is_due || is_worth_it && (waited_for == 0 || ring.is_low()) {
+            plan.give = outbox.min(duty.most);
+        }
+        self.shed(server, now, tally, levels.target, &mut plan);
+        plan
+    }
+
+    /// Hears that a trade has ended, in which a link tried for `takes` batches and got `pages`.
+    pub fn traded(&mut self, server: usize, now: Instant, takes: usize, pages: usize) {
+        self.sources.traded(server, now, takes, pages);
+    }
+
+    /// Hears that a server cannot be used, until its link next plans.
+    pub fn forget(&mut self, server: usize) {
+        self.sources.forget(server);
+    }
+
+    fn levels(&self, now: Instant, tally: &Tally, ring: RingView) -> Levels {
+        let demand = self.demand.expected();
+        // Workers go on grabbing while a trade is under way.
+        let in_transit = self.demand.expected_in(self.sources.lead());
+        let idle_share = if self.policy.reserve.is_zero() { 0 } else { self.sources.idle_share() };
+        let wish = (demand + in_transit).max(idle_share);
+
+        let mut allowance = (SHARES_MAX * self.sources.share()).max(demand / 4);
+        if self.sources.are_low() {
+            allowance = allowance.min(self.hurried_demand(now, ring));
+        }
+        let capacity = self.sources.count() * (tally.reserve + tally.room) / 2;
+        let target = wish.min(allowance).min(capacity);
+        let low = (wish.div_ceil(6) + in_transit).max(ring.batch().min(target) / 2);
+        let low = low.min(target.div_ceil(2));
+        let left = (self.tick_at - now).div_duration_f64(RENEWAL);
+        Levels { target, low, top_up: target.min(low + (wish as f64 * (left + 0.2)) as usize) }
+    }
+
+    /// What workers will grab before we next review a ring that is low.
+    fn hurried_demand(&self, now: Instant, ring: RingView) -> usize {
+        if now < self.demand.grabbed_at + IDLE { self.demand.recent_in(ring.haste()) } else { 0 }
+    }
+
+    /// Deals what the reserves lack out to the servers, and says how many pages none of them has.
+    fn order(
+        &mut self,
+        now: Instant,
+        tally: &Tally,
+        levels: &Levels,
+        begins_round: bool,
+        trades_anyway: bool,
+    ) -> usize {
+        // What we shed can make a ring look stocked. Others must get a chance at it.
+        if self.demand.grabbed_at <= self.shed_at && now < self.shed_at + IDLE {
+            return 0;
+        }
+        let goal = if begins_round { levels.target } else { levels.top_up };
+        // Demand is remembered for seconds, which is reason to keep pages but not to fetch any.
+        let is_idle = now > self.demand.grabbed_at + RENEWAL / 2 && tally.wanted == 0;
+        let goal = if is_idle { goal.min(self.sources.idle_share()) } else { goal };
+        let missing = goal.saturating_sub(tally.reserves + self.sources.expected(now));
+        if begins_round {
+            return self.sources.deal(now, missing, ROUND_LOT);
+        }
+        if (tally.reserves < levels.low || trades_anyway) && missing > goal / 4 {
+            return self.sources.deal(now, missing, TOP_UP_LOT);
+        }
+        0
+    }
+
+    /// Plans to give back what workers will not use soon.
+    fn shed(&mut self, server: usize, now: Instant, tally: &Tally, target: usize, plan: &mut Plan) {
+        let source = self.sources.get(server);
+        let (ring, unwanted) = (source.ring, tally.reserve.saturating_sub(tally.wanted));
+        let (spare, fair, slack) = if ring.is_low() {
+            let fair = self.hurried_demand(now, ring);
+            (unwanted, fair, fair)
+        } else {
+            (tally.reserves.saturating_sub(tally.wanted), target, ring.batch().max(target / 2))
+        };
+        if spare > fair + slack && now >= source.restocked_at + GRACE && plan.takes == 0 {
+            plan.shed = unwanted.min(spare - fair);
+        }
+        if plan.shed > 0 {
+            self.shed_at = now;
+        }
+        if ring.is_low() && tally.reserve > 0 {
+            plan.review_at = plan.review_at.min(now + ring.haste());
+        }
+    }
+}

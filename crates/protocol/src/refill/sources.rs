@@ -1,0 +1,241 @@
+//! The servers that a client can use, and how the batches that it needs are dealt out among them.
+
+use std::time::Duration;
+
+use crate::Instant;
+use crate::layout::{Geometry, MOVES_MAX};
+use crate::timing::{RENEWAL, turn};
+
+/// A ring is low when it has fewer batches than one a lane, and this many more.
+const DEPTH_MIN: usize = 2;
+
+/// A ring is spared while another has this many times its free pages.
+const SPARED_BELOW: usize = 16;
+
+/// The least time for which a return lingers while every ring is low.
+const HASTE_MIN: Duration = Duration::from_millis(20);
+
+/// An order that is this much older than usual is dealt out again.
+const LATE: Duration = Duration::from_millis(20);
+
+/// How slowly a client's share of the rings follows them. A whole fleet reacts to the same news,
+/// a tick late, and would swing between hoarding and starving if it reacted at once.
+const SHARE_LAG: Duration = Duration::from_secs(1);
+
+/// What is known of a server.
+#[derive(Clone, Copy, Debug)]
+pub struct RingView {
+    /// Its shape.
+    pub geometry: Geometry,
+    /// About how many batches its ring has.
+    pub depth: usize,
+    /// About how many clients share it.
+    pub clients: usize,
+}
+
+impl RingView {
+    /// How long pages may lie with a client while the ring is low.
+    pub(super) fn haste(&self) -> Duration {
+        turn(self.clients).max(HASTE_MIN)
+    }
+
+    pub(super) fn is_low(&self) -> bool {
+        self.depth < self.geometry.lanes as usize + DEPTH_MIN
+    }
+
+    pub(super) fn batch(&self) -> usize {
+        self.geometry.batch as usize
+    }
+}
+
+/// One server.
+pub(super) struct Source {
+    pub ring: RingView,
+    /// Batches that its link is to take, or is taking.
+    pub order: usize,
+    ordered_at: Instant,
+    /// Whether its link has yet to hear of the order.
+    has_news: bool,
+    /// The pages that its batches have had lately.
+    fill: usize,
+    /// How far it is owed orders, against the others.
+    credit: f64,
+    /// The tick that ends the last round that its link has seen.
+    tick_at: Instant,
+    pub traded_at: Instant,
+    pub restocked_at: Instant,
+}
+
+impl Source {
+    pub fn ordered_pages(&self) -> usize {
+        self.order * self.fill
+    }
+
+    /// One client's share of the pages in the ring.
+    pub fn share(&self) -> usize {
+        self.free() / self.ring.clients.max(1)
+    }
+
+    fn free(&self) -> usize {
+        self.ring.depth * self.fill
+    }
+
+    /// Orders follow depth, which evens the rings out. What the fleet may have moved since we
+    /// looked counts too, or all would rush to the ring that was deepest a tick ago.
+    fn weight(&self) -> f64 {
+        (self.free() + 2 * self.ring.clients * self.fill) as f64
+    }
+
+    fn is_late(&self, now: Instant, lead: Duration) -> bool {
+        self.order > 0 && now > self.ordered_at + LATE + 2 * lead
+    }
+}
+
+/// The servers, by their place in the pool file.
+#[derive(Default)]
+pub(super) struct Sources {
+    all: Vec<Option<Source>>,
+    /// How long an order has taken lately.
+    lead: Duration,
+    /// The client's share of all rings, as it has been lately, and when that was reckoned.
+    share: Option<(f64, Instant)>,
+}
+
+impl Sources {
+    /// Hears from a server's link. Says whether that is for the first time in this round.
+    pub fn see(
+        &mut self,
+        server: usize,
+        (now, tick_at): (Instant, Instant),
+        ring: RingView,
+    ) -> bool {
+        self.all.resize_with(self.all.len().max(server + 1), || None);
+        let source = self.all[server].get_or_insert(Source {
+            ring,
+            order: 0,
+            ordered_at: now,
+            has_news: false,
+            fill: ring.batch(),
+            credit: 0.0,
+            tick_at: Instant(0),
+            traded_at: Instant(0),
+            restocked_at: now,
+        });
+        if ring.depth == 0 || source.is_late(now, self.lead) {
+            source.order = 0;
+        }
+        source.ring = ring;
+        let is_first = std::mem::replace(&mut source.tick_at, tick_at) != tick_at;
+
+        let current = self.iter().map(Source::share).sum::<usize>() as f64;
+        let (share, at) = self.share.unwrap_or((current, now));
+        let step = (now - at).div_duration_f64(SHARE_LAG).min(1.0);
+        self.share = Some((share + (current - share) * step, now));
+        is_first
+    }
+
+    pub fn forget(&mut self, server: usize) {
+        self.all.get_mut(server).map(Option::take);
+    }
+
+    pub fn traded(&mut self, server: usize, now: Instant, takes: usize, pages: usize) {
+        let Some(Some(source)) = self.all.get_mut(server) else { return };
+        source.traded_at = now;
+        if pages > 0 {
+            source.restocked_at = now;
+        }
+        if source.order > 0 && takes > 0 && pages > 0 {
+            let batch = source.ring.batch();
+            let fill = (pages / takes).clamp(batch.div_ceil(2), batch);
+            source.fill = (3 * source.fill + fill).div_ceil(4);
+            self.lead = (3 * self.lead + (now - source.ordered_at).min(RENEWAL)) / 4;
+        }
+        source.order = if pages > 0 { source.order.saturating_sub(takes) } else { 0 };
+        source.ordered_at = now;
+    }
+
+    /// A server that has been [seen](Self::see).
+    pub fn get(&self, server: usize) -> &Source {
+        self.all[server].as_ref().expect("a link is seen before it is planned for")
+    }
+
+    pub fn count(&self) -> usize {
+        self.iter().count()
+    }
+
+    pub fn are_low(&self) -> bool {
+        self.iter().all(|source| source.ring.is_low())
+    }
+
+    pub fn lead(&self) -> Duration {
+        self.lead
+    }
+
+    pub fn share(&self) -> usize {
+        self.share.map_or(0, |(share, _)| share as usize)
+    }
+
+    /// What even an idle client keeps, so that a burst does not start cold: its share of a
+    /// hundredth of each server, or of a quarter of the free pages if that is less.
+    pub fn idle_share(&self) -> usize {
+        let of = |source: &Source| {
+            let RingView { geometry, clients, .. } = source.ring;
+            let share = (geometry.pages as usize / 100).min(source.free() / 4) / clients.max(1);
+            share.min(4 * source.ring.batch())
+        };
+        let share = self.iter().filter(|source| !source.ring.is_low()).map(of).sum();
+        // Pages come by the batch, so a small share would be overdrawn many times over.
+        if self.iter().any(|source| source.ring.geometry.is_short(share)) { 0 } else { share }
+    }
+
+    /// The pages that orders should bring soon.
+    pub fn expected(&self, now: Instant) -> usize {
+        self.iter().filter(|at| !at.is_late(now, self.lead)).map(Source::ordered_pages).sum()
+    }
+
+    /// Orders `pages`, in lots of so many batches, and says how many no server could supply.
+    pub fn deal(&mut self, now: Instant, mut pages: usize, lot: usize) -> usize {
+        let lead = self.lead;
+        let mut open: Vec<&mut Source> =
+            self.all.iter_mut().flatten().filter(|source| !source.is_late(now, lead)).collect();
+        let most = open.iter().map(|source| source.free()).max().unwrap_or(0);
+        let all_are_low = open.iter().all(|source| source.ring.is_low());
+        open.retain(|at| all_are_low || !at.ring.is_low() && at.free() * SPARED_BELOW >= most);
+        let room = |source: &Source| source.ring.depth.min(MOVES_MAX).saturating_sub(source.order);
+        while pages > 0 {
+            open.retain(|source| room(source) > 0);
+            let total: f64 = open.iter().map(|source| source.weight()).sum();
+            let Some(next) = open.iter_mut().max_by(|a, b| a.credit.total_cmp(&b.credit)) else {
+                break;
+            };
+            let batches = pages.div_ceil(next.fill).min(lot).min(room(next));
+            if next.order == 0 {
+                next.ordered_at = now;
+            }
+            (next.order, next.has_news) = (next.order + batches, true);
+            next.credit -= batches as f64;
+            pages = pages.saturating_sub(batches * next.fill);
+            open.iter_mut().for_each(|at| at.credit += batches as f64 * at.weight() / total);
+        }
+        pages
+    }
+
+    /// Cuts a server's order down to what its link will take.
+    pub fn amend_order(&mut self, server: usize, most: usize) {
+        self.all[server].iter_mut().for_each(|source| source.order = source.order.min(most));
+    }
+
+    /// Whether other links have orders of which they have not been told.
+    pub fn has_news_for_others(&mut self, server: usize) -> bool {
+        let mut has_news = false;
+        for (at, source) in self.all.iter_mut().enumerate() {
+            let is_news = source.as_mut().is_some_and(|at| std::mem::take(&mut at.has_news));
+            has_news |= is_news && at != server;
+        }
+        has_news
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &Source> {
+        self.all.iter().flatten()
+    }
+}
