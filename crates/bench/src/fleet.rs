@@ -1,8 +1,6 @@
 //! The agents on this machine, seen from the process that starts them.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::{BufRead, BufReader, Seek, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -10,12 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use keelring_check::{Blow, ClientId, Fault, Span};
-use rustix::fs::{FallocateFlags, fallocate};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use serde::Serialize;
 
-use crate::agent::{Assignment, LOG_NAME, Message, Order, Role, SUBCOMMAND};
+use crate::agent::{Assignment, Message, Order, Role, SUBCOMMAND};
 use crate::clock::Clock;
+use crate::lines::Lines;
 use crate::process::{Process, Scratch, check_interrupt};
 use crate::table::Table;
 use crate::{Mark, Record, Workload};
@@ -26,7 +23,6 @@ pub(crate) const IDS_PER_MACHINE: ClientId = 1 << 14;
 const POLL: Duration = Duration::from_millis(5);
 /// How often every agent is checked for having died by itself.
 const ROLL_CALL_S: f64 = 0.25;
-const DISCARD_BYTES: u64 = 16 << 20;
 
 pub(crate) struct Fleet {
     // The processes are dropped before their files.
@@ -43,9 +39,7 @@ pub(crate) struct Fleet {
     start: Option<f64>,
     crashed: Vec<ClientId>,
     roll_called: f64,
-    log: BufReader<File>,
-    line: Vec<u8>,
-    discarded: u64,
+    lines: Lines,
     table: Table,
     _scratch: Scratch,
 }
@@ -74,15 +68,10 @@ impl Fleet {
         clock: Clock,
         machine: Option<u32>,
     ) -> Result<Self> {
-        // Each agent costs us a pipe.
+        // Each agent costs us a socket.
         let files = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
-        let (scratch, table) = (Scratch::new(8 * DISCARD_BYTES)?, Table::create(&workload.pool)?);
-        let log = File::options()
-            .read(true)
-            .append(true)
-            .create(true)
-            .open(scratch.path().join(LOG_NAME))?;
+        let (scratch, table) = (Scratch::new(1 << 20)?, Table::create(&workload.pool)?);
         let next = Assignment {
             client: machine.unwrap_or(0) * IDS_PER_MACHINE,
             role: Role::Drain,
@@ -106,9 +95,7 @@ impl Fleet {
             start: None,
             crashed: Vec::new(),
             roll_called: clock.now(),
-            log: BufReader::with_capacity(1 << 20, log),
-            line: Vec::new(),
-            discarded: 0,
+            lines: Lines::new()?,
             table,
             _scratch: scratch,
         })
@@ -118,22 +105,20 @@ impl Fleet {
     pub(crate) fn spawn(&mut self, role: Role) -> Result<ClientId> {
         check_interrupt()?;
         let mut command = Command::new(&self.program);
-        command.arg(SUBCOMMAND).stdin(Stdio::piped()).stdout(Stdio::null());
+        let client = self.next.client;
+        let line =
+            self.lines.open(client).context("cannot reach another agent; see `ulimit -n`")?;
+        command.arg(SUBCOMMAND).stdin(line).stdout(Stdio::null());
         // Hundreds of clients that warn of faults which we caused would bury the report.
         command.env("KEELRING_LOG", std::env::var_os("KEELRING_LOG").unwrap_or("error".into()));
-        let mut member =
-            Member { role, process: Process::spawn(command)?, owes: 0, is_leaving: false };
+        let process = Process::spawn(command)?;
         let start = self.start.filter(|_| role != Role::Drain);
-        member.tell(&Assignment {
-            role,
-            born: self.clock.now(),
-            replaces: start.is_some(),
-            ..self.next.clone()
-        });
+        let (born, replaces) = (self.clock.now(), start.is_some());
+        self.lines.tell(client, &Assignment { role, born, replaces, ..self.next.clone() });
         if let Some(start) = start {
-            member.tell(&Order::Start(start));
+            self.lines.tell(client, &Order::Start(start));
         }
-        let client = self.next.client;
+        let member = Member { role, process, owes: 1 + u32::from(replaces), is_leaving: false };
         self.members.insert(client, member);
         self.next.client += 1;
         Ok(client)
@@ -144,9 +129,11 @@ impl Fleet {
         if let Order::Start(start) = order {
             self.start = Some(start);
         }
-        for member in self.members.values_mut() {
+        // If an agent has died, the next roll call says so.
+        for (&client, member) in &mut self.members {
             member.is_leaving |= matches!(order, Order::Close);
-            member.tell(&order);
+            member.owes += 1;
+            self.lines.tell(client, &order);
         }
     }
 
@@ -197,7 +184,7 @@ impl Fleet {
             );
         }
         // An agent says why it ends before it does.
-        self.read_log()?;
+        self.listen()?;
         for (client, status) in ended {
             let member = &self.members[&client];
             if self.hits.iter().any(|hit| hit.client == client)
@@ -214,35 +201,16 @@ impl Fleet {
         Ok(())
     }
 
-    fn read_log(&mut self) -> Result<()> {
-        while self.log.read_until(b'\n', &mut self.line).context("cannot read the agents' log")? > 0
-        {
-            if !self.line.ends_with(b"\n") {
-                continue;
-            }
-            // What does not parse is blank, or was cut short by a SIGKILL.
-            match serde_json::from_slice::<(ClientId, Message)>(&self.line) {
-                Ok((client, Message::Done)) => {
+    fn listen(&mut self) -> Result<()> {
+        for (client, message) in self.lines.read().context("cannot hear the agents")? {
+            match message {
+                Message::Done => {
                     self.members.get_mut(&client).into_iter().for_each(|member| member.owes -= 1)
                 }
-                Ok((_, Message::Seen(record))) => self.record.add(*record),
-                Ok((client, Message::Hit { strike, at })) => {
-                    self.hits.push(Hit { client, strike, at })
-                }
-                Ok((client, Message::Failed(reason))) => bail!("client {client} failed: {reason}"),
-                Err(_) => {}
+                Message::Seen(record) => self.record.add(*record),
+                Message::Hit { strike, at } => self.hits.push(Hit { client, strike, at }),
+                Message::Failed(reason) => bail!("client {client} failed: {reason}"),
             }
-            self.line.clear();
-        }
-        // A long run writes gigabytes, and what has been read need not stay in memory.
-        let read = self.log.stream_position()? / DISCARD_BYTES * DISCARD_BYTES;
-        if read > std::mem::replace(&mut self.discarded, read) {
-            let _ = fallocate(
-                self.log.get_ref(),
-                FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
-                0,
-                read,
-            );
         }
         Ok(())
     }
@@ -252,15 +220,5 @@ impl Drop for Fleet {
     /// Kills all before waiting for any.
     fn drop(&mut self) {
         self.members.values_mut().for_each(|member| member.process.kill());
-    }
-}
-
-impl Member {
-    /// If the agent has died, the next roll call says so.
-    fn tell(&mut self, what: &impl Serialize) {
-        let line = serde_json::to_string(what).expect("orders are plain data") + "\n";
-        let _ =
-            self.process.child().stdin.as_mut().expect("it is piped").write_all(line.as_bytes());
-        self.owes += 1;
     }
 }

@@ -13,6 +13,7 @@ mod clock;
 mod cluster;
 mod director;
 mod fleet;
+mod lines;
 pub mod machines;
 pub mod plot;
 mod process;

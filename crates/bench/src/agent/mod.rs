@@ -1,7 +1,7 @@
 //! One process of the fleet.
 //!
 //! An agent reads its assignment and then its orders from standard input, one line of JSON each,
-//! and answers each with `Done`. It appends messages to a log that the whole fleet shares, at
+//! and answers each with `Done`. That is a socket, and it sends its messages the same way, at
 //! least once a second, so that a SIGKILL loses little of what it saw.
 
 mod allocator;
@@ -17,8 +17,9 @@ mod worker;
 
 use std::fs::File;
 use std::io::{Write, stdin};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use anyhow::{Context, Result, bail};
 use keelring::{Client, Error, Options, Pool, Warden};
@@ -37,9 +38,6 @@ use crate::{Record, Workload, redis};
 
 /// The subcommand of the `keelring` binary that must call [`main`].
 pub const SUBCOMMAND: &str = "bench-agent";
-
-/// The fleet's log, in its directory.
-pub(crate) const LOG_NAME: &str = "log";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Role {
@@ -96,7 +94,7 @@ pub(crate) enum Message {
 /// What all threads of an agent know.
 struct Agent {
     assignment: Assignment,
-    log: File,
+    line: Mutex<File>,
     /// When the measured seconds begin.
     start: OnceLock<f64>,
 }
@@ -104,8 +102,8 @@ struct Agent {
 /// Runs an agent to its end.
 pub fn main() -> Result<()> {
     let assignment: Assignment = receive()?;
-    let log = File::options().append(true).open(assignment.dir.join(LOG_NAME))?;
-    let agent = Arc::new(Agent { assignment, log, start: OnceLock::new() });
+    let line = Mutex::new(stdin().as_fd().try_clone_to_owned()?.into());
+    let agent = Arc::new(Agent { assignment, line, start: OnceLock::new() });
     play(&agent).or_else(|error| agent.fail(&error))
 }
 
@@ -260,15 +258,10 @@ impl Agent {
         }
     }
 
-    /// One append is atomic. The line break in front ends a line that a SIGKILL cut short.
     fn send(&self, message: &Message) {
-        let line = serde_json::to_string(&(self.assignment.client, message))
-            .expect("messages are plain data");
-        if let Err(error) = (&self.log).write_all(format!("\n{line}\n").as_bytes()) {
-            eprintln!(
-                "cannot write the benchmark's log in {}: {error}",
-                self.assignment.dir.display()
-            );
+        let text = serde_json::to_string(message).expect("messages are plain data") + "\n";
+        if self.line.lock().expect("sending does not panic").write_all(text.as_bytes()).is_err() {
+            // The benchmark is gone.
             std::process::exit(1);
         }
     }

@@ -106,7 +106,9 @@ impl<'a, A: Allocator> Worker<'a, A> {
     pub(super) fn work(&mut self) {
         let (start, end) = (*self.site.agent.start.wait(), self.site.agent.end());
         self.pace.skip_to(self.site.agent.assignment.born - start);
-        self.sleep_until(start - self.workload.warm_up_s);
+        if self.workload.load.flat_out {
+            self.sleep_until(start - self.workload.warm_up_s);
+        }
         loop {
             let (calls, pages) = self.next_run();
             let step = match self.workload.load.flat_out {
