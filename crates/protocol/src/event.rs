@@ -67,6 +67,10 @@ branches! {
     GiverPassed,
     /// A sweep found a batch behind the head.
     StragglerFound,
+    /// One of many rivals drew the duty to sweep.
+    SweptByLot,
+    /// One of a crowd did not repeat a sweep, since nothing had moved.
+    SweepSkipped,
     /// A sweep's floor passed a slot that stays unsettled.
     LaggardNoted,
     /// A sweep closed a slot whose giver never came.

@@ -10,6 +10,9 @@ use keelring_sim::{Load, Report, STEPS, Suite};
 const BY_ORDEAL: [&str; 5] =
     ["HeadOvershot", "TailPulledUp", "ShareUsedUp", "RoomMade", "HeadPulledUp"];
 
+/// Those that only a crowd reaches.
+const BY_CROWD: [&str; 2] = ["SweptByLot", "SweepSkipped"];
+
 /// `scripts/mutants` looks for these words.
 fn passes(name: &str) -> Report {
     let (_, suite) = Suite::ALL.into_iter().find(|(known, _)| *known == name).unwrap();
@@ -25,7 +28,8 @@ fn passes(name: &str) -> Report {
 fn storms_break_no_promise_and_take_every_rare_path() {
     let report = passes("storms");
     for (branch, count) in &report.branches {
-        assert!(*count > 0 || BY_ORDEAL.contains(&&**branch), "no seed reached {branch}");
+        let is_left = BY_ORDEAL.contains(&&**branch) || BY_CROWD.contains(&&**branch);
+        assert!(*count > 0 || is_left, "no seed reached {branch}");
     }
     let rare = ["adopter_death", "damage_repaired", "overtaking_verb", "torn_verb"];
     for fault in rare.into_iter().chain(["verb_after_session", "server_rollback", "clock_drift"]) {
@@ -52,6 +56,14 @@ fn ordeals_use_up_no_seats_slots_or_segments() {
     assert!(report.faults["crash"] >= 2 * 10_000);
     for branch in BY_ORDEAL {
         assert!(report.branches[branch] > 0, "no ordeal reached {branch}");
+    }
+}
+
+#[test]
+fn crowds_that_take_turns_break_no_promise() {
+    let report = passes("crowds");
+    for branch in BY_CROWD {
+        assert!(report.branches[branch] > 0, "no crowd reached {branch}");
     }
 }
 

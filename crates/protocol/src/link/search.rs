@@ -10,7 +10,7 @@ use crate::remote::Lane;
 use crate::ring::{Finding, Place, Sweeper};
 use crate::seat::Seat;
 use crate::timing::turn;
-use crate::{Fault, Instant, Remote};
+use crate::{Branch, Fault, Instant, Remote};
 
 /// The shortest and longest time between searches while workers wait.
 const PAUSE_MIN: Duration = Duration::from_micros(250);
@@ -108,10 +108,11 @@ impl Search {
             remote.look().await?;
             let is_unchanged = |(at, lanes): &(Instant, Vec<Lane>)| {
                 remote.is_crowded()
-                    && now < *at + turn(remote.clients.get())
+                    && now < *at + turn(remote.clients.get()) / 2
                     && *lanes == *remote.lanes()
             };
             if self.in_vain.as_ref().is_some_and(is_unchanged) {
+                remote.took(Branch::SweepSkipped);
                 return Ok(Vec::new());
             }
             self.finding = Supply::Dry;
@@ -137,5 +138,9 @@ impl Search {
 
 /// Draws lots among the rivals for the duty to sweep.
 fn is_our_lot(remote: &Remote) -> bool {
-    remote.pick(remote.rivals()) < SWEEPERS
+    let is_ours = remote.pick(remote.rivals()) < SWEEPERS;
+    if is_ours {
+        remote.took(Branch::SweptByLot);
+    }
+    is_ours
 }

@@ -1,6 +1,7 @@
 //! The kinds of run. Each makes a whole run from one number, its seed.
 
 mod crash_points;
+mod crowds;
 mod garbage;
 mod ordeals;
 mod storms;
@@ -20,16 +21,19 @@ pub enum Suite {
     CrashPoints,
     /// Long or large runs: crash loops, flapping links, dead fleets and long outages.
     Ordeals,
+    /// Random faults on up to a hundred clients that fight for too few pages.
+    Crowds,
     /// Clients, wardens and operators on memory that is being corrupted.
     Garbage,
 }
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 4] = [
+    pub const ALL: [(&str, Suite); 5] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("ordeals", Suite::Ordeals),
+        ("crowds", Suite::Crowds),
         ("garbage", Suite::Garbage),
     ];
 
@@ -39,6 +43,7 @@ impl Suite {
             Suite::Storms => 4_000,
             Suite::CrashPoints => crash_points::count(),
             Suite::Ordeals => ordeals::COUNT,
+            Suite::Crowds => 12,
             Suite::Garbage => 2_000,
         }
     }
@@ -49,6 +54,7 @@ impl Suite {
             Suite::Storms => storms::run(seed, traced),
             Suite::CrashPoints => crash_points::run(seed, traced),
             Suite::Ordeals => ordeals::run(seed, traced),
+            Suite::Crowds => crowds::run(seed, traced),
             Suite::Garbage => garbage::run(seed, traced),
         }
     }

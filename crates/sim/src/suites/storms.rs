@@ -50,6 +50,15 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
 pub(super) fn run_on(mut scenario: Scenario, dice: &Dice, traced: bool) -> Outcome {
     let mut storm = storm(dice);
     storm.hunt = hunt(dice, &mut scenario, &mut storm);
+    unleash(storm, scenario, traced)
+}
+
+/// The same without a hunt, which might reshape the pool.
+pub(super) fn run_faults_on(scenario: Scenario, dice: &Dice, traced: bool) -> Outcome {
+    unleash(storm(dice), scenario, traced)
+}
+
+fn unleash(storm: Storm, scenario: Scenario, traced: bool) -> Outcome {
     World::run(scenario, traced, async move |world| {
         trace!(world, "", "{storm:?}");
         story::supervise(world);
