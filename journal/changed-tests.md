@@ -105,3 +105,17 @@ fault, until the audit shows that the holder has given its surplus back. The bou
 
 The wider hunt for slow cleaners, which fab8cfe had narrowed, is back beside the narrow one. The first form of
 `watch-never-widens` is not: no test shows that widening the watch after a death is still needed.
+
+## A client that wakes during a cut
+
+With seed 1, `scripts/outsider tidewell` pauses client 3 for 1.9 s and cuts its link to one server meanwhile.
+It wakes with a quarter of a second of the cut left, enough for about 39 runs. But first its 48 workers make
+about 72 overdue runs at once, when promise 5 forbids it every page until a server has answered. So `not_serving`
+turned on whether that answer came within one grab's 5 ms, which is not promised: `Busy` is the right answer.
+In the run that was printed, the client was serving 15 ms after its first call.
+
+After a pause of over 1 s, a client's refusals now do not count until its first run is served, **provided that
+this is within 100 ms of the waking**, the scheduler's allowance as for `hung`. Otherwise all of them count, as
+before, and so does every later one. No limit, timing, workload or seed changed. `--plant` also forges a woken
+client that stays refused. A unit test convicts one that is served late, or only once, or after a shorter pause.
+The change was not run at full size.

@@ -51,7 +51,7 @@ and a probe asks every 2 ms while pages are returned one at a time and holders a
 Four idle threads record each time that they oversleep by 50 ms. That time is added to the deadlines
 it touches, and is printed with the verdict.
 
-`--plant` falsifies the real record once for each of the 13 checks, and fails unless each fires. That
+`--plant` falsifies the real record for each of the 13 checks, and fails unless each fires. That
 is the run in `cargo test`.
 
 **What it cannot see.** A client that stops may just have claimed any free page, so its fault excuses

@@ -1,24 +1,25 @@
 //! Falsifies a real record in one way for each check, to show that the check can fail.
 
 use crate::judge::{VIOLATIONS, Verdict, judge};
-use crate::record::{Event, Harm, Kind, MS, PROBE, Record, SECOND};
+use crate::record::{Event, Fault, Harm, Kind, MS, PROBE, Record, SECOND};
+
+/// A second forgery for `not_serving`: a cut client wakes from a short pause, and stays refused.
+const WOKEN: &str = "not_serving after a pause";
 
 /// Whether every planted violation was found.
 pub fn all_are_caught(record: &Record, honest: &Verdict) -> bool {
-    let missed = VIOLATIONS.iter().filter(|violation| {
+    let forgeries = VIOLATIONS.map(|violation| (violation, violation)).into_iter();
+    let missed = forgeries.chain([(WOKEN, "not_serving")]).filter(|(forgery, violation)| {
         let mut forged = record.clone();
-        let is_planted = plant(violation, &mut forged).is_some();
+        let is_planted = plant(forgery, &mut forged).is_some();
         let found = judge(&forged).count(violation).saturating_sub(honest.count(violation));
-        println!(
-            "planted {violation}: found {found}{}",
-            if is_planted { "" } else { " (no place)" }
-        );
+        println!("planted {forgery}: found {found}{}", if is_planted { "" } else { " (no place)" });
         found == 0
     });
     missed.count() == 0
 }
 
-fn plant(violation: &str, record: &mut Record) -> Option<()> {
+fn plant(forgery: &str, record: &mut Record) -> Option<()> {
     let calm = record.calm;
     let in_calm = |event: &&Event| (calm.from..calm.to).contains(&event.asked);
     let grab = *record.of(Kind::Grab).find(in_calm)?;
@@ -26,7 +27,7 @@ fn plant(violation: &str, record: &mut Record) -> Option<()> {
         Harm::Outage { server } => Some((server, fault.began + SECOND, fault.lifting)),
         _ => None,
     });
-    match violation {
+    match forgery {
         "double_hold" => record.events.push(Event { client: u16::MAX, ..grab }),
         "untold" => record.events.retain(|event| event.kind != Kind::Told),
         "corrupt" => record.events.iter_mut().find(|event| event.kind == Kind::Read)?.value ^= 1,
@@ -57,6 +58,19 @@ fn plant(violation: &str, record: &mut Record) -> Option<()> {
             let (_, from, to) = outage?;
             let during = record.events.iter_mut().filter(|e| (from..to).contains(&e.asked));
             for run in during.filter(|event| event.kind == Kind::Run) {
+                *run = Event { kind: Kind::Busy, value: 1, servers: 0, ..*run };
+            }
+        }
+        WOKEN => {
+            let ((server, from, to), client) = (outage?, grab.client);
+            let (slept, woke) = (from - 1600 * MS, from + 300 * MS);
+            let fault = |harm, began, end| Fault { harm, began, lifting: end, ended: end };
+            record.faults.push(fault(Harm::Cut { client, server }, from - SECOND, to));
+            record.faults.push(fault(Harm::Paused { client }, slept, woke));
+            let is_run = |event: &Event| event.client == client && event.kind == Kind::Run;
+            record.events.retain(|e| !(is_run(e) && (slept..woke).contains(&e.asked)));
+            let awake = record.events.iter_mut().filter(|e| (woke..to).contains(&e.asked));
+            for run in awake.filter(|event| is_run(event)) {
                 *run = Event { kind: Kind::Busy, value: 1, servers: 0, ..*run };
             }
         }

@@ -1,6 +1,7 @@
 //! What can be judged from a call alone (promises 3 and 5).
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 
 use super::holds::Hold;
 use super::{PAUSE_SURVIVED, RECLAIM, Verdict};
@@ -48,6 +49,10 @@ fn check_outages(record: &Record, holds: &[Hold], verdict: &mut Verdict) {
         let mut wakings = wakings.get(&call.client).into_iter().flatten();
         wakings.any(|&woke| (woke..woke + SECOND / 2).contains(&call.answered))
     };
+    let catch_ups = catch_ups(record, &calls);
+    let is_catching_up = |call: &Event| {
+        catch_ups.get(&call.client).into_iter().flatten().any(|span| span.contains(&call.asked))
+    };
     for fault in &record.faults {
         let (server, only) = match fault.harm {
             Harm::Outage { server } | Harm::Wiped { server } => (server, None),
@@ -72,7 +77,8 @@ fn check_outages(record: &Record, holds: &[Hold], verdict: &mut Verdict) {
             }
             if call.asked < from + SECOND && !is_rejoining(call) {
                 served += usize::from(call.kind == Kind::Run);
-                refused += usize::from(call.kind == Kind::Busy && call.value == 1);
+                let got_nothing = call.kind == Kind::Busy && call.value == 1;
+                refused += usize::from(got_nothing && !is_catching_up(call));
             }
         }
         if refused > served
@@ -87,6 +93,25 @@ fn check_outages(record: &Record, holds: &[Hold], verdict: &mut Verdict) {
             });
         }
     }
+}
+
+/// After a pause of over a second, promise 5 forbids a client every page until it hears from a
+/// server again. These are the times from such a waking to the first run served. A client that
+/// takes longer than the scheduler's 100 ms gets none, so all of its refusals count.
+fn catch_ups(record: &Record, calls: &[Event]) -> HashMap<u16, Vec<Range<Time>>> {
+    let mut spans = HashMap::<_, Vec<_>>::new();
+    for fault in record.faults.iter().filter(|fault| fault.lifting - fault.began > SECOND) {
+        let Harm::Paused { client } = fault.harm else { continue };
+        let due = fault.ended + 100 * MS + record.stalled(fault.ended, fault.ended + 100 * MS);
+        let served = calls[calls.partition_point(|call| call.asked < fault.lifting)..]
+            .iter()
+            .take_while(|call| call.asked < due)
+            .filter(|call| call.client == client && call.kind == Kind::Run && call.answered <= due);
+        if let Some(first) = served.map(|run| run.answered).min() {
+            spans.entry(client).or_default().push(fault.lifting..first);
+        }
+    }
+    spans
 }
 
 /// Whether the servers within reach had more free pages than docs/operations.md says to leave for
@@ -108,4 +133,50 @@ fn is_stocked(record: &Record, holds: &[Hold], client: Option<u16>, time: Time) 
     let taken: HashSet<_> = holds.iter().filter(is_taken).map(|hold| hold.page).collect();
     let pages = is_up.iter().filter(|&&is_up| is_up).count() * shape.pages as usize;
     pages.saturating_sub(taken.len() << shape.follow_bits) as f64 > shape.pages_per_s / 3.0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::{Fault, Span};
+    use crate::shape::Size;
+
+    /// Whether a client fails that wakes `left` ms before the end of a cut, and makes 72 runs at
+    /// once and then one every 6 ms. `is_served` is given each run's ms since the waking.
+    fn fails(pause: Time, left: Time, is_served: impl Fn(Time) -> bool) -> bool {
+        let (client, woke) = (3, 10 * SECOND);
+        let fault =
+            |harm, length, end| Fault { harm, began: end - length, lifting: end, ended: end };
+        let call = |ms: Time| {
+            let kind = if is_served(ms) { Kind::Run } else { Kind::Busy };
+            Event { value: 1, ..Event::new(kind, client, woke + ms * MS, woke + (ms + 5) * MS) }
+        };
+        let run = Span { from: 0, to: 2 * woke };
+        let record = Record {
+            shape: Size::Tidewell.shape(),
+            run,
+            calm: run,
+            stalls: vec![],
+            faults: vec![
+                fault(Harm::Paused { client }, pause * MS, woke),
+                fault(Harm::Cut { client, server: 1 }, 1600 * MS, woke + left * MS),
+            ],
+            events: [0; 72].into_iter().chain((6..1000).step_by(6)).map(call).collect(),
+            census: vec![],
+            deaths: vec![],
+        };
+        let mut verdict = Verdict::default();
+        check_outages(&record, &[], &mut verdict);
+        verdict.count("not_serving") > 0
+    }
+
+    #[test]
+    fn a_woken_client_is_excused_only_until_it_is_promptly_served() {
+        assert!(!fails(1900, 250, |ms| ms >= 15));
+        assert!(fails(1900, 250, |_| false), "never served");
+        assert!(fails(1900, 250, |ms| ms >= 100), "served late");
+        assert!(fails(1900, 50, |ms| ms >= 100), "served late, after the cut");
+        assert!(fails(1900, 90, |ms| ms == 18), "served once, and refused again");
+        assert!(fails(900, 250, |ms| ms >= 15), "too short a pause");
+    }
 }
