@@ -226,6 +226,10 @@ impl Desk for Client {
         }
     }
 
+    fn has_returns(&self) -> bool {
+        !self.outbox.borrow().is_empty()
+    }
+
     fn bell(&self) -> Pending<'_, ()> {
         Box::pin(async {
             while !self.rung.take() {
@@ -238,7 +242,8 @@ impl Desk for Client {
     fn rouse_others(&self) {}
 
     fn stock(&self, pages: &[u32]) {
-        assert!(pages.len() <= self.tally().room, "the reserve overflows");
+        let room = self.world().scenario.reserve_max - self.reserve.borrow().len();
+        assert!(pages.len() <= room, "the reserve overflows");
         if let Some(page) = pages.iter().find(|&&page| page >= self.world().scenario.geometry.pages)
         {
             return self.world().fail("wrong_page", format!("page {page} does not exist"));

@@ -76,6 +76,11 @@ impl Desk for Clerk {
         }
     }
 
+    fn has_returns(&self) -> bool {
+        self.office.gather();
+        !self.counter().outbox.borrow().pages.is_empty()
+    }
+
     fn bell(&self) -> Pending<'_, ()> {
         self.office.ask_for_returns();
         Box::pin(self.counter().bell.notified())

@@ -12,6 +12,9 @@ pub trait Desk {
     /// How things stand.
     fn tally(&self) -> Tally;
 
+    /// Whether the outbox has pages, counting every return up to this moment. A tally may lag.
+    fn has_returns(&self) -> bool;
+
     /// Waits until the tally may have changed in a way that matters: a worker is waiting, the
     /// reserves have fallen below [`Outlook::refill_below`], or returns should be given.
     fn bell(&self) -> Pending<'_, ()>;

@@ -125,9 +125,9 @@ impl Search {
         self.sweeper.spoiled.append(&mut seat.spoiled);
         match self.sweeper.sweep(remote, async || seat.pace(remote).await).await? {
             Finding::Stragglers(stragglers) => return Ok(stragglers),
-            // The sweep leaves our own seat out, so our own returns must not be waiting.
-            _ if !seat.leaving.is_empty() || desk.tally().outbox > 0 => {}
             Finding::Unsure => {}
+            // The sweep leaves our own seat out, so our own returns must not be waiting.
+            _ if !seat.leaving.is_empty() || desk.has_returns() => {}
             Finding::Empty => self.finding = Supply::Empty(now),
             Finding::Spoiled => self.finding = Supply::Spoiled(now),
         }

@@ -84,15 +84,7 @@ impl<'a> Service<'a> {
     /// Does the next thing that needs doing, or waits for one.
     async fn step(&mut self, tally: Tally) -> Result<(), Fault> {
         let (remote, now) = (self.remote, self.remote.now());
-        let (geometry, depth) = (remote.layout.geometry, self.seat.batches_in_sight(remote));
-        let ring = RingView { geometry, depth, clients: remote.clients.get() };
-        let (batch, tick_at) = (geometry.batch as usize, remote.host.next_tick(now, RENEWAL));
-        let mut plan = self.planner.borrow_mut().plan(self.server, (now, tick_at), &tally, ring);
-        if plan.rouses {
-            self.desk.rouse_others();
-        }
-        plan.takes = plan.takes.min(self.window);
-        plan.give = plan.give.min(self.window * batch);
+        let plan = self.plan(now, &tally);
         if self.seat.leaving.is_empty() {
             self.load(&plan);
         }
@@ -102,16 +94,8 @@ impl<'a> Service<'a> {
             0 => Instant::NEVER,
             _ => self.search.next_at(remote, self.seat, tally.wanted > 0),
         };
-        let mut stragglers = Vec::new();
-        if now >= take_at && self.search.is_needed(remote, self.seat) {
-            stragglers = self.search.run(remote, self.seat, self.desk).await?;
-            // What we do not need is shed, and so is ahead of the heads again.
-            let room = tally.room.saturating_sub(plan.reuse) / batch;
-            stragglers.truncate(plan.takes.max(RESCUES).min(room));
-        }
-        let by_ticket =
-            now >= take_at && !self.search.is_needed(remote, self.seat) && stragglers.is_empty();
-        let takes = if by_ticket { plan.takes } else { 0 };
+        let (takes, stragglers) =
+            if now >= take_at { self.find(&plan, &tally).await? } else { (0, Vec::new()) };
         let supply =
             self.search.supply(self.seat.batches_in_sight(remote) > 0 || !stragglers.is_empty());
         let Plan { refill_below, give_at, .. } = plan;
@@ -140,6 +124,34 @@ impl<'a> Service<'a> {
             }
             Ok(())
         }
+    }
+
+    /// The planner's advice, cut down to the window.
+    fn plan(&self, now: Instant, tally: &Tally) -> Plan {
+        let remote = self.remote;
+        let (geometry, depth) = (remote.layout.geometry, self.seat.batches_in_sight(remote));
+        let ring = RingView { geometry, depth, clients: remote.clients.get() };
+        let times = (now, remote.host.next_tick(now, RENEWAL));
+        let plan = self.planner.borrow_mut().plan(self.server, times, tally, ring);
+        if plan.rouses {
+            self.desk.rouse_others();
+        }
+        let give = plan.give.min(self.window * geometry.batch as usize);
+        Plan { takes: plan.takes.min(self.window), give, ..plan }
+    }
+
+    /// What to take: so many batches by ticket, or else these stragglers.
+    async fn find(&mut self, plan: &Plan, tally: &Tally) -> Result<(usize, Vec<Place>), Fault> {
+        let remote = self.remote;
+        if !self.search.is_needed(remote, self.seat) {
+            return Ok((plan.takes, Vec::new()));
+        }
+        let mut stragglers = self.search.run(remote, self.seat, self.desk).await?;
+        // What we do not need is shed, and so is ahead of the heads again.
+        let room = tally.room.saturating_sub(plan.reuse) / remote.layout.geometry.batch as usize;
+        stragglers.truncate(plan.takes.max(RESCUES).min(room));
+        let by_ticket = stragglers.is_empty() && !self.search.is_needed(remote, self.seat);
+        Ok((if by_ticket { plan.takes } else { 0 }, stragglers))
     }
 
     /// Moves pages from the desk to the seat's list of those to give.
