@@ -73,6 +73,10 @@ impl Process {
             };
         }
         let server = Self::spawn(command)?;
+        // SAFETY: the call only reads a process's policy.
+        if real_time && unsafe { libc::sched_getscheduler(server.0.id() as _) } != libc::SCHED_RR {
+            eprintln!("a server may not run in real time and can starve; see `ulimit -r`");
+        }
         promote(Pid::from_child(&server.0), SERVER_PRIORITY);
         Ok(server)
     }

@@ -11,6 +11,7 @@ use crate::clock::Clock;
 use crate::director::Director;
 use crate::fleet::Fleet;
 use crate::recovery::RecoveryTimer;
+use crate::workload::PoolSpec;
 use crate::{Cluster, Report, Workload};
 
 /// How long agents may all stay silent about an order.
@@ -42,8 +43,9 @@ pub fn run(
 ) -> Result<Report> {
     workload.validate()?;
     progress(Progress { phase: "formatting", done: 0.0 });
-    let real_time = workload.pool.real_time.or(Some(workload.clients.nice() > 0));
-    let spec = crate::workload::PoolSpec { real_time, ..workload.pool.clone() };
+    // So many background threads outweigh the servers at any nice value.
+    let real_time = workload.pool.real_time.or(Some(workload.clients.count >= 1000));
+    let spec = PoolSpec { real_time, ..workload.pool.clone() };
     let mut cluster = Cluster::start(program, &spec, workload.seed)?;
     let mut fleet = Fleet::new(program, workload, &cluster.pool_file(), Clock::zero_in(0.0), None)?;
     for role in roles(workload) {

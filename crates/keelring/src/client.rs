@@ -66,6 +66,8 @@ impl Client {
     ///
     /// A refusal is [`Error::Empty`] or [`Error::Busy`]. After a lease is lost, one call fails with
     /// [`Error::LeaseLost`] before any further page of that server is given out.
+    ///
+    /// In a shortage, a deadline of 20 ms or less is not waited out if no page could come in time.
     #[inline]
     pub fn grab(&self) -> Result<Page> {
         self.shared.grab_one(self.deadline)

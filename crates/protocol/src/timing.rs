@@ -42,7 +42,7 @@ pub const EMPTY_AGE_MAX: Duration = ms(300);
 pub const RECONNECT: Duration = ms(50);
 
 /// How long so many impatient clients take to visit a server in turn, at 4,000 visits a second.
-/// It is a renewal's period, or a half or a quarter and so on, so that it ends with a tick.
+/// It is at most a renewal's period, or else a half or a quarter and so on, so it ends with a tick.
 pub(crate) fn turn(clients: usize) -> Duration {
     let turns = 4 * RENEWAL.as_millis() as usize / clients.max(1);
     RENEWAL / (1 << turns.clamp(1, 128).ilog2())

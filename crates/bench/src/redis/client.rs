@@ -20,7 +20,7 @@ use crate::workload::PoolSpec;
 const RESERVE_LEN: usize = 1 << 16;
 
 /// A thread grabs about this many pages from one server before it turns to the next.
-const RUN: usize = 64;
+const RUN: usize = 512;
 
 /// One process's connection to the Redis servers, with one background thread.
 pub(crate) struct Client {
@@ -120,7 +120,7 @@ impl Client {
         let got = if most == 1 {
             self.pop::<1>(began, 1, into)
         } else {
-            self.pop::<256>(began, most, into)
+            self.pop::<64>(began, most, into)
         };
         if got < least {
             self.wait(least - got, most - got, began + deadline, into)
@@ -172,7 +172,7 @@ impl Client {
         front.cold_grabs.fetch_add(1, Relaxed);
         front.wanted.fetch_add(wish, SeqCst);
         let outcome = self.await_news(until, || {
-            got += self.pop::<256>(now(), most - got, into);
+            got += self.pop::<64>(now(), most - got, into);
             got >= least
         });
         front.wanted.fetch_sub(wish, SeqCst);

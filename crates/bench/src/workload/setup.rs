@@ -36,7 +36,7 @@ pub struct PoolSpec {
     pub atomics_per_s: Option<u64>,
     /// Whether the servers stop late writes.
     pub keep_alive: bool,
-    /// Whether the servers run in real time, as NICs do. By default, if the workers are niced.
+    /// Whether the servers run in real time, as NICs do. By default, from 1,000 clients.
     pub real_time: Option<bool>,
     /// How many wardens watch the pool.
     pub wardens: u32,

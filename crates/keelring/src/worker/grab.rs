@@ -15,11 +15,12 @@ use crate::page::Handle;
 use crate::shared::{Shared, Shelf};
 use crate::{Busy, Error, LeaseId, Page, Pool, Result, clock};
 
-/// A thread grabs about this many pages from one server before it turns to the next.
-const RUN: usize = 64;
+/// A thread grabs about this many pages from one server before it goes on to the next. Each change
+/// begins with cache misses.
+const RUN: usize = 512;
 
-/// The most pages in one pop.
-const POP_MAX: usize = 256;
+/// The most pages in one pop. Its buffer is on the stack, which is cold when a thread has just woken.
+const POP_MAX: usize = 64;
 
 /// A worker that has waited this long for one server asks all of them.
 const PATIENCE: Duration = Duration::from_millis(2);
@@ -41,7 +42,7 @@ impl Shared {
         self.tell_loss()?;
         let now = clock::now();
         let mut one = [0];
-        if self.pop(&self.shelves[self.take_turn(1)], now, &mut one) == 1 {
+        if self.pop(&self.shelves[self.pick_server(1)], now, &mut one) == 1 {
             return Ok(Page(Handle(one[0])));
         }
         self.grab_one_elsewhere(now, deadline)
@@ -50,8 +51,9 @@ impl Shared {
     #[inline(never)]
     fn grab_one_elsewhere(&self, now: Instant, deadline: Duration) -> Result<Page> {
         let mut one = [0];
-        let mut gather =
-            |now| usize::from(self.in_turn().any(|(_, shelf)| self.pop(shelf, now, &mut one) == 1));
+        let mut gather = |now| {
+            usize::from(self.in_rotation().any(|(_, shelf)| self.pop(shelf, now, &mut one) == 1))
+        };
         if gather(now) == 0 {
             self.grab_cold(1, 1, now, deadline, gather).map_err(|refusal| self.refuse(refusal))?;
         }
@@ -89,21 +91,22 @@ impl Shared {
         Ok(into.len() - start)
     }
 
-    /// The server whose turn it is on this thread, which then counts `pages` more as grabbed.
+    /// The server that this thread is at, which then counts `pages` more as grabbed.
     #[inline]
-    fn take_turn(&self, pages: usize) -> usize {
-        // A thread's turn starts from its own address, so that threads differ.
-        let turn = TURN.with(|turn| {
-            turn.replace(turn.get().wrapping_add(pages))
-                .wrapping_add(std::ptr::from_ref(turn).addr() >> 6)
+    fn pick_server(&self, pages: usize) -> usize {
+        // A thread's count starts from its own address, so that threads differ.
+        let count = GRABBED.with(|count| {
+            count
+                .replace(count.get().wrapping_add(pages))
+                .wrapping_add(std::ptr::from_ref(count).addr() >> 6)
         });
-        let hash = ((turn / RUN) as u32).wrapping_mul(0x9e37_79b9);
+        let hash = ((count / RUN) as u32).wrapping_mul(0x9e37_79b9);
         ((u64::from(hash) * self.shelves.len() as u64) >> 32) as usize
     }
 
-    /// The shelves, starting with the one whose turn it is.
-    fn in_turn(&self) -> impl Iterator<Item = (usize, &Shelf)> + Clone {
-        let first = self.take_turn(0);
+    /// The shelves, starting with the one that this thread is at.
+    fn in_rotation(&self) -> impl Iterator<Item = (usize, &Shelf)> + Clone {
+        let first = self.pick_server(0);
         (first..self.shelves.len()).chain(0..first).map(|server| (server, &self.shelves[server]))
     }
 
@@ -141,7 +144,7 @@ impl Shared {
     /// Pops up to `most` pages from all the reserves.
     fn pop_all(&self, now: Instant, most: usize, into: &mut Vec<Page>) -> usize {
         let (mut popped, mut got) = ([0; POP_MAX], 0);
-        for (_, shelf) in self.in_turn() {
+        for (_, shelf) in self.in_rotation() {
             while got < most {
                 let count = self.pop(shelf, now, &mut popped[..POP_MAX.min(most - got)]);
                 if count == 0 {
@@ -151,7 +154,7 @@ impl Shared {
                 got += count;
             }
         }
-        self.take_turn(got);
+        self.pick_server(got);
         got
     }
 
@@ -202,8 +205,8 @@ impl Shared {
     }
 
     /// Whether no link will even ask for pages in time; or none has come for long, and a sibling is
-    /// waiting already. If all workers slept out their deadlines, call after call, the wake-ups alone would take the
-    /// processors from the threads that could end the shortage.
+    /// waiting already. If all workers slept out their deadlines, call after call, the wake-ups
+    /// alone would take the processors from the threads that could end the shortage.
     fn is_hopeless(&self, now: Instant, deadline: Duration) -> bool {
         let since = self.starved_since.load(Relaxed);
         let is_famine = since != 0 && now - Instant(since) >= FAMINE;
@@ -238,7 +241,7 @@ impl Shared {
             };
             Some(self.pool.explain(server, fault))
         };
-        self.in_turn().find_map(unusable).unwrap_or(match unreachable.is_empty() {
+        self.in_rotation().find_map(unusable).unwrap_or(match unreachable.is_empty() {
             false => Error::Busy(Busy::Unreachable(unreachable)),
             true if empty => Error::Empty,
             true => Error::Busy(Busy::Contention),
@@ -266,7 +269,7 @@ fn time_to_put_back(pages: usize) -> Duration {
 
 thread_local! {
     /// Pages that this thread has grabbed.
-    static TURN: Cell<usize> = const { Cell::new(0) };
+    static GRABBED: Cell<usize> = const { Cell::new(0) };
 }
 
 /// What a waiting worker has asked of each server. Dropping it withdraws the wish.
@@ -292,7 +295,7 @@ impl Wish<'_> {
         let width = if waited < PATIENCE { parts } else { choice };
 
         let (mut chosen, mut is_news) = (0, false);
-        for (server, shelf) in shared.in_turn() {
+        for (server, shelf) in shared.in_rotation() {
             let ask = choice == 0 || chosen < width && stocked(shelf);
             chosen += usize::from(ask);
             let more = self.set(server, if ask { pages.div_ceil(parts) } else { 0 });

@@ -185,15 +185,16 @@ impl<'a> Service<'a> {
     ) -> Result<(), Fault> {
         let (remote, began) = (self.remote, self.remote.now());
         self.seat.draws_ahead = true;
-        let goes_for_batches = takes > 0 || !stragglers.is_empty();
+        let batches = takes + stragglers.len();
         let moved = self.seat.trade(remote, takes, stragglers).await?;
         // If a whole fleet's large trades queue at a server, its renewals queue behind them.
         let congested = remote.now() - began > CONGESTED;
         self.window = if congested { self.window / 2 } else { self.window + 1 }.clamp(1, MOVES_MAX);
-        if goes_for_batches {
-            self.search.after_take(remote, takes > 0, !self.seat.arrived.is_empty());
+        let pages = self.seat.arrived.len();
+        if batches > 0 {
+            self.search.after_take(remote, takes > 0, pages > 0);
         }
-        self.planner.borrow_mut().traded(self.server, remote.now(), takes, self.seat.arrived.len());
+        self.planner.borrow_mut().traded(self.server, remote.now(), batches, pages);
         // The commit has won, so workers need not wait for the last round trip.
         self.hand_over();
         if may_postpone && moved {

@@ -34,13 +34,16 @@ const GRACE: Duration = Duration::from_millis(20);
 /// A client that has not grabbed for this long keeps no pages of a ring that is low.
 const IDLE: Duration = Duration::from_millis(100);
 
+/// How often a link looks again while a worker waits for pages that are in the reserve.
+const RECHECK: Duration = Duration::from_millis(1);
+
 /// Reserves may hold this many times the client's share of the rings.
 const SHARES_MAX: usize = 3;
 
-/// The batches that go to one server before the next gets any, in a round and between rounds. In
+/// The batches that are dealt to one server before the next gets any, in a round and between rounds. In
 /// a round every link makes a round trip anyway.
-const ROUND_LOT: usize = 2;
-const TOP_UP_LOT: usize = 8;
+const ROUND_HAND: usize = 2;
+const TOP_UP_HAND: usize = 8;
 
 /// How things stand with the workers. All is about one server, unless it says otherwise.
 #[derive(Clone, Copy, Debug, Default)]
@@ -91,7 +94,7 @@ struct Levels {
     /// What a round fills them to.
     target: usize,
     /// Below this they cannot wait for the next round,
-    low: usize,
+    floor: usize,
     /// and are filled to this.
     top_up: usize,
 }
@@ -137,14 +140,14 @@ impl Planner {
         let levels = self.levels(now, tally, ring);
         let duty = Duty::new(self, server, now, tally);
         let mut plan = Plan {
-            refill_below: levels.low,
+            refill_below: levels.floor,
             give_at: duty.give_at,
             review_at: duty.review_at.min(tick_at),
             ..Plan::default()
         };
 
         let unplaced = self.order(now, tally, &levels, begins_round, duty.is_due);
-        if tally.reserves < levels.low {
+        if tally.reserves < levels.floor {
             // All that can be done is being done, unless an order turns out to be late.
             plan.refill_below = if self.sources.expected(now) > 0 { tally.reserves / 2 } else { 0 };
         }
@@ -156,7 +159,7 @@ impl Planner {
         if self.policy.reuse && !ring.is_low() && !tally.flushing {
             plan.reuse = (source.ordered_pages() + sought).min(tally.outbox).min(tally.room);
         }
-        let takes = source.order.saturating_sub(plan.reuse.div_ceil(batch));
+        let takes = source.batches_beyond(plan.reuse);
         plan.takes = (takes.max(sought.saturating_sub(plan.reuse).div_ceil(batch)))
             .min(MOVES_MAX)
             .min((tally.room - plan.reuse) / batch);
@@ -168,6 +171,10 @@ impl Planner {
         // A give would lengthen the wait of a worker for a ring that can serve it at once.
         if duty.is_due || is_worth_it && (waited_for == 0 || ring.is_low()) {
             plan.give = outbox.min(duty.most);
+        }
+        // Another thread may take the pages that a waiting worker has yet to wake up for.
+        if tally.wanted > 0 && plan.takes == 0 {
+            plan.review_at = plan.review_at.min(now + RECHECK);
         }
         self.shed(server, now, tally, levels.target, &mut plan);
         plan
@@ -188,18 +195,18 @@ impl Planner {
         // Workers go on grabbing while a trade is under way.
         let in_transit = self.demand.expected_in(self.sources.lead());
         let idle_share = if self.policy.reserve.is_zero() { 0 } else { self.sources.idle_share() };
-        let wish = (demand + in_transit).max(idle_share);
+        let need = (demand + in_transit).max(idle_share);
 
         let mut allowance = (SHARES_MAX * self.sources.share()).max(demand / 4);
         if self.sources.are_low() {
             allowance = allowance.min(self.hurried_demand(now, ring));
         }
         let capacity = self.sources.count() * (tally.reserve + tally.room) / 2;
-        let target = wish.min(allowance).min(capacity);
-        let low = (wish.div_ceil(6) + in_transit).max(ring.batch().min(target) / 2);
-        let low = low.min(target.div_ceil(2));
+        let target = need.min(allowance).min(capacity);
+        let floor = (need.div_ceil(6) + in_transit).max(ring.batch().min(target) / 2);
+        let floor = floor.min(target.div_ceil(2));
         let left = (self.tick_at - now).div_duration_f64(RENEWAL);
-        Levels { target, low, top_up: target.min(low + (wish as f64 * (left + 0.2)) as usize) }
+        Levels { target, floor, top_up: target.min(floor + (need as f64 * (left + 0.2)) as usize) }
     }
 
     /// What workers will grab before we next review a ring that is low.
@@ -226,10 +233,10 @@ impl Planner {
         let goal = if is_idle { goal.min(self.sources.idle_share()) } else { goal };
         let missing = goal.saturating_sub(tally.reserves + self.sources.expected(now));
         if begins_round {
-            return self.sources.deal(now, missing, ROUND_LOT);
+            return self.sources.deal(now, missing, ROUND_HAND);
         }
-        if (tally.reserves < levels.low || trades_anyway) && missing > goal / 4 {
-            return self.sources.deal(now, missing, TOP_UP_LOT);
+        if (tally.reserves < levels.floor || trades_anyway) && missing > goal / 4 {
+            return self.sources.deal(now, missing, TOP_UP_HAND);
         }
         0
     }

@@ -27,7 +27,7 @@ const SHARE_LAG: Duration = Duration::from_secs(1);
 pub struct RingView {
     /// Its shape.
     pub geometry: Geometry,
-    /// About how many batches its ring has.
+    /// About how many batches the client could take from it by ticket.
     pub depth: usize,
     /// About how many clients share it.
     pub clients: usize,
@@ -62,6 +62,8 @@ pub(super) struct Source {
     credit: f64,
     /// The tick that ends the last round that its link has seen.
     tick_at: Instant,
+    /// When a take last got nothing.
+    failed_at: Instant,
     pub traded_at: Instant,
     pub restocked_at: Instant,
 }
@@ -69,6 +71,11 @@ pub(super) struct Source {
 impl Source {
     pub fn ordered_pages(&self) -> usize {
         self.order * self.fill
+    }
+
+    /// What is left of the order if so many pages come from elsewhere, to the nearest batch.
+    pub fn batches_beyond(&self, pages: usize) -> usize {
+        self.order.saturating_sub((pages + self.fill / 2) / self.fill)
     }
 
     /// One client's share of the pages in the ring.
@@ -118,6 +125,7 @@ impl Sources {
             fill: ring.batch(),
             credit: 0.0,
             tick_at: Instant(0),
+            failed_at: Instant(0),
             traded_at: Instant(0),
             restocked_at: now,
         });
@@ -141,17 +149,21 @@ impl Sources {
     pub fn traded(&mut self, server: usize, now: Instant, takes: usize, pages: usize) {
         let Some(Some(source)) = self.all.get_mut(server) else { return };
         source.traded_at = now;
-        if pages > 0 {
-            source.restocked_at = now;
+        if takes == 0 {
+            return;
         }
-        if source.order > 0 && takes > 0 && pages > 0 {
+        if pages == 0 {
+            (source.order, source.failed_at) = (0, now);
+            return;
+        }
+        if source.order > 0 {
             let batch = source.ring.batch();
             let fill = (pages / takes).clamp(batch.div_ceil(2), batch);
             source.fill = (3 * source.fill + fill).div_ceil(4);
             self.lead = (3 * self.lead + (now - source.ordered_at).min(RENEWAL)) / 4;
         }
-        source.order = if pages > 0 { source.order.saturating_sub(takes) } else { 0 };
-        source.ordered_at = now;
+        source.order = source.order.saturating_sub(takes);
+        (source.ordered_at, source.restocked_at) = (now, now);
     }
 
     /// A server that has been [seen](Self::see).
@@ -193,14 +205,16 @@ impl Sources {
         self.iter().filter(|at| !at.is_late(now, self.lead)).map(Source::ordered_pages).sum()
     }
 
-    /// Orders `pages`, in lots of so many batches, and says how many no server could supply.
-    pub fn deal(&mut self, now: Instant, mut pages: usize, lot: usize) -> usize {
+    /// Orders `pages`, a `hand` of batches at a time, and says how many no server could supply.
+    pub fn deal(&mut self, now: Instant, mut pages: usize, hand: usize) -> usize {
         let lead = self.lead;
         let mut open: Vec<&mut Source> =
             self.all.iter_mut().flatten().filter(|source| !source.is_late(now, lead)).collect();
+        open.retain(|source| source.ring.depth > 0);
+        prefer(&mut open, |source| !source.ring.is_low());
+        prefer(&mut open, |source| source.ring.is_low() || now >= source.failed_at + RENEWAL);
         let most = open.iter().map(|source| source.free()).max().unwrap_or(0);
-        let all_are_low = open.iter().all(|source| source.ring.is_low());
-        open.retain(|at| all_are_low || !at.ring.is_low() && at.free() * SPARED_BELOW >= most);
+        open.retain(|source| source.ring.is_low() || source.free() * SPARED_BELOW >= most);
         let room = |source: &Source| source.ring.depth.min(MOVES_MAX).saturating_sub(source.order);
         while pages > 0 {
             open.retain(|source| room(source) > 0);
@@ -208,7 +222,7 @@ impl Sources {
             let Some(next) = open.iter_mut().max_by(|a, b| a.credit.total_cmp(&b.credit)) else {
                 break;
             };
-            let batches = pages.div_ceil(next.fill).min(lot).min(room(next));
+            let batches = pages.div_ceil(next.fill).min(hand).min(room(next));
             if next.order == 0 {
                 next.ordered_at = now;
             }
@@ -237,5 +251,12 @@ impl Sources {
 
     fn iter(&self) -> impl Iterator<Item = &Source> {
         self.all.iter().flatten()
+    }
+}
+
+/// Keeps only the good sources, if there are any.
+fn prefer(sources: &mut Vec<&mut Source>, is_good: impl Fn(&Source) -> bool) {
+    if sources.iter().any(|source| is_good(source)) {
+        sources.retain(|source| is_good(source));
     }
 }

@@ -11,6 +11,8 @@ struct Client {
     depths: [usize; SERVERS],
     /// A server whose link never wakes.
     silent: Option<usize>,
+    /// One whose takes get nothing.
+    barren: Option<usize>,
     reserves: [usize; SERVERS],
     handed_out: u64,
     refill_below: usize,
@@ -27,6 +29,7 @@ impl Client {
             planner: Planner::new(Policy::default()),
             depths,
             silent: None,
+            barren: None,
             reserves: [0; _],
             handed_out: 0,
             refill_below: 0,
@@ -74,10 +77,11 @@ impl Client {
         let plan = self.planner.plan(server, times, &tally, ring);
         let takes = plan.takes.min(ring.depth);
         self.refill_below = plan.refill_below;
-        self.reserves[server] += takes * BATCH;
+        let pages = if self.barren == Some(server) { 0 } else { takes * BATCH };
+        self.reserves[server] += pages;
         self.reserves[server] -= plan.shed;
         if takes > 0 {
-            self.planner.traded(server, times.0, takes, takes * BATCH);
+            self.planner.traded(server, times.0, takes, pages);
             self.taken[server] += takes;
             self.trades += 1;
         }
@@ -129,4 +133,12 @@ fn an_idle_client_gives_back_the_pages_of_a_low_ring_and_takes_none_for_them() {
     (client.depths, client.taken) = ([0, 0, 0, 12], [0; _]);
     client.grab_for(450, 0);
     assert_eq!((&client.reserves[..3], client.taken), (&[0; 3][..], [0; _]));
+}
+
+#[test]
+fn a_deep_ring_that_yields_nothing_does_not_keep_orders_from_the_others() {
+    let mut client = Client::busy([60_000, 3_000, 3_000, 3_000]);
+    client.barren = Some(0);
+    client.grab_for(3_000, 40);
+    assert_eq!(client.misses, 0);
 }

@@ -20,7 +20,7 @@ const PATIENCE: u8 = 3;
 
 /// The slots that a client would like to claim.
 #[derive(Debug, Default)]
-pub(crate) struct Wish {
+pub(crate) struct Request {
     /// FULL slots to find by ticket.
     pub takes: usize,
     /// FULL slots that a sweep has found already.
@@ -135,23 +135,23 @@ impl Attempt {
 }
 
 impl Claims {
-    /// Claims what it can of `wish`. If nobody is in the way, that takes one round trip with
+    /// Claims what it can of `request`. If nobody is in the way, that takes one round trip with
     /// tickets at hand, and two without. The swaps that are `due` go along with the first.
     pub async fn acquire(
         &mut self,
         remote: &Remote,
         mark: Mark,
-        wish: Wish,
+        request: Request,
         (at_hand, due): (&mut Tickets, &mut Vec<Swap>),
     ) -> Result<(), Fault> {
         let take = |ticket| Attempt::take_at(remote, Early::new(ticket, remote.now()), mark);
 
         let give = |ticket| Attempt::give_at(remote, ticket, mark);
-        let early = at_hand.for_retries(remote.now(), wish.takes);
-        let takes = at_hand.for_takes(wish.takes - early.len());
-        let gives = at_hand.for_gives(remote, if wish.short { 0 } else { wish.gives });
-        let mut lacking = (wish.takes - early.len() - takes.len(), wish.gives - gives.len());
-        let stragglers = wish.stragglers.iter().map(|&place| Attempt::take(place, mark));
+        let early = at_hand.for_retries(remote.now(), request.takes);
+        let takes = at_hand.for_takes(request.takes - early.len());
+        let gives = at_hand.for_gives(remote, if request.short { 0 } else { request.gives });
+        let mut lacking = (request.takes - early.len() - takes.len(), request.gives - gives.len());
+        let stragglers = request.stragglers.iter().map(|&place| Attempt::take(place, mark));
         let mut attempts: Vec<Attempt> = stragglers
             .chain(early.into_iter().map(|early| Attempt::take_at(remote, early, mark)))
             .chain(takes.into_iter().map(take))
@@ -160,15 +160,15 @@ impl Claims {
 
         let mut own = None;
         for trip in 1..=TRIPS_MAX {
-            if remote.now() > wish.until {
+            if remote.now() > request.until {
                 break;
             }
             let mut batch = Batch::new();
             due.iter().for_each(|swap| swap.add_to(&mut batch));
             let posted: Vec<_> = attempts.iter().map(|a| a.post(remote, &mut batch)).collect();
             let takes = Draw::from_head(remote, &mut batch, lacking.0, own);
-            let gives =
-                (lacking.1 > 0).then(|| Draw::from_tail(remote, &mut batch, lacking.1, wish.short));
+            let gives = (lacking.1 > 0)
+                .then(|| Draw::from_tail(remote, &mut batch, lacking.1, request.short));
             if batch.is_empty() {
                 break;
             }
@@ -200,9 +200,9 @@ impl Claims {
                 again(
                     true,
                     self.taking.is_empty() && (trip == 1 || !remote.is_contested()),
-                    wish.takes,
+                    request.takes,
                 ),
-                again(false, self.filling.is_empty(), wish.gives),
+                again(false, self.filling.is_empty(), request.gives),
             );
         }
         Ok(())

@@ -8,7 +8,7 @@ mod claim;
 mod sweep;
 mod ticket;
 
-pub(crate) use claim::{Claims, Wish};
+pub(crate) use claim::{Claims, Request};
 pub(crate) use sweep::{Finding, Sweeper};
 pub(crate) use ticket::Tickets;
 

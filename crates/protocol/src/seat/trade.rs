@@ -19,7 +19,7 @@ use keelring_verbs::Batch;
 use super::Seat;
 use crate::layout::{MOVES_MAX, Nameplate, Root, SeatState};
 use crate::ledger::{Staged, Used};
-use crate::ring::{Claims, Place, Wish};
+use crate::ring::{Claims, Place, Request};
 use crate::timing::{ADOPTER_LEASE, BROKEN_COMMITS_FREE};
 use crate::{Branch, Event, Fault, Instant, Remote};
 
@@ -41,7 +41,7 @@ impl Seat {
         // Short batches in deep lanes would fill the ring. So we take one first: the pages then
         // make batches that are half full, or one that replaces a shorter one.
         if short(&self.leaving) && !remote.has_shallow_lane() {
-            if self.claim_and_commit(remote, Wish { takes: 1, ..Wish::default() }).await? {
+            if self.claim_and_commit(remote, Request { takes: 1, ..Request::default() }).await? {
                 remote.took(Branch::Merged);
             }
             self.leaving.append(&mut self.arrived);
@@ -49,18 +49,18 @@ impl Seat {
         }
         let gives = batch_lens(self.leaving.len(), geometry.batch as usize);
         let gives = gives.take(remote.layout.gives_max()).count();
-        let wish =
-            Wish { takes, stragglers, gives, short: short(&self.leaving), ..Wish::default() };
-        self.claim_and_commit(remote, wish).await
+        let request =
+            Request { takes, stragglers, gives, short: short(&self.leaving), ..Request::default() };
+        self.claim_and_commit(remote, request).await
     }
 
-    async fn claim_and_commit(&mut self, remote: &Remote, wish: Wish) -> Result<bool, Fault> {
+    async fn claim_and_commit(&mut self, remote: &Remote, request: Request) -> Result<bool, Fault> {
         if self.has_set_aside_its_share(remote) {
             return Ok(false);
         }
         let mark = self.mark();
-        let wish = Wish { until: self.renewed_at + self.write_age_max(), ..wish };
-        self.claims.acquire(remote, mark, wish, (&mut self.tickets, &mut self.due)).await?;
+        let request = Request { until: self.renewed_at + self.write_age_max(), ..request };
+        self.claims.acquire(remote, mark, request, (&mut self.tickets, &mut self.due)).await?;
         while let Some(&place) = self.claims.unreadable.last() {
             // If the claim was still ours, nobody was writing the body, and it really is bad.
             if remote.swap_all(&[place.undo(&remote.layout)]).await? == 1 {
