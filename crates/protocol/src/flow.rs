@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use crate::Instant;
+use crate::layout::MOVES_MAX;
 use crate::timing::RENEWAL;
+
+/// The round trips of a give, from its ticket to its batch being there.
+const GIVE_TRIPS: u32 = 4;
 
 /// What one session has seen of the heads' movement.
 #[derive(Clone, Copy, Default)]
@@ -14,6 +18,8 @@ pub(crate) struct Flow {
     own: u64,
     /// Batches a second that all takers took before that, and that the others did.
     rates: Option<(f64, f64)>,
+    /// How long our round trips have taken lately.
+    round_trip: Duration,
 }
 
 impl Flow {
@@ -24,7 +30,8 @@ impl Flow {
                 return self;
             }
             let (taken, seconds) = (heads.wrapping_sub(before), (now - at).as_secs_f64());
-            let by_others = taken.saturating_sub(self.own);
+            // Our last draw may show in the heads before we have counted it.
+            let by_others = taken.saturating_sub(self.own + MOVES_MAX as u64);
             self.rates = Some((taken as f64 / seconds, by_others as f64 / seconds));
         }
         Flow { sample: Some((now, heads)), own: 0, ..self }
@@ -33,6 +40,16 @@ impl Flow {
     /// Hears that we have drawn tickets from a head.
     pub fn drew(self, tickets: u64) -> Flow {
         Flow { own: self.own + tickets, ..self }
+    }
+
+    /// Hears how long a round trip took.
+    pub fn timed(self, round_trip: Duration) -> Flow {
+        Flow { round_trip: (7 * self.round_trip + round_trip.min(RENEWAL / 4)) / 8, ..self }
+    }
+
+    /// About how many of the batches that the counters show are still being given.
+    pub fn unfinished(self) -> u64 {
+        self.taken_by_others_in(GIVE_TRIPS * self.round_trip)
     }
 
     /// About how many batches are taken in `span`, once that is known.

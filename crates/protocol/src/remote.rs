@@ -117,8 +117,9 @@ impl Remote {
     pub(crate) async fn post(&self, batch: Batch) -> Result<Replies, Fault> {
         let atomics = batch.verbs().iter().filter(|verb| verb.op.is_atomic()).count();
         self.host.report(Event::RoundTrip { atomics });
-        let challenge = self.session.challenge();
+        let (challenge, posted_at) = (self.session.challenge(), self.now());
         let replies = self.session.post(Queue::Control, batch).await?;
+        self.flow.update(|flow| flow.timed(self.now() - posted_at));
         if self.own_seat.get().is_none() {
             self.session.echo(challenge);
         }
@@ -169,7 +170,8 @@ impl Remote {
 
     /// Whether many others are after the same few batches.
     pub(crate) fn is_contested(&self) -> bool {
-        self.rivals() > CROWD / 2 && self.depth() < CONTESTED_BELOW * self.lanes().len() as u64
+        let ready = self.depth().saturating_sub(self.flow.get().unfinished());
+        self.rivals() > CROWD / 2 && ready < CONTESTED_BELOW * self.lanes().len() as u64
     }
 
     /// Whether the ring is so deep that tickets and marks may wait a few renewals: no head will

@@ -137,8 +137,10 @@ impl Watcher {
         let next = own.map_or(0, |own| (u32::from(own) + 1) % count);
         let neighbours = NEIGHBOURS.min(count - 1);
         self.looks = self.looks.wrapping_add(1);
-        // A new client counts more often: the fleet may be starting around it.
-        let census = self.looks.is_power_of_two() || self.looks.is_multiple_of(CENSUS_LOOKS);
+        // A new client counts more often: the fleet may be starting around it. A resumed one
+        // counts at once, or it would act as if it were alone.
+        let is_due = self.looks.is_power_of_two() || self.looks.is_multiple_of(CENSUS_LOOKS);
+        let census = is_due || remote.clients.get() == 0;
         let wide = census || !self.calm || own.is_none();
         let (first, len) = if wide { (0, count) } else { (next, neighbours) };
 

@@ -68,7 +68,6 @@ pub(super) struct Link {
     server: usize,
     batch: usize,
     view: RingView,
-    renewed_at: Instant,
     /// A copy of the log, and how many of its ids are held.
     logged: Vec<u32>,
     held: usize,
@@ -99,8 +98,7 @@ impl Link {
             holder,
             batch: geometry.batch as usize,
             server,
-            view: RingView { geometry, depth: 0, clients: 1 },
-            renewed_at: Instant(0),
+            view: RingView { geometry, depth: 0, clients: 1, renewed_at: Instant(0) },
             logged: Vec::new(),
             held: 0,
             trip: None,
@@ -142,8 +140,8 @@ impl Link {
         given.extend(shed[..count].iter().map(|&id| id as u32));
 
         let due_at = match (plan.takes, self.view.depth) {
-            (0, _) if self.renewed_at + RENEWAL + RENEWAL / 3 > tick_at => tick_at,
-            (1.., 0) => self.renewed_at + POLL,
+            (0, _) if self.view.renewed_at + RENEWAL + RENEWAL / 3 > tick_at => tick_at,
+            (1.., 0) => self.view.renewed_at + POLL,
             _ => now,
         };
         if given.is_empty() && now < due_at {
@@ -193,7 +191,7 @@ impl Link {
         if !is_renewed {
             return Err((ErrorKind::Client, "the lease has expired").into());
         }
-        (self.view, self.renewed_at) = (RingView { depth, clients, ..self.view }, trip.posted_at);
+        self.view = RingView { depth, clients, renewed_at: trip.posted_at, ..self.view };
         shelf.reach.store((trip.posted_at + REACH).0, Relaxed);
 
         let before = self.logged.len();

@@ -22,7 +22,7 @@ const PAUSE_AHEAD: Duration = Duration::from_millis(32);
 /// About how many of a crowd's takers sweep a ring in one tick.
 const SWEEPERS: usize = 32;
 
-/// One of a crowd that got nothing may try this often in a turn.
+/// One of a crowd looks at a dry ring this often in a turn.
 const TRIES: u32 = 4;
 
 pub(super) struct Search {
@@ -62,17 +62,22 @@ impl Search {
         let pause = if workers_wait { self.pause } else { PAUSE_AHEAD };
         let at = if self.is_needed(remote, seat) { self.began_at + pause } else { Instant(0) };
         let (tried_at, got_pages) = self.tried;
-        // At a ring that stands still, there is no telling how many of a crowd are waiting.
-        let is_dry = !got_pages && remote.is_crowded() && seat.batches_in_sight(remote) == 0;
-        // Rivals that get nothing do not show, so there are more than we can count.
-        let rivals = remote.clients.get().min(TRIES as usize * remote.rivals());
-        let period = match (remote.is_contested(), is_dry) {
-            (true, _) if got_pages => turn(rivals),
-            (true, _) => turn(rivals) / TRIES,
-            (false, true) => turn(remote.clients.get()) / TRIES,
-            (false, false) => return at,
-        };
-        at.max(remote.host.next_tick(tried_at, period))
+        if let Some(period) = turn_among_rivals(remote) {
+            at.max(remote.host.next_tick(tried_at, period))
+        } else if !got_pages && remote.is_crowded() && seat.batches_in_sight(remote) == 0 {
+            // At a ring that stands still, there is no telling how many of a crowd are waiting.
+            at.max(remote.host.next_tick(tried_at, turn(remote.clients.get()) / TRIES))
+        } else {
+            at
+        }
+    }
+
+    /// The soonest that a worker which begins to wait now could make us go for batches.
+    pub fn soonest(&self, remote: &Remote, seat: &Seat) -> Instant {
+        let now = remote.now();
+        // Among rivals, this turn's few pages will go to the workers that came before it.
+        let next_turn = turn_among_rivals(remote).map(|period| remote.host.next_tick(now, period));
+        self.next_at(remote, seat, true).max(next_turn.unwrap_or(now))
     }
 
     /// Hears how a trade went that went for batches, by ticket or for stragglers.
@@ -134,6 +139,12 @@ impl Search {
         self.in_vain = Some((now, lanes));
         Ok(Vec::new())
     }
+}
+
+/// How often each may go for batches, if the ring is contested.
+fn turn_among_rivals(remote: &Remote) -> Option<Duration> {
+    // Rivals that get nothing do not show, so there are more than we can count.
+    remote.is_contested().then(|| turn(remote.clients.get().min(4 * remote.rivals())))
 }
 
 /// Draws lots among the rivals for the duty to sweep.

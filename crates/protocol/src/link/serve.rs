@@ -99,8 +99,7 @@ impl<'a> Service<'a> {
         let supply =
             self.search.supply(self.seat.batches_in_sight(remote) > 0 || !stragglers.is_empty());
         let Plan { refill_below, give_at, .. } = plan;
-        let is_soonest = take_at <= now.max(self.search.next_at(remote, self.seat, true));
-        let takes_at = is_soonest.then_some(take_at.max(now));
+        let takes_at = Some(self.search.soonest(remote, self.seat)).filter(|&at| take_at <= at);
         self.desk.publish(Outlook { supply, refill_below, give_at, takes_at });
 
         // Reuse needs every collected page to be in the ring already.
@@ -130,7 +129,12 @@ impl<'a> Service<'a> {
     fn plan(&self, now: Instant, tally: &Tally) -> Plan {
         let remote = self.remote;
         let (geometry, depth) = (remote.layout.geometry, self.seat.batches_in_sight(remote));
-        let ring = RingView { geometry, depth, clients: remote.clients.get() };
+        let ring = RingView {
+            geometry,
+            depth,
+            clients: remote.clients.get(),
+            renewed_at: self.seat.renewed_at,
+        };
         let times = (now, remote.host.next_tick(now, RENEWAL));
         let plan = self.planner.borrow_mut().plan(self.server, times, tally, ring);
         if plan.rouses {

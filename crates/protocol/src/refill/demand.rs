@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::Instant;
+use crate::timing::RENEWAL;
 
 /// Grabs are remembered for these multiples of the horizon.
 const RECENT: f64 = 0.5;
@@ -35,7 +36,9 @@ impl Demand {
     /// Hears how many pages have ever been handed out.
     pub fn follow(&mut self, now: Instant, handed_out: u64) {
         let grabbed = (handed_out - self.handed_out) as f64;
-        let elapsed = (now - self.seen_at).div_duration_f64(self.horizon);
+        // We look at every tick. In a much longer gap, workers were paused and not idle.
+        let gap = (now - self.seen_at).min(2 * RENEWAL);
+        let elapsed = gap.div_duration_f64(self.horizon);
         (self.handed_out, self.seen_at) = (handed_out, now);
         if grabbed > 0.0 {
             self.grabbed_at = now;

@@ -31,6 +31,8 @@ pub struct RingView {
     pub depth: usize,
     /// About how many clients share it.
     pub clients: usize,
+    /// When the last renewal that it answered was posted.
+    pub renewed_at: Instant,
 }
 
 impl RingView {
@@ -93,8 +95,10 @@ impl Source {
         (self.free() + 2 * self.ring.clients * self.fill) as f64
     }
 
+    /// Whether it is behind with an order, or has missed a renewal.
     fn is_late(&self, now: Instant, lead: Duration) -> bool {
         self.order > 0 && now > self.ordered_at + LATE + 2 * lead
+            || now > self.ring.renewed_at + 2 * RENEWAL + lead
     }
 }
 

@@ -73,7 +73,8 @@ impl Client {
         let (room, handed_out) = ((1 << 16) - reserve, self.handed_out);
         let tally = Tally { reserve, room, reserves, handed_out, ..Tally::default() };
         let geometry = Geometry::new(1 << 26);
-        let ring = RingView { geometry, depth: self.depths[server], clients: 640 };
+        let ring =
+            RingView { geometry, depth: self.depths[server], clients: 640, renewed_at: times.0 };
         let plan = self.planner.plan(server, times, &tally, ring);
         let takes = plan.takes.min(ring.depth);
         self.refill_below = plan.refill_below;

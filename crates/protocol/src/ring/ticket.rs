@@ -188,7 +188,7 @@ impl Draw {
             Kind::Tail => first.max(seen.head)..end,
         };
         if !matches!(self.kind, Kind::Tail) {
-            remote.flow.update(|flow| flow.drew(numbers.end.saturating_sub(numbers.start)));
+            remote.flow.update(|flow| flow.drew(self.count));
         }
         numbers.map(|number| Ticket { lane: self.lane, number })
     }
