@@ -16,6 +16,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | Speed | |
 |---|---|
 | Bottlenecks [1](bottleneck-1-collapse.md), [2](bottleneck-2-round-trips.md), [3](bottleneck-3-scarcity.md) | a collapse, wake-ups, and takers that chase the tail |
+| Bottlenecks [4](bottleneck-4-one-planner.md), [5](bottleneck-5-crowds.md) | one planner for all servers, and a crowd at a dry ring |
 | [FAA or CAS](faa-or-cas.md), [ids or owner words](ids-or-owner-words.md), [local reuse](local-reuse.md) | trade-offs built both ways |
 | [Sweeps](sweeps.md) | batch, lanes, linger and reserve |
 | [Redis](redis.md) | the allocator that a user would pick instead |

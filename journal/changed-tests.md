@@ -118,4 +118,15 @@ After a pause of over 1 s, a client's refusals now do not count until its first 
 this is within 100 ms of the waking**, the scheduler's allowance as for `hung`. Otherwise all of them count, as
 before, and so does every later one. No limit, timing, workload or seed changed. `--plant` also forges a woken
 client that stays refused. A unit test convicts one that is served late, or only once, or after a shorter pause.
-The change was not run at full size.
+
+**Reviewed** by somebody who wrote none of it, by reading: accepted. The 100 ms grow by the machine's recorded stalls.
+The new check has since failed a run for this very client, 44 refusals against 28, and the system was changed for it.
+
+## Other changes, with the same review
+
+| Change | Verdict |
+|---|---|
+| 17f8a3d: the `crowds` suite, and two rare paths that only it must reach | Additive. Storms draw the same dice. |
+| 21eeba5: agents report over sockets, and workers no longer all wake as the warm-up begins | Limits, schedule and seeds are the same, and each client's order is kept. If the benchmark stops listening for about 10 s, an agent blocks without reporting a stall. |
+| 3c723bb: servers in real time whenever the workers are niced | **Rejected**: it made `tidewell-faults.toml` easier. It now applies from 1,000 clients, which no workload with faults has, and a refusal is reported. |
+| f44cc61: the simulator allows a reach to be 1% long | Accepted. Clocks drift by 0.4% there, and the promises allow 1%. |

@@ -159,5 +159,4 @@ faults, so `lost` and the three kinds of lateness were not judged. Nothing that 
 
 We had put scarce's misses on one machine down to a lack of processors. That is not the whole story: here it
 ran well for seven seconds, then missed 8 to 46% in nearly every later one, with the held share still at 97%.
-We have not found the cause. The first thing to try is the allowance in `link/refill.rs`, which shrinks every
-reserve as the ring gets shallower, whatever the round trip is.
+[Bottleneck 4](bottleneck-4-one-planner.md) has what we found later.

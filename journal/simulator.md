@@ -13,6 +13,7 @@ are listed at the top of the crate.
 | `storms` | 1 to 250 pages, up to 5 clients, 16 kinds of fault, three in four aimed between two verbs | 4,000 seeds |
 | `crash-points` | one script that takes all 21 steps; each of 16 faults at each of its 780 or so places | all, about 12,500 |
 | `ordeals` | 10,000 crashes in a row; links that flap for 5 minutes; half, and all, of 48 clients killed; 30 s outages; a ring choked on purpose; storms on 12,000 pages | 20 |
+| `crowds` | storms on 70 to 100 clients that want more pages than there are | 12 |
 | `garbage` | clients, wardens and a repair on memory that is being corrupted, also under forged checksums | 2,000 |
 
 ## What it found in the protocol
