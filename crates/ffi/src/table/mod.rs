@@ -75,7 +75,9 @@ pub(crate) fn remove(number: u32) {
 pub(crate) fn remove_if(is_dead: impl Fn(u64) -> bool) {
     let blocks = BLOCKS[..EXTENT.load(Relaxed)].iter().enumerate();
     for (at, block) in blocks.filter(|(_, block)| !block.is_empty()) {
-        for (number, entry) in (at * BLOCK_LEN..).zip(block.entries().into_iter().flatten()) {
+        // Reading on in a block that has just been given back would map it again.
+        let entries = block.entries().into_iter().flatten().take_while(|_| !block.is_empty());
+        for (number, entry) in (at * BLOCK_LEN..).zip(entries) {
             let dead = entry.contents().filter(|&(_, page)| is_dead(page));
             if dead.is_some_and(|(serial, _)| entry.seize(serial).is_ok()) {
                 remove(number as u32);
