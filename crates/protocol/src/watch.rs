@@ -34,6 +34,9 @@ const OVERDUE: Duration = Duration::from_millis(500);
 /// dead seat dies too, we have then timed most of that seat's lease already.
 const CENSUS_LOOKS: u32 = 8;
 
+/// At most about this many alarmed clients look at every seat in one period.
+const ALARMED_MAX: u32 = 700;
+
 /// Adoptions that a warden runs at once. A client has workers to serve, and runs fewer unless too
 /// few others are left to share them.
 const ADOPTIONS_MAX: usize = 8;
@@ -141,7 +144,10 @@ impl Watcher {
         // counts at once, or it would act as if it were alone.
         let is_due = self.looks.is_power_of_two() || self.looks.is_multiple_of(CENSUS_LOOKS);
         let census = is_due || remote.clients.get() == 0;
-        let wide = census || !self.calm || own.is_none();
+        // In a huge fleet, an alarm that everybody follows at once would make more seats overdue.
+        let spacing = 1 + remote.clients.get() as u32 / ALARMED_MAX;
+        let is_alarmed = !self.calm && self.looks.is_multiple_of(spacing);
+        let wide = census || is_alarmed || own.is_none();
         let (first, len) = if wide { (0, count) } else { (next, neighbours) };
 
         let mut batch = Batch::new();

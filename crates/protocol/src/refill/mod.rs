@@ -34,7 +34,7 @@ const GRACE: Duration = Duration::from_millis(20);
 /// A client that has not grabbed for this long keeps no pages of a ring that is low.
 const IDLE: Duration = Duration::from_millis(100);
 
-/// How often a link looks again while a worker waits for pages that are in the reserve.
+/// How soon a link looks again while a worker waits for pages that are in the reserve.
 const RECHECK: Duration = Duration::from_millis(1);
 
 /// Reserves may hold this many times the client's share of the rings.
@@ -172,9 +172,11 @@ impl Planner {
         if duty.is_due || is_worth_it && (waited_for == 0 || ring.is_low()) {
             plan.give = outbox.min(duty.most);
         }
-        // Another thread may take the pages that a waiting worker has yet to wake up for.
+        // Another thread may take the pages that a waiting worker has yet to wake up for. If it is
+        // slow to wake, the cores are full, so we look less and less often.
         if tally.wanted > 0 && plan.takes == 0 {
-            plan.review_at = plan.review_at.min(now + RECHECK);
+            let waited = now - self.sources.get(server).restocked_at;
+            plan.review_at = plan.review_at.min(now + RECHECK.max(4 * waited));
         }
         self.shed(server, now, tally, levels.target, &mut plan);
         plan
