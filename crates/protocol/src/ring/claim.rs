@@ -147,13 +147,15 @@ impl Claims {
         let take = |ticket| Attempt::take_at(remote, Early::new(ticket, remote.now()), mark);
 
         let give = |ticket| Attempt::give_at(remote, ticket, mark);
+        // A giver that is this slow may be dead, and must not keep us from the slots behind its own.
+        let retry = |early| Attempt { patience: 0, ..Attempt::take_at(remote, early, mark) };
         let early = at_hand.for_retries(remote.now(), request.takes);
         let takes = at_hand.for_takes(request.takes - early.len());
         let gives = at_hand.for_gives(remote, if request.short { 0 } else { request.gives });
         let mut lacking = (request.takes - early.len() - takes.len(), request.gives - gives.len());
         let stragglers = request.stragglers.iter().map(|&place| Attempt::take(place, mark));
         let mut attempts: Vec<Attempt> = stragglers
-            .chain(early.into_iter().map(|early| Attempt::take_at(remote, early, mark)))
+            .chain(early.into_iter().map(retry))
             .chain(takes.into_iter().map(take))
             .chain(gives.into_iter().map(give))
             .collect();
