@@ -55,3 +55,9 @@ only from 1,000 clients (`pool.real_time`), and `keelring memnode` never asks fo
 **The p99** is set by cold caches: the first call after a thread wakes takes 4 us, and those are 0.75% of the calls.
 Reading the clock first, so that the misses overlap, gained nothing (2.30, 2.43 us against 2.18, 2.18). Staying on one
 server for 512 pages instead of 64, with a smaller buffer on the stack, gave 1.86 against 2.18 and is kept.
+
+**A fix that wrecked wide.** A reader found that a waiting worker could be forgotten if another thread took its pages, so
+we had the link look again every millisecond while one waited. But on full cores a woken worker waits seconds for a core,
+and 2,560 links polling for it kept it so: wide fell to 0.8 to 1.8 M pages a second in six runs, three with violations.
+We first blamed the watchers, and spaced their wide looks in fleets of over 700, which changed nothing measurable. The link
+now backs off, and wide is back at 14.5 M. We had not rerun wide after that one-line change.

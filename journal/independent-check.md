@@ -133,15 +133,15 @@ No page was held twice, corrupted, lost, late or guessed, and no client was evic
    case; we did not build it.
 6. Stated as limits.
 
-## The final check
+## The second check
 
 A second outsider, who had not read the allocator either, repeated the check on an isolated 32-core
 virtual machine. The five promises in the README and in [promises.md](../docs/promises.md) are still
 those of the table above. The figures given under their limits (volumes, seats, quarantine) are not judged.
 
 **No page was held twice, corrupted, lost, late or guessed, and no client was evicted. But at full
-size the check fails as it stands:** `not_serving` fired in all three such runs that finished, and
-`hung` once in two of them. Neither is fixed. The run with lower priority for the clients was clean,
+size the check failed:** `not_serving` fired in all three such runs that finished, and
+`hung` once in two of them. The next section has what was done. The run with lower priority for the clients was clean,
 and does not replace them.
 
 These are all the runs, in order. Limits, timing, workload and seed (1) were never changed.
@@ -186,3 +186,32 @@ the proxy sharing 32 cores. Runs 4 and 5 suggest the cores, but each is a single
 **`hung`** was one grab in each of two runs, later than the 100 ms allowed even after its wait for a
 core and the machine's stalls were subtracted. Its cause is unknown. Another 80 to 782 slow grabs in
 each full-size run were put down to the machine, and none at a tenth of the size.
+
+## Mending it, and the final check
+
+Bottlenecks [4](bottleneck-4-one-planner.md) and [5](bottleneck-5-crowds.md) have the changes. These are the
+developers' own runs of `scripts/outsider tidewell` on the way, in order. "Client 3" is `not_serving` for a client that
+wakes from a pause during a cut; [that check was replaced](changed-tests.md) before the last four.
+
+| Code | Result |
+|---|---|
+| dc89040 | client 3 |
+| Eight uncommitted versions, with the nodes in real time | `hung` 14 to 585 in each; `not_serving` in seven; `late_return` in three; `late_reclaim` in one |
+| Four more, without | `late_return` 106; `late_return` 86, and `not_serving` 2; client 3; client 3 |
+| After a maintainer's read | `hung` 1; `not_serving` in an outage while hoarding |
+| Contested sooner, twice | client 3; clean |
+| A pause does not erase demand | clean |
+
+One of the eight also had background threads at nice -15, and ended while hoarding. Its census counted **572,719 pages
+twice**. A third outsider found that this fits eight cut clients that never got through the starved proxy again, and so
+listed pages of leases that they had lost; no followed page had two holders. That is likely, not proven: the record is
+gone. The same acts at a tenth of the size were clean.
+
+That outsider then checked 9b2015c, with no rerun. The list of promises above still holds.
+
+| Run | Pages grabbed | Slowest reclaim, return, return after an outage | Result |
+|---|---|---|---|
+| tidewell, seeds 1, 1 and 2 | 1,921, 1,895, 1,898 M | 6.2, 0.31, 0.56 s | clean |
+| tenth | 207 M | 5.2, 0.05, 0.54 s | clean |
+| small | 2.1 M | 4.2, 0.03, 0.53 s | clean |
+| small, brief, planted | 0.9 M | | clean; 14 of 14 found |

@@ -160,3 +160,19 @@ faults, so `lost` and the three kinds of lateness were not judged. Nothing that 
 We had put scarce's misses on one machine down to a lack of processors. That is not the whole story: here it
 ran well for seven seconds, then missed 8 to 46% in nearly every later one, with the held share still at 97%.
 [Bottleneck 4](bottleneck-4-one-planner.md) has what we found later.
+
+## With the one planner
+
+At 9b2015c, on four servers and 24 client machines whose least round trip was 3 ms. Every drain found every page, and
+nothing that was judged was violated; `late_return` was not judged.
+
+| Workload | Grabbed | p99 | Misses | Worst second | Round trips a second |
+|---|---|---|---|---|---|
+| tidewell, 30 s | 25.50 | 1.9 us | 0.055% | 0.11% | 44,000 |
+| The same for 40 s: a machine loses power, two pause for 2 s, a server is cut off for 8 s | 24.51 | 1.9 us | 0.27% | 1.2%, before any fault | 45,000 |
+| scarce, 30 s, twice | 24.80, 24.56 | 2.2 us | 2.3, 3.3% | 9.4, 11.6% | 110,000 |
+| wide, 20 s | 18.25 | 5,243 us | 25% | 32% | 179,000 |
+
+Scarce no longer stays down, but still misses. Wide had the polling bug of [bottleneck 4](bottleneck-4-one-planner.md), and
+was not run again. In all five runs the drain's client **could not close**: it gave up on servers as unreachable with no fault in
+force, and left its pages to be adopted. Drains took 83 to 118 s, against 50 before. We have not found out why.

@@ -88,6 +88,13 @@ allowed, and so the WRITE had less than the whole quarantine to land in. We firs
 that failed two of the ordeals, so we left them alone and took it out. Now an adopter posts no WRITE
 on a lease older than its own 500 ms (5f14e0c).
 
+**A third million**, at 9b2015c, had two failures; 2,000 crowds had none. Both are missed deadlines.
+
+- Seed 915180: a taker retried its kept tickets four times each, for dead givers' slots, and did not reach the batches
+  behind them in 300 ms. A kept ticket now gets one try a trade (8634ea7).
+- Seed 455569 is **open**. Without the keep-alive, a dead client's commit landed 8.2 s late, twice the quarantine, and so
+  renewed its lease. Then its adopter lost its session, and a page was still out when it was due.
+
 `cargo +nightly fuzz run -s none memory` made 25,853 runs in 200 s, and `--suite garbage` 50,000 seeds,
 with no failure.
 
