@@ -61,3 +61,7 @@ we had the link look again every millisecond while one waited. But on full cores
 and 2,560 links polling for it kept it so: wide fell to 0.8 to 1.8 M pages a second in six runs, three with violations.
 We first blamed the watchers, and spaced their wide looks in fleets of over 700, which changed nothing measurable. The link
 now backs off, and wide is back at 14.5 M. We had not rerun wide after that one-line change.
+
+**Real time stays the default for wide**, though [in turn](../docs/performance.md) it moved 8 to 13 M pages a second against
+15 without. It evicted clients in one of four runs of the last code, and the other setting in three of five runs of this
+and earlier code. Neither meets the target.

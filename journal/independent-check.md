@@ -215,3 +215,6 @@ That outsider then checked 9b2015c, with no rerun. The list of promises above st
 | tenth | 207 M | 5.2, 0.05, 0.54 s | clean |
 | small | 2.1 M | 4.2, 0.03, 0.53 s | clean |
 | small, brief, planted | 0.9 M | | clean; 14 of 14 found |
+
+Three small changes followed: a back-off, the watchers' spacing, and one try for a kept ticket. A fourth outsider then
+ran `tidewell` once on that last code, 8634ea7: **clean**, with 1,928 M pages grabbed, 820 faults, and 6.2, 0.31 and 0.56 s.
