@@ -46,13 +46,13 @@ because 2,560 runnable background threads outweigh 16 node threads at any nice v
 | one thread each, polling instead of sleeping (before the planner) | 87%, one eviction | 31% |
 | nice -20 with 100 us time slices, and links at -10 | 28%, with violations | 35% |
 | on four cores of their own | 56% | 27% |
-| **in real time** | 0.19%, 0.30%; and 66% later, when each round trip cost half as much again | 0.19% before; 0.14, 0.17% with |
+| **in real time** | 0.19%, 0.30%; and 66% later, when each round trip cost about 40% more | 0.19% before; 0.14, 0.17% with |
 
 A NIC does not wait for a core, so real time is the truer model. But it is not free: at the peak it raised misses from
 0.076 to 0.098%, and in the independent check it turned a few dozen slow grabs into thousands. So the benchmark uses it
 only from 1,000 clients (`pool.real_time`), and `keelring memnode` never asks for it.
 
-**The p99** is set by cold caches: the first call after a thread wakes takes 4 us, and those are 0.75% of the calls.
+**The p99** is set by cold caches: 0.75% of the calls take over 3.4 us, about as many as are a thread's first after it wakes.
 Reading the clock first, so that the misses overlap, gained nothing (2.30, 2.43 us against 2.18, 2.18). Staying on one
 server for 512 pages instead of 64, with a smaller buffer on the stack, gave 1.86 against 2.18 and is kept.
 
@@ -63,5 +63,13 @@ We first blamed the watchers, and spaced their wide looks in fleets of over 700,
 now backs off, and wide is back at 14.5 M. We had not rerun wide after that one-line change.
 
 **Real time stays the default for wide**, though [in turn](../docs/performance.md) it moved 8 to 13 M pages a second against
-15 without. It evicted clients in one of four runs of the last code, and the other setting in three of five runs of this
-and earlier code. Neither meets the target.
+15 without. It had violations in one of four runs since the back-off, and the other setting in three of five runs of
+this and earlier code. Neither meets the target.
+
+**Smaller changes, none measured alone.**
+
+- A seat keeps more spare ledger segments, for longer. In scarce, claiming and freeing them was 18,000 round trips a second.
+- The reserve's horizon went from 170 to 200 ms, since the planner no longer overshoots by a batch on each server.
+- A server that has missed a renewal gets no orders, and a pause does not erase demand. Both are for a client that wakes
+  during a cut.
+- A link gathers its workers' last returns before it says `Empty`. Two tests failed without that, once workers rang less.
