@@ -145,6 +145,8 @@ impl Director {
     fn strike_agent(&mut self, strike: Strike, client: ClientId, since: f64, fleet: &mut Fleet) {
         let Some((_, role)) = fleet.clients().find(|&(other, _)| other == client) else { return };
         let undo = match strike.kind {
+            // If we are late, this may be a replacement that began after the cut, and ignores it.
+            Kind::Cut if !strike.cuts_off(self.start, fleet.born(client)) => return,
             Kind::Cut => return self.record_cut(&strike, Blow::Cut(client, strike.server), fleet),
             Kind::Kill => {
                 fleet.kill(client, since, strike.name());

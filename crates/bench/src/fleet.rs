@@ -46,6 +46,7 @@ pub(crate) struct Fleet {
 
 struct Member {
     role: Role,
+    born: f64,
     process: Process,
     /// How many times it has yet to say `Done`.
     owes: u32,
@@ -118,7 +119,8 @@ impl Fleet {
         if let Some(start) = start {
             self.lines.tell(client, &Order::Start(start));
         }
-        let member = Member { role, process, owes: 1 + u32::from(replaces), is_leaving: false };
+        let member =
+            Member { role, born, process, owes: 1 + u32::from(replaces), is_leaving: false };
         self.members.insert(client, member);
         self.next.client += 1;
         Ok(client)
@@ -144,6 +146,11 @@ impl Fleet {
 
     pub(crate) fn clients(&self) -> impl Iterator<Item = (ClientId, Role)> {
         self.members.iter().map(|(&client, member)| (client, member.role))
+    }
+
+    /// When an agent was started, as its assignment says.
+    pub(crate) fn born(&self, client: ClientId) -> f64 {
+        self.members[&client].born
     }
 
     pub(crate) fn process(&mut self, client: ClientId) -> Option<&mut Process> {

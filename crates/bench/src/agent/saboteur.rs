@@ -70,8 +70,7 @@ impl Link {
         let (start, now) = (*self.agent.start.get()?, self.agent.clock().now());
         self.strikes.iter().find_map(|(_, strike, _)| {
             let span = strike.span().shifted(start);
-            // A client's cut is on record for the process that was there when it began.
-            let applies = strike.target == Target::Server || self.agent.assignment.born < span.from;
+            let applies = strike.cuts_off(start, self.agent.assignment.born);
             let cut = Cut {
                 fails_at: span.to.min(now + SILENCE_MAX.as_secs_f64()),
                 one_way: strike.one_way,

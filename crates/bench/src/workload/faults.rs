@@ -111,6 +111,12 @@ impl Strike {
         Span::new(self.at_s, self.at_s + self.for_s.unwrap_or(f64::INFINITY))
     }
 
+    /// Whether a cut affects a process that was `born` then, in a run with this `start`. A client's
+    /// own cut is only for the process that was there when it began.
+    pub(crate) fn cuts_off(&self, start: f64, born: f64) -> bool {
+        self.target == Target::Server || born < start + self.at_s
+    }
+
     /// Its name in the report.
     pub(crate) fn name(&self) -> String {
         let manner = match self.victim {
