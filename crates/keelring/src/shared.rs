@@ -122,6 +122,8 @@ pub(crate) struct Shelf {
 pub(crate) struct Figures {
     /// Pages that left the reserve for a grab that then failed.
     pub put_back: Figure,
+    /// Those of them that went back to the reserve, and not to the ring.
+    pub restocked: Figure,
     /// Pages asked for by grabs that were refused without waiting.
     pub turned_away: Figure,
     pub delivered: Figure,
@@ -248,10 +250,18 @@ impl Shared {
             .collect()
     }
 
+    /// The pages that workers have ever been given.
+    pub fn grabbed(&self) -> u64 {
+        let handed_out: u64 = self.shelves.iter().map(Shelf::handed_out).sum();
+        handed_out.saturating_sub(self.figures.put_back.get())
+    }
+
     pub fn stats(&self) -> Stats {
         let figures = &self.figures;
         let mut stats = Stats {
-            returned: figures.delivered.get().saturating_sub(figures.put_back.get()),
+            grabbed: self.grabbed(),
+            returned: (figures.delivered.get() + figures.restocked.get())
+                .saturating_sub(figures.put_back.get()),
             reused: figures.reused.get(),
             cold_grabs: figures.cold_grabs.get(),
             refused_empty: figures.refused_empty.get(),
@@ -263,7 +273,6 @@ impl Shared {
         };
         for (shelf, address) in self.shelves.iter().zip(&self.pool.servers) {
             let handed_out = shelf.handed_out();
-            stats.grabbed += handed_out;
             stats.outbox += shelf.outbox.get();
             let server = ServerStats {
                 address: address.clone(),
@@ -274,7 +283,6 @@ impl Shared {
             };
             shelf.activity.add_to(&mut stats, server);
         }
-        stats.grabbed = stats.grabbed.saturating_sub(figures.put_back.get());
         stats
     }
 }

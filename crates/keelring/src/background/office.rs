@@ -18,6 +18,8 @@ pub(super) struct Office {
     pub shared: Arc<Shared>,
     pub counters: Box<[Counter]>,
     pub gathered_at: Cell<Instant>,
+    /// The pages that workers had been given when there were last any leftovers.
+    grabbed: Cell<u64>,
 }
 
 /// What the thread keeps for one server.
@@ -55,7 +57,7 @@ pub(super) struct Outbox {
 impl Office {
     pub fn new(shared: Arc<Shared>) -> Office {
         let counters = shared.shelves.iter().map(|_| Counter::default()).collect();
-        Office { shared, counters, gathered_at: Cell::new(clock::now()) }
+        Office { shared, counters, gathered_at: Cell::new(clock::now()), grabbed: Cell::new(0) }
     }
 
     /// Has every link look at its desk. They trade together, and so share their wake-ups.
@@ -64,7 +66,7 @@ impl Office {
         self.counters.iter().for_each(|counter| counter.bell.notify_one());
     }
 
-    /// Empties the chutes and the leftovers into the outboxes.
+    /// Empties the chutes into the outboxes, and the leftovers there or into the reserves.
     pub fn gather(&self) {
         let (shared, now) = (&*self.shared, clock::now());
         // A flush covers what was returned before it was asked for, so read the requests first.
@@ -84,7 +86,7 @@ impl Office {
                 outbox.pages.push_back(page.index());
             }
         };
-        shared.leftovers.drain(&mut sort);
+        self.sort_leftovers(&mut sort);
         for tray in shared.workers.iter() {
             tray.returns.lock().expect("only this thread locks it").drain(&mut sort);
         }
@@ -101,6 +103,30 @@ impl Office {
             }
             self.settle(server, &mut outbox);
         }
+    }
+
+    /// While other grabs succeed, the pages of a refused one go back to the reserves: by way of the
+    /// ring they would reach no worker for hundreds of milliseconds. Otherwise they are `given`, so
+    /// that a caller who keeps asking for more than there is cannot keep them from other clients.
+    fn sort_leftovers(&self, mut given: impl FnMut(u64)) {
+        let (shared, mut leftovers) = (&*self.shared, Vec::new());
+        shared.leftovers.drain(|page| leftovers.push(page));
+        if leftovers.is_empty() {
+            return;
+        }
+        let grabbed = shared.grabbed();
+        if grabbed <= self.grabbed.replace(grabbed) {
+            return leftovers.into_iter().for_each(given);
+        }
+        for (server, shelf) in shared.shelves.iter().enumerate() {
+            let lease = shared.lease(server);
+            let mut pages = leftovers.iter().copied().filter(|&at| Handle(at).lease() == lease);
+            let restocked = shelf.reserve.push(&mut pages);
+            shelf.not_held.add(restocked);
+            shared.figures.restocked.add(restocked);
+            pages.for_each(&mut given);
+        }
+        shared.news.notify();
     }
 
     /// Completes the flushes whose pages have been delivered.
