@@ -213,7 +213,11 @@ impl Planner {
 
     /// What workers will grab before we next review a ring that is low.
     fn hurried_demand(&self, now: Instant, ring: RingView) -> usize {
-        if now < self.demand.grabbed_at + IDLE { self.demand.recent_in(ring.haste()) } else { 0 }
+        if now < self.demand.grabbed_at + IDLE {
+            self.demand.recent_in(self.sources.haste(ring))
+        } else {
+            0
+        }
     }
 
     /// Deals what the reserves lack out to the servers, and says how many pages none of them has.
@@ -260,7 +264,7 @@ impl Planner {
             self.shed_at = now;
         }
         if ring.is_low() && tally.reserve > 0 {
-            plan.review_at = plan.review_at.min(now + ring.haste());
+            plan.review_at = plan.review_at.min(now + self.sources.haste(ring));
         }
     }
 }

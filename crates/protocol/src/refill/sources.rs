@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::Instant;
 use crate::layout::{Geometry, MOVES_MAX};
-use crate::timing::{RENEWAL, turn};
+use crate::timing::{LINGER_MAX, RENEWAL, turn};
 
 /// A ring is low when it has fewer batches than one a lane, and this many more.
 const DEPTH_MIN: usize = 2;
@@ -36,11 +36,6 @@ pub struct RingView {
 }
 
 impl RingView {
-    /// How long pages may lie with a client while the ring is low.
-    pub(super) fn haste(&self) -> Duration {
-        turn(self.clients).max(HASTE_MIN)
-    }
-
     pub(super) fn is_low(&self) -> bool {
         self.depth < self.geometry.lanes as usize + DEPTH_MIN
     }
@@ -78,6 +73,11 @@ impl Source {
     /// What is left of the order if so many pages come from elsewhere, to the nearest batch.
     pub fn batches_beyond(&self, pages: usize) -> usize {
         self.order.saturating_sub((pages + self.fill / 2) / self.fill)
+    }
+
+    /// On slow round trips, the counters of a dry ring show many batches that are still being given.
+    pub fn has_failed_lately(&self, now: Instant) -> bool {
+        now < self.failed_at + LINGER_MAX
     }
 
     /// One client's share of the pages in the ring.
@@ -185,6 +185,12 @@ impl Sources {
 
     pub fn lead(&self) -> Duration {
         self.lead
+    }
+
+    /// How long pages may lie with a client while `ring` is low. To pass them on takes a give and a
+    /// take, so a client that will use them sooner than that helps nobody by hurrying.
+    pub fn haste(&self, ring: RingView) -> Duration {
+        turn(ring.clients).max(2 * self.lead).clamp(HASTE_MIN, RENEWAL)
     }
 
     pub fn share(&self) -> usize {

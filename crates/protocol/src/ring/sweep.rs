@@ -67,6 +67,8 @@ struct Census {
 #[derive(Default)]
 struct Notes {
     full: Vec<Place>,
+    /// The straggler that is furthest behind its head, and how far.
+    oldest: Option<(u64, Place)>,
     marked: Vec<Place>,
     holes: Vec<Swap>,
     spoiled: bool,
@@ -166,8 +168,12 @@ impl Sweeper {
                 notes.full.extend((is_nearest && ticket - head >= BLANKS_MAX).then_some(place));
             }
             SlotState::Full if head - ticket <= notes.spoken_for => notes.is_spoken_for = true,
-            SlotState::Full if notes.full.len() < NOTES_MAX => notes.full.push(place),
-            SlotState::Full => {}
+            SlotState::Full => {
+                if notes.oldest.is_none_or(|(behind, _)| behind < head - ticket) {
+                    notes.oldest = Some((head - ticket, place));
+                }
+                notes.full.extend((notes.full.len() < NOTES_MAX).then_some(place));
+            }
             SlotState::Filling(_) | SlotState::Taking(_) => notes.marked.push(place),
         }
     }
@@ -196,6 +202,11 @@ impl Sweeper {
             // Other sweepers have the same list. Start somewhere else than they do.
             let start = remote.pick(notes.full.len());
             notes.full.rotate_left(start);
+            // But chance alone could pass one batch over for seconds, while new stragglers come.
+            if let Some((_, oldest)) = notes.oldest {
+                notes.full.retain(|&place| place != oldest);
+                notes.full.insert(0, oldest);
+            }
             Ok(Finding::Stragglers(notes.full))
         } else if notes.ahead
             || notes.is_spoken_for
