@@ -25,7 +25,7 @@ impl Duty {
         let (ring, outbox) = (source.ring, tally.outbox);
         let batch = ring.batch();
         let linger = planner.policy.linger;
-        let linger = match (is_low, source.is_low) {
+        let linger = match (is_low, ring.is_low() || source.has_failed_lately(now)) {
             (true, _) => linger.min(planner.sources.haste(ring)),
             (false, true) => linger.min(RENEWAL),
             (false, false) => linger,

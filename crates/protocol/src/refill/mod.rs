@@ -153,11 +153,10 @@ impl Planner {
         }
         plan.rouses = self.sources.has_news_for_others(server);
         let (source, batch) = (self.sources.get(server), ring.batch());
-        let is_low = source.is_low;
         let waited_for = tally.wanted.saturating_sub(tally.reserve);
         // What no ring seems to have, a link whose ring seems dry must search for.
         let sought = waited_for.max(if ring.depth == 0 { unplaced } else { 0 });
-        if self.policy.reuse && !is_low && !tally.flushing {
+        if self.policy.reuse && !ring.is_low() && !tally.flushing {
             plan.reuse = (source.ordered_pages() + sought).min(tally.outbox).min(tally.room);
         }
         let takes = source.batches_beyond(plan.reuse);
@@ -170,7 +169,7 @@ impl Planner {
         let rides_along = plan.takes > 0 && ring.depth > 0 && !ring.geometry.is_short(outbox);
         let is_worth_it = rides_along || joins_round && (duty.is_due_soon || outbox >= batch);
         // A give would lengthen the wait of a worker for a ring that can serve it at once.
-        if duty.is_due || is_worth_it && (waited_for == 0 || is_low) {
+        if duty.is_due || is_worth_it && (waited_for == 0 || ring.is_low()) {
             plan.give = outbox.min(duty.most);
         }
         // Another thread may take the pages that a waiting worker has yet to wake up for. If it is
@@ -252,7 +251,7 @@ impl Planner {
     fn shed(&mut self, server: usize, now: Instant, tally: &Tally, target: usize, plan: &mut Plan) {
         let source = self.sources.get(server);
         let (ring, unwanted) = (source.ring, tally.reserve.saturating_sub(tally.wanted));
-        let (spare, fair, slack) = if source.is_low {
+        let (spare, fair, slack) = if ring.is_low() {
             let fair = self.hurried_demand(now, ring);
             (unwanted, fair, fair)
         } else {
@@ -264,7 +263,7 @@ impl Planner {
         if plan.shed > 0 {
             self.shed_at = now;
         }
-        if source.is_low && tally.reserve > 0 {
+        if ring.is_low() && tally.reserve > 0 {
             plan.review_at = plan.review_at.min(now + self.sources.haste(ring));
         }
     }

@@ -4,14 +4,10 @@ use std::time::Duration;
 
 use crate::Instant;
 use crate::layout::{Geometry, MOVES_MAX};
-use crate::timing::{RENEWAL, turn};
+use crate::timing::{LINGER_MAX, RENEWAL, turn};
 
 /// A ring is low when it has fewer batches than one a lane, and this many more.
 const DEPTH_MIN: usize = 2;
-
-/// Its counters also show batches that are still being given, up to one for each client. So after a
-/// take that got nothing, a ring with fewer than that is low for this long.
-const DOUBT: Duration = Duration::from_secs(1);
 
 /// A ring is spared while another has this many times its free pages.
 const SPARED_BELOW: usize = 16;
@@ -40,6 +36,10 @@ pub struct RingView {
 }
 
 impl RingView {
+    pub(super) fn is_low(&self) -> bool {
+        self.depth < self.geometry.lanes as usize + DEPTH_MIN
+    }
+
     pub(super) fn batch(&self) -> usize {
         self.geometry.batch as usize
     }
@@ -48,8 +48,6 @@ impl RingView {
 /// One server.
 pub(super) struct Source {
     pub ring: RingView,
-    /// Whether the ring has too few batches for clients to keep any that they do not need soon.
-    pub is_low: bool,
     /// Batches that its link is to take, or is taking.
     pub order: usize,
     ordered_at: Instant,
@@ -75,6 +73,11 @@ impl Source {
     /// What is left of the order if so many pages come from elsewhere, to the nearest batch.
     pub fn batches_beyond(&self, pages: usize) -> usize {
         self.order.saturating_sub((pages + self.fill / 2) / self.fill)
+    }
+
+    /// On slow round trips, the counters of a dry ring show many batches that are still being given.
+    pub fn has_failed_lately(&self, now: Instant) -> bool {
+        now < self.failed_at + LINGER_MAX
     }
 
     /// One client's share of the pages in the ring.
@@ -120,7 +123,6 @@ impl Sources {
         self.all.resize_with(self.all.len().max(server + 1), || None);
         let source = self.all[server].get_or_insert(Source {
             ring,
-            is_low: false,
             order: 0,
             ordered_at: now,
             has_news: false,
@@ -134,8 +136,6 @@ impl Sources {
         if ring.depth == 0 || source.is_late(now, self.lead) {
             source.order = 0;
         }
-        let is_doubted = now < source.failed_at + DOUBT && ring.depth < ring.clients;
-        source.is_low = ring.depth < ring.geometry.lanes as usize + DEPTH_MIN || is_doubted;
         source.ring = ring;
         let is_first = std::mem::replace(&mut source.tick_at, tick_at) != tick_at;
 
@@ -180,7 +180,7 @@ impl Sources {
     }
 
     pub fn are_low(&self) -> bool {
-        self.iter().all(|source| source.is_low)
+        self.iter().all(|source| source.ring.is_low())
     }
 
     pub fn lead(&self) -> Duration {
@@ -205,7 +205,7 @@ impl Sources {
             let share = (geometry.pages as usize / 100).min(source.free() / 4) / clients.max(1);
             share.min(4 * source.ring.batch())
         };
-        let share = self.iter().filter(|source| !source.is_low).map(of).sum();
+        let share = self.iter().filter(|source| !source.ring.is_low()).map(of).sum();
         // Pages come by the batch, so a small share would be overdrawn many times over.
         if self.iter().any(|source| source.ring.geometry.is_short(share)) { 0 } else { share }
     }
@@ -221,10 +221,10 @@ impl Sources {
         let mut open: Vec<&mut Source> =
             self.all.iter_mut().flatten().filter(|source| !source.is_late(now, lead)).collect();
         open.retain(|source| source.ring.depth > 0);
-        prefer(&mut open, |source| !source.is_low);
-        prefer(&mut open, |source| source.is_low || now >= source.failed_at + RENEWAL);
+        prefer(&mut open, |source| !source.ring.is_low());
+        prefer(&mut open, |source| source.ring.is_low() || now >= source.failed_at + RENEWAL);
         let most = open.iter().map(|source| source.free()).max().unwrap_or(0);
-        open.retain(|source| source.is_low || source.free() * SPARED_BELOW >= most);
+        open.retain(|source| source.ring.is_low() || source.free() * SPARED_BELOW >= most);
         let room = |source: &Source| source.ring.depth.min(MOVES_MAX).saturating_sub(source.order);
         while pages > 0 {
             open.retain(|source| room(source) > 0);
