@@ -102,18 +102,20 @@ impl Client {
         pages: impl IntoIterator<Item = Page>,
         deadline: Duration,
     ) -> Result<()> {
-        let (mut leases, mut stale) = (Vec::new(), Vec::new());
+        let (mut leases, mut stale) = (Vec::new(), None);
         for page in pages {
             let lease = page.lease();
-            if leases.contains(&lease) || self.shared.holds(lease) {
-                leases.extend((!leases.contains(&lease)).then_some(lease));
-                self.shared.send_back(Handle(page.into_raw()));
-            } else if stale.is_empty() {
-                stale.push(lease);
+            if !leases.contains(&lease) {
+                if !self.shared.holds(lease) {
+                    stale.get_or_insert(lease);
+                    continue;
+                }
+                leases.push(lease);
             }
+            self.shared.send_back(Handle(page.into_raw()));
         }
         self.shared.flush(&leases, deadline)?;
-        stale.into_iter().try_for_each(|lease| self.shared.check(lease))
+        stale.map_or(Ok(()), |lease| self.shared.check(lease))
     }
 
     /// Waits until every page that any thread dropped before this call is in the ring.
