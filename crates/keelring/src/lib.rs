@@ -33,9 +33,6 @@ mod worker;
 
 pub use client::Client;
 pub use error::{Busy, Error, Result};
-// Not for users: the benchmark puts these in front of Redis, so that the comparison is fair.
-#[doc(hidden)]
-pub use handoff::{Reserve, Signal};
 pub use keelring_protocol::layout::PAGE_SIZE;
 pub use keelring_protocol::{Policy, Unusable};
 pub use keelring_rdma::Device as RdmaDevice;
@@ -45,3 +42,11 @@ pub use page::{LeaseId, Page};
 pub use pool::{Pool, Transport};
 pub use stats::{ServerStats, Stats};
 pub use warden::Warden;
+
+/// Not for users: the benchmark puts these in front of Redis, so that the comparison is fair.
+#[doc(hidden)]
+pub mod parts {
+    pub use crate::clock::now;
+    pub use crate::handoff::{Reserve, Signal};
+    pub use crate::shared::RESERVE_LEN;
+}

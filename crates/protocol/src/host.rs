@@ -27,8 +27,7 @@ pub trait Host {
     /// The first tick after `after` of a timer with this period. One client's timers tick
     /// together, so that they share their wake-ups; different clients' do not.
     fn next_tick(&self, after: Instant, period: Duration) -> Instant {
-        let into_period = after.0.wrapping_add(self.phase()) % period.as_nanos() as u64;
-        after + (period - Duration::from_nanos(into_period))
+        after.next_tick(period, self.phase())
     }
 
     /// Hears what the protocol does.
@@ -42,6 +41,12 @@ pub struct Instant(pub u64);
 impl Instant {
     /// Later than every time that a clock shows.
     pub const NEVER: Instant = Instant(u64::MAX);
+
+    /// The first tick after this, of a timer that runs `phase` nanoseconds ahead of the clock.
+    pub fn next_tick(self, period: Duration, phase: u64) -> Instant {
+        let into_period = self.0.wrapping_add(phase) % period.as_nanos() as u64;
+        self + (period - Duration::from_nanos(into_period))
+    }
 }
 
 impl Add<Duration> for Instant {

@@ -1,23 +1,22 @@
-//! The workers' side of the peer: a reserve and an outbox for each server, as in the library.
+//! The workers' side of the peer: grabs, returns, and the contents of pages.
 
 use std::cell::Cell;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use keelring::{Busy, Error, PAGE_SIZE, Policy, Pool, Reserve, Result, Signal};
+use keelring::parts::{Reserve, now};
+use keelring::{Busy, Error, PAGE_SIZE, Policy, Pool, Result};
 use keelring_check::PageId;
 use keelring_protocol::Instant;
 use redis::{Connection, FromRedisValue, Pipeline, RedisError, RedisResult};
 
 use super::connect;
-use super::link::{self, Link, now};
+use super::front::{Front, Shelf};
+use super::link::{self, Link};
 use crate::agent::{Allocator, Counters};
 use crate::workload::PoolSpec;
-
-const RESERVE_LEN: usize = 1 << 16;
 
 /// A thread grabs about this many pages from one server before it turns to the next.
 const RUN: usize = 512;
@@ -28,54 +27,6 @@ pub(crate) struct Client {
     thread: JoinHandle<()>,
     /// For pages' contents, so that they do not hold up refills.
     data: Vec<Mutex<Connection>>,
-}
-
-/// What the workers share with the background thread.
-#[derive(Default)]
-pub(super) struct Front {
-    pub(super) shelves: Vec<Shelf>,
-    /// Pages that workers are waiting for, from each server.
-    pub(super) wanted: AtomicUsize,
-    /// Wake the background thread when the reserves fall below this.
-    pub(super) refill_below: AtomicUsize,
-    pub(super) flushes_asked: AtomicU64,
-    pub(super) flushes_done: AtomicU64,
-    pub(super) closing: AtomicBool,
-    pub(super) news: Signal,
-    pub(super) returned: AtomicU64,
-    /// Pages that left the reserves without a worker wanting them.
-    pub(super) shed: AtomicU64,
-    pub(super) round_trips: AtomicU64,
-    cold_grabs: AtomicU64,
-}
-
-impl Front {
-    pub(super) fn reserves(&self) -> usize {
-        self.shelves.iter().map(|shelf| shelf.reserve.len()).sum()
-    }
-}
-
-/// One server's part of that.
-pub(super) struct Shelf {
-    pub(super) reserve: Reserve,
-    /// Until when the lease is certain, in the nanoseconds of [`now`].
-    pub(super) reach: AtomicU64,
-    outbox: Mutex<Outbox>,
-}
-
-#[derive(Default)]
-pub(super) struct Outbox {
-    pub(super) pages: Vec<u32>,
-    /// The oldest of them was returned no earlier than this.
-    pub(super) since: Instant,
-    /// Wake the background thread when there are this many.
-    pub(super) give_at: usize,
-}
-
-impl Shelf {
-    pub(super) fn outbox(&self) -> MutexGuard<'_, Outbox> {
-        self.outbox.lock().expect("nobody panics with an outbox")
-    }
 }
 
 impl Client {
@@ -90,11 +41,7 @@ impl Client {
         for server in 0..pool.servers.len() {
             links.push(Link::join(connect(pool, server)?, server, spec.geometry())?);
             data.push(connect(pool, server)?.into());
-            front.shelves.push(Shelf {
-                reserve: Reserve::new(RESERVE_LEN),
-                reach: 0.into(),
-                outbox: Mutex::default(),
-            });
+            front.shelves.push(Shelf::new());
         }
         let front = Arc::new(front);
         let shared = front.clone();

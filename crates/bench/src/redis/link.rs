@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use keelring::Policy;
 use keelring::admin::Geometry;
+use keelring::parts::now;
 use keelring_protocol::timing::{LEASE, REACH, RENEWAL};
 use keelring_protocol::{Instant, Planner, RingView, Tally};
 use redis::{Connection, Direction, ErrorKind, Pipeline, RedisResult, Value, from_redis_value};
-use rustix::time::{ClockId, clock_gettime};
 
-use super::client::{Front, Shelf};
+use super::front::{Front, Shelf};
 use super::{FREE, HOLDERS, Holder, log};
 use crate::process::{LINK_PRIORITY, promote};
 
@@ -21,21 +21,13 @@ const POLL: Duration = Duration::from_millis(10);
 /// The log is rewritten when it is this many times as long as it need be.
 const LOG_SLACK: usize = 4;
 
-/// The clock that the library's grabs read too.
-#[inline]
-pub(super) fn now() -> Instant {
-    let time = clock_gettime(ClockId::Boottime);
-    Instant(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
-}
-
 /// Serves the workers until they close.
 pub(super) fn serve(front: &Front, mut links: Vec<Link>, policy: Policy) -> RedisResult<()> {
     promote(rustix::thread::gettid(), LINK_PRIORITY);
-    let (mut planner, period) = (Planner::new(policy), RENEWAL.as_nanos() as u64);
-    let phase = fastrand::u64(..period);
+    let (mut planner, phase) = (Planner::new(policy), fastrand::u64(..));
     while !front.closing.load(SeqCst) {
         let began = now();
-        let tick_at = Instant(began.0 + period - (began.0 + phase) % period);
+        let tick_at = began.next_tick(RENEWAL, phase);
         let flush = front.flushes_asked.load(SeqCst);
         let flushing = flush > front.flushes_done.load(SeqCst);
         let mut wake_at = Instant::NEVER;

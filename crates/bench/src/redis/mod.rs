@@ -14,6 +14,7 @@
 //! measures only what is behind them. journal/redis.md has the reasons, and what is left out.
 
 mod client;
+mod front;
 mod link;
 mod log;
 mod warden;

@@ -12,6 +12,7 @@ use keelring_protocol::Instant;
 
 use figures::Figures;
 pub(crate) use registry::{client_of, with_client_of};
+pub use shelf::RESERVE_LEN;
 pub(crate) use shelf::Shelf;
 
 use crate::handoff::{Bell, Bin, ChuteEnd, ChuteTop, Leases, PerThread, Signal, chute};

@@ -11,7 +11,7 @@ use crate::handoff::{Flushes, Reserve};
 use crate::stats::{Activity, Figure};
 
 /// The most pages in one server's reserve.
-const RESERVE_LEN: usize = 1 << 16;
+pub const RESERVE_LEN: usize = 1 << 16;
 
 /// One server's part of what is shared.
 pub(crate) struct Shelf {
