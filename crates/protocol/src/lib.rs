@@ -20,6 +20,7 @@
 //!
 //! | module    | idea |
 //! |-----------|------|
+//! | [`timing`] | the periods on which the promises rest |
 //! | [`layout`] | what a server's memory holds, and how each word is packed |
 //! | `flow`    | how fast a ring's batches are taken |
 //! | `remote`  | one session with a formatted server |

@@ -39,13 +39,19 @@ impl Server {
     pub async fn open(&self) -> Result<Remote, Fault> {
         let session = self.fabric.connect().await?;
         let (header, seal) = read_header(&*session).await?;
-        Header::check_seal(header.epoch, seal)?;
-        if (&header.pool, header.server) != (&self.pool, self.index) {
-            return Err(Unusable::Foreign { pool: header.pool, server: header.server }.into());
-        }
+        self.recognise(&header, seal)?;
         let remote = Remote::new(session, self.host.clone(), &header)?;
         remote.look().await?;
         Ok(remote)
+    }
+
+    /// Refuses a region that is not sealed, or that is not this member of this pool.
+    pub(crate) fn recognise(&self, header: &Header, seal: u64) -> Result<(), Unusable> {
+        Header::check_seal(header.epoch, seal)?;
+        if (&header.pool, header.server) != (&self.pool, self.index) {
+            return Err(Unusable::Foreign { pool: header.pool.clone(), server: header.server });
+        }
+        Ok(())
     }
 }
 
@@ -242,7 +248,8 @@ impl Remote {
     }
 }
 
-/// A CAS that lets go of a claim. Its `from` has a mark in it, so it is harmless to repeat.
+/// A CAS that lets go of a claim, closes a hole or makes a repair. Its `from` names one lap or one
+/// tenure, so it is harmless to repeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Swap {
     pub step: &'static str,

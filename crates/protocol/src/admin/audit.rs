@@ -196,9 +196,9 @@ impl Count<'_> {
         Ok(())
     }
 
-    fn add(&mut self, place: Holder, ids: &[u32]) {
-        (self.whereabouts)(place, ids);
-        *match place {
+    fn add(&mut self, holder: Holder, ids: &[u32]) {
+        (self.whereabouts)(holder, ids);
+        *match holder {
             Holder::Ring => &mut self.audit.free,
             Holder::Moving => &mut self.audit.moving,
             Holder::Seat(_) => &mut self.audit.held,

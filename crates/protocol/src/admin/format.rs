@@ -81,10 +81,7 @@ async fn occupancy(server: &Server, new: &Remote) -> Result<Option<(usize, Geome
     if seal == 0 {
         return Ok(Some((0, header.geometry)));
     }
-    Header::check_seal(header.epoch, seal)?;
-    if (&header.pool, header.server) != (&server.pool, server.index) {
-        return Err(Unusable::Foreign { pool: header.pool, server: header.server }.into());
-    }
+    server.recognise(&header, seal)?;
     let old = Remote::new(new.session.clone(), server.host.clone(), &header)?;
     let roots = old.read_roots("format").await?;
     let in_use = |root: &&Root| !matches!(root.state, SeatState::Vacant | SeatState::Resting);

@@ -2,12 +2,12 @@
 
 mod audit;
 mod format;
-mod probe;
 mod repair;
+mod speed;
 mod survey;
 
 pub use audit::{Audit, Holder, Whereabouts, audit};
 pub use format::{Format, check_format, format};
-pub use probe::{Speed, measure};
 pub use repair::repair;
+pub use speed::{Speed, measure};
 pub use survey::{SeatSurvey, Survey, survey};

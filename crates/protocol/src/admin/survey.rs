@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use crate::layout::{Geometry, Mark, Nameplate, SeatState, Slot, SlotState};
+use crate::layout::{Geometry, Mark, Nameplate, SeatState, Slot};
 use crate::{Fault, Remote};
 
 /// How a server stands.
@@ -14,18 +14,12 @@ pub struct Survey {
     pub free: u64,
     /// Pages that seats hold, reserves and outboxes included.
     pub held: u64,
-    /// Slots in all lanes.
-    pub slots: u32,
-    /// Slots with a batch.
-    pub slots_full: u32,
     /// Slots that a closed tenure left marked.
     pub slots_set_aside: u32,
     /// Ledger segments.
     pub segments: u32,
     /// Those that a seat owns.
     pub segments_used: u32,
-    /// Those that a resting seat owns.
-    pub segments_set_aside: u32,
     /// The seats that are not vacant.
     pub seats: Vec<SeatSurvey>,
 }
@@ -75,7 +69,6 @@ pub async fn survey(remote: &Remote) -> Result<Survey, Fault> {
 
     let root = |mark: &Mark| roots.get(usize::from(mark.seat));
     let closed = |mark: &Mark| root(mark).is_some_and(|root| root.has_closed(mark.tenure));
-    let resting = |mark: &Mark| root(mark).is_some_and(|root| root.state == SeatState::Resting);
     let slots = slots.into_iter().map(Slot::from_word);
     let owners = owners.into_iter().filter_map(Mark::from_owner);
     let held = seats.iter().map(|seat| seat.held).sum();
@@ -83,12 +76,9 @@ pub async fn survey(remote: &Remote) -> Result<Survey, Fault> {
         geometry,
         free: u64::from(geometry.pages).saturating_sub(held),
         held,
-        slots: layout.slots(),
-        slots_full: slots.clone().filter(|slot| slot.state == SlotState::Full).count() as u32,
         slots_set_aside: slots.filter_map(Slot::mark).filter(closed).count() as u32,
         segments: layout.segments,
-        segments_used: owners.clone().count() as u32,
-        segments_set_aside: owners.filter(resting).count() as u32,
+        segments_used: owners.count() as u32,
         seats,
     })
 }
