@@ -83,7 +83,7 @@ pub struct Report {
     pub marks: Vec<Mark>,
     /// The time of every grab call.
     pub grab_ns_distribution: Distribution,
-    /// The workload, with every default filled in.
+    /// The workload. A key whose default is the library's, or depends on other keys, is left unset.
     pub workload: Workload,
     /// What was judged, in measured seconds.
     #[serde(skip)]

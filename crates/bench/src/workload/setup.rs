@@ -36,7 +36,8 @@ pub struct PoolSpec {
     pub atomics_per_s: Option<u64>,
     /// Whether the servers stop late writes.
     pub keep_alive: bool,
-    /// Whether the servers run in real time, as NICs do. By default, from 1,000 clients.
+    /// Whether the servers run in real time, as NICs do. By default they do in a
+    /// [`run`](crate::run()) of 1,000 clients or more.
     pub real_time: Option<bool>,
     /// How many wardens watch the pool.
     pub wardens: u32,
