@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Error, Result, ensure};
 use keelring::admin::Geometry;
-use keelring::{Options, Policy, RdmaDevice, Transport};
+use keelring::{Options, Policy, Pool, RdmaDevice, Transport};
 use serde::{Deserialize, Serialize};
 
 use super::within;
@@ -97,7 +97,7 @@ impl PoolSpec {
     }
 
     pub(super) fn validate(&self) -> Result<()> {
-        within("pool.servers", self.servers as f64, 1.0, 255.0)?;
+        within("pool.servers", self.servers as f64, 1.0, Pool::SERVERS_MAX as f64)?;
         within("pool.pages_per_server", self.pages_per_server, 1.0, u32::MAX.into())?;
         within("pool.held_share", self.held_share, 0.0, 1.0)?;
         within("pool.wardens", self.wardens, 0.0, 64.0)?;
