@@ -56,7 +56,7 @@ fn only_a_fence_keeps_a_write_behind_a_read() {
         let rig = RdmaRig::start(false);
         let session = connect(&rig).await;
         let clean = overtaken(&*session, 4096, false).await;
-        let _lossy = Damage::at("node0", "delay 200us loss 10%");
+        let _lossy = Damage::at("memnode0", "delay 200us loss 10%");
         let unfenced = overtaken(&*session, 4096, false).await;
         let fenced = overtaken(&*session, 4096, true).await;
         println!("overtaken: {clean} without loss, {unfenced} unfenced, {fenced} fenced");
@@ -70,7 +70,7 @@ fn an_atomic_runs_once_however_often_it_is_sent() {
     run(async {
         let rig = RdmaRig::start(false);
         let session = connect(&rig).await;
-        let _lossy = Damage::at("node0", "delay 200us loss 2%");
+        let _lossy = Damage::at("memnode0", "delay 200us loss 2%");
         let _echoing = Damage::at("client0", "delay 200us duplicate 5%");
         let mut batch = Batch::new();
         let tickets: Vec<_> = (0..2000).map(|_| batch.faa(0, 1)).collect();
@@ -88,7 +88,7 @@ fn an_atomic_behind_a_write_is_answered_truly_or_not_at_all() {
         for _ in 0..3 {
             let session = connect(&rig).await;
             let first = load(&*session, Control, 0).await.unwrap();
-            let _lossy = Damage::at("node0", "delay 200us loss 25%");
+            let _lossy = Damage::at("memnode0", "delay 200us loss 25%");
             for count in first..first + 100 {
                 let mut batch = store(8, count);
                 let ticket = batch.faa(0, 1);
@@ -108,7 +108,7 @@ fn an_atomic_behind_a_write_is_answered_truly_or_not_at_all() {
 #[test]
 fn a_cut_link_is_in_doubt_within_the_silence() {
     run(async {
-        for (end, ran) in [("client0", 0), ("node0", 1)] {
+        for (end, ran) in [("client0", 0), ("memnode0", 1)] {
             let rig = RdmaRig::start(true);
             let fabric = rig.fabric(KEY);
             let session = fabric.connect().await.unwrap();
@@ -129,7 +129,7 @@ fn a_short_cut_only_delays() {
     run(async {
         let rig = RdmaRig::start(true);
         let session = connect(&rig).await;
-        let cut = Damage::at("node0", "loss 100%");
+        let cut = Damage::at("memnode0", "loss 100%");
         let added = session.post(Control, batch_of(|batch| batch.faa(0, 1)));
         tokio::time::sleep(SILENCE_MAX / 3).await;
         drop(cut);
