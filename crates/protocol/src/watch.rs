@@ -183,7 +183,7 @@ impl Watcher {
         let near = || (0..neighbours).filter_map(|i| self.seats[((next + i) % count) as usize]);
         self.calm = near().any(|s| s.is_running())
             && !near().any(|s| s.is_overdue())
-            && (self.calm || !sightings().any(|s| s.is_overdue()));
+            && (self.calm || wide && !sightings().any(|s| s.is_overdue()));
         Ok(seen)
     }
 
