@@ -33,7 +33,7 @@ pub const QUARANTINE: Duration = ms(30_000);
 pub const BROKEN_COMMITS_FREE: usize = 4;
 
 /// The longest that a returned page may wait for its batch to fill.
-pub const LINGER_MAX: Duration = ms(400);
+pub const LINGER_MAX: Duration = ms(460);
 
 /// How long the finding that a server has no free page may be passed on to workers.
 pub const EMPTY_AGE_MAX: Duration = ms(300);

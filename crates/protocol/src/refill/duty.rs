@@ -11,6 +11,8 @@ pub(super) struct Duty {
     pub is_due: bool,
     /// or would be before the next round.
     pub is_due_soon: bool,
+    /// When its oldest page, or else one that is returned now, has lingered enough.
+    pub due_at: Instant,
     /// The most pages to give at once.
     pub most: usize,
     /// It is due when it has this many pages,
@@ -30,7 +32,7 @@ impl Duty {
             (false, true) => linger.min(RENEWAL),
             (false, false) => linger,
         };
-        let mut due_at = tally.outbox_since + linger;
+        let mut due_at = if outbox > 0 { tally.outbox_since } else { now } + linger;
         if is_low && tally.wanted > 0 {
             // A waiting worker may be waiting for these very pages.
             due_at = due_at.min(source.traded_at + turn(ring.clients));
@@ -40,6 +42,7 @@ impl Duty {
         let give_at = give_at.clamp(2 * batch, MOVES_MAX / 2 * batch);
         let duty = Duty {
             is_due: outbox >= give_at || outbox > 0 && overdue,
+            due_at,
             is_due_soon: now + RENEWAL >= due_at,
             most: MOVES_MAX * batch,
             give_at: if linger < RENEWAL && outbox == 0 { 1 } else { give_at },

@@ -40,11 +40,6 @@ const RECHECK: Duration = Duration::from_millis(1);
 /// Reserves may hold this many times the client's share of the rings.
 const SHARES_MAX: usize = 3;
 
-/// The batches that are dealt to one server before the next gets any, in a round and between rounds. In
-/// a round every link makes a round trip anyway.
-const ROUND_HAND: usize = 2;
-const TOP_UP_HAND: usize = 8;
-
 /// How things stand with the workers. All is about one server, unless it says otherwise.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tally {
@@ -163,7 +158,6 @@ impl Planner {
         plan.takes = (takes.max(sought.saturating_sub(plan.reuse).div_ceil(batch)))
             .min(MOVES_MAX)
             .min((tally.room - plan.reuse) / batch);
-        self.sources.amend_order(server, plan.takes);
 
         let outbox = tally.outbox - plan.reuse;
         let rides_along = plan.takes > 0 && ring.depth > 0 && !ring.geometry.is_short(outbox);
@@ -172,6 +166,8 @@ impl Planner {
         if duty.is_due || is_worth_it && (waited_for == 0 || ring.is_low()) {
             plan.give = outbox.min(duty.most);
         }
+        let give_by = if plan.give > 0 { now + self.policy.linger } else { duty.due_at };
+        self.sources.planned(server, plan.takes, give_by);
         // Another thread may take the pages that a waiting worker has yet to wake up for. If it is
         // slow to wake, the cores are full, so we look less and less often.
         if tally.wanted > 0 && plan.takes == 0 {
@@ -238,13 +234,8 @@ impl Planner {
         let is_idle = now > self.demand.grabbed_at + RENEWAL / 2 && tally.wanted == 0;
         let goal = if is_idle { goal.min(self.sources.idle_share()) } else { goal };
         let missing = goal.saturating_sub(tally.reserves + self.sources.expected(now));
-        if begins_round {
-            return self.sources.deal(now, missing, ROUND_HAND);
-        }
-        if (tally.reserves < levels.floor || trades_anyway) && missing > goal / 4 {
-            return self.sources.deal(now, missing, TOP_UP_HAND);
-        }
-        0
+        let tops_up = (tally.reserves < levels.floor || trades_anyway) && missing > goal / 4;
+        if begins_round || tops_up { self.sources.deal(now, missing) } else { 0 }
     }
 
     /// Plans to give back what workers will not use soon.

@@ -15,6 +15,10 @@ const SPARED_BELOW: usize = 16;
 /// The least time for which a return lingers while every ring is low.
 const HASTE_MIN: Duration = Duration::from_millis(20);
 
+/// A trade costs a round trip, however much it moves. So a server whose link trades anyway gets
+/// orders until it is this many batches ahead of its due.
+const FAVOUR: f64 = 6.0;
+
 /// An order that is this much older than usual is dealt out again.
 const LATE: Duration = Duration::from_millis(20);
 
@@ -59,6 +63,8 @@ pub(super) struct Source {
     credit: f64,
     /// The tick that ends the last round that its link has seen.
     tick_at: Instant,
+    /// When its outbox must be given.
+    pub give_by: Instant,
     /// When a take last got nothing.
     failed_at: Instant,
     pub traded_at: Instant,
@@ -95,6 +101,12 @@ impl Source {
         (self.free() + 2 * self.ring.clients * self.fill) as f64
     }
 
+    /// Its claim to the next batch.
+    fn rank(&self, now: Instant) -> f64 {
+        let trades_anyway = self.order > 0 || self.give_by <= now + RENEWAL;
+        self.credit + if trades_anyway { FAVOUR } else { 0.0 }
+    }
+
     /// Whether it is behind with an order, or has missed a renewal.
     fn is_late(&self, now: Instant, lead: Duration) -> bool {
         self.order > 0 && now > self.ordered_at + LATE + 2 * lead
@@ -129,6 +141,7 @@ impl Sources {
             fill: ring.batch(),
             credit: 0.0,
             tick_at: Instant(0),
+            give_by: Instant::NEVER,
             failed_at: Instant(0),
             traded_at: Instant(0),
             restocked_at: now,
@@ -215,8 +228,8 @@ impl Sources {
         self.iter().filter(|at| !at.is_late(now, self.lead)).map(Source::ordered_pages).sum()
     }
 
-    /// Orders `pages`, a `hand` of batches at a time, and says how many no server could supply.
-    pub fn deal(&mut self, now: Instant, mut pages: usize, hand: usize) -> usize {
+    /// Orders `pages`, and says how many no server could supply.
+    pub fn deal(&mut self, now: Instant, mut pages: usize) -> usize {
         let lead = self.lead;
         let mut open: Vec<&mut Source> =
             self.all.iter_mut().flatten().filter(|source| !source.is_late(now, lead)).collect();
@@ -229,24 +242,26 @@ impl Sources {
         while pages > 0 {
             open.retain(|source| room(source) > 0);
             let total: f64 = open.iter().map(|source| source.weight()).sum();
-            let Some(next) = open.iter_mut().max_by(|a, b| a.credit.total_cmp(&b.credit)) else {
+            let Some(next) = open.iter_mut().max_by(|a, b| a.rank(now).total_cmp(&b.rank(now)))
+            else {
                 break;
             };
-            let batches = pages.div_ceil(next.fill).min(hand).min(room(next));
             if next.order == 0 {
                 next.ordered_at = now;
             }
-            (next.order, next.has_news) = (next.order + batches, true);
-            next.credit -= batches as f64;
-            pages = pages.saturating_sub(batches * next.fill);
-            open.iter_mut().for_each(|at| at.credit += batches as f64 * at.weight() / total);
+            (next.order, next.has_news) = (next.order + 1, true);
+            next.credit -= 1.0;
+            pages = pages.saturating_sub(next.fill);
+            open.iter_mut().for_each(|at| at.credit += at.weight() / total);
         }
         pages
     }
 
-    /// Cuts a server's order down to what its link will take.
-    pub fn amend_order(&mut self, server: usize, most: usize) {
-        self.all[server].iter_mut().for_each(|source| source.order = source.order.min(most));
+    /// Hears a link's plan: the batches that it takes now, and when it must give next.
+    pub fn planned(&mut self, server: usize, takes: usize, give_by: Instant) {
+        if let Some(source) = &mut self.all[server] {
+            (source.order, source.give_by) = (source.order.min(takes), give_by);
+        }
     }
 
     /// Whether other links have orders of which they have not been told.
