@@ -74,6 +74,7 @@ pub fn run(
     }
     await_agents(&mut fleet, "stopping", progress)?;
     director.end_blindness(&mut fleet);
+    reaffirm(&mut fleet, progress)?;
 
     // The clients keep their pages and their seats, so the drain must also get idle reserves.
     let drainer = fleet.spawn(Role::Drain)?;
@@ -95,6 +96,12 @@ pub fn run(
         seats_emptied_measured: emptied.len() as u64,
         ..Report::new(workload, std::mem::take(&mut fleet.record), server_cpu_s)
     })
+}
+
+/// Has every client enter its pages in the table again. All must have stopped grabbing.
+pub(crate) fn reaffirm(fleet: &mut Fleet, progress: Watcher<'_>) -> Result<()> {
+    fleet.tell(Order::Reaffirm);
+    await_agents(fleet, "counting", progress)
 }
 
 /// Has each idle client drop so many pages, one at a time, while only the drainer asks for any.

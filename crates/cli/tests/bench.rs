@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
 
+use keelring::Client;
 use keelring::admin::{self, Format};
 use keelring_bench::{Cluster, Process, Workload};
 use rustix::process::{Pid, Signal, kill_process};
@@ -128,6 +129,45 @@ fn scheduled_faults_strike_and_are_counted() {
     let faults =
         json!({ "client_kill_aimed": 1, "warden_pause": 1, "server_kill": 1, "server_cut": 1 });
     assert_eq!(report["faults"], faults);
+}
+
+/// Half the clients are cut off until after the load, so they end it evicted and untold, with pages
+/// that others have by then.
+const EVICTIONS: &str = "small.toml --seconds 8 --set pool.servers=1 \
+    --set pool.pages_per_server=100000 --set clients.count=20 --set load.pages_per_s=13000 \
+    --set pool.held_share=0.95 --set load.short_lived_share=0 \
+    --set fault=[{kind='cut',at_s=0.1,for_s=11,count=10}]";
+
+#[test]
+fn clients_that_end_the_load_evicted_and_untold_do_not_spoil_the_count() {
+    let (report, is_clean) = Desk::new("").report(EVICTIONS);
+    assert!(is_clean, "{}", report["findings"]);
+    assert_checked(&report, "double_hold corrupt lost evicted");
+}
+
+/// To the benchmark, a page that a stranger keeps is lost. Some of these were an evicted client's.
+#[test]
+fn every_page_that_is_lost_among_evictions_is_counted() {
+    let desk = Desk::new("");
+    let mut bench = desk.bench(EVICTIONS);
+    bench.arg("--json").stdout(Stdio::piped());
+    let mut bench = Process::spawn(bench).unwrap();
+    let pid = Pid::from_child(bench.child());
+    // The pool has been formatted once there are agents, and only the memory node names its file.
+    let children = eventually(|| Some(children_of(pid)).filter(|children| children.len() > 20));
+    let arguments = |child: &PathBuf| fs::read_to_string(child.join("cmdline")).unwrap_or_default();
+    let arguments: String = children.iter().map(arguments).collect();
+    let pool_file = arguments.split('\0').find(|argument| argument.ends_with("pool.toml"));
+
+    let (stranger, mut kept) = (Client::open(pool_file.unwrap()).unwrap(), Vec::new());
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(9) {
+        kept.extend(stranger.grab());
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    let report: Value = serde_json::from_reader(bench.child().stdout.as_mut().unwrap()).unwrap();
+    assert!(!kept.is_empty() && !bench.child().wait().unwrap().success());
+    assert_eq!(report["violations"]["lost"], kept.len());
 }
 
 #[test]

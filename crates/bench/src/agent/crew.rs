@@ -6,7 +6,7 @@ use std::thread;
 use anyhow::{Context, Result};
 
 use super::worker::Worker;
-use super::{Allocator, Site};
+use super::{Allocator, Order, Site};
 
 /// Thirty thousand threads must fit in memory, and a worker calls nothing deep.
 const STACK_BYTES: usize = 256 << 10;
@@ -49,7 +49,16 @@ pub(super) fn work<A: Allocator>(site: Site<'_, A>, number: u32) -> Result<()> {
     });
     workers.iter_mut().for_each(Worker::settle);
     site.recorder.flush();
-    agent.idle(|| _ = workers.iter_mut().any(Worker::return_one))?;
+    agent.idle(|order| {
+        if let Order::Reaffirm = order {
+            let mut tried = Vec::new();
+            workers.iter_mut().try_for_each(|worker| worker.reaffirm(&mut tried))?;
+            site.recorder.flush();
+        } else {
+            workers.iter_mut().any(Worker::return_one);
+        }
+        Ok(())
+    })?;
     workers.iter_mut().for_each(Worker::return_all);
     Ok(())
 }

@@ -72,6 +72,8 @@ pub(crate) struct Assignment {
 pub(crate) enum Order {
     /// Run the workload, whose measured seconds begin at this time.
     Start(f64),
+    /// Make the table true to what is held. No worker may grab until all agents have done this.
+    Reaffirm,
     /// Drop one page, and stay idle.
     ReturnOne,
     /// Give everything back and exit.
@@ -223,7 +225,7 @@ fn watch(agent: &Agent, counters: &(dyn Fn() -> Counters + Sync)) -> Result<()> 
     agent.await_start()?;
     recorder.tick_until(agent.end());
     recorder.add(&mut Notes::default());
-    agent.idle(|| {})?;
+    agent.idle(|_| Ok(()))?;
     agent.send(&Message::Done);
     Ok(())
 }
@@ -247,11 +249,11 @@ impl Agent {
     }
 
     /// Reports that the work is over, and obeys until it is told to close.
-    fn idle(&self, mut return_one: impl FnMut()) -> Result<()> {
+    fn idle(&self, mut obey: impl FnMut(Order) -> Result<()>) -> Result<()> {
         loop {
             self.send(&Message::Done);
             match receive()? {
-                Order::ReturnOne => return_one(),
+                order @ (Order::Reaffirm | Order::ReturnOne) => obey(order)?,
                 Order::Close => return Ok(()),
                 Order::Start(_) => bail!("told to start twice"),
             }

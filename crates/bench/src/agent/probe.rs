@@ -51,7 +51,7 @@ pub(super) fn probe<A: Allocator>(site: Site<'_, A>) -> Result<()> {
         site.recorder.add(&mut notes);
     }
     site.recorder.tick_until(agent.end() + 0.01);
-    agent.idle(|| {})
+    agent.idle(|_| Ok(()))
 }
 
 /// Takes every page that is or becomes free, until it is told to close.
@@ -63,7 +63,10 @@ pub(super) fn drain<A: Allocator>(site: Site<'_, A>) -> Result<()> {
             |pages: &mut Vec<A::Page>, _, _: &mut Notes| pages.drain(..).for_each(std::mem::forget);
         let is_open = &is_open;
         scope.spawn(move || hunger(site, || is_open.load(Ordering::Relaxed), forget));
-        let result = site.agent.idle(|| site.recorder.flush());
+        let result = site.agent.idle(|_| {
+            site.recorder.flush();
+            Ok(())
+        });
         is_open.store(false, Ordering::Relaxed);
         result
     })

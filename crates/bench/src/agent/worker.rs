@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use keelring_check::{Seen, Span, terms};
+use keelring::Error;
+use keelring_check::{Lease, Seen, Span, terms};
 
 use super::contents::Contents;
 use super::custody::Custody;
@@ -28,7 +29,8 @@ const STALL_S: f64 = 0.4;
 const YOUNG_RUNS: usize = 2;
 /// How long a call may take that is not measured.
 const PATIENCE: Duration = Duration::from_secs(1);
-const FILL_STUCK_S: f64 = 30.0;
+/// How long a call that must succeed is tried again.
+const STUCK_S: f64 = 30.0;
 
 pub(super) struct Worker<'a, A: Allocator> {
     site: Site<'a, A>,
@@ -92,7 +94,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
                     self.keep(call.from);
                 }
                 Err(error) => {
-                    let is_stuck = self.clock.now() - progressed > FILL_STUCK_S;
+                    let is_stuck = self.clock.now() - progressed > STUCK_S;
                     ensure!(!is_stuck, "cannot fill up to pool.held_share: {error}");
                     std::thread::sleep(Duration::from_millis(20));
                 }
@@ -141,13 +143,35 @@ impl<'a, A: Allocator> Worker<'a, A> {
         self.site.recorder.add(&mut self.notes);
     }
 
-    /// Leaves the table and the record true to what this thread still holds.
+    /// Leaves the record true to what this thread still holds.
     pub(super) fn settle(&mut self) {
         let _ = self.site.call(&mut self.notes, |allocator| allocator.flush(PATIENCE));
         self.forget_lost();
         self.contents.verify(&self.held, &mut self.notes);
+        self.site.recorder.add(&mut self.notes);
+    }
+
+    /// Leaves the table true to what this thread still holds. `tried` has the leases that its
+    /// siblings have just tried.
+    ///
+    /// An evicted client may not know it yet. If it claimed its pages again, it would take the next
+    /// holders' entries, and could hide a page that was lost or lose one that was not. But all grabs
+    /// are over, so if a lease works now, no other worker has its pages, whatever happens later.
+    pub(super) fn reaffirm(&mut self, tried: &mut Vec<Lease>) -> Result<()> {
+        // No pages are counted in a partial table, and its servers may still be down.
+        if !self.site.agent.assignment.partial_table {
+            for page in &self.held {
+                let lease = self.site.registry.lease::<A>(page);
+                if !tried.contains(&lease) {
+                    try_lease(self.site, page, &mut self.notes)?;
+                    tried.push(lease);
+                }
+            }
+        }
+        self.forget_lost();
         self.custody.reaffirm::<A>(&self.held, &mut self.notes);
         self.site.recorder.add(&mut self.notes);
+        Ok(())
     }
 
     /// Drops one page, if this thread has one.
@@ -319,6 +343,22 @@ impl<'a, A: Allocator> Worker<'a, A> {
     fn note_stall(&mut self, from: f64, to: f64) {
         if to - from > STALL_S {
             self.notes.stall = Some(Span::new(from, to));
+        }
+    }
+}
+
+/// Reads a page until that succeeds, or until the client is told that its lease is lost.
+fn try_lease<A: Allocator>(site: Site<'_, A>, page: &A::Page, notes: &mut Notes) -> Result<()> {
+    let (clock, lease) = (site.agent.clock(), site.registry.lease::<A>(page));
+    let began = clock.now();
+    loop {
+        match site.call(notes, |allocator| allocator.read(page, &mut [0])) {
+            Ok(_) | Err(Error::LeaseLost { .. }) => return Ok(()),
+            Err(error) => {
+                let is_stuck = clock.now() - began > STUCK_S;
+                ensure!(!is_stuck, "cannot tell whether {lease:?} outlived the load: {error}");
+                std::thread::sleep(Duration::from_millis(20));
+            }
         }
     }
 }

@@ -109,6 +109,7 @@ pub fn share(job: Job<'_>, share: Share, progress: &mut dyn FnMut(Progress)) -> 
         }
     }
     director.end_blindness(&mut fleet);
+    run::reaffirm(&mut fleet, progress)?;
     end(fleet, writer, &lookout, progress)
 }
 
