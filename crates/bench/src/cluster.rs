@@ -11,6 +11,7 @@ use keelring::admin::{self, Format};
 
 use crate::process::{Process, Scratch};
 use crate::redis;
+use crate::server_cpu::ServerCpu;
 use crate::workload::PoolSpec;
 
 /// Room beyond the allocator's metadata, for the pages that get written.
@@ -27,7 +28,7 @@ pub struct Cluster {
     spec: PoolSpec,
     seed: u64,
     pool: Pool,
-    killed_cpu_s: f64,
+    pub(crate) cpu: ServerCpu,
 }
 
 impl Cluster {
@@ -49,7 +50,7 @@ impl Cluster {
             spec: spec.clone(),
             seed,
             pool,
-            killed_cpu_s: 0.0,
+            cpu: ServerCpu::default(),
         };
         cluster.pool.save(cluster.pool_file())?;
         for server in 0..spec.servers {
@@ -97,16 +98,20 @@ impl Cluster {
 
     /// Kills a server's process and waits until it is gone. Its region stays.
     pub fn kill(&mut self, server: usize) {
-        self.killed_cpu_s += self.nodes[server].take().map_or(0.0, |node| node.cpu_s());
+        if let Some(mut node) = self.nodes[server].take() {
+            self.cpu.remove(node.child().id());
+        }
     }
 
     /// Starts a server's process, killing any earlier one, and waits until it listens.
     pub fn restart(&mut self, server: usize) -> Result<()> {
         self.kill(server);
-        self.nodes[server] = Some(match self.spec.redis {
+        let mut node = match self.spec.redis {
             true => redis::start(&self.pool, server, self.scratch.path(), self.is_real_time())?,
             false => self.start_node(server)?,
-        });
+        };
+        self.cpu.add(node.child().id());
+        self.nodes[server] = Some(node);
         Ok(())
     }
 
@@ -154,11 +159,6 @@ impl Cluster {
             Some(status) => bail!("a warden ended ({status})"),
             None => Ok(()),
         }
-    }
-
-    /// The processor time that all memory nodes have used, in seconds.
-    pub fn cpu_s(&self) -> f64 {
-        self.killed_cpu_s + self.nodes.iter().flatten().map(Process::cpu_s).sum::<f64>()
     }
 
     fn command(&self, name: &str) -> Command {

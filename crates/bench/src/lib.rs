@@ -22,6 +22,7 @@ mod recovery;
 mod redis;
 mod report;
 mod run;
+mod server_cpu;
 mod summary;
 mod table;
 pub mod workload;

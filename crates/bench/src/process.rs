@@ -106,11 +106,6 @@ impl Process {
         self.0.try_wait().ok().flatten()
     }
 
-    /// The processor time that it has used, in seconds.
-    pub fn cpu_s(&self) -> f64 {
-        cpu_s(format!("/proc/{}/stat", self.0.id()))
-    }
-
     fn signal(&mut self, signal: Signal) {
         // Once the child has been reaped, its id may be somebody else's.
         if self.exited().is_none() {
@@ -127,7 +122,7 @@ impl Drop for Process {
 }
 
 /// How far the memory nodes, and the library's background threads, go ahead of the workers.
-const SERVER_PRIORITY: i32 = 20;
+pub(crate) const SERVER_PRIORITY: i32 = 20;
 pub(crate) const LINK_PRIORITY: i32 = 5;
 
 /// Raises a thread's priority, if we may.
@@ -153,9 +148,9 @@ fn on_lasting_thread(command: Command) -> io::Result<Child> {
     child.recv().map_err(io::Error::other)?
 }
 
-/// User and system time from a `stat` file of /proc, or zero if it is gone.
-fn cpu_s(stat: impl AsRef<Path>) -> f64 {
-    let stat = std::fs::read_to_string(stat).unwrap_or_default();
+/// A process's user and system time, or zero if it is gone.
+pub(crate) fn cpu_s(process: u32) -> f64 {
+    let stat = std::fs::read_to_string(format!("/proc/{process}/stat")).unwrap_or_default();
     let after_name = stat.rsplit(')').next().unwrap_or_default();
     let ticks: u64 =
         after_name.split_whitespace().skip(11).take(2).flat_map(str::parse::<u64>).sum();

@@ -47,7 +47,7 @@ pub struct Report {
     pub round_trips_per_s: f64,
     /// Pages that were written whole and read back.
     pub bulk_pages_per_s: f64,
-    /// Cores used by the memory nodes, if they were ours.
+    /// Cores used by the memory nodes, if they were ours and could be read in time.
     pub cores_servers: Option<f64>,
     /// Cores used by the library's background threads.
     pub cores_background: f64,
@@ -130,7 +130,7 @@ pub struct Second {
 
 impl Report {
     /// Measures and judges a record whose measured seconds begin at zero.
-    pub(crate) fn new(workload: &Workload, mut record: Record, server_cpu_s: Option<f64>) -> Self {
+    pub(crate) fn new(workload: &Workload, mut record: Record, cores_servers: Option<f64>) -> Self {
         record.history.late_writes = !workload.pool.keep_alive;
         record.ticks.sort_by_key(|tick| (tick.client, tick.second));
         let (ticks, seconds) = (&record.ticks, f64::from(workload.seconds));
@@ -181,9 +181,9 @@ impl Report {
             atomics_per_page: used.atomics as f64 / all.pages.max(1) as f64,
             round_trips_per_s: used.round_trips as f64 / seconds,
             bulk_pages_per_s: all.bulk_pages as f64 / seconds,
-            cores_servers: server_cpu_s.map(|cpu_s| cpu_s / seconds),
+            cores_servers,
             cores_background: used.background_cpu_us as f64 / 1e6 / seconds,
-            cores_total: (used.cpu_us as f64 / 1e6 + server_cpu_s.unwrap_or(0.0)) / seconds,
+            cores_total: used.cpu_us as f64 / 1e6 / seconds + cores_servers.unwrap_or(0.0),
             client_rss_bytes_max: largest.map_or(0, |tick| tick.rss_bytes),
             client_rss_held_pages: largest.map_or(0, |tick| tick.held),
             reserve_share_max: worst(|second| second.reserve_share),

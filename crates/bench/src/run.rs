@@ -57,20 +57,17 @@ pub fn run(
     let threads = f64::from(workload.clients.count * workload.clients.threads);
     let start = fleet.clock.now() + 0.1 + threads * 30e-6 + workload.warm_up_s;
     let end = start + f64::from(workload.seconds);
+    let cores_servers = cluster.cpu.measure(fleet.clock, Span::new(start, end));
     fleet.tell(Order::Start(start));
     let mut director = Director::new(workload, start)?;
     let mut timer =
         (!workload.pool.redis).then(|| RecoveryTimer::start(cluster.pool(), fleet.clock));
-    let (mut cpu_at_start, mut cpu_at_end) = (None, None);
-    while cpu_at_end.is_none() || !director.is_done(fleet.clock.now()) {
+    while fleet.clock.now() < end || !director.is_done(fleet.clock.now()) {
         fleet.poll()?;
         director.act(&mut fleet, Some(&mut cluster))?;
         timer.iter_mut().for_each(|timer| timer.follow(&fleet.record.history.faults));
         cluster.check()?;
-        let now = fleet.clock.now();
-        cpu_at_start = cpu_at_start.or_else(|| (now >= start).then(|| cluster.cpu_s()));
-        cpu_at_end = cpu_at_end.or_else(|| (now >= end).then(|| cluster.cpu_s()));
-        progress(load_progress(workload, now - start));
+        progress(load_progress(workload, fleet.clock.now() - start));
     }
     await_agents(&mut fleet, "stopping", progress)?;
     director.end_blindness(&mut fleet);
@@ -88,13 +85,13 @@ pub fn run(
     }
     cluster.check()?;
 
-    let server_cpu_s = cpu_at_end.zip(cpu_at_start).map(|(end, start)| end - start);
+    let cores_servers = cores_servers.join().expect("measuring does not panic");
     fleet.record.shift(-start);
     let emptied = timer.map(RecoveryTimer::finish).unwrap_or_default();
     Ok(Report {
         seats_emptied_s_max: emptied.iter().copied().reduce(f64::max),
         seats_emptied_measured: emptied.len() as u64,
-        ..Report::new(workload, std::mem::take(&mut fleet.record), server_cpu_s)
+        ..Report::new(workload, std::mem::take(&mut fleet.record), cores_servers)
     })
 }
 
