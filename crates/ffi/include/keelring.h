@@ -155,8 +155,8 @@ enum keelring_status keelring_connect(const char *pool_file,
 // Gives back every page, even those that are still held, and frees the client. No other call that
 // was given this client may be running. Calls that take only handles may be.
 //
-// It fails if a server could not be reached. The client is freed all the same, and that server's
-// pages are taken back as after a crash.
+// It fails if a server could not be reached, or took no page for 30 s. The client is freed all the
+// same, and that server's pages are taken back as after a crash.
 enum keelring_status keelring_close(struct keelring_client *client);
 
 // Grabs a page, within the deadline in the options. It holds whatever its last holder left there.

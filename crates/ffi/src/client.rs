@@ -97,8 +97,8 @@ pub unsafe extern "C" fn keelring_connect(
 /// Gives back every page, even those that are still held, and frees the client. No other call that
 /// was given this client may be running. Calls that take only handles may be.
 ///
-/// It fails if a server could not be reached. The client is freed all the same, and that server's
-/// pages are taken back as after a crash.
+/// It fails if a server could not be reached, or took no page for 30 s. The client is freed all the
+/// same, and that server's pages are taken back as after a crash.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn keelring_close(client: *mut Client) -> Status {
     call(|| {

@@ -72,7 +72,7 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Failure {
         let status = match &error {
             Error::Empty => Status::KEELRING_EMPTY,
-            Error::Busy(Busy::Contention) => Status::KEELRING_BUSY,
+            Error::Busy(Busy::Contention | Busy::Stalled(_)) => Status::KEELRING_BUSY,
             Error::Busy(Busy::Unreachable(_)) | Error::NoAnswer { .. } => {
                 Status::KEELRING_UNREACHABLE
             }

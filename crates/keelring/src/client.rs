@@ -147,8 +147,8 @@ impl Client {
 
     /// Gives back every page, even those that are still held, and leaves the pool.
     ///
-    /// It fails if a server could not be reached. That server's pages are taken back as after a
-    /// crash.
+    /// That takes as long as the pages need. It fails if a server could not be reached, or took no
+    /// page for 30 s. That server's pages are taken back as after a crash.
     pub fn close(mut self) -> Result<()> {
         self.stop()
     }

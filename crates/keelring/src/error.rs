@@ -74,6 +74,9 @@ pub enum Busy {
     /// Some pages are free, but fewer than an all-or-nothing grab asked for.
     #[error("fewer pages are free than were asked for; ask for fewer, or use `grab_up_to`")]
     TooFew,
+    /// These servers answer, but a closing client has long been unable to give them any page.
+    #[error("servers {0:?} answer, but took no pages back for 30 s; run `keelring doctor`")]
+    Stalled(Vec<usize>),
 }
 
 impl Error {

@@ -89,6 +89,8 @@ pub(crate) struct Activity {
     adoptions: Figure,
     pages_reclaimed: Figure,
     spoiled: Figure,
+    /// Rises while a closing client's pages are going back.
+    pub vacating: Figure,
     /// Why the server cannot be used, while it cannot.
     pub problem: ArcSwapOption<Fault>,
 }
@@ -105,6 +107,7 @@ impl Activity {
                 self.pages_reclaimed.add(pages);
                 log::info!("server {server}: took back {pages} pages from dead seat {seat}");
             }
+            Event::Vacating => self.vacating.add(1),
             Event::SpoiledBatch { .. } | Event::DamagedLedger { .. } => {
                 self.spoiled.add(1);
                 log::error!("server {server}: {event:?}; run `keelring audit --repair`");

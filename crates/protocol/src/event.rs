@@ -15,6 +15,8 @@ pub enum Event {
         /// How many pages this adopter found there.
         pages: usize,
     },
+    /// A closing client has given back some more of its own pages.
+    Vacating,
     /// A batch failed its checksum. It stays in its slot until the pool is repaired.
     SpoiledBatch {
         /// Where it is.

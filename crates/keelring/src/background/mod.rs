@@ -29,8 +29,9 @@ use crate::{Busy, Error, Options, Result, clock};
 /// A closing client waits this long for a server that does not answer.
 const CLOSE_SILENCE: Duration = Duration::from_secs(1);
 
-/// It waits this long for one that does. Whatever it leaves behind is adopted.
-const CLOSE_MAX: Duration = Duration::from_secs(30);
+/// It waits this long for one that does, but takes no pages. Whatever it leaves behind is adopted.
+/// A close that is moving has no limit, since an adopter would have to do the same work.
+const CLOSE_STALL: Duration = Duration::from_secs(30);
 
 /// Starts a client's thread. It ends once the client is closing, and says how that went.
 pub(crate) fn start(shared: Arc<Shared>, options: Options) -> Result<JoinHandle<Result<()>>> {
@@ -77,23 +78,47 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     office.answer();
 
     let closings = links.into_iter().zip(&shared.shelves).map(|(link, shelf)| async move {
-        matches!(select(link, pin!(patience(&shelf.activity))).await, Either::Left((Ok(()), _)))
+        match select(link, pin!(patience(&shelf.activity))).await {
+            Either::Left((Ok(()), _)) => Ending::Left,
+            // The link has panicked, so nothing of ours reaches the server.
+            Either::Left((Err(_), _)) => Ending::Silent,
+            Either::Right((ending, _)) => ending,
+        }
     });
-    let left = join_all(closings).await;
-    let abandoned: Vec<_> = (0..left.len())
-        .filter(|&server| !left[server] && office.counters[server].is_seated())
-        .collect();
-    if abandoned.is_empty() { Ok(()) } else { Err(Error::Busy(Busy::Unreachable(abandoned))) }
+    let endings = join_all(closings).await;
+    let abandoned = |ending| {
+        let is_so = |&at: &usize| endings[at] == ending && office.counters[at].is_seated();
+        Some((0..endings.len()).filter(is_so).collect::<Vec<_>>()).filter(|all| !all.is_empty())
+    };
+    let silent = abandoned(Ending::Silent).map(Busy::Unreachable);
+    let stalled = abandoned(Ending::Stalled).map(Busy::Stalled);
+    silent.or(stalled).map_or(Ok(()), |why| Err(Error::Busy(why)))
+}
+
+/// How a close went on one server.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    Left,
+    Silent,
+    Stalled,
 }
 
 /// Ends when a closing client should give a server up.
-async fn patience(activity: &Activity) {
-    let began = clock::now();
-    let mut answered = began;
-    while clock::now() < (answered + CLOSE_SILENCE).min(began + CLOSE_MAX) {
+async fn patience(activity: &Activity) -> Ending {
+    let (mut answered, mut moved, mut seen) = (clock::now(), clock::now(), 0);
+    loop {
         tokio::time::sleep(CLOSE_SILENCE / 10).await;
+        let (now, vacating) = (clock::now(), activity.vacating.get());
         if activity.problem.load().is_none() {
-            answered = clock::now();
+            answered = now;
+        }
+        if std::mem::replace(&mut seen, vacating) != vacating {
+            moved = now;
+        }
+        if now >= answered + CLOSE_SILENCE {
+            return Ending::Silent;
+        } else if now >= moved + CLOSE_STALL {
+            return Ending::Stalled;
         }
     }
 }

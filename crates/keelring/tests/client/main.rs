@@ -1,5 +1,6 @@
 //! The library's public calls, against real memory nodes.
 
+mod crawl;
 mod heap;
 mod hiccup;
 mod rig;
@@ -148,6 +149,25 @@ fn a_long_close_outlasts_a_broken_session() {
     let _held = client.grab_within(PATIENCE).unwrap();
     client.close().unwrap();
     rig.assert_all_free();
+}
+
+/// It needs at least 320 commits, and so 32 s.
+#[test]
+fn a_close_that_is_moving_is_not_cut_short() {
+    let rig = Rig::new(1, small(320 * 32).with_batch(1));
+    let client = Client::connect(&rig.pool, crawl::options(Duration::from_millis(100))).unwrap();
+    let _held = drain(&client);
+    client.close().unwrap();
+    rig.assert_all_free();
+}
+
+#[test]
+fn a_close_that_is_stuck_ends_and_does_not_call_the_server_unreachable() {
+    let rig = Rig::new(1, small(100));
+    let client = Client::connect(&rig.pool, crawl::options(Duration::from_secs(3600))).unwrap();
+    let _held = drain(&client);
+    let refusal = client.close();
+    assert!(matches!(&refusal, Err(Error::Busy(Busy::Stalled(at))) if *at == [0]), "{refusal:?}");
 }
 
 #[test]

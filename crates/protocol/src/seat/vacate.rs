@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Seat, labelled};
 use crate::layout::{MOVES_MAX, Root, SeatState};
-use crate::{Fault, Instant, Remote};
+use crate::{Event, Fault, Instant, Remote};
 
 /// How long to wait when the ring or the ledgers have no room.
 const RETRY: Duration = Duration::from_millis(5);
@@ -44,7 +44,11 @@ impl Seat {
             if self.leaving.is_empty() {
                 return Ok(());
             }
+            let held = self.ledger.held();
             let moved = self.trade(remote, 0, Vec::new()).await?;
+            if self.ledger.held() < held && self.root.state == SeatState::Live {
+                remote.host.report(Event::Vacating);
+            }
             self.finish(remote).await?;
             if !moved && remote.now() >= quiet_at {
                 self.make_room(remote).await?;
