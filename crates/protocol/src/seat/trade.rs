@@ -115,8 +115,7 @@ impl Seat {
         let has_spare = self.has_spare || !took.is_empty();
         let root = Root { has_spare, newest: staged.newest, ..self.root.renewed() };
         self.staged = Some((staged, given));
-        // A crash leaves these tickets unused: a few stragglers and holes. A seat that is being
-        // emptied would always leave some, so it draws none.
+        // A crash leaves these tickets unused: a few stragglers and holes.
         let (takes, gives) = (self.claims.taking.len(), self.claims.filling.len());
         let draws = (self.draws_ahead && remote.is_leisurely())
             .then(|| self.tickets.draw(remote, &mut batch, takes, gives));

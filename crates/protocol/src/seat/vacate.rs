@@ -30,7 +30,7 @@ impl Seat {
     async fn give_all(&mut self, remote: &Remote) -> Result<(), Fault> {
         self.leaving.clear();
         self.arrived.clear();
-        (self.has_spare, self.draws_ahead) = (true, false);
+        self.has_spare = true;
         let round = (MOVES_MAX + 1) * remote.layout.geometry.batch as usize;
         let mut buckets = 0..self.ledger.buckets();
         let quarantine = remote.layout.geometry.quarantine;
@@ -42,14 +42,20 @@ impl Seat {
                 self.ledger.list(bucket, &mut self.leaving);
             }
             if self.leaving.is_empty() {
-                return Ok(());
+                return self.finish(remote).await;
             }
+            // The last rounds use up the tickets, so that they leave no holes.
             let held = self.ledger.held();
+            self.draws_ahead = held >= 3 * round;
             let moved = self.trade(remote, 0, Vec::new()).await?;
             if self.ledger.held() < held && self.root.state == SeatState::Live {
                 remote.host.report(Event::Vacating);
             }
-            self.finish(remote).await?;
+            if moved {
+                self.finish_later(remote).await?;
+            } else {
+                self.finish(remote).await?;
+            }
             if !moved && remote.now() >= quiet_at {
                 self.make_room(remote).await?;
                 quiet_at = Instant::NEVER;
