@@ -26,6 +26,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | Checking | |
 |---|---|
 | [Measuring](measuring.md) | judging without trusting the allocator |
+| [Lost pages](lost-pages.md) | a count that was wrong in both directions |
 | [The simulator](simulator.md) | its faults, its findings, and the planted bugs |
 | [Fault tests](fault-tests.md), [hand-offs](checking-the-hand-offs.md) | real processes, and threads under loom |
 | [The independent check](independent-check.md) | a second checker, from the documents alone |

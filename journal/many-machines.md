@@ -175,4 +175,28 @@ nothing that was judged was violated; `late_return` was not judged.
 
 Scarce no longer stays down, but still misses. Wide had the polling bug of [bottleneck 4](bottleneck-4-one-planner.md), and
 was not run again. In all five runs the drain's client **could not close**: it gave up on servers as unreachable with no fault in
-force, and left its pages to be adopted. Drains took 83 to 118 s, against 50 before. We have not found out why.
+force, and left its pages to be adopted. Drains took 83 to 118 s, against 50 before.
+
+## Why the drain could not close
+
+A close had 30 s in all, and then called every unfinished server unreachable. Giving back a whole server takes 2,048 trades
+of 32 batches, and each took four round trips. At 3 ms that is 25 s before any work.
+
+We had suspected the new planner. That was wrong: the earlier machines were 1 ms apart, and dc89040 fails alike at 3 ms.
+These are single runs of `bench drain` on one machine, with the full pool, four cores, and `memnode --latency-us`:
+
+| Code | Round trip | Taking every page | Closing |
+|---|---|---|---|
+| ea5d395 | 1 ms | 24 s | 17 s |
+| dc89040 | 3 ms | 48 s | **gave up** after 30 s, with 23% left |
+| ea5d395 | 3 ms | 51 s | **gave up** after 30 s, with 29% left |
+| with no limit on a close that moves | 3 ms | 46 s | 40 s |
+| and two round trips a trade | 3 ms | 50 s | 27 s |
+
+- A close now ends early only if a server is silent for a second, or takes no page for 30 s. The second case has an error
+  of its own, `Busy(Stalled)`. Giving up on a close that moves saved nothing, since an adopter then did the same work.
+- A seat that is being emptied now trades as a serving one does: it draws tickets with the commit, and finishes with the
+  next claim. It stops drawing ahead three trades before the end, so it leaves no holes. Adopters use the same code.
+
+Taking is no faster. A trade there gets about 21 batches in a little over three round trips, and a quarter of all trips claim
+ledger segments. Only a client that swallows a whole pool would gain from changing that. The fix has not run across machines.

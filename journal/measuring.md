@@ -43,7 +43,7 @@ At a tenth of Tidewell (64 x 48 threads, 2.55 M pages/s) the workers took 1.0 an
 within the last second (promise 5), so the lease lasts three more. That one rule separates a double
 hold from a rightful reclaim after kills, freezes and cuts. It must be applied to *both* parties: a
 client that freezes between its grab and its entry in the table wakes up and displaces the rightful
-holder. For the same reason holders enter all their pages again before the final count.
+holder. For the same reason holders enter all their pages again before [the final count](lost-pages.md).
 
 **Lateness needs a witness.** The ring is first in, first out, so a page that was nobody's for 18 s
 (seen in the storm) has usually just waited its turn. It is late only if somebody went without in the
