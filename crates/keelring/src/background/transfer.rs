@@ -1,5 +1,6 @@
 //! Carrying out a worker's reads or writes.
 
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -10,8 +11,7 @@ use keelring_protocol::DataError;
 use tokio::io::unix::AsyncFd;
 
 use super::office::Office;
-use crate::worker::{Part, Transfer};
-use crate::{Busy, Error, Result};
+use crate::worker::{Hatch, Part, Transfer};
 
 /// A transfer that finds its server out of reach tries this often, this far apart. That carries it
 /// over the renewal after a pause, but not over an outage.
@@ -22,41 +22,48 @@ const RETRY: Duration = Duration::from_millis(1);
 pub(super) async fn serve(office: Rc<Office>, ear: AsyncFd<OwnedFd>) {
     while let Ok(mut rung) = ear.readable().await {
         rung.clear_ready();
-        // A worker that is still filling its tray will ring again.
         for tray in office.shared.workers.iter() {
-            if let Some(transfer) = tray.transfer.try_lock().ok().and_then(|mut tray| tray.take()) {
-                tokio::task::spawn_local(run(office.clone(), transfer));
+            if let Some(transfer) = tray.hatch.take() {
+                tokio::task::spawn_local(run(office.clone(), tray.hatch.clone(), transfer));
             }
         }
     }
 }
 
-async fn run(office: Rc<Office>, transfer: Arc<Transfer>) {
+async fn run(office: Rc<Office>, hatch: Arc<Hatch>, mut transfer: Transfer) {
     // Every part must end before the worker wakes, even if one has failed: it may return the pages.
-    let parts = transfer.parts.iter().map(|part| run_part(&office, &transfer, part));
-    transfer.complete(join_all(parts).await.into_iter().collect());
+    let Transfer { range, is_write, parts, .. } = &mut transfer;
+    let parts = parts.iter_mut().map(|part| run_part(&office, range.clone(), *is_write, part));
+    transfer.failed = join_all(parts).await.into_iter().find_map(Result::err);
+    hatch.complete(transfer);
 }
 
-async fn run_part(office: &Office, transfer: &Transfer, part: &Part) -> Result<Vec<u8>> {
+/// Fails with the number of the part's server.
+async fn run_part(
+    office: &Office,
+    range: Range<usize>,
+    is_write: bool,
+    part: &mut Part,
+) -> Result<(), usize> {
     let server = part.lease.server();
     for _ in 0..ATTEMPTS {
         if !office.shared.holds(part.lease) {
             break;
         }
         let path = office.counters[server].path.borrow().clone();
-        let range = transfer.range.clone();
-        let outcome = match (path, &part.bytes) {
-            (None, _) => Err(DataError::OutOfReach),
-            (Some(path), None) => path.read(&part.pages, range).await,
-            (Some(path), Some(bytes)) => {
-                path.write(&part.pages, range, bytes).await.map(|()| vec![])
+        let outcome = match path {
+            None => Err(DataError::OutOfReach),
+            Some(path) if is_write => path.write(&part.pages, range.clone(), &part.bytes).await,
+            Some(path) => {
+                let read = path.read(&part.pages, range.clone()).await;
+                read.map(|bytes| part.bytes.extend_from_slice(&bytes))
             }
         };
         match outcome {
-            Ok(bytes) => return Ok(bytes),
+            Ok(()) => return Ok(()),
             Err(DataError::InDoubt) => break,
             Err(DataError::OutOfReach) => tokio::time::sleep(RETRY).await,
         }
     }
-    Err(Error::Busy(Busy::Unreachable(vec![server])))
+    Err(server)
 }

@@ -1,4 +1,6 @@
 //! An unbounded queue from one thread to one other. A push is two plain stores.
+//!
+//! The producer makes, reuses and frees the chunks, so the consumer never enters its heap.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -31,11 +33,13 @@ impl<const N: usize> Drop for Chunk<N> {
 /// A queue that grows by chunks of `N` values.
 pub(crate) fn chute<const N: usize>() -> (ChuteTop<N>, ChuteEnd<N>) {
     let chunk = Chunk::new();
-    (ChuteTop { chunk: chunk.clone(), len: 0 }, ChuteEnd { chunk, taken: 0 })
+    (ChuteTop { oldest: chunk.clone(), chunk: chunk.clone(), len: 0 }, ChuteEnd { chunk, taken: 0 })
 }
 
 /// The producer's end.
 pub(crate) struct ChuteTop<const N: usize> {
+    /// Keeps the chunks that the consumer has left alive.
+    oldest: Arc<Chunk<N>>,
     chunk: Arc<Chunk<N>>,
     len: usize,
 }
@@ -56,7 +60,12 @@ impl<const N: usize> ChuteTop<N> {
 
     #[cold]
     fn grow(&mut self) {
-        self.chunk = self.chunk.next.get_or_init(Chunk::new).clone();
+        let mut spent = None;
+        while let Some(next) = Arc::get_mut(&mut self.oldest).and_then(|chunk| chunk.next.take()) {
+            spent = Some(std::mem::replace(&mut self.oldest, next));
+        }
+        let fresh = spent.inspect(|chunk| chunk.len.store(0, Relaxed)).unwrap_or_else(Chunk::new);
+        self.chunk = self.chunk.next.get_or_init(|| fresh).clone();
         self.len = 0;
     }
 }

@@ -3,6 +3,9 @@
 //! Nothing here has a lock or a claimed cell, so a thread that stalls at any instruction holds up
 //! no other. That rules out the usual queues, whose consumers wait for a producer that has claimed
 //! a cell and not yet filled it.
+//!
+//! `malloc` has locks too. So a block is only ever freed by the side that made it: to free a worker's
+//! block, the background thread would wait for any `malloc` in which that worker has lost its core.
 
 mod bell;
 mod bin;

@@ -16,7 +16,7 @@ pub use shelf::RESERVE_LEN;
 pub(crate) use shelf::Shelf;
 
 use crate::handoff::{Bell, Bin, ChuteEnd, ChuteTop, Leases, PerThread, Signal, chute};
-use crate::worker::Transfer;
+use crate::worker::Hatch;
 use crate::{Error, LeaseId, Pool, Result};
 
 /// Returns in each chunk of a worker's chute.
@@ -64,7 +64,7 @@ pub(crate) struct Shared {
 pub(crate) struct Tray {
     /// Only the background thread locks this.
     pub returns: Mutex<ChuteEnd<CHUNK_LEN>>,
-    pub transfer: Mutex<Option<Arc<Transfer>>>,
+    pub hatch: Arc<Hatch>,
 }
 
 impl Shared {
@@ -97,7 +97,7 @@ impl Shared {
     pub fn as_worker<T>(&self, work: impl FnOnce(&mut ChuteTop<CHUNK_LEN>, &Tray) -> T) -> T {
         let make = || {
             let (top, end) = chute();
-            (top, Tray { returns: Mutex::new(end), transfer: Mutex::default() })
+            (top, Tray { returns: Mutex::new(end), hatch: Arc::default() })
         };
         self.workers.with(make, work)
     }

@@ -4,4 +4,4 @@ mod grab;
 mod returns;
 mod transfer;
 
-pub(crate) use transfer::{Part, Transfer};
+pub(crate) use transfer::{Hatch, Part, Transfer};

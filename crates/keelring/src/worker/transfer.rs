@@ -1,16 +1,15 @@
 //! Reads and writes of pages: the worker hands them to the background thread, and sleeps.
 
 use std::ops::Range;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Acquire, Release};
-use std::sync::{Arc, Mutex};
-use std::thread::Thread;
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::Acquire;
 use std::time::Duration;
 
 use keelring_protocol::DataPath;
 
-use crate::shared::Shared;
-use crate::{Error, LeaseId, PAGE_SIZE, Page, Result};
+use crate::handoff::Signal;
+use crate::shared::{Shared, Tray};
+use crate::{Busy, Error, LeaseId, PAGE_SIZE, Page, Result};
 
 /// The most pages that one worker has in flight.
 const WINDOW: usize = 256;
@@ -18,31 +17,44 @@ const WINDOW: usize = 256;
 /// A sleeping worker checks this often that the background thread is still there.
 const NAP: Duration = Duration::from_millis(100);
 
-/// One worker's reads or writes.
+/// One worker's reads or writes. It goes to the background thread and comes back, so that the worker
+/// frees what it made.
 pub(crate) struct Transfer {
     /// The bytes of each page that are meant.
     pub range: Range<usize>,
+    pub is_write: bool,
     pub parts: Vec<Part>,
-    /// What each part read. The worker locks this only once it is `done`.
-    outcome: Mutex<Result<Vec<Vec<u8>>>>,
-    done: AtomicBool,
-    worker: Thread,
+    /// The server of a part that failed.
+    pub failed: Option<usize>,
 }
 
 /// Pages of one lease, for one batch of verbs.
 pub(crate) struct Part {
     pub lease: LeaseId,
     pub pages: Vec<u32>,
-    /// What to write, or `None` to read.
-    pub bytes: Option<Vec<u8>>,
+    /// What to write, or room for what is read.
+    pub bytes: Vec<u8>,
 }
 
-impl Transfer {
-    /// Wakes the worker with the outcome.
-    pub fn complete(&self, outcome: Result<Vec<Vec<u8>>>) {
-        *self.outcome.lock().expect("nobody panics under this lock") = outcome;
-        self.done.store(true, Release);
-        self.worker.unpark();
+/// Where one worker's transfer changes hands. The background thread never waits for these locks.
+#[derive(Default)]
+pub(crate) struct Hatch {
+    asked: Mutex<Option<Transfer>>,
+    /// The worker locks this only after the signal.
+    done: Mutex<Option<Transfer>>,
+    signal: Signal,
+}
+
+impl Hatch {
+    /// The transfer that is waiting. A worker that is still leaving one will ring again.
+    pub fn take(&self) -> Option<Transfer> {
+        self.asked.try_lock().ok()?.take()
+    }
+
+    /// Gives a transfer back, and wakes its worker.
+    pub fn complete(&self, transfer: Transfer) {
+        *self.done.lock().expect("nobody panics under this lock") = Some(transfer);
+        self.signal.notify();
     }
 }
 
@@ -51,7 +63,7 @@ impl Shared {
     pub fn read(&self, pages: &[Page], offset: usize, len: usize, into: &mut [u8]) -> Result<()> {
         let Some(range) = self.admit(pages, offset, len, into.len())? else { return Ok(()) };
         for (pages, mut into) in pages.chunks(WINDOW).zip(into.chunks_mut(WINDOW * len)) {
-            for bytes in self.transfer(pages, range.clone(), None)? {
+            for Part { bytes, .. } in self.transfer(pages, range.clone(), None)? {
                 into.split_off_mut(..bytes.len()).expect("admitted").copy_from_slice(&bytes);
             }
         }
@@ -95,33 +107,33 @@ impl Shared {
         pages: &[Page],
         range: Range<usize>,
         mut from: Option<&[u8]>,
-    ) -> Result<Vec<Vec<u8>>> {
+    ) -> Result<Vec<Part>> {
+        let is_write = from.is_some();
         let runs = pages.chunk_by(|a, b| a.lease() == b.lease());
-        let parts = runs.flat_map(|run| run.chunks(DataPath::PAGES_MAX)).map(|pages| Part {
-            lease: pages[0].lease(),
-            pages: pages.iter().map(Page::index).collect(),
-            bytes: (from.as_mut()).map(|from| {
-                from.split_off(..pages.len() * range.len()).expect("admitted").to_vec()
-            }),
+        let parts = runs.flat_map(|run| run.chunks(DataPath::PAGES_MAX)).map(|pages| {
+            let len = pages.len() * range.len();
+            let bytes = match &mut from {
+                Some(from) => from.split_off(..len).expect("admitted").to_vec(),
+                None => Vec::with_capacity(len),
+            };
+            Part { lease: pages[0].lease(), pages: pages.iter().map(Page::index).collect(), bytes }
         });
-        let transfer = Arc::new(Transfer {
-            parts: parts.collect(),
-            range,
-            outcome: Mutex::new(Err(Error::Closed)),
-            done: false.into(),
-            worker: std::thread::current(),
-        });
-        self.as_worker(|_, tray| {
-            *tray.transfer.lock().expect("nobody panics under this lock") = Some(transfer.clone());
+        let transfer = Transfer { parts: parts.collect(), range, is_write, failed: None };
+        let done = self.as_worker(|_, Tray { hatch, .. }| {
+            let seen = hatch.signal.count();
+            *hatch.asked.lock().expect("nobody panics under this lock") = Some(transfer);
             self.transfer_bell.ring();
-            while !transfer.done.load(Acquire) && !self.stopped.load(Acquire) {
-                std::thread::park_timeout(NAP);
+            while hatch.signal.count() == seen && !self.stopped.load(Acquire) {
+                hatch.signal.wait(seen, NAP);
             }
+            hatch.done.lock().expect("nobody panics under this lock").take()
         });
-        let mut outcome = transfer.outcome.lock().expect("nobody panics under this lock");
-        std::mem::replace(&mut *outcome, Err(Error::Closed)).or_else(|error| {
-            // A lost lease or a closed client is the better reason, if there is one.
-            transfer.parts.iter().try_for_each(|part| self.check(part.lease)).and(Err(error))
-        })
+        let error = match done {
+            Some(Transfer { failed: None, parts, .. }) => return Ok(parts),
+            Some(Transfer { failed: Some(at), .. }) => Error::Busy(Busy::Unreachable(vec![at])),
+            None => Error::Closed,
+        };
+        // A lost lease or a closed client is the better reason, if there is one.
+        pages.iter().try_for_each(|page| self.check(page.lease())).and(Err(error))
     }
 }

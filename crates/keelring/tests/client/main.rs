@@ -8,6 +8,8 @@ mod rig;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelring::admin::Geometry;
@@ -98,6 +100,40 @@ fn a_refused_grab_puts_its_pages_back_without_the_heap() {
     let outcome = std::thread::scope(|scope| scope.spawn(grab).join().unwrap());
     assert!(matches!(outcome, (0, Err(Error::Busy(Busy::TooFew)))), "{outcome:?}");
     assert_eq!(drain(&client).len(), 100);
+}
+
+/// A worker that lost its core inside `malloc` would otherwise hold up the renewals.
+#[test]
+fn no_block_of_the_heap_passes_between_a_worker_and_the_background_thread() {
+    let rig = Rig::new(2, small(20_000));
+    let client = rig.client();
+    let work = || {
+        for _ in 0..20 {
+            let (mut pages, mut bytes) = (Vec::new(), vec![7; 100 * PAGE_SIZE]);
+            client.grab_exact(5_000, PATIENCE, &mut pages).unwrap();
+            client.write_pages(&mut pages[..100], &bytes).unwrap();
+            client.read_pages(&pages[..100], &mut bytes).unwrap();
+            client.return_confirmed(pages, PATIENCE).unwrap();
+        }
+    };
+    std::thread::scope(|scope| _ = scope.spawn(|| assert_eq!(heap::crossings_in(work), 0)));
+}
+
+#[test]
+fn a_caller_that_keeps_asking_for_too_much_does_not_starve_another_client() {
+    let rig = Rig::new(1, small(200));
+    let (greedy, modest, is_over) = (rig.client(), rig.client(), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                greedy.grab_exact(201, Duration::from_millis(5), &mut Vec::new()).unwrap_err();
+            }
+        });
+        eventually(|| (greedy.stats().cold_grabs > 20).then_some(()));
+        let outcome = modest.grab_exact(100, PATIENCE, &mut Vec::new());
+        is_over.store(true, Relaxed);
+        outcome.unwrap();
+    });
 }
 
 #[test]

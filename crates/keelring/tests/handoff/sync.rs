@@ -179,6 +179,7 @@ impl<T> OnceLock<T> {
     }
 
     pub fn take(&mut self) -> Option<T> {
+        self.1 = false.into();
         self.0.take()
     }
 }

@@ -45,11 +45,6 @@ impl DataPath {
         }
     }
 
-    /// Where the server keeps things.
-    pub fn layout(&self) -> &Layout {
-        &self.layout
-    }
-
     /// Reads the same range of each page.
     pub async fn read(&self, pages: &[u32], range: Range<usize>) -> Result<Vec<u8>, DataError> {
         let mut batch = Batch::new();
