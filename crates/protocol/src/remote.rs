@@ -170,8 +170,12 @@ impl Remote {
 
     /// In a crowd, about how many other clients take from the ring in one tick. Otherwise zero.
     pub(crate) fn rivals(&self) -> usize {
-        let batches = self.flow.get().taken_by_others_in(RENEWAL);
-        if self.is_crowded() { batches.min(self.clients.get() as u64) as usize } else { 0 }
+        self.taken_by_rivals_in(RENEWAL).min(self.clients.get() as u64) as usize
+    }
+
+    /// In a crowd, about how many batches the others take in `span`. Otherwise zero.
+    pub(crate) fn taken_by_rivals_in(&self, span: Duration) -> u64 {
+        if self.is_crowded() { self.flow.get().taken_by_others_in(span) } else { 0 }
     }
 
     /// Whether many others are after the same few batches.

@@ -32,7 +32,7 @@ pub const QUARANTINE: Duration = ms(30_000);
 /// A seat may have this many in one quarantine. After more, it may have to wait for the end of it.
 pub const BROKEN_COMMITS_FREE: usize = 4;
 
-/// The longest that a returned page may wait for its batch to fill.
+/// The longest that a returned page may wait for its batch to fill: just over three ticks.
 pub const LINGER_MAX: Duration = ms(460);
 
 /// How long the finding that a server has no free page may be passed on to workers.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use keelring_protocol::{DataPath, Desk, Fault, Instant, Outlook, Tally};
 use keelring_verbs::Pending;
 
-use super::office::{Counter, Office};
+use super::office::{Office, Station};
 use crate::clock;
 use crate::page::Handle;
 use crate::shared::Shelf;
@@ -29,13 +29,13 @@ impl Clerk {
         &self.office.shared.shelves[self.server]
     }
 
-    fn counter(&self) -> &Counter {
-        &self.office.counters[self.server]
+    fn station(&self) -> &Station {
+        &self.office.stations[self.server]
     }
 
     /// Counts the collected pages under `figure`, and completes the flushes that waited for them.
     fn book_collected(&self, figure: &Figure, except: usize) {
-        let mut outbox = self.counter().outbox.borrow_mut();
+        let mut outbox = self.station().outbox.borrow_mut();
         let done = outbox.collected.saturating_sub(except as u64);
         if outbox.delivered < done {
             figure.add((done - outbox.delivered) as usize);
@@ -55,7 +55,7 @@ impl Desk for Clerk {
         if now - self.office.gathered_at.get() >= GATHER_AGE {
             self.office.gather();
         }
-        let outbox = self.counter().outbox.borrow();
+        let outbox = self.station().outbox.borrow();
         // A worker makes its wish and then reads this, so either it rings or we see the wish.
         shelf.takes_at.store(0, SeqCst);
         // A refused grab leaves word before it withdraws its wish, so in this order we see one.
@@ -78,24 +78,24 @@ impl Desk for Clerk {
 
     fn has_returns(&self) -> bool {
         self.office.gather();
-        !self.counter().outbox.borrow().pages.is_empty()
+        !self.station().outbox.borrow().pages.is_empty()
     }
 
     fn bell(&self) -> Pending<'_, ()> {
         self.office.ask_for_returns();
-        Box::pin(self.counter().bell.notified())
+        Box::pin(self.station().bell.notified())
     }
 
     fn rouse_others(&self) {
-        let others = self.office.counters.iter().enumerate().filter(|(at, _)| *at != self.server);
-        others.for_each(|(_, counter)| counter.bell.notify_one());
+        let others = self.office.stations.iter().enumerate().filter(|(at, _)| *at != self.server);
+        others.for_each(|(_, station)| station.bell.notify_one());
     }
 
     fn stock(&self, pages: &[u32]) {
         let (shelf, lease) = (self.shelf(), self.office.shared.lease(self.server));
         let fitted = shelf.reserve.push(pages.iter().map(|&index| Handle::new(lease, index).0));
         if fitted < pages.len() {
-            self.counter().outbox.borrow_mut().pages.extend(&pages[fitted..]);
+            self.station().outbox.borrow_mut().pages.extend(&pages[fitted..]);
         }
         self.office.shared.starved_since.store(0, Relaxed);
         self.tell_workers();
@@ -110,7 +110,7 @@ impl Desk for Clerk {
     }
 
     fn collect(&self, count: usize, out: &mut Vec<u32>) {
-        let mut outbox = self.counter().outbox.borrow_mut();
+        let mut outbox = self.station().outbox.borrow_mut();
         out.extend(outbox.pages.drain(..count));
         let left = outbox.pages.len();
         outbox.collected += count as u64;
@@ -132,7 +132,7 @@ impl Desk for Clerk {
 
     fn publish(&self, outlook: Outlook) {
         let shelf = self.shelf();
-        self.counter().give_at.set(outlook.give_at);
+        self.station().give_at.set(outlook.give_at);
         self.office.shared.refill_below.store(outlook.refill_below, Relaxed);
         shelf.takes_at.store(outlook.takes_at.map_or(0, |at| at.0), Relaxed);
         if shelf.supply() != outlook.supply {
@@ -142,7 +142,7 @@ impl Desk for Clerk {
     }
 
     fn open(&self, path: Rc<DataPath>) {
-        self.counter().path.replace(Some(path));
+        self.station().path.replace(Some(path));
         self.shelf().activity.set_problem(self.server, None);
     }
 
@@ -169,11 +169,11 @@ impl Desk for Clerk {
         let shelf = self.shelf();
         log::warn!("server {}: the lease is lost, and with it every page there", self.server);
         self.office.shared.lose_lease(self.server);
-        self.counter().path.take();
+        self.station().path.take();
         self.unstock(usize::MAX, &mut Vec::new());
         shelf.not_held.set(shelf.handed_out());
 
-        let mut outbox = self.counter().outbox.borrow_mut();
+        let mut outbox = self.station().outbox.borrow_mut();
         outbox.collected += std::mem::take(&mut outbox.pages).len() as u64;
         outbox.delivered = outbox.collected;
         self.office.settle(self.server, &mut outbox);

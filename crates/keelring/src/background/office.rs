@@ -16,7 +16,7 @@ use crate::shared::Shared;
 
 pub(super) struct Office {
     pub shared: Arc<Shared>,
-    pub counters: Box<[Counter]>,
+    pub stations: Box<[Station]>,
     pub gathered_at: Cell<Instant>,
     /// The pages that workers had been given when there were last any leftovers.
     grabbed: Cell<u64>,
@@ -24,7 +24,7 @@ pub(super) struct Office {
 
 /// What the thread keeps for one server.
 #[derive(Default)]
-pub(super) struct Counter {
+pub(super) struct Station {
     pub outbox: RefCell<Outbox>,
     /// The link wants to hear when the outbox has this many pages.
     pub give_at: Cell<usize>,
@@ -33,7 +33,7 @@ pub(super) struct Counter {
     pub bell: Notify,
 }
 
-impl Counter {
+impl Station {
     pub fn is_seated(&self) -> bool {
         self.path.borrow().is_some()
     }
@@ -56,23 +56,23 @@ pub(super) struct Outbox {
 
 impl Office {
     pub fn new(shared: Arc<Shared>) -> Office {
-        let counters = shared.shelves.iter().map(|_| Counter::default()).collect();
-        Office { shared, counters, gathered_at: Cell::new(clock::now()), grabbed: Cell::new(0) }
+        let stations = shared.shelves.iter().map(|_| Station::default()).collect();
+        Office { shared, stations, gathered_at: Cell::new(clock::now()), grabbed: Cell::new(0) }
     }
 
     /// Has every link look at its desk. They trade together, and so share their wake-ups.
     pub fn answer(&self) {
         self.gather();
-        self.counters.iter().for_each(|counter| counter.bell.notify_one());
+        self.stations.iter().for_each(|station| station.bell.notify_one());
     }
 
     /// Empties the chutes into the outboxes, and the leftovers there or into the reserves.
     pub fn gather(&self) {
         let (shared, now) = (&*self.shared, clock::now());
         // A flush covers what was returned before it was asked for, so read the requests first.
-        let mut books: Vec<_> = (self.counters.iter().enumerate())
-            .map(|(server, counter)| {
-                let outbox = counter.outbox.borrow_mut();
+        let mut books: Vec<_> = (self.stations.iter().enumerate())
+            .map(|(server, station)| {
+                let outbox = station.outbox.borrow_mut();
                 let asked = shared.shelves[server].flushes.last_asked();
                 (shared.lease(server), asked, outbox.pages.len(), outbox)
             })
@@ -142,25 +142,25 @@ impl Office {
 
     /// Tells the workers after how many more returns some link is likely to want them.
     pub fn ask_for_returns(&self) {
-        let lacking = |counter: &Counter| {
-            counter
+        let lacking = |station: &Station| {
+            station
                 .give_at
                 .get()
-                .checked_sub(counter.outbox.borrow().pages.len())
+                .checked_sub(station.outbox.borrow().pages.len())
                 .filter(|&n| n > 0)
         };
-        let gather_at = match self.counters.iter().filter_map(lacking).min() {
+        let gather_at = match self.stations.iter().filter_map(lacking).min() {
             None => usize::MAX,
             Some(1) => 1,
-            Some(pages) => pages * self.counters.len(),
+            Some(pages) => pages * self.stations.len(),
         };
         // A return that came while nobody was asked to ring would wait for the next renewal.
         if self.shared.gather_at.load(Relaxed) != gather_at {
             self.shared.gather_at.store(gather_at, SeqCst);
             if gather_at == 1 {
                 self.gather();
-                let waiting = |counter: &&Counter| !counter.outbox.borrow().pages.is_empty();
-                self.counters.iter().filter(waiting).for_each(|counter| counter.bell.notify_one());
+                let waiting = |station: &&Station| !station.outbox.borrow().pages.is_empty();
+                self.stations.iter().filter(waiting).for_each(|station| station.bell.notify_one());
             }
         }
     }

@@ -50,7 +50,7 @@ async fn run_part(
         if !office.shared.holds(part.lease) {
             break;
         }
-        let path = office.counters[server].path.borrow().clone();
+        let path = office.stations[server].path.borrow().clone();
         let outcome = match path {
             None => Err(DataError::OutOfReach),
             Some(path) if is_write => path.write(&part.pages, range.clone(), &part.bytes).await,

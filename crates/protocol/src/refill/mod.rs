@@ -92,6 +92,8 @@ struct Levels {
     floor: usize,
     /// and are filled to this.
     top_up: usize,
+    /// What an idle client fills them to.
+    idle: usize,
 }
 
 /// Follows one client's demand, and plans for all its links.
@@ -192,8 +194,8 @@ impl Planner {
         let demand = self.demand.expected();
         // Workers go on grabbing while a trade is under way.
         let in_transit = self.demand.expected_in(self.sources.lead());
-        let idle_share = if self.policy.reserve.is_zero() { 0 } else { self.sources.idle_share() };
-        let need = (demand + in_transit).max(idle_share);
+        let idle = if self.policy.reserve.is_zero() { 0 } else { self.sources.idle_share() };
+        let need = (demand + in_transit).max(idle);
 
         let mut allowance = (SHARES_MAX * self.sources.share()).max(demand / 4);
         if self.sources.are_low() {
@@ -204,7 +206,8 @@ impl Planner {
         let floor = (need.div_ceil(6) + in_transit).max(ring.batch().min(target) / 2);
         let floor = floor.min(target.div_ceil(2));
         let left = (self.tick_at - now).div_duration_f64(RENEWAL);
-        Levels { target, floor, top_up: target.min(floor + (need as f64 * (left + 0.2)) as usize) }
+        let top_up = target.min(floor + (need as f64 * (left + 0.2)) as usize);
+        Levels { target, floor, top_up, idle }
     }
 
     /// What workers will grab before we next review a ring that is low.
@@ -232,7 +235,7 @@ impl Planner {
         let goal = if begins_round { levels.target } else { levels.top_up };
         // Demand is remembered for seconds, which is reason to keep pages but not to fetch any.
         let is_idle = now > self.demand.grabbed_at + RENEWAL / 2 && tally.wanted == 0;
-        let goal = if is_idle { goal.min(self.sources.idle_share()) } else { goal };
+        let goal = if is_idle { goal.min(levels.idle) } else { goal };
         let missing = goal.saturating_sub(tally.reserves + self.sources.expected(now));
         let tops_up = (tally.reserves < levels.floor || trades_anyway) && missing > goal / 4;
         if begins_round || tops_up { self.sources.deal(now, missing) } else { 0 }

@@ -11,7 +11,7 @@ pub struct Policy {
     /// a third longer than the 150 ms between renewals. With zero, a batch is taken only for a
     /// waiting worker.
     pub reserve: Duration,
-    /// How long a returned page may wait for its batch to fill; at most 400 ms.
+    /// How long a returned page may wait for its batch to fill; at most 460 ms.
     pub linger: Duration,
     /// Whether returned pages may refill the reserve without going through the ring.
     pub reuse: bool,

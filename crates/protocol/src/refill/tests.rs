@@ -100,6 +100,17 @@ fn a_steady_client_trades_only_in_rounds_and_evenly() {
 }
 
 #[test]
+fn a_round_of_two_batches_is_one_trade_and_the_servers_take_turns() {
+    let mut client = Client::busy([12_000; _]);
+    client.grab_for(3_000, 13);
+    (client.taken, client.trades) = ([0; _], 0);
+    client.grab_for(15_000, 13);
+    assert_eq!(client.misses, 0);
+    assert!(client.trades <= 120, "{}", client.trades);
+    assert!(client.taken.iter().all(|taken| (40..55).contains(taken)), "{:?}", client.taken);
+}
+
+#[test]
 fn deeper_rings_get_more_orders_and_thin_ones_none() {
     let mut client = Client::busy([40_000, 10_000, 1_000, 0]);
     client.grab_for(15_000, 40);

@@ -93,9 +93,8 @@ impl Sweeper {
             self.aged = std::mem::replace(&mut self.recent, (remote.now(), lanes.clone())).1;
         }
 
-        let by_rivals =
-            if remote.rivals() > 0 { remote.flow.get().taken_by_others_in(2 * RENEWAL) } else { 0 };
-        let mut notes = Notes { spoken_for: by_rivals / lanes.len() as u64, ..Notes::default() };
+        let spoken_for = remote.taken_by_rivals_in(2 * RENEWAL) / lanes.len() as u64;
+        let mut notes = Notes { spoken_for, ..Notes::default() };
         let mut stretches = self.stretches(remote, &lanes).into_iter().peekable();
         loop {
             let mut batch = Batch::new();
