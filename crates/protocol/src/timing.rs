@@ -19,6 +19,10 @@ pub const REACH: Duration = ms(500);
 /// The default lease, and the shortest.
 pub const LEASE: Duration = ms(4_000);
 
+/// The time that one step of a root's beat stands for. A client raises the beat by enough steps to
+/// cover the time since it posted its last CAS, so a CAS that lands late cannot pass for a new one.
+pub const BEAT: Duration = ms(500);
+
 /// An adopter protects no workers, so its seat may be adopted again after this much stillness.
 pub const ADOPTER_LEASE: Duration = ms(500);
 

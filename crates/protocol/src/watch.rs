@@ -64,7 +64,7 @@ struct Sighting {
     at: Instant,
     /// The watcher's `watched` at that time.
     watched: Duration,
-    /// How long we have watched the root have this value.
+    /// How long we have watched since the CAS that wrote this root was posted, at least.
     still: Duration,
     /// Whether we have ever seen it change.
     moved: bool,
@@ -204,13 +204,20 @@ impl Watcher {
 }
 
 fn sight(before: Option<Sighting>, root: Root, at: Instant, watched: Duration) -> Sighting {
-    let Some(before) = before.filter(|before| before.root == root) else {
-        return Sighting { root, at, watched, still: Duration::ZERO, moved: before.is_some() };
+    let Some(before) = before else {
+        return Sighting { root, at, watched, still: Duration::ZERO, moved: false };
     };
     // A quarantine only waits for time to pass, whoever was running.
     let is_resting = root.state == SeatState::Resting;
     let counted = if is_resting { at - before.at } else { watched - before.watched };
-    Sighting { at, watched, still: before.still + counted, ..before }
+    let still = before.still + counted;
+    if root == before.root {
+        return Sighting { at, watched, still, ..before };
+    }
+    // A lease runs from when its CAS was posted. One that lands late, perhaps from a client that
+    // is long dead, wins only the time that its beat vouches for, on a clock that may be slow.
+    let won = before.root.time_until(root).map_or(still, |span| span + span / 100);
+    Sighting { root, at, watched, still: still.saturating_sub(won), moved: true }
 }
 
 /// Runs `main` to its end, and the jobs meanwhile.

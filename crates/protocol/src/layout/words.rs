@@ -8,7 +8,11 @@
 //! | tenure | 16   | 65,536 joins, resumes and adoptions of a seat | a verb is late by exactly that |
 //! | beat   | 16   | 2.7 hours of renewals | every look for a whole lease hits the same value |
 
+use std::time::Duration;
+
 use serde::Serialize;
+
+use crate::timing::BEAT;
 
 /// The lap in which a slot was last filled or closed. A slot's stamp only rises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -174,7 +178,7 @@ pub struct Root {
     pub has_spare: bool,
     /// Rises each time that the seat changes hands or sessions.
     pub tenure: u16,
-    /// Rises with each renewal and commit.
+    /// Rises with each renewal and commit, and by more after a silence.
     pub beat: u16,
     /// The end of its ledger; zero if it has none.
     pub newest: u32,
@@ -218,6 +222,26 @@ impl Root {
         Root { beat: self.beat.wrapping_add(1), ..self }
     }
 
+    /// The beat of a client's next root, if it posts that `silence` after it posted this one.
+    pub fn beat_after(self, silence: Duration) -> u16 {
+        // A silence of hours must not wrap, and read as a short one.
+        let steps = (silence.as_nanos() / BEAT.as_nanos()).min(1 << 14) as u16;
+        self.beat.wrapping_add(1 + steps)
+    }
+
+    /// How long after this root, at most, a client posted `later`. `None` unless it wrote both.
+    pub fn time_until(self, later: Root) -> Option<Duration> {
+        let steps = later.beat.wrapping_sub(self.beat);
+        self.has_same_client(later).then(|| BEAT * u32::from(steps))
+    }
+
+    /// Whether `later` renews or resumes the lease of the client that wrote this root.
+    pub fn has_same_client(self, later: Root) -> bool {
+        let is_clients = |root: Root| matches!(root.state, SeatState::Live | SeatState::Resuming);
+        let resumes = u16::from(later.state == SeatState::Resuming);
+        is_clients(self) && is_clients(later) && later.tenure.wrapping_sub(self.tenure) <= resumes
+    }
+
     /// The same ledger under the next tenure.
     pub fn next_tenure(self, state: SeatState) -> Root {
         Root { state, tenure: self.tenure.wrapping_add(1), ..self }
@@ -249,6 +273,20 @@ mod tests {
         }
         let first = Mark { seat: 0, tenure: 0 };
         assert_eq!(Mark::from_owner(first.to_owner()), Some(first));
+    }
+
+    #[test]
+    fn a_beat_covers_its_silence_and_only_for_the_same_client() {
+        let root = Root { state: SeatState::Live, beat: u16::MAX, ..Root::FORMATTED };
+        for silence in [0, 150, 499, 500, 3_999, 3_600_000].map(Duration::from_millis) {
+            for next in [root, root.next_tenure(SeatState::Resuming)] {
+                let told = root.time_until(Root { beat: root.beat_after(silence), ..next });
+                assert!(told.is_some_and(|told| silence < told && told <= silence + BEAT));
+            }
+        }
+        for state in [SeatState::Live, SeatState::Settling, SeatState::Vacant] {
+            assert_eq!(root.time_until(root.next_tenure(state)), None);
+        }
     }
 
     #[test]

@@ -177,11 +177,14 @@ impl Seat {
         &mut self,
         remote: &Remote,
         mut batch: Batch,
-        to: Root,
+        mut to: Root,
     ) -> Result<Result<Replies, Root>, Fault> {
+        let (posted_at, challenge) = (remote.now(), remote.session.challenge());
+        if self.root.has_same_client(to) {
+            to.beat = self.root.beat_after(posted_at - self.renewed_at);
+        }
         let found = batch.cas(remote.layout.root(self.index), self.root.word(), to.word());
         self.proposals.push(to);
-        let (posted_at, challenge) = (remote.now(), remote.session.challenge());
         let replies = remote.post_and_look(batch).await?;
         let found = replies.word(found);
         if found != self.root.word() {
