@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use keelring_protocol::Policy;
-use keelring_protocol::timing::QUARANTINE;
+use keelring_protocol::timing::{QUARANTINE, WATCH};
 
 use super::storms;
 use crate::client::Client;
@@ -17,7 +17,7 @@ use crate::world::World;
 use crate::{Outcome, fleet, story};
 
 /// The seeds after which the ordeals repeat, with other details.
-pub(super) const COUNT: u64 = 20;
+pub(super) const COUNT: u64 = 26;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let hostile = |pages, batch, lanes, seats| Scenario {
@@ -28,6 +28,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         ..Scenario::calm(seed, pages, batch, lanes, seats)
     };
     let fleet = Scenario { clients: 48, beat: ms(500), ..hostile(400, 4, 4, 100) };
+    let bare = Scenario { clients: 0, ..hostile(8, 1, 1, 12) };
     match seed % COUNT / 2 {
         0 => ordeal(Scenario { beat: ms(250), ..hostile(32, 2, 2, 20) }, traced, crash_loop),
         1 => {
@@ -44,6 +45,9 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         }
         5 => ordeal(Scenario { clients: 5, wardens: 1, ..hostile(64, 4, 2, 8) }, traced, outage),
         6 => ordeal(Scenario { clients: 0, ..hostile(32, 1, 1, 4) }, traced, stale_taker),
+        10 => ordeal(bare, traced, async |world| last_word(world, "give.commit").await),
+        11 => ordeal(bare, traced, async |world| last_word(world, "renew").await),
+        12 => ordeal(bare, traced, async |world| last_word(world, "resume.fence").await),
         // Storms on a pool whose ledgers span many records, and whose records many segments.
         _ => {
             let large = Scenario { clients: 3, appetite: 3_000, ..hostile(12_000, 64, 4, 8) };
@@ -136,6 +140,34 @@ async fn stale_taker(world: &Rc<World>) {
     let pages = grab_all(&greedy).await;
     world.sleep(pause.span + PATIENCE).await;
     greedy.give_back(&pages);
+}
+
+/// A client dies with the whole pool, while a CAS of its root is in the network. That lands at any
+/// time up to the adoption, and then two adopters die. The pages are due as if it had never landed.
+async fn last_word(world: &Rc<World>, step: &'static str) {
+    let crash = Blow { kind: Kind::Crash, span: ms(0) };
+    let reset = |span| Blow { kind: Kind::Reset, span };
+    for delay in (500..5_000).step_by(100) {
+        for _ in world.clients().len()..3 {
+            Client::start(world, Policy::PLAIN);
+        }
+        let client = Client::start(world, Policy::PLAIN);
+        let pages = grab_all(&client).await;
+        world.sleep(ms(1_000) + world.dice.up_to(WATCH)).await;
+        match step {
+            "give.commit" => client.give_back(&pages[..2]),
+            "resume.fence" => reset(ms(0)).strike(&client.process),
+            _ => {}
+        }
+        let held_up = Trap::at_step(step, 0, reset(ms(delay)));
+        world.traps.spring(held_up.only_for(&client.process)).await;
+        crash.strike(&client.process);
+        for _ in 0..2 {
+            world.traps.spring(Trap::at_step("adopt.close", 0, crash)).await;
+        }
+        // The judge's rounds hold the recovery to its deadline.
+        world.sleep(ms(5_000)).await;
+    }
 }
 
 async fn grab_all(client: &Client) -> Vec<u32> {
