@@ -74,16 +74,29 @@ pub(crate) struct Blow {
 impl Blow {
     pub fn strike(self, victim: &Rc<Process>) {
         let (world, Blow { kind, span }) = (&victim.world, self);
-        let now = world.now();
         trace!(world, victim, "*** {kind:?} for {span:.3?}");
         world.count_fault(Kind::ALL[kind as usize].1);
+        // What befalls a process does so on every server. A link or a server suffers alone.
+        match kind {
+            Kind::Crash | Kind::Pause | Kind::Close => {
+                victim.facets().iter().for_each(|facet| self.land(facet));
+            }
+            _ => self.land(victim),
+        }
+    }
+
+    fn land(self, victim: &Rc<Process>) {
+        let (world, Blow { kind, span }) = (&victim.world, self);
+        let now = world.now();
         if victim.adopted_at.get().is_some_and(|at| now < at + ms(50)) {
             world.count_fault(if kind == Kind::Crash { "adopter_death" } else { "adopter_struck" });
             world.judge(|judge| judge.adopter_struck(now));
         }
         match kind {
             Kind::Crash => victim.kill(),
-            Kind::MassCrash => world.processes.take().iter().for_each(Process::kill),
+            Kind::MassCrash => {
+                world.processes.take().iter().flat_map(|at| at.facets()).for_each(|at| at.kill());
+            }
             Kind::Pause => {
                 victim.pauses.borrow_mut().push(now..now + span);
                 extend(&victim.life.frozen_until, now + span);

@@ -8,7 +8,7 @@ use keelring_protocol::{Policy, run_warden};
 use crate::client::Client;
 use crate::executor::ms;
 use crate::process::Process;
-use crate::worker::Worker;
+use crate::worker::{Worker, work};
 use crate::world::World;
 
 /// Starts a process that only watches.
@@ -19,7 +19,7 @@ pub(crate) fn start_warden(world: &Rc<World>) -> Rc<Process> {
     process
 }
 
-/// Starts a client with some refill policy, and one to three workers.
+/// Starts a client of the whole pool, with some refill policy and one to three workers.
 pub(crate) fn start_client(world: &Rc<World>) -> Rc<Client> {
     let dice = &world.dice;
     let odd = Policy {
@@ -28,11 +28,11 @@ pub(crate) fn start_client(world: &Rc<World>) -> Rc<Client> {
         reuse: dice.percent(30),
     };
     let policy = dice.pick(&[Policy::default(), Policy::default(), Policy::PLAIN, odd]);
-    let client = Client::start(world, policy);
+    let desks = Client::start_on(&world.pool(), policy);
     for _ in 0..dice.within(1..=3) {
-        client.process.spawn(Worker::new(&client).run());
+        desks[0].process.spawn(work(desks.iter().map(Worker::new).collect()));
     }
-    client
+    desks[world.index].clone()
 }
 
 /// Starts the clients and wardens that the fleet lacks, each with this chance in percent.

@@ -55,16 +55,24 @@ impl Outage {
     }
 }
 
+#[derive(Clone, Copy)]
+struct Clock {
+    drift: i64,
+    /// What it showed when the run began.
+    origin: u64,
+    phase: u64,
+}
+
+/// A process, as one server sees it.
 pub(crate) struct Process {
     pub world: Rc<World>,
+    /// The same process as each server sees it, this one included.
+    facets: Rc<RefCell<Vec<Weak<Process>>>>,
     name: String,
     pub life: Rc<Life>,
     /// Its workers' side, unless it is a warden or an operator.
     pub client: RefCell<Weak<Client>>,
-    drift: i64,
-    /// What its clock showed when the run began.
-    origin: u64,
-    phase: u64,
+    clock: Clock,
 
     pub connections: RefCell<Vec<Weak<Connection>>>,
     pub requests_cut: Outage,
@@ -91,14 +99,32 @@ impl Process {
         }
         // Timers that tick together make for races.
         let phase = if dice.percent(world.scenario.lockstep) { 0 } else { dice.below(1 << 40) };
-        Rc::new(Process {
-            world: world.clone(),
-            name: format!("{role} {number}"),
-            life: Rc::default(),
-            client: RefCell::default(),
+        let clock = Clock {
             drift,
             origin: (1 << 40) + phase,
             phase: if phase == 0 { 0 } else { dice.below(1 << 40) },
+        };
+        Process::create(world, format!("{role} {number}"), clock, Rc::default())
+    }
+
+    /// The same process on another server. It has the same clock, and a link of its own.
+    pub fn facet_in(&self, world: &Rc<World>) -> Rc<Process> {
+        Process::create(world, self.name.clone(), self.clock, self.facets.clone())
+    }
+
+    fn create(
+        world: &Rc<World>,
+        name: String,
+        clock: Clock,
+        facets: Rc<RefCell<Vec<Weak<Process>>>>,
+    ) -> Rc<Process> {
+        let process = Rc::new(Process {
+            world: world.clone(),
+            facets,
+            name,
+            life: Rc::default(),
+            client: RefCell::default(),
+            clock,
             connections: RefCell::default(),
             requests_cut: Outage::default(),
             replies_cut: Outage::default(),
@@ -108,7 +134,14 @@ impl Process {
             pauses: RefCell::default(),
             born_at: world.now(),
             adopted_at: Cell::new(None),
-        })
+        });
+        process.facets.borrow_mut().push(Rc::downgrade(&process));
+        process
+    }
+
+    /// The process as each server sees it.
+    pub fn facets(&self) -> Vec<Rc<Process>> {
+        self.facets.borrow().iter().filter_map(Weak::upgrade).collect()
     }
 
     /// A process that runs an operator's command. No fault is aimed at it.
@@ -127,10 +160,10 @@ impl Process {
     /// The server, as this process reaches it.
     pub fn server(self: &Rc<Self>) -> Server {
         let fabric = Box::new(Port(self.clone()));
-        Server { pool: POOL.into(), index: 0, fabric, host: self.clone() }
+        Server { pool: POOL.into(), index: self.world.index as _, fabric, host: self.clone() }
     }
 
-    /// Runs the process's main task, with which it ends.
+    /// Runs the process's main task for this server. It ends with the last of those.
     pub fn start(self: &Rc<Self>, main: impl Future<Output = ()> + 'static) {
         trace!(self.world, self, "starts");
         self.world.processes.borrow_mut().push(self.clone());
@@ -138,7 +171,11 @@ impl Process {
         self.spawn(async move {
             main.await;
             trace!(process.world, process, "ends");
-            process.kill();
+            process.leave();
+            let facets = process.facets();
+            if !facets.iter().any(Process::is_listed) {
+                facets.iter().for_each(|facet| facet.world.executor.kill(&facet.life));
+            }
         });
     }
 
@@ -148,6 +185,14 @@ impl Process {
 
     pub fn kill(self: &Rc<Self>) {
         self.world.executor.kill(&self.life);
+        self.leave();
+    }
+
+    fn is_listed(self: &Rc<Self>) -> bool {
+        self.world.processes.borrow().iter().any(|other| Rc::ptr_eq(other, self))
+    }
+
+    fn leave(self: &Rc<Self>) {
         self.world.processes.borrow_mut().retain(|other| !Rc::ptr_eq(other, self));
         self.world.judge(|judge| judge.ended(self));
     }
@@ -160,8 +205,8 @@ impl Process {
 
     /// The true time at which its clock reaches `instant`.
     pub fn time_of(&self, instant: Instant) -> Time {
-        let rate = 1.0 + self.drift as f64 / f64::from(1 << DRIFT_BITS);
-        let nanos = instant.0.saturating_sub(self.origin) as f64 / rate;
+        let rate = 1.0 + self.clock.drift as f64 / f64::from(1 << DRIFT_BITS);
+        let nanos = instant.0.saturating_sub(self.clock.origin) as f64 / rate;
         Duration::from_nanos((nanos as u64).saturating_add(2))
     }
 
@@ -189,7 +234,7 @@ impl Process {
 impl Host for Process {
     fn now(&self) -> Instant {
         let nanos = self.time().as_nanos() as i64;
-        Instant(self.origin + (nanos + ((nanos * self.drift) >> DRIFT_BITS)) as u64)
+        Instant(self.clock.origin + (nanos + ((nanos * self.clock.drift) >> DRIFT_BITS)) as u64)
     }
 
     fn sleep_until(&self, deadline: Instant) -> Pending<'_, ()> {
@@ -205,7 +250,7 @@ impl Host for Process {
     }
 
     fn phase(&self) -> u64 {
-        self.phase
+        self.clock.phase
     }
 
     fn report(&self, event: Event) {
@@ -226,6 +271,6 @@ impl Host for Process {
 
 impl fmt::Display for Process {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        out.write_str(&self.name)
+        write!(out, "{}{}", self.name, self.world.suffix())
     }
 }

@@ -4,6 +4,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use keelring_protocol::admin::{self, Format, Survey};
 use keelring_protocol::layout::SeatState;
 use keelring_protocol::{Fault, Policy, Remote};
@@ -84,6 +85,18 @@ fn limit(world: &World) -> Duration {
 /// Lets the faults heal, and checks all that must be true afterwards.
 pub(crate) async fn conclude(world: &Rc<World>) {
     heal(world).await;
+    inspect(world).await;
+}
+
+/// The same for several servers. Workers rest only when all of them have healed.
+pub(crate) async fn conclude_pool(pool: &[Rc<World>]) {
+    join_all(pool.iter().map(heal)).await;
+    for world in pool {
+        inspect(world).await;
+    }
+}
+
+async fn inspect(world: &Rc<World>) {
     if !world.ask(|judge| judge.damaged || judge.rolled_back) {
         drain(world).await;
     }

@@ -16,46 +16,54 @@ struct Held {
     contents: Vec<u64>,
 }
 
+/// What a worker has of one server.
 pub(crate) struct Worker {
     client: Rc<Client>,
     lease: u32,
     held: Vec<Held>,
 }
 
+/// Works on all of a client's servers until they call for rest, and then keeps what it holds.
+pub(crate) async fn work(mut servers: Vec<Worker>) {
+    let world = servers[0].client.world().clone();
+    let (dice, scenario) = (&world.dice, &world.scenario);
+    let appetite = dice.within(1..=scenario.appetite);
+    let pace = dice.pick(&[1, 1, 3, 20]);
+    loop {
+        // Workers wake together, on a common beat, so that their clients race.
+        let beat = world.now().div_duration_f64(scenario.beat) as u32;
+        let next: Time = scenario.beat * (beat + dice.within(1..=pace) as u32);
+        world.executor.sleep_until(next + dice.up_to(4 * scenario.latency)).await;
+        let is_resting = servers.iter().all(|at| at.client.world().resting.get());
+        if is_resting || servers[0].client.closing.get() {
+            return;
+        }
+        servers.iter_mut().for_each(Worker::catch_up);
+        let held: usize = servers.iter().map(|at| at.held.len()).sum();
+        let turn = if servers.len() > 1 { dice.within(0..=servers.len() - 1) } else { 0 };
+        let here = &mut servers[turn];
+        match dice.below(10) {
+            0..6 if held < appetite => {
+                let count = dice.within(1..=appetite - held);
+                let patience = dice.pick(&[ms(5), ms(5), ms(40), PATIENCE]);
+                if let Ok((server, pages)) = here.client.grab_anywhere(count, patience).await {
+                    servers[server].hold(pages);
+                }
+            }
+            _ if here.held.is_empty() => {}
+            0..7 => here.give_back(dice.within(1..=here.held.len())),
+            7 => {
+                here.give_back(dice.within(1..=here.held.len()));
+                here.client.flush().await;
+            }
+            _ => here.touch().await,
+        }
+    }
+}
+
 impl Worker {
     pub fn new(client: &Rc<Client>) -> Worker {
         Worker { client: client.clone(), lease: client.lease.get(), held: Vec::new() }
-    }
-
-    /// Works until the world calls for rest, and then keeps what it holds.
-    pub async fn run(mut self) {
-        let world = self.client.world().clone();
-        let (dice, scenario) = (&world.dice, &world.scenario);
-        let appetite = dice.within(1..=scenario.appetite);
-        let pace = dice.pick(&[1, 1, 3, 20]);
-        loop {
-            // Workers wake together, on a common beat, so that their clients race.
-            let beat = world.now().div_duration_f64(scenario.beat) as u32;
-            let next: Time = scenario.beat * (beat + dice.within(1..=pace) as u32);
-            world.executor.sleep_until(next + dice.up_to(4 * scenario.latency)).await;
-            if world.resting.get() || self.client.closing.get() {
-                return;
-            }
-            self.catch_up();
-            match dice.below(10) {
-                0..6 if self.held.len() < appetite => {
-                    let count = dice.within(1..=appetite - self.held.len());
-                    self.grab(count, dice.pick(&[ms(5), ms(5), ms(40), PATIENCE])).await;
-                }
-                _ if self.held.is_empty() => {}
-                0..7 => self.give_back(dice.within(1..=self.held.len())),
-                7 => {
-                    self.give_back(dice.within(1..=self.held.len()));
-                    self.client.flush().await;
-                }
-                _ => self.touch().await,
-            }
-        }
     }
 
     /// Forgets the pages of a lease that is lost.
@@ -67,9 +75,13 @@ impl Worker {
 
     pub async fn grab(&mut self, count: usize, patience: Duration) {
         if let Ok(pages) = self.client.grab(count, patience).await {
-            self.catch_up();
-            self.held.extend(pages.into_iter().map(|page| Held { page, contents: Vec::new() }));
+            self.hold(pages);
         }
+    }
+
+    fn hold(&mut self, pages: Vec<u32>) {
+        self.catch_up();
+        self.held.extend(pages.into_iter().map(|page| Held { page, contents: Vec::new() }));
     }
 
     pub fn give_back(&mut self, count: usize) {

@@ -1,9 +1,10 @@
-//! Everything in one run.
+//! Everything in one run that concerns one server. The worlds of a pool of several share their
+//! time, their chance and their outcome.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use keelring_protocol::Branch;
@@ -70,23 +71,26 @@ pub struct Outcome {
 
 pub(crate) struct World {
     pub scenario: Scenario,
-    pub executor: Executor,
+    /// The server's place in the pool.
+    pub index: usize,
+    pool: RefCell<Vec<Weak<World>>>,
+    pub executor: Rc<Executor>,
     /// The life of the tasks that no fault strikes: the network's, and the simulator's own.
     pub nature: Rc<Life>,
-    pub dice: Dice,
+    pub dice: Rc<Dice>,
     pub node: Node,
     pub traps: Traps,
     /// Absent when a run only measures.
     pub judge: Option<RefCell<Judge>>,
     /// The clients and wardens that have not ended.
     pub processes: RefCell<Vec<Rc<Process>>>,
-    pub births: Cell<u32>,
+    pub births: Rc<Cell<u32>>,
     /// Whether workers have been told to stop, and keep what they hold.
     pub resting: Cell<bool>,
-    pub counts: RefCell<Counts>,
-    pub trace: Option<RefCell<Vec<String>>>,
-    violation: RefCell<Option<Violation>>,
-    over: Cell<bool>,
+    pub counts: Rc<RefCell<Counts>>,
+    pub trace: Option<Rc<RefCell<Vec<String>>>>,
+    violation: Rc<RefCell<Option<Violation>>>,
+    over: Rc<Cell<bool>>,
 }
 
 impl World {
@@ -96,28 +100,21 @@ impl World {
         traced: bool,
         story: impl AsyncFnOnce(&Rc<World>) + 'static,
     ) -> Outcome {
-        let world = Rc::new(World {
-            executor: Executor::default(),
-            nature: Rc::default(),
-            dice: Dice::new(!scenario.seed),
-            node: Node::new(scenario.geometry),
-            traps: Traps::default(),
-            judge: scenario.judged.then(RefCell::default),
-            processes: RefCell::default(),
-            births: Cell::new(0),
-            resting: Cell::new(false),
-            counts: RefCell::default(),
-            trace: traced.then(RefCell::default),
-            violation: RefCell::default(),
-            over: Cell::new(false),
-            scenario,
-        });
-        trace!(world, "", "{:?}", world.scenario);
-        let stage = world.clone();
+        World::run_pool(vec![scenario], traced, async |pool| story(&pool[0]).await)
+    }
+
+    /// The same with a server for each scenario.
+    pub fn run_pool(
+        scenarios: Vec<Scenario>,
+        traced: bool,
+        story: impl AsyncFnOnce(&[Rc<World>]) + 'static,
+    ) -> Outcome {
+        let pool = World::create(scenarios, traced);
+        let (world, stages) = (&pool[0], pool.clone());
         world.spawn(async move {
-            crate::story::format_at_once(&stage);
-            story(&stage).await;
-            stage.over.set(true);
+            stages.iter().for_each(crate::story::format_at_once);
+            story(&stages).await;
+            stages[0].over.set(true);
         });
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| world.turn())) {
             let text = panic.downcast_ref::<String>().map(String::as_str);
@@ -125,16 +122,57 @@ impl World {
             world.fail("panic", text.unwrap_or("no message").into());
         }
 
-        // Tasks and processes refer to the world, so it would otherwise never be freed.
+        // Tasks and processes refer to their world, so it would otherwise never be freed.
         world.executor.clear();
-        world.processes.take();
-        world.traps.retire();
-        world.judge.as_ref().map(RefCell::take);
+        for world in &pool {
+            world.processes.take();
+            world.traps.retire();
+            world.judge.as_ref().map(RefCell::take);
+        }
         Outcome {
             violation: world.violation.take(),
             counts: Counts { elapsed: world.now(), ..world.counts.take() },
-            trace: world.trace.as_ref().map(RefCell::take).unwrap_or_default(),
+            trace: world.trace.as_deref().map(RefCell::take).unwrap_or_default(),
         }
+    }
+
+    fn create(scenarios: Vec<Scenario>, traced: bool) -> Vec<Rc<World>> {
+        let (dice, trace) = (Rc::new(Dice::new(!scenarios[0].seed)), traced.then(Rc::default));
+        let (executor, births, counts, violation, over) = Default::default();
+        let create = |(index, scenario): (usize, Scenario)| World {
+            index,
+            pool: RefCell::default(),
+            executor: Rc::clone(&executor),
+            nature: Rc::default(),
+            dice: dice.clone(),
+            node: Node::new(scenario.geometry),
+            traps: Traps::default(),
+            judge: scenario.judged.then(RefCell::default),
+            processes: RefCell::default(),
+            births: Rc::clone(&births),
+            resting: Cell::new(false),
+            counts: Rc::clone(&counts),
+            trace: trace.clone(),
+            violation: Rc::clone(&violation),
+            over: Rc::clone(&over),
+            scenario,
+        };
+        let pool: Vec<_> = scenarios.into_iter().enumerate().map(create).map(Rc::new).collect();
+        for world in &pool {
+            world.pool.replace(pool.iter().map(Rc::downgrade).collect());
+            trace!(world, "", "{:?}", world.scenario);
+        }
+        pool
+    }
+
+    /// The worlds of all the servers, in order.
+    pub fn pool(&self) -> Vec<Rc<World>> {
+        self.pool.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// What follows a name, to say which server is meant if there are several.
+    pub fn suffix(&self) -> String {
+        if self.pool.borrow().len() > 1 { format!("@{}", self.index) } else { String::new() }
     }
 
     fn turn(&self) {
@@ -173,6 +211,7 @@ impl World {
     /// Ends the run.
     pub fn fail(&self, name: &'static str, detail: String) {
         if !self.over.replace(true) {
+            let detail = format!("{detail} {}", self.suffix()).trim_end().to_owned();
             trace!(self, "judge", "{name}: {detail}");
             self.violation.replace(Some(Violation { name, detail, at: self.now() }));
         }

@@ -25,7 +25,7 @@ pub(crate) fn at_once<T>(work: impl Future<Output = T>) -> T {
 impl Direct {
     pub fn server(&self) -> Server {
         let (fabric, host) = (Box::new(self.clone()), Rc::new(self.clone()));
-        Server { pool: POOL.into(), index: 0, fabric, host }
+        Server { pool: POOL.into(), index: self.0.index as _, fabric, host }
     }
 }
 

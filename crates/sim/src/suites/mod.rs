@@ -4,6 +4,7 @@ mod crash_points;
 mod crowds;
 mod garbage;
 mod ordeals;
+mod pools;
 mod storms;
 
 use std::ops::Range;
@@ -23,17 +24,20 @@ pub enum Suite {
     Ordeals,
     /// Random faults on up to a hundred clients that fight for too few pages.
     Crowds,
+    /// Random faults on several servers, among which each client's planner deals its refills.
+    Pools,
     /// Clients, wardens and operators on memory that is being corrupted.
     Garbage,
 }
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 5] = [
+    pub const ALL: [(&str, Suite); 6] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("ordeals", Suite::Ordeals),
         ("crowds", Suite::Crowds),
+        ("pools", Suite::Pools),
         ("garbage", Suite::Garbage),
     ];
 
@@ -44,6 +48,7 @@ impl Suite {
             Suite::CrashPoints => crash_points::count(),
             Suite::Ordeals => ordeals::COUNT,
             Suite::Crowds => 12,
+            Suite::Pools => 500,
             Suite::Garbage => 2_000,
         }
     }
@@ -55,6 +60,7 @@ impl Suite {
             Suite::CrashPoints => crash_points::run(seed, traced),
             Suite::Ordeals => ordeals::run(seed, traced),
             Suite::Crowds => crowds::run(seed, traced),
+            Suite::Pools => pools::run(seed, traced),
             Suite::Garbage => garbage::run(seed, traced),
         }
     }

@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use keelring_protocol::layout::Geometry;
 
 use crate::dice::Dice;
@@ -56,6 +57,33 @@ pub(super) fn run_on(mut scenario: Scenario, dice: &Dice, traced: bool) -> Outco
 /// The same without a hunt, which might reshape the pool.
 pub(super) fn run_faults_on(scenario: Scenario, dice: &Dice, traced: bool) -> Outcome {
     unleash(storm(dice), scenario, traced)
+}
+
+/// A storm of its own for each server. Half of those that are not `calm` also have outages.
+pub(super) fn run_on_pool(
+    mut scenarios: Vec<Scenario>,
+    calm: usize,
+    dice: &Dice,
+    traced: bool,
+) -> Outcome {
+    let mut storms = Vec::new();
+    for (index, scenario) in scenarios.iter_mut().enumerate() {
+        let mut storm = storm(dice);
+        if index < calm {
+            storm.kinds.clear();
+        } else if dice.percent(50) {
+            storm.kinds.extend([Kind::ServerPause, Kind::ServerRestart, Kind::CutBoth]);
+        } else {
+            storm.hunt = hunt(dice, scenario, &mut storm);
+        }
+        storms.push(storm);
+    }
+    World::run_pool(scenarios, traced, async move |pool| {
+        trace!(pool[0], "", "{storms:?}");
+        pool.iter().for_each(story::supervise);
+        join_all(storms.iter().zip(pool).map(|(storm, world)| storm.rage(world))).await;
+        story::conclude_pool(pool).await;
+    })
 }
 
 fn unleash(storm: Storm, scenario: Scenario, traced: bool) -> Outcome {

@@ -1,17 +1,19 @@
-//! A simulated client: the shipped link, and a desk that keeps the real one's rules.
+//! A simulated client: for each server the shipped link, and a desk that keeps the real one's rules.
+
+mod grab;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
-use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use futures_util::future::select;
-use keelring_protocol::timing::{EMPTY_AGE_MAX, REACH};
+use keelring_protocol::timing::REACH;
 use keelring_protocol::{
     DataPath, Desk, Fault, Host, Instant, Link, Outlook, Planner, Policy, Supply, Tally,
 };
 use keelring_verbs::Pending;
+
+pub(crate) use grab::Refusal;
 
 use crate::executor::{Signal, Time, ms};
 use crate::judge::{Judge, Verdict};
@@ -22,22 +24,23 @@ use crate::world::World;
 /// A grab that was refused counts as a waiting worker for this long.
 const REFUSAL_AGE: Duration = ms(20);
 
-/// Why a worker got no page.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Refusal {
-    Empty,
-    Spoiled,
-    Busy,
-    Closed,
+/// What the desks of one client share.
+#[derive(Default)]
+struct Shared {
+    desks: RefCell<Vec<Weak<Client>>>,
+    handed_out: Cell<u64>,
+    refill_below: Cell<usize>,
+    news: Signal,
 }
 
+/// A client's desk for one server.
 pub(crate) struct Client {
     pub process: Rc<Process>,
     this: Weak<Client>,
+    shared: Rc<Shared>,
 
     reserve: RefCell<VecDeque<u32>>,
     outbox: RefCell<VecDeque<(u32, Instant)>>,
-    handed_out: Cell<u64>,
     wanted: Cell<usize>,
     refused_at: Cell<Instant>,
     /// Pages that workers have ever returned, and how many of them have got how far.
@@ -59,18 +62,37 @@ pub(crate) struct Client {
 
     rung: Cell<bool>,
     bell: Signal,
-    news: Signal,
 }
 
 impl Client {
+    /// Starts a client that knows only one server.
     pub fn start(world: &Rc<World>, policy: Policy) -> Rc<Client> {
-        let process = Process::new(world, "client");
+        Client::start_on(std::slice::from_ref(world), policy).remove(0)
+    }
+
+    /// Starts a client with a link to each of these servers, and one planner for them all.
+    pub fn start_on(worlds: &[Rc<World>], policy: Policy) -> Vec<Rc<Client>> {
+        let first = Process::new(&worlds[0], "client");
+        let others = worlds[1..].iter().map(|world| first.facet_in(world));
+        let (shared, planner) = (Rc::default(), Rc::new(RefCell::new(Planner::new(policy))));
+        let start = |process| Client::start_link(process, &shared, planner.clone());
+        let desks = std::iter::once(first.clone()).chain(others).map(start).collect();
+        trace!(first.world, first, "{policy:?}");
+        desks
+    }
+
+    fn start_link(
+        process: Rc<Process>,
+        shared: &Rc<Shared>,
+        planner: Rc<RefCell<Planner>>,
+    ) -> Rc<Client> {
+        let world = &process.world;
         let client = Rc::new_cyclic(|this| Client {
             process: process.clone(),
             this: this.clone(),
+            shared: shared.clone(),
             reserve: RefCell::default(),
             outbox: RefCell::default(),
-            handed_out: Cell::new(0),
             wanted: Cell::new(0),
             refused_at: Cell::default(),
             returned: Cell::new(0),
@@ -91,14 +113,12 @@ impl Client {
             opened_at: Cell::new(None),
             rung: Cell::new(false),
             bell: Signal::default(),
-            news: Signal::default(),
         });
+        shared.desks.borrow_mut().push(Rc::downgrade(&client));
         process.client.replace(Rc::downgrade(&client));
         let (server, name) = (process.server(), process.to_string());
-        let planner = Rc::new(RefCell::new(Planner::new(policy)));
         let link = Link { server, name, planner, desk: client.clone() };
         process.start(async move { link.run().await });
-        trace!(world, process, "{policy:?}");
         client
     }
 
@@ -110,59 +130,17 @@ impl Client {
         self.process.now() < self.reach.get() && !self.closing.get()
     }
 
-    /// Grabs at least one page and up to `count`, or says why not.
-    pub async fn grab(&self, count: usize, patience: Duration) -> Result<Vec<u32>, Refusal> {
-        let (world, began) = (self.world(), self.process.time());
-        let mut deadline = pin!(world.executor.sleep_until(began + patience));
-        let (called_at, mut waiting) = (self.process.now(), false);
-        let outcome = loop {
-            // Finding the server empty ends the wait, if it was found during this very call.
-            let expired = self.process.time() >= began + patience;
-            match self.try_grab(count, if expired { Instant(0) } else { called_at }) {
-                Err(Refusal::Busy) if !expired => {}
-                outcome => break outcome,
-            }
-            if !std::mem::replace(&mut waiting, true) {
-                self.wanted.update(|wanted| wanted + count);
-                if self.outlook.get().takes_at.is_none() {
-                    self.ring();
-                }
-            }
-            select(pin!(self.news.wait()), &mut deadline).await;
-        };
-        self.wanted.update(|wanted| wanted - if waiting { count } else { 0 });
-        if outcome.is_err() {
-            self.refused_at.set(self.process.now());
-        }
-        trace!(world, self.process, "grabs up to {count}: {outcome:?}");
-        self.judge(|judge, this| match &outcome {
-            Ok(pages) => judge.grabbed(this, pages),
-            Err(refusal) => judge.refused(this, *refusal, began),
-        });
-        outcome
+    /// The client's desks for its other servers, from the next one round.
+    fn others(&self) -> Vec<Rc<Client>> {
+        let desks = self.shared.desks.borrow();
+        let own = desks.iter().position(|desk| desk.ptr_eq(&self.this)).expect("it is listed");
+        desks[own + 1..].iter().chain(&desks[..own]).filter_map(Weak::upgrade).collect()
     }
 
-    fn try_grab(&self, count: usize, found_since: Instant) -> Result<Vec<u32>, Refusal> {
-        if !self.is_in_reach() {
-            return Err(if self.closing.get() { Refusal::Closed } else { Refusal::Busy });
-        }
-        let (mut reserve, outlook) = (self.reserve.borrow_mut(), self.outlook.get());
-        let count = count.min(reserve.len());
-        if count == 0 {
-            let is_fresh = |at| at >= found_since && self.process.now() - at < EMPTY_AGE_MAX;
-            return Err(match outlook.supply {
-                Supply::Empty(at) if is_fresh(at) => Refusal::Empty,
-                Supply::Spoiled(at) if is_fresh(at) => Refusal::Spoiled,
-                _ => Refusal::Busy,
-            });
-        }
-        if reserve.len() - count < outlook.refill_below {
-            self.outlook.set(Outlook { refill_below: 0, ..outlook });
-            self.ring();
-        }
-        self.handed_out.update(|total| total + count as u64);
-        self.world().counts.borrow_mut().grabbed += count as u64;
-        Ok(reserve.drain(..count).collect())
+    /// The pages in this reserve, and in the others that are in reach.
+    fn reserves(&self) -> usize {
+        let others = self.others().into_iter().filter(|desk| desk.is_in_reach());
+        self.reserve.borrow().len() + others.map(|desk| desk.reserve.borrow().len()).sum::<usize>()
     }
 
     /// The deferred return.
@@ -183,7 +161,7 @@ impl Client {
         self.flush_to.set(target);
         self.ring();
         while self.delivered.get() < target {
-            self.news.wait().await;
+            self.shared.news.wait().await;
         }
     }
 
@@ -192,10 +170,16 @@ impl Client {
         self.closing.set(true);
         self.judge(|judge, this| judge.closing(this));
         self.ring();
-        self.news.raise();
+        self.shared.news.raise();
     }
 
+    /// The workers' bell, which every link hears.
     fn ring(&self) {
+        self.rouse();
+        self.others().iter().for_each(|desk| desk.rouse());
+    }
+
+    fn rouse(&self) {
         self.rung.set(true);
         self.bell.raise();
     }
@@ -216,8 +200,8 @@ impl Desk for Client {
         Tally {
             reserve,
             room: self.world().scenario.reserve_max - reserve,
-            reserves: reserve,
-            handed_out: self.handed_out.get(),
+            reserves: self.reserves(),
+            handed_out: self.shared.handed_out.get(),
             wanted: self.wanted.get().max(refused.into()),
             outbox: outbox.len(),
             outbox_since: outbox.front().map_or(self.process.now(), |(_, since)| *since),
@@ -238,8 +222,10 @@ impl Desk for Client {
         })
     }
 
-    /// A simulated client has one link.
-    fn rouse_others(&self) {}
+    fn rouse_others(&self) {
+        self.world().count_fault("dealt_to_others");
+        self.others().iter().for_each(|desk| desk.rouse());
+    }
 
     fn stock(&self, pages: &[u32]) {
         let room = self.world().scenario.reserve_max - self.reserve.borrow().len();
@@ -250,7 +236,7 @@ impl Desk for Client {
         }
         self.judge(|judge, this| judge.stocked(this, pages));
         self.reserve.borrow_mut().extend(pages);
-        self.news.raise();
+        self.shared.news.raise();
     }
 
     fn unstock(&self, count: usize, out: &mut Vec<u32>) {
@@ -275,13 +261,14 @@ impl Desk for Client {
             let last = self.last_collected.borrow();
             let unconfirmed = &last[last.len().saturating_sub(except)..];
             self.judge(|judge, this| judge.delivered(this, unconfirmed));
-            self.news.raise();
+            self.shared.news.raise();
         }
     }
 
     fn publish(&self, outlook: Outlook) {
+        self.shared.refill_below.set(outlook.refill_below);
         if self.outlook.replace(outlook).supply != outlook.supply {
-            self.news.raise();
+            self.shared.news.raise();
         }
     }
 
@@ -294,7 +281,7 @@ impl Desk for Client {
     fn extend_reach(&self, until: Instant) {
         if self.reach.replace(until) != until {
             self.renewed_at.set(self.process.time_of(Instant(until.0 - REACH.as_nanos() as u64)));
-            self.news.raise();
+            self.shared.news.raise();
         }
     }
 
@@ -313,6 +300,6 @@ impl Desk for Client {
         self.lease.update(|lease| lease + 1);
         self.opened_at.take();
         self.renewed_at.set(self.process.time());
-        self.news.raise();
+        self.shared.news.raise();
     }
 }

@@ -1,0 +1,159 @@
+//! A worker's grab, from whichever of its client's servers has pages.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::select;
+use keelring_protocol::timing::EMPTY_AGE_MAX;
+use keelring_protocol::{Host, Instant, Supply};
+
+use super::Client;
+use crate::executor::{Time, ms};
+use crate::trace::trace;
+
+/// A worker that has waited this long for one server asks all that have pages.
+const WIDEN: Duration = ms(2);
+
+/// Why a worker got no page. Of several servers' reasons, the last in this order is given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Refusal {
+    Empty,
+    Spoiled,
+    Busy,
+    Closed,
+}
+
+/// Some pages and their server's place in the pool, or why there are none.
+type Grabbed = Result<(usize, Vec<u32>), Refusal>;
+
+impl Client {
+    /// Grabs at least one page and up to `count`, or says why not. The client has one server.
+    pub async fn grab(&self, count: usize, patience: Duration) -> Result<Vec<u32>, Refusal> {
+        self.grab_anywhere(count, patience).await.map(|(_, pages)| pages)
+    }
+
+    /// The same from any one of the client's servers, beginning with this one.
+    pub async fn grab_anywhere(&self, count: usize, patience: Duration) -> Grabbed {
+        let (executor, began) = (&self.world().executor, self.process.time());
+        let desks: Vec<_> = self.this.upgrade().into_iter().chain(self.others()).collect();
+        let mut deadline = pin!(executor.sleep_until(began + patience));
+        let mut widening = pin!(executor.sleep_until(began + WIDEN));
+        let (called_at, mut wish) = (self.process.now(), Wish::new(&desks, count));
+        let outcome = loop {
+            // Finding the servers empty ends the wait, if it was found during this very call.
+            let expired = self.process.time() >= began + patience;
+            match try_each(&desks, count, if expired { Instant(0) } else { called_at }) {
+                Err(Refusal::Busy) if !expired => {}
+                outcome => break outcome,
+            }
+            let is_widest = wish.ask(self.process.time() >= began + WIDEN);
+            let next = if is_widest { &mut deadline } else { &mut widening };
+            select(pin!(self.shared.news.wait()), next).await;
+        };
+        wish.withdraw(outcome.is_err());
+        desks.iter().for_each(|desk| desk.tell_judge(count, &outcome, began));
+        outcome
+    }
+
+    /// A refusal is held against every server, so one in trouble excuses none of the others.
+    fn tell_judge(&self, count: usize, outcome: &Grabbed, began: Time) {
+        let world = self.world();
+        let outcome = match outcome {
+            Ok((server, _)) if *server != world.index => {
+                if self.opened_at.get().is_some() && !self.is_in_reach() {
+                    world.count_fault("served_by_another");
+                }
+                return;
+            }
+            outcome => outcome.as_ref().map(|(_, pages)| pages),
+        };
+        trace!(world, self.process, "grabs up to {count}: {outcome:?}");
+        self.judge(|judge, this| match outcome {
+            Ok(pages) => judge.grabbed(this, pages),
+            Err(refusal) => judge.refused(this, *refusal, began),
+        });
+    }
+
+    fn try_grab(&self, count: usize, found_since: Instant) -> Result<Vec<u32>, Refusal> {
+        if !self.is_in_reach() {
+            return Err(if self.closing.get() { Refusal::Closed } else { Refusal::Busy });
+        }
+        let count = count.min(self.reserve.borrow().len());
+        if count == 0 {
+            let is_fresh = |at| at >= found_since && self.process.now() - at < EMPTY_AGE_MAX;
+            return Err(match self.outlook.get().supply {
+                Supply::Empty(at) if is_fresh(at) => Refusal::Empty,
+                Supply::Spoiled(at) if is_fresh(at) => Refusal::Spoiled,
+                _ => Refusal::Busy,
+            });
+        }
+        if self.reserves() - count < self.shared.refill_below.get() {
+            self.shared.refill_below.set(0);
+            self.ring();
+        }
+        self.shared.handed_out.update(|total| total + count as u64);
+        self.world().counts.borrow_mut().grabbed += count as u64;
+        Ok(self.reserve.borrow_mut().drain(..count).collect())
+    }
+}
+
+fn try_each(desks: &[Rc<Client>], count: usize, found_since: Instant) -> Grabbed {
+    let mut why = Refusal::Empty;
+    for desk in desks {
+        match desk.try_grab(count, found_since) {
+            Ok(pages) => return Ok((desk.world().index, pages)),
+            Err(refusal) => why = why.max(refusal),
+        }
+    }
+    Err(why)
+}
+
+/// Which servers a waiting worker has asked for pages.
+struct Wish<'a> {
+    desks: &'a [Rc<Client>],
+    count: usize,
+    asked: Vec<bool>,
+}
+
+impl<'a> Wish<'a> {
+    fn new(desks: &'a [Rc<Client>], count: usize) -> Self {
+        Wish { desks, count, asked: vec![false; desks.len()] }
+    }
+
+    /// Asks servers that have pages, at first only one; or all, if none has. Says whether there
+    /// is nobody left to ask.
+    fn ask(&mut self, widely: bool) -> bool {
+        let stocked =
+            |desk: &Client| desk.is_in_reach() && desk.outlook.get().supply == Supply::Stocked;
+        let choice = self.desks.iter().filter(|desk| stocked(desk)).count();
+        let (width, mut chosen) = (if widely { choice } else { 1 }, 0);
+        for (at, desk) in self.desks.iter().enumerate() {
+            let ask = choice == 0 || chosen < width && stocked(desk);
+            chosen += usize::from(ask);
+            if self.set(at, ask) && desk.outlook.get().takes_at.is_none() {
+                desk.ring();
+            }
+        }
+        width >= choice
+    }
+
+    /// Changes what is asked of one server, and says whether that is more than before.
+    fn set(&mut self, at: usize, ask: bool) -> bool {
+        let before = std::mem::replace(&mut self.asked[at], ask);
+        let pages = |asked| if asked { self.count } else { 0 };
+        self.desks[at].wanted.update(|wanted| wanted + pages(ask) - pages(before));
+        ask && !before
+    }
+
+    /// A worker that was refused leaves word with those that it asked, or else with all.
+    fn withdraw(mut self, was_refused: bool) {
+        let never_asked = !self.asked.contains(&true);
+        for (at, desk) in self.desks.iter().enumerate() {
+            if was_refused && (never_asked || self.asked[at]) {
+                desk.refused_at.set(desk.process.now());
+            }
+            self.set(at, false);
+        }
+    }
+}
