@@ -22,8 +22,12 @@ const RUN: usize = 512;
 /// The most pages in one pop. Its buffer is on the stack, which is cold when a thread has just woken.
 const POP_MAX: usize = 64;
 
-/// A worker that has waited this long for one server asks all of them.
+/// A worker that has waited this long for one server asks all that have pages.
 const PATIENCE: Duration = Duration::from_millis(2);
+
+/// After this long without a page, the servers that seem dry are asked too. They may have
+/// stragglers, while one that seems stocked may have fallen silent.
+const DOUBT: Duration = Duration::from_millis(20);
 
 /// After this long without a page, hurried grabs are refused without waiting. A shorter hitch is
 /// better waited out: each refusal is a grab lost, and a waiting thread loses only one.
@@ -190,7 +194,7 @@ impl Shared {
             if got >= least {
                 return Ok(());
             }
-            let is_widest = wish.ask(now, most - got, now - began);
+            let widens_in = wish.ask(now, most - got, began);
             // Finding every server empty ends the wait, if it was found during this very call.
             let expired = now + time_to_put_back(got) >= began + deadline;
             let empty_since = self.empty_since(now);
@@ -200,7 +204,7 @@ impl Shared {
                 return Err(self.refusal(now, empty_since.is_some()));
             }
             let left = (began + deadline) - (now + time_to_put_back(got));
-            self.news.wait(news, if is_widest { left } else { left.min(PATIENCE) });
+            self.news.wait(news, left.min(widens_in));
         }
     }
 
@@ -285,18 +289,23 @@ impl Wish<'_> {
     }
 
     /// Asks servers that have pages, at first as few as will do; or all, if none has.
-    /// Says whether there is nobody left to ask.
-    fn ask(&mut self, now: Instant, pages: usize, waited: Duration) -> bool {
-        let shared = self.shared;
+    /// Says how soon it would ask more of them.
+    fn ask(&mut self, now: Instant, pages: usize, began: Instant) -> Duration {
+        let (shared, waited) = (self.shared, now - began);
+        let starved = match shared.starved_since.load(Relaxed) {
+            0 => waited,
+            since => waited.max(now - Instant(since)),
+        };
         let pages = pages.min(u32::MAX as usize);
         let stocked = |shelf: &Shelf| shelf.in_reach(now) && shelf.supply() == Supply::Stocked;
         let choice = shared.shelves.iter().filter(|shelf| stocked(shelf)).count();
         let parts = pages.div_ceil(WISH_PART).min(choice).max(1);
         let width = if waited < PATIENCE { parts } else { choice };
+        let asks_all = choice == 0 || starved >= DOUBT;
 
         let (mut chosen, mut is_news) = (0, false);
         for (server, shelf) in shared.in_rotation() {
-            let ask = choice == 0 || chosen < width && stocked(shelf);
+            let ask = asks_all || chosen < width && stocked(shelf);
             chosen += usize::from(ask);
             let more = self.set(server, if ask { pages.div_ceil(parts) } else { 0 });
             is_news |= more && shelf.in_reach(now) && shelf.takes_at.load(SeqCst) == 0;
@@ -304,7 +313,11 @@ impl Wish<'_> {
         if is_news {
             shared.bell.ring();
         }
-        width >= choice
+        match (asks_all || width == shared.shelves.len(), width < choice) {
+            (true, _) => Duration::MAX,
+            (false, true) => PATIENCE,
+            (false, false) => DOUBT - starved,
+        }
     }
 
     /// Leaves a wish for one page behind, so that a caller whose deadline is shorter than a refill
