@@ -15,6 +15,9 @@ use crate::trace::trace;
 /// A worker that has waited this long for one server asks all that have pages.
 const WIDEN: Duration = ms(2);
 
+/// After this long without a page, it asks those that seem dry too.
+const DOUBT: Duration = ms(20);
+
 /// Why a worker got no page. Of several servers' reasons, the last in this order is given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Refusal {
@@ -38,7 +41,6 @@ impl Client {
         let (executor, began) = (&self.world().executor, self.process.time());
         let desks: Vec<_> = self.this.upgrade().into_iter().chain(self.others()).collect();
         let mut deadline = pin!(executor.sleep_until(began + patience));
-        let mut widening = pin!(executor.sleep_until(began + WIDEN));
         let (called_at, mut wish) = (self.process.now(), Wish::new(&desks, count));
         let outcome = loop {
             // Finding the servers empty ends the wait, if it was found during this very call.
@@ -47,10 +49,17 @@ impl Client {
                 Err(Refusal::Busy) if !expired => {}
                 outcome => break outcome,
             }
-            let is_widest = wish.ask(self.process.time() >= began + WIDEN);
-            let next = if is_widest { &mut deadline } else { &mut widening };
-            select(pin!(self.shared.news.wait()), next).await;
+            let starved_since = self.shared.starved_since.get().map_or(began, |at| at.min(began));
+            let widens_at = wish.ask(self.process.time(), began + WIDEN, starved_since + DOUBT);
+            let news = pin!(self.shared.news.wait());
+            match widens_at.filter(|&at| at < began + patience) {
+                Some(at) => _ = select(news, pin!(executor.sleep_until(at))).await,
+                None => _ = select(news, &mut deadline).await,
+            }
         };
+        if outcome.is_err() {
+            self.shared.starved_since.update(|since| since.or(Some(began)));
+        }
         wish.withdraw(outcome.is_err());
         desks.iter().for_each(|desk| desk.tell_judge(count, &outcome, began));
         outcome
@@ -121,21 +130,23 @@ impl<'a> Wish<'a> {
         Wish { desks, count, asked: vec![false; desks.len()] }
     }
 
-    /// Asks servers that have pages, at first only one; or all, if none has. Says whether there
-    /// is nobody left to ask.
-    fn ask(&mut self, widely: bool) -> bool {
+    /// Asks servers that have pages, at first only one; or all, if none has. Says when it
+    /// would ask more of them.
+    fn ask(&mut self, now: Time, widens_at: Time, doubts_at: Time) -> Option<Time> {
         let stocked =
             |desk: &Client| desk.is_in_reach() && desk.outlook.get().supply == Supply::Stocked;
         let choice = self.desks.iter().filter(|desk| stocked(desk)).count();
-        let (width, mut chosen) = (if widely { choice } else { 1 }, 0);
+        let (width, mut chosen) = (if now < widens_at { 1 } else { choice }, 0);
+        let asks_all = choice == 0 || now >= doubts_at;
         for (at, desk) in self.desks.iter().enumerate() {
-            let ask = choice == 0 || chosen < width && stocked(desk);
+            let ask = asks_all || chosen < width && stocked(desk);
             chosen += usize::from(ask);
             if self.set(at, ask) && desk.outlook.get().takes_at.is_none() {
                 desk.ring();
             }
         }
-        width >= choice
+        let next_at = if width < choice { widens_at } else { doubts_at };
+        (!asks_all && width < self.desks.len()).then_some(next_at)
     }
 
     /// Changes what is asked of one server, and says whether that is more than before.

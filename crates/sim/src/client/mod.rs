@@ -30,6 +30,8 @@ struct Shared {
     desks: RefCell<Vec<Weak<Client>>>,
     handed_out: Cell<u64>,
     refill_below: Cell<usize>,
+    /// When the first grab began that was refused since pages last arrived.
+    starved_since: Cell<Option<Time>>,
     news: Signal,
 }
 
@@ -236,6 +238,7 @@ impl Desk for Client {
         }
         self.judge(|judge, this| judge.stocked(this, pages));
         self.reserve.borrow_mut().extend(pages);
+        self.shared.starved_since.take();
         self.shared.news.raise();
     }
 
