@@ -75,6 +75,10 @@ impl Client {
                 }
                 return;
             }
+            // Another server has the spoiled batch. This one must answer for its own word.
+            Err(Refusal::Spoiled) if matches!(self.outlook.get().supply, Supply::Empty(_)) => {
+                Err(&Refusal::Empty)
+            }
             outcome => outcome.as_ref().map(|(_, pages)| pages),
         };
         trace!(world, self.process, "grabs up to {count}: {outcome:?}");
