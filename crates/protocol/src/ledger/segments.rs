@@ -7,7 +7,7 @@ use keelring_verbs::Batch;
 use super::Segment;
 use crate::layout::{Layout, Mark};
 use crate::remote::Swap;
-use crate::{Branch, Fault, Remote};
+use crate::{Branch, Fault, Instant, Remote};
 
 /// Spare segments that even an idle seat keeps, so that a small take need not wait for any.
 const SPARE_MIN: usize = 2;
@@ -41,14 +41,16 @@ pub(crate) struct Spares {
 }
 
 impl Spares {
-    /// Claims segments until `count` are ready, or says that too few are free.
+    /// Claims segments until `count` are ready, or says that too few are free. No claim is
+    /// posted after `until`: it might land when the seat has been cleaned, and never be freed.
     pub async fn ensure(
         &mut self,
         remote: &Remote,
         owner: Mark,
+        until: Instant,
         count: usize,
     ) -> Result<bool, Fault> {
-        self.claim(remote, owner, count).await?;
+        self.claim(remote, owner, until, count).await?;
         let enough = self.ready.len() >= count;
         // A seat that cannot get enough must not sit on what it got.
         self.appetite = if enough { self.appetite.max(count as f64) } else { 0.0 };
@@ -61,8 +63,13 @@ impl Spares {
     }
 
     /// Claims the segments that the next record is likely to need.
-    pub async fn replenish(&mut self, remote: &Remote, owner: Mark) -> Result<(), Fault> {
-        self.claim(remote, owner, SPARE_MIN.max(self.appetite.round() as usize)).await
+    pub async fn replenish(
+        &mut self,
+        remote: &Remote,
+        owner: Mark,
+        until: Instant,
+    ) -> Result<(), Fault> {
+        self.claim(remote, owner, until, SPARE_MIN.max(self.appetite.round() as usize)).await
     }
 
     /// Removes the segments that the next records are unlikely to need.
@@ -72,12 +79,18 @@ impl Spares {
         self.ready.split_off(keep.min(self.ready.len()))
     }
 
-    async fn claim(&mut self, remote: &Remote, owner: Mark, total: usize) -> Result<(), Fault> {
+    async fn claim(
+        &mut self,
+        remote: &Remote,
+        owner: Mark,
+        until: Instant,
+        total: usize,
+    ) -> Result<(), Fault> {
         let layout = &remote.layout;
         let mut window = WINDOW;
         for _ in 0..TRIPS_MAX {
             let missing = total.saturating_sub(self.ready.len());
-            if missing == 0 {
+            if missing == 0 || remote.now() > until {
                 break;
             }
             if self.candidates.is_empty() {

@@ -23,7 +23,7 @@ use crate::ring::{Claims, Place, Request};
 use crate::timing::{ADOPTER_LEASE, BROKEN_COMMITS_FREE};
 use crate::{Branch, Event, Fault, Instant, Remote};
 
-/// We claim no slot and post no WRITE on a lease that was confirmed longer ago than this. Only a
+/// We claim no memory and post no WRITE on a lease that was confirmed longer ago than this. Only a
 /// process that freezes between that check and the post can then outlast the quarantine.
 const WRITE_AGE_MAX: Duration = Duration::from_secs(2);
 
@@ -59,7 +59,7 @@ impl Seat {
             return Ok(false);
         }
         let mark = self.mark();
-        let request = Request { until: self.renewed_at + self.write_age_max(), ..request };
+        let request = Request { until: self.claims_until(), ..request };
         self.claims.acquire(remote, mark, request, (&mut self.tickets, &mut self.due)).await?;
         while let Some(&place) = self.claims.unreadable.last() {
             // If the claim was still ours, nobody was writing the body, and it really is bad.
@@ -85,9 +85,12 @@ impl Seat {
         let draft = self.ledger.draft(layout, &moves, &took, &self.leaving[..given]);
 
         let segments = self.ledger.segments_for(layout, &draft);
-        if !self.spares.ensure(remote, mark, segments).await? {
-            self.withdraw(remote, Instant(0));
-            return Ok(false);
+        while !self.spares.ensure(remote, mark, self.claims_until(), segments).await? {
+            if remote.now() <= self.claims_until() {
+                self.withdraw(remote, Instant(0));
+                return Ok(false);
+            }
+            self.renew(remote).await?;
         }
         while remote.now() - self.renewed_at > self.write_age_max() {
             self.renew(remote).await?;
@@ -132,6 +135,10 @@ impl Seat {
     /// not have the whole quarantine to land in.
     fn write_age_max(&self) -> Duration {
         if self.root.state == SeatState::Live { WRITE_AGE_MAX } else { ADOPTER_LEASE }
+    }
+
+    fn claims_until(&self) -> Instant {
+        self.renewed_at + self.write_age_max()
     }
 
     /// Books a commit that won, and gives back the segments that the ledger no longer needs.
@@ -205,7 +212,7 @@ impl Seat {
             self.finish(remote).await?;
         }
         let mark = self.mark();
-        self.spares.replenish(remote, mark).await
+        self.spares.replenish(remote, mark, self.claims_until()).await
     }
 
     /// Gives up the claims and the record that were not committed. Memory that a WRITE in doubt
