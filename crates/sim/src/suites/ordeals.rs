@@ -17,7 +17,7 @@ use crate::world::World;
 use crate::{Outcome, fleet, story};
 
 /// The seeds after which the ordeals repeat, with other details.
-pub(super) const COUNT: u64 = 26;
+pub(super) const COUNT: u64 = 28;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let hostile = |pages, batch, lanes, seats| Scenario {
@@ -48,6 +48,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         10 => ordeal(bare, traced, async |world| last_word(world, "give.commit").await),
         11 => ordeal(bare, traced, async |world| last_word(world, "renew").await),
         12 => ordeal(bare, traced, async |world| last_word(world, "resume.fence").await),
+        13 => ordeal(bare, traced, stale_adopter),
         // Storms on a pool whose ledgers span many records, and whose records many segments.
         _ => {
             let large = Scenario { clients: 3, appetite: 3_000, ..hostile(12_000, 64, 4, 8) };
@@ -168,6 +169,19 @@ async fn last_word(world: &Rc<World>, step: &'static str) {
         // The judge's rounds hold the recovery to its deadline.
         world.sleep(ms(5_000)).await;
     }
+}
+
+/// An adopter is paused before it has claimed ledger space, and is superseded. What it posts next
+/// is held up until the seat has been cleaned. Neither delay is a quarantine, so nothing may leak.
+async fn stale_adopter(world: &Rc<World>) {
+    let (client, slow) = (Client::start(world, Policy::PLAIN), fleet::start_warden(world));
+    grab_all(&client).await;
+    Blow { kind: Kind::Crash, span: ms(0) }.strike(&client.process);
+    let [pause, stall] = [Kind::Pause, Kind::Stall].map(|kind| Blow { kind, span: ms(3_500) });
+    world.traps.spring(Trap::at_step("give.claim", 1, pause).only_for(&slow)).await;
+    world.traps.arm(Trap::at_step("ledger.claim", 0, stall).only_for(&slow));
+    fleet::start_warden(world);
+    world.sleep(pause.span + stall.span).await;
 }
 
 async fn grab_all(client: &Client) -> Vec<u32> {
