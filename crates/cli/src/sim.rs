@@ -15,7 +15,7 @@ const LAST_LINES: usize = 40;
 #[derive(clap::Args)]
 pub struct Args {
     /// Random faults on tiny pools; every fault between every two verbs of one script; long and
-    /// large runs; or corrupted memory
+    /// large runs; crowds; pools of several servers; or corrupted memory
     #[arg(long, default_value = "storms")]
     #[arg(value_parser = PossibleValuesParser::new(Suite::ALL.map(|(name, _)| name)))]
     suite: String,

@@ -68,6 +68,14 @@ fn crowds_that_take_turns_break_no_promise() {
 }
 
 #[test]
+fn pools_of_several_servers_break_no_promise_on_any() {
+    let report = passes("pools");
+    for what in ["dealt_to_others", "served_by_another", "server_pause", "cut_both"] {
+        assert!(report.faults.contains_key(what), "no pool had {what}");
+    }
+}
+
+#[test]
 fn garbage_causes_no_panic_and_no_wrong_page() {
     assert!(passes("garbage").faults["damage_repaired"] > 0);
 }
