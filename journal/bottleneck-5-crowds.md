@@ -39,4 +39,4 @@ that only sleeps did not show the gap, so we do not know its cause. We could onl
 it took an idle share as if it were alone, and no turns. It now counts at once.
 
 The simulator's `crowds` suite runs these rules under faults, on one server. How batches are dealt among several is
-covered by the planner's own tests and by real processes only.
+left to its [`pools` suite](simulator.md#several-servers), whose fleets are small.

@@ -12,8 +12,9 @@ are listed at the top of the crate.
 |---|---|---|
 | `storms` | 1 to 250 pages, up to 5 clients, 16 kinds of fault, three in four aimed between two verbs | 4,000 seeds |
 | `crash-points` | one script that takes all 21 steps; each of 16 faults at each of its 780 or so places | all, about 12,500 |
-| `ordeals` | 10,000 crashes in a row; links that flap for 5 minutes; half, and all, of 48 clients killed; 30 s outages; a ring choked on purpose; storms on 12,000 pages | 20 |
+| `ordeals` | 10,000 crashes in a row; links that flap for 5 minutes; half, and all, of 48 clients killed; 30 s outages; a ring choked on purpose; storms on 12,000 pages; verbs that outlive their client | 28 |
 | `crowds` | storms on 70 to 100 clients that want more pages than there are | 12 |
+| `pools` | storms on 2 to 4 unequal servers, with one planner in each client | 500 |
 | `garbage` | clients, wardens and a repair on memory that is being corrupted, also under forged checksums | 2,000 |
 
 ## What it found in the protocol
@@ -63,7 +64,7 @@ noticing it. It let verbs through between two cuts that overlapped. And it did n
 node which serves old sessions but greets nobody is a partition for whoever has no session.
 
 **Not simulated:** a client's threads ([loom](checking-the-hand-offs.md) has those, and `hung` is left
-to real processes), more than one server, and the time that computing takes. Slot, root and owner words
+to real processes), and the time that computing takes. Slot, root and owner words
 have no checksum: with those corrupted, only "no panic, no spin, no page that does not exist" is checked.
 
 ## The recorded run
@@ -92,15 +93,65 @@ on a lease older than its own 500 ms (5f14e0c).
 
 - Seed 915180: a taker retried its kept tickets four times each, for dead givers' slots, and did not reach the batches
   behind them in 300 ms. A kept ticket now gets one try a trade (8634ea7).
-- Seed 455569 is **open**. Without the keep-alive, a dead client's commit landed 8.2 s late, twice the quarantine, and so
-  renewed its lease. Then its adopter lost its session, and a page was still out when it was due.
+- Seed 455569: a dead client's commit landed late and renewed its lease. See [below](#a-lease-renewed-by-the-dead).
+
+**Half a million more** (seeds 400,000 to 899,999), with the fixes of the next two sections, had no failure.
 
 `cargo +nightly fuzz run -s none memory` made 25,853 runs in 200 s, and `--suite garbage` 50,000 seeds,
 with no failure.
 
+## A lease renewed by the dead
+
+**What happened** in seed 455569. A client posted a commit at 0.6 s and died at 1.1 s. The other clients were
+paused, and a new one began to watch at 4.9 s, so the pages were due at 13.9 s. The commit landed at 8.8 s, just
+before the seat would have been adopted. The root had changed, so the watchers timed a whole lease again. They
+fenced it at 13.1 s, and one broken session of the adopter was then too many.
+
+**We first blamed the missing keep-alive**, and a delay of twice the quarantine. Neither is needed. The keep-alive lets
+a verb be nearly 3 s late, and with two failed adopters that is enough. The `last_word` ordeals hold up a dying client's
+commit, renewal or resume for 0.5 to 4.9 s, and then kill two adopters. Four of their six seeds failed, one of them with
+the keep-alive.
+
+The client counts its lease from when it *posted* a CAS, and watchers counted from when it *landed*.
+
+| Option | Why, or why not |
+|---|---|
+| Let the deadline run from the landing | The promise runs from the crash, and a protocol can keep it. |
+| Let an adopter resume after a broken session | It saves this seed, but not one whose adopters die. |
+| Ignore a lone beat after a silence | A client that wakes, renews once and pauses again would lose a lease that it still has. |
+| **The beat tells the time** | A client raises it by one, and by one more for each 500 ms since it posted its last CAS. A watcher takes 500 ms off the seat's stillness for each step. |
+
+A late CAS now wins half a second more than the silence before it was posted. This takes no verb and no bit, and a
+client that renews on time writes what it always did. With only this change, seed 455569 is the same up to the late
+commit, is fenced at 9.8 s, and passes. So do the ordeals. Two planted bugs guard the two sides of the rule.
+
+**What is left.** A watcher that began after the last renewal but one cannot tell how old that was. If the client was
+silent for long, posted once more and died, that CAS may still win as much time as the silence lasted.
+
+## Several servers
+
+In `pools`, each server has its own memory, faults and judge. A client has a link to each, and the links share one
+planner and one clock. A crash or a pause strikes them all, and a cut only one. Every judge hears of every refusal, so
+one server's trouble excuses no other. The other suites' reports were the same, byte for byte, after this was added.
+
+| # | Found as | The fault | The fix |
+|---|---|---|---|
+| 10 | `late_return`; 6 of 20,000 | A waiting worker asked only the servers that seemed stocked. One that had just fallen silent seemed so for 500 ms, and nobody swept the others for their stragglers. | After 20 ms without a page, it asks them all. Then 0 of 80,000. |
+| 11 | `leaked`; 1 of 80,000 | Fault 8, for segments. A superseded adopter woke and claimed ledger space, and the claim landed after the seat had been cleaned. | No segment is claimed on a stale lease. The `stale_adopter` ordeal does this with one server. |
+| 12 | `stuck`; 3 of 20,000 (3948, 7664, 15777) | The planner deals to a server whose reserve is full. Its link cancels the order, and two other links deal it again and rouse each other without end. | **Open.** With orders limited to the reserve's room, a trial had none in 80,000. |
+
+The new judge was wrong too: it held one server's spoiled batch against the others. And **one miscount remains**. Seed 487,
+before fix 10, paused a seat's adopters ten times, for about a second each, and the pages were late. The judge allowed
+for five, since it does not count an adopter that is struck again as it wakes. That errs on the strict side, and has not
+come up again, so we left it.
+
+**What it does not show.** The worker's choice of servers is a copy of the real one's rules, not the shipped code. And
+it judges promises, not speed: a planner that never deals a late order out again passes, since a waiting worker asks
+for itself. Two other bugs planted in the planner, which need several servers, were caught within eight seeds.
+
 ## Planted bugs
 
-`scripts/mutants` plants the 30 bugs of [mutants.toml](../scripts/mutants.toml), each in a copy of the
+`scripts/mutants` plants the 33 bugs of [mutants.toml](../scripts/mutants.toml), each in a copy of the
 source. Only a broken promise counts as a catch; a missed branch or a compile error does not. It took
 3 minutes on 8 busy cores, and 7.5 on 2.
 

@@ -1,6 +1,6 @@
 //! Virtual time and a hostile fabric around the protocol that ships.
 //!
-//! A run has one memory server, a few clients and wardens, and their workers, all on one thread.
+//! A run has a memory server or several, a few clients and wardens, and their workers, on one thread.
 //! The clients are the real [`Link`](keelring_protocol::Link); only its host, its fabric and its
 //! desk are simulated. Every choice comes from one seed, so a failure can be replayed and read.
 //!
