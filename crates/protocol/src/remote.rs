@@ -39,13 +39,19 @@ impl Server {
     pub async fn open(&self) -> Result<Remote, Fault> {
         let session = self.fabric.connect().await?;
         let (header, seal) = read_header(&*session).await?;
-        Header::check_seal(header.epoch, seal)?;
-        if (&header.pool, header.server) != (&self.pool, self.index) {
-            return Err(Unusable::Foreign { pool: header.pool, server: header.server }.into());
-        }
+        self.recognise(&header, seal)?;
         let remote = Remote::new(session, self.host.clone(), &header)?;
         remote.look().await?;
         Ok(remote)
+    }
+
+    /// Refuses a region that is not sealed, or that is not this member of this pool.
+    pub(crate) fn recognise(&self, header: &Header, seal: u64) -> Result<(), Unusable> {
+        Header::check_seal(header.epoch, seal)?;
+        if (&header.pool, header.server) != (&self.pool, self.index) {
+            return Err(Unusable::Foreign { pool: header.pool.clone(), server: header.server });
+        }
+        Ok(())
     }
 }
 
@@ -164,8 +170,12 @@ impl Remote {
 
     /// In a crowd, about how many other clients take from the ring in one tick. Otherwise zero.
     pub(crate) fn rivals(&self) -> usize {
-        let batches = self.flow.get().taken_by_others_in(RENEWAL);
-        if self.is_crowded() { batches.min(self.clients.get() as u64) as usize } else { 0 }
+        self.taken_by_rivals_in(RENEWAL).min(self.clients.get() as u64) as usize
+    }
+
+    /// In a crowd, about how many batches the others take in `span`. Otherwise zero.
+    pub(crate) fn taken_by_rivals_in(&self, span: Duration) -> u64 {
+        if self.is_crowded() { self.flow.get().taken_by_others_in(span) } else { 0 }
     }
 
     /// Whether many others are after the same few batches.
@@ -242,7 +252,8 @@ impl Remote {
     }
 }
 
-/// A CAS that lets go of a claim. Its `from` has a mark in it, so it is harmless to repeat.
+/// A CAS that lets go of a claim, closes a hole or makes a repair. Its `from` names one lap or one
+/// tenure, so it is harmless to repeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Swap {
     pub step: &'static str,

@@ -16,13 +16,15 @@ use crate::shared::Shared;
 
 pub(super) struct Office {
     pub shared: Arc<Shared>,
-    pub counters: Box<[Counter]>,
+    pub stations: Box<[Station]>,
     pub gathered_at: Cell<Instant>,
+    /// The pages that workers had been given when there were last any leftovers.
+    grabbed: Cell<u64>,
 }
 
 /// What the thread keeps for one server.
 #[derive(Default)]
-pub(super) struct Counter {
+pub(super) struct Station {
     pub outbox: RefCell<Outbox>,
     /// The link wants to hear when the outbox has this many pages.
     pub give_at: Cell<usize>,
@@ -31,7 +33,7 @@ pub(super) struct Counter {
     pub bell: Notify,
 }
 
-impl Counter {
+impl Station {
     pub fn is_seated(&self) -> bool {
         self.path.borrow().is_some()
     }
@@ -54,23 +56,23 @@ pub(super) struct Outbox {
 
 impl Office {
     pub fn new(shared: Arc<Shared>) -> Office {
-        let counters = shared.shelves.iter().map(|_| Counter::default()).collect();
-        Office { shared, counters, gathered_at: Cell::new(clock::now()) }
+        let stations = shared.shelves.iter().map(|_| Station::default()).collect();
+        Office { shared, stations, gathered_at: Cell::new(clock::now()), grabbed: Cell::new(0) }
     }
 
     /// Has every link look at its desk. They trade together, and so share their wake-ups.
     pub fn answer(&self) {
         self.gather();
-        self.counters.iter().for_each(|counter| counter.bell.notify_one());
+        self.stations.iter().for_each(|station| station.bell.notify_one());
     }
 
-    /// Empties the chutes and the leftovers into the outboxes.
+    /// Empties the chutes into the outboxes, and the leftovers there or into the reserves.
     pub fn gather(&self) {
         let (shared, now) = (&*self.shared, clock::now());
         // A flush covers what was returned before it was asked for, so read the requests first.
-        let mut books: Vec<_> = (self.counters.iter().enumerate())
-            .map(|(server, counter)| {
-                let outbox = counter.outbox.borrow_mut();
+        let mut books: Vec<_> = (self.stations.iter().enumerate())
+            .map(|(server, station)| {
+                let outbox = station.outbox.borrow_mut();
                 let asked = shared.shelves[server].flushes.last_asked();
                 (shared.lease(server), asked, outbox.pages.len(), outbox)
             })
@@ -84,7 +86,7 @@ impl Office {
                 outbox.pages.push_back(page.index());
             }
         };
-        shared.leftovers.drain(&mut sort);
+        self.sort_leftovers(&mut sort);
         for tray in shared.workers.iter() {
             tray.returns.lock().expect("only this thread locks it").drain(&mut sort);
         }
@@ -103,6 +105,30 @@ impl Office {
         }
     }
 
+    /// While other grabs succeed, the pages of a refused one go back to the reserves: by way of the
+    /// ring they would reach no worker for hundreds of milliseconds. Otherwise they are `given`, so
+    /// that a caller who keeps asking for more than there is cannot keep them from other clients.
+    fn sort_leftovers(&self, mut given: impl FnMut(u64)) {
+        let (shared, mut leftovers) = (&*self.shared, Vec::new());
+        shared.leftovers.drain(|page| leftovers.push(page));
+        if leftovers.is_empty() {
+            return;
+        }
+        let grabbed = shared.grabbed();
+        if grabbed <= self.grabbed.replace(grabbed) {
+            return leftovers.into_iter().for_each(given);
+        }
+        for (server, shelf) in shared.shelves.iter().enumerate() {
+            let lease = shared.lease(server);
+            let mut pages = leftovers.iter().copied().filter(|&at| Handle(at).lease() == lease);
+            let restocked = shelf.reserve.push(&mut pages);
+            shelf.not_held.add(restocked);
+            shared.figures.restocked.add(restocked);
+            pages.for_each(&mut given);
+        }
+        shared.news.notify();
+    }
+
     /// Completes the flushes whose pages have been delivered.
     pub fn settle(&self, server: usize, outbox: &mut Outbox) {
         let shelf = &self.shared.shelves[server];
@@ -116,25 +142,25 @@ impl Office {
 
     /// Tells the workers after how many more returns some link is likely to want them.
     pub fn ask_for_returns(&self) {
-        let lacking = |counter: &Counter| {
-            counter
+        let lacking = |station: &Station| {
+            station
                 .give_at
                 .get()
-                .checked_sub(counter.outbox.borrow().pages.len())
+                .checked_sub(station.outbox.borrow().pages.len())
                 .filter(|&n| n > 0)
         };
-        let gather_at = match self.counters.iter().filter_map(lacking).min() {
+        let gather_at = match self.stations.iter().filter_map(lacking).min() {
             None => usize::MAX,
             Some(1) => 1,
-            Some(pages) => pages * self.counters.len(),
+            Some(pages) => pages * self.stations.len(),
         };
         // A return that came while nobody was asked to ring would wait for the next renewal.
         if self.shared.gather_at.load(Relaxed) != gather_at {
             self.shared.gather_at.store(gather_at, SeqCst);
             if gather_at == 1 {
                 self.gather();
-                let waiting = |counter: &&Counter| !counter.outbox.borrow().pages.is_empty();
-                self.counters.iter().filter(waiting).for_each(|counter| counter.bell.notify_one());
+                let waiting = |station: &&Station| !station.outbox.borrow().pages.is_empty();
+                self.stations.iter().filter(waiting).for_each(|station| station.bell.notify_one());
             }
         }
     }

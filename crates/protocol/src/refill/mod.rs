@@ -40,11 +40,6 @@ const RECHECK: Duration = Duration::from_millis(1);
 /// Reserves may hold this many times the client's share of the rings.
 const SHARES_MAX: usize = 3;
 
-/// The batches that are dealt to one server before the next gets any, in a round and between rounds. In
-/// a round every link makes a round trip anyway.
-const ROUND_HAND: usize = 2;
-const TOP_UP_HAND: usize = 8;
-
 /// How things stand with the workers. All is about one server, unless it says otherwise.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tally {
@@ -97,6 +92,8 @@ struct Levels {
     floor: usize,
     /// and are filled to this.
     top_up: usize,
+    /// What an idle client fills them to.
+    idle: usize,
 }
 
 /// Follows one client's demand, and plans for all its links.
@@ -163,7 +160,6 @@ impl Planner {
         plan.takes = (takes.max(sought.saturating_sub(plan.reuse).div_ceil(batch)))
             .min(MOVES_MAX)
             .min((tally.room - plan.reuse) / batch);
-        self.sources.amend_order(server, plan.takes);
 
         let outbox = tally.outbox - plan.reuse;
         let rides_along = plan.takes > 0 && ring.depth > 0 && !ring.geometry.is_short(outbox);
@@ -172,6 +168,8 @@ impl Planner {
         if duty.is_due || is_worth_it && (waited_for == 0 || ring.is_low()) {
             plan.give = outbox.min(duty.most);
         }
+        let give_by = if plan.give > 0 { now + self.policy.linger } else { duty.due_at };
+        self.sources.planned(server, plan.takes, give_by);
         // Another thread may take the pages that a waiting worker has yet to wake up for. If it is
         // slow to wake, the cores are full, so we look less and less often.
         if tally.wanted > 0 && plan.takes == 0 {
@@ -196,8 +194,8 @@ impl Planner {
         let demand = self.demand.expected();
         // Workers go on grabbing while a trade is under way.
         let in_transit = self.demand.expected_in(self.sources.lead());
-        let idle_share = if self.policy.reserve.is_zero() { 0 } else { self.sources.idle_share() };
-        let need = (demand + in_transit).max(idle_share);
+        let idle = if self.policy.reserve.is_zero() { 0 } else { self.sources.idle_share() };
+        let need = (demand + in_transit).max(idle);
 
         let mut allowance = (SHARES_MAX * self.sources.share()).max(demand / 4);
         if self.sources.are_low() {
@@ -208,12 +206,17 @@ impl Planner {
         let floor = (need.div_ceil(6) + in_transit).max(ring.batch().min(target) / 2);
         let floor = floor.min(target.div_ceil(2));
         let left = (self.tick_at - now).div_duration_f64(RENEWAL);
-        Levels { target, floor, top_up: target.min(floor + (need as f64 * (left + 0.2)) as usize) }
+        let top_up = target.min(floor + (need as f64 * (left + 0.2)) as usize);
+        Levels { target, floor, top_up, idle }
     }
 
     /// What workers will grab before we next review a ring that is low.
     fn hurried_demand(&self, now: Instant, ring: RingView) -> usize {
-        if now < self.demand.grabbed_at + IDLE { self.demand.recent_in(ring.haste()) } else { 0 }
+        if now < self.demand.grabbed_at + IDLE {
+            self.demand.recent_in(self.sources.haste(ring))
+        } else {
+            0
+        }
     }
 
     /// Deals what the reserves lack out to the servers, and says how many pages none of them has.
@@ -232,15 +235,10 @@ impl Planner {
         let goal = if begins_round { levels.target } else { levels.top_up };
         // Demand is remembered for seconds, which is reason to keep pages but not to fetch any.
         let is_idle = now > self.demand.grabbed_at + RENEWAL / 2 && tally.wanted == 0;
-        let goal = if is_idle { goal.min(self.sources.idle_share()) } else { goal };
+        let goal = if is_idle { goal.min(levels.idle) } else { goal };
         let missing = goal.saturating_sub(tally.reserves + self.sources.expected(now));
-        if begins_round {
-            return self.sources.deal(now, missing, ROUND_HAND);
-        }
-        if (tally.reserves < levels.floor || trades_anyway) && missing > goal / 4 {
-            return self.sources.deal(now, missing, TOP_UP_HAND);
-        }
-        0
+        let tops_up = (tally.reserves < levels.floor || trades_anyway) && missing > goal / 4;
+        if begins_round || tops_up { self.sources.deal(now, missing) } else { 0 }
     }
 
     /// Plans to give back what workers will not use soon.
@@ -260,7 +258,7 @@ impl Planner {
             self.shed_at = now;
         }
         if ring.is_low() && tally.reserve > 0 {
-            plan.review_at = plan.review_at.min(now + ring.haste());
+            plan.review_at = plan.review_at.min(now + self.sources.haste(ring));
         }
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::Instant;
 use crate::layout::{Geometry, MOVES_MAX};
-use crate::timing::{RENEWAL, turn};
+use crate::timing::{LINGER_MAX, RENEWAL, turn};
 
 /// A ring is low when it has fewer batches than one a lane, and this many more.
 const DEPTH_MIN: usize = 2;
@@ -14,6 +14,10 @@ const SPARED_BELOW: usize = 16;
 
 /// The least time for which a return lingers while every ring is low.
 const HASTE_MIN: Duration = Duration::from_millis(20);
+
+/// A trade costs a round trip, however much it moves. So a server whose link trades anyway gets
+/// orders until it is this many batches ahead of its due.
+const FAVOUR: f64 = 6.0;
 
 /// An order that is this much older than usual is dealt out again.
 const LATE: Duration = Duration::from_millis(20);
@@ -36,11 +40,6 @@ pub struct RingView {
 }
 
 impl RingView {
-    /// How long pages may lie with a client while the ring is low.
-    pub(super) fn haste(&self) -> Duration {
-        turn(self.clients).max(HASTE_MIN)
-    }
-
     pub(super) fn is_low(&self) -> bool {
         self.depth < self.geometry.lanes as usize + DEPTH_MIN
     }
@@ -64,6 +63,8 @@ pub(super) struct Source {
     credit: f64,
     /// The tick that ends the last round that its link has seen.
     tick_at: Instant,
+    /// When its outbox must be given.
+    pub give_by: Instant,
     /// When a take last got nothing.
     failed_at: Instant,
     pub traded_at: Instant,
@@ -80,6 +81,11 @@ impl Source {
         self.order.saturating_sub((pages + self.fill / 2) / self.fill)
     }
 
+    /// On slow round trips, the counters of a dry ring show many batches that are still being given.
+    pub fn has_failed_lately(&self, now: Instant) -> bool {
+        now < self.failed_at + LINGER_MAX
+    }
+
     /// One client's share of the pages in the ring.
     pub fn share(&self) -> usize {
         self.free() / self.ring.clients.max(1)
@@ -93,6 +99,12 @@ impl Source {
     /// looked counts too, or all would rush to the ring that was deepest a tick ago.
     fn weight(&self) -> f64 {
         (self.free() + 2 * self.ring.clients * self.fill) as f64
+    }
+
+    /// Its claim to the next batch.
+    fn rank(&self, now: Instant) -> f64 {
+        let trades_anyway = self.order > 0 || self.give_by <= now + RENEWAL;
+        self.credit + if trades_anyway { FAVOUR } else { 0.0 }
     }
 
     /// Whether it is behind with an order, or has missed a renewal.
@@ -129,6 +141,7 @@ impl Sources {
             fill: ring.batch(),
             credit: 0.0,
             tick_at: Instant(0),
+            give_by: Instant::NEVER,
             failed_at: Instant(0),
             traded_at: Instant(0),
             restocked_at: now,
@@ -187,6 +200,12 @@ impl Sources {
         self.lead
     }
 
+    /// How long pages may lie with a client while `ring` is low. To pass them on takes a give and a
+    /// take, so a client that will use them sooner than that helps nobody by hurrying.
+    pub fn haste(&self, ring: RingView) -> Duration {
+        turn(ring.clients).max(2 * self.lead).clamp(HASTE_MIN, RENEWAL)
+    }
+
     pub fn share(&self) -> usize {
         self.share.map_or(0, |(share, _)| share as usize)
     }
@@ -209,8 +228,8 @@ impl Sources {
         self.iter().filter(|at| !at.is_late(now, self.lead)).map(Source::ordered_pages).sum()
     }
 
-    /// Orders `pages`, a `hand` of batches at a time, and says how many no server could supply.
-    pub fn deal(&mut self, now: Instant, mut pages: usize, hand: usize) -> usize {
+    /// Orders `pages`, and says how many no server could supply.
+    pub fn deal(&mut self, now: Instant, mut pages: usize) -> usize {
         let lead = self.lead;
         let mut open: Vec<&mut Source> =
             self.all.iter_mut().flatten().filter(|source| !source.is_late(now, lead)).collect();
@@ -223,24 +242,26 @@ impl Sources {
         while pages > 0 {
             open.retain(|source| room(source) > 0);
             let total: f64 = open.iter().map(|source| source.weight()).sum();
-            let Some(next) = open.iter_mut().max_by(|a, b| a.credit.total_cmp(&b.credit)) else {
+            let Some(next) = open.iter_mut().max_by(|a, b| a.rank(now).total_cmp(&b.rank(now)))
+            else {
                 break;
             };
-            let batches = pages.div_ceil(next.fill).min(hand).min(room(next));
             if next.order == 0 {
                 next.ordered_at = now;
             }
-            (next.order, next.has_news) = (next.order + batches, true);
-            next.credit -= batches as f64;
-            pages = pages.saturating_sub(batches * next.fill);
-            open.iter_mut().for_each(|at| at.credit += batches as f64 * at.weight() / total);
+            (next.order, next.has_news) = (next.order + 1, true);
+            next.credit -= 1.0;
+            pages = pages.saturating_sub(next.fill);
+            open.iter_mut().for_each(|at| at.credit += at.weight() / total);
         }
         pages
     }
 
-    /// Cuts a server's order down to what its link will take.
-    pub fn amend_order(&mut self, server: usize, most: usize) {
-        self.all[server].iter_mut().for_each(|source| source.order = source.order.min(most));
+    /// Hears a link's plan: the batches that it takes now, and when it must give next.
+    pub fn planned(&mut self, server: usize, takes: usize, give_by: Instant) {
+        if let Some(source) = &mut self.all[server] {
+            (source.order, source.give_by) = (source.order.min(takes), give_by);
+        }
     }
 
     /// Whether other links have orders of which they have not been told.
