@@ -138,7 +138,7 @@ one server's trouble excuses no other. The other suites' reports were the same, 
 |---|---|---|---|
 | 10 | `late_return`; 6 of 20,000 | A waiting worker asked only the servers that seemed stocked. One that had just fallen silent seemed so for 500 ms, and nobody swept the others for their stragglers. | After 20 ms without a page, it asks them all. Then 0 of 80,000. |
 | 11 | `leaked`; 1 of 80,000 | Fault 8, for segments. A superseded adopter woke and claimed ledger space, and the claim landed after the seat had been cleaned. | No segment is claimed on a stale lease. The `stale_adopter` ordeal does this with one server. |
-| 12 | `stuck`; 3 of 20,000 (3948, 7664, 15777) | The planner deals to a server whose reserve is full. Its link cancels the order, and two other links deal it again and rouse each other without end. | **Open.** With orders limited to the reserve's room, a trial had none in 80,000. |
+| 12 | `stuck`; 3 of 20,000 (3948, 7664, 15777) | The planner deals to a server whose reserve is full. Its link cancels the order, and two other links deal it again and rouse each other without end. | Orders are limited to the reserve's room. Then 0 of 80,000. |
 
 The new judge was wrong too: it held one server's spoiled batch against the others. And **one miscount remains**. Seed 487,
 before fix 10, paused a seat's adopters ten times, for about a second each, and the pages were late. The judge allowed

@@ -132,7 +132,7 @@ impl Planner {
         ring: RingView,
     ) -> Plan {
         self.demand.follow(now, tally.handed_out);
-        let joins_round = self.sources.see(server, (now, tick_at), ring);
+        let joins_round = self.sources.see(server, (now, tick_at), ring, tally.room);
         let begins_round = std::mem::replace(&mut self.tick_at, tick_at) != tick_at;
         let levels = self.levels(now, tally, ring);
         let duty = Duty::new(self, server, now, tally);

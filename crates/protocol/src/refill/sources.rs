@@ -55,6 +55,9 @@ pub(super) struct Source {
     /// Batches that its link is to take, or is taking.
     pub order: usize,
     ordered_at: Instant,
+    /// The batches that its reserve has room for. An order for more would be cut down by its link,
+    /// and dealt again by the others, for ever.
+    room: usize,
     /// Whether its link has yet to hear of the order.
     has_news: bool,
     /// The pages that its batches have had lately.
@@ -131,12 +134,14 @@ impl Sources {
         server: usize,
         (now, tick_at): (Instant, Instant),
         ring: RingView,
+        room: usize,
     ) -> bool {
         self.all.resize_with(self.all.len().max(server + 1), || None);
         let source = self.all[server].get_or_insert(Source {
             ring,
             order: 0,
             ordered_at: now,
+            room: 0,
             has_news: false,
             fill: ring.batch(),
             credit: 0.0,
@@ -149,7 +154,7 @@ impl Sources {
         if ring.depth == 0 || source.is_late(now, self.lead) {
             source.order = 0;
         }
-        source.ring = ring;
+        (source.ring, source.room) = (ring, room / ring.batch());
         let is_first = std::mem::replace(&mut source.tick_at, tick_at) != tick_at;
 
         let current = self.iter().map(Source::share).sum::<usize>() as f64;
@@ -238,7 +243,9 @@ impl Sources {
         prefer(&mut open, |source| source.ring.is_low() || now >= source.failed_at + RENEWAL);
         let most = open.iter().map(|source| source.free()).max().unwrap_or(0);
         open.retain(|source| source.ring.is_low() || source.free() * SPARED_BELOW >= most);
-        let room = |source: &Source| source.ring.depth.min(MOVES_MAX).saturating_sub(source.order);
+        let room = |source: &Source| {
+            source.ring.depth.min(MOVES_MAX).min(source.room).saturating_sub(source.order)
+        };
         while pages > 0 {
             open.retain(|source| room(source) > 0);
             let total: f64 = open.iter().map(|source| source.weight()).sum();
