@@ -140,10 +140,9 @@ one server's trouble excuses no other. The other suites' reports were the same, 
 | 11 | `leaked`; 1 of 80,000 | Fault 8, for segments. A superseded adopter woke and claimed ledger space, and the claim landed after the seat had been cleaned. | No segment is claimed on a stale lease. The `stale_adopter` ordeal does this with one server. |
 | 12 | `stuck`; 3 of 20,000 (3948, 7664, 15777) | The planner deals to a server whose reserve is full. Its link cancels the order, and two other links deal it again and rouse each other without end. | Orders are limited to the reserve's room. Then 0 of 80,000. |
 
-The new judge was wrong too: it held one server's spoiled batch against the others. And **one miscount remains**. Seed 487,
-before fix 10, paused a seat's adopters ten times, for about a second each, and the pages were late. The judge allowed
-for five, since it does not count an adopter that is struck again as it wakes. That errs on the strict side, and has not
-come up again, so we left it.
+The new judge was wrong too: it held one server's spoiled batch against the others. And the old one miscounted. In seed 487,
+before fix 10, a seat's adopters were paused ten times, for about a second each, and the pages were late. The judge allowed
+for five: it did not count an adopter that woke, renewed the seat, and was struck again. Now it does ([reviewed](changed-tests.md)).
 
 **What it does not show.** The worker's choice of servers is a copy of the real one's rules, not the shipped code. And
 it judges promises, not speed: a planner that never deals a late order out again passes, since a waiting worker asks

@@ -3,11 +3,13 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use keelring_protocol::layout::{Root, SeatState};
 use keelring_verbs::{Batch, Op};
 
 use crate::executor::Signal;
 use crate::faults::Blow;
 use crate::process::Process;
+use crate::world::World;
 
 /// The protocol's steps that change memory, as its batches are labelled.
 pub const STEPS: [&str; 21] = [
@@ -107,7 +109,9 @@ impl Traps {
     /// Sees a batch being posted. If a trap springs, says after how many of its verbs.
     pub fn watch(&self, process: &Rc<Process>, batch: &Batch) -> Option<(usize, Blow)> {
         let world = &process.world;
-        if batch.labels().iter().any(|step| step.starts_with("adopt.")) {
+        if batch.labels().iter().any(|step| step.starts_with("adopt."))
+            || renews_adoption(world, batch)
+        {
             process.adopted_at.set(Some(world.now()));
         }
         let mut armed = self.armed.borrow_mut();
@@ -123,4 +127,18 @@ impl Traps {
         }
         Some((trap.places, trap.blow))
     }
+}
+
+/// Whether a batch renews a dead client's seat that its sender still has. An adopter that wakes from
+/// a pause and does so is at work again.
+fn renews_adoption(world: &World, batch: &Batch) -> bool {
+    let layout = &world.node.layout;
+    let roots = layout.root(0)..layout.root(0) + 8 * u64::from(layout.geometry.seats);
+    batch.verbs().iter().any(|verb| match verb.op {
+        Op::Cas { expect, swap } if roots.contains(&verb.address) => {
+            Root::from_word(swap).state == SeatState::Adopted
+                && world.node.word(verb.address) == expect
+        }
+        _ => false,
+    })
 }
