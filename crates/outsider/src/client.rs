@@ -1,6 +1,6 @@
 //! A client process: workers that use the public API, and record what it answers.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
@@ -14,11 +14,13 @@ use bytemuck::{CheckedBitPattern, NoUninit};
 use keelring::{Client, Error, LeaseId, PAGE_SIZE, Page};
 use rustix::process::{Signal, getpid, kill_process};
 
-use crate::record::{self, Event, Kind, MS, PROBE, Time, now};
+use crate::record::{self, Event, Kind, MS, PROBE, SECOND, Time, now};
 use crate::shape::Shape;
 
 const DEADLINE: Duration = Duration::from_millis(5);
 const CONFIRM_DEADLINE: Duration = Duration::from_millis(200);
+/// How long the census waits for a holder to hear from its servers.
+const PROOF_PATIENCE: Time = 12 * SECOND;
 
 /// What a client is to do: its byte of the file `orders`.
 #[derive(Clone, Copy, Debug, PartialEq, NoUninit, CheckedBitPattern)]
@@ -34,11 +36,13 @@ pub enum Order {
     Trickle,
     /// Return a single page, confirmed, and die at once.
     Farewell,
-    /// Write down the ids held, and go idle.
+    /// Prove each lease or hear of its loss, write down the ids held, and go idle.
     Count,
+    /// Prove again each lease whose pages were written down.
+    Prove,
 }
 
-/// A client's file of some kind: `events`, `held` or `counted`.
+/// A client's file of some kind: `events`, `held`, `counted` or `proved`.
 pub fn file(directory: &Path, client: u16, kind: &str) -> PathBuf {
     directory.join(format!("{client}.{kind}"))
 }
@@ -83,13 +87,16 @@ struct Worker<'a> {
     held: Vec<Page>,
     events: Vec<Event>,
     losses_seen: usize,
+    /// The leases of the pages that it listed for the census.
+    listed: HashSet<LeaseId>,
     /// This thread's total wait for a core, when that was last looked up.
     queued: Time,
 }
 
 impl<'a> Worker<'a> {
     fn new(process: &'a Process, is_first: bool) -> Self {
-        Worker { process, is_first, held: vec![], events: vec![], losses_seen: 0, queued: 0 }
+        let (held, events, listed) = Default::default();
+        Worker { process, is_first, held, events, losses_seen: 0, listed, queued: 0 }
     }
 
     fn work(mut self) -> ! {
@@ -106,6 +113,7 @@ impl<'a> Worker<'a> {
             let order = self.order();
             match order {
                 Order::Count if order != last => self.count(),
+                Order::Prove if order != last => self.prove_listed(),
                 Order::Idle | Order::Trickle if id == PROBE => while self.grab(1 << 14) > 0 {},
                 Order::Churn | Order::Hoard if id == PROBE => {
                     let pages = std::mem::take(&mut self.held);
@@ -282,23 +290,45 @@ impl<'a> Worker<'a> {
     }
 
     fn count(&mut self) {
-        let Process { id, shape, directory, .. } = *self.process;
-        for lease in self.held.iter().map(Page::lease).collect::<HashSet<_>>() {
-            let asked = now();
-            lease.check().unwrap_or_else(|error| self.note_error(&error, asked));
-        }
+        let Process { id, shape, .. } = *self.process;
+        self.prove();
         self.forget_lost_pages();
         let held = std::mem::take(&mut self.held);
+        self.listed = held.iter().map(Page::lease).collect();
         for page in held.iter().filter(|page| id != PROBE && shape.inks(shape.id(page))) {
             self.read(page);
         }
         self.save();
         let ids: Vec<u32> = held.iter().map(|page| shape.id(page)).collect();
-        for (kind, bytes) in [("held", bytemuck::cast_slice(&ids)), ("counted", &[0u8][..])] {
-            let written = appender(&file(directory, id, kind)).and_then(|mut f| f.write_all(bytes));
-            written.expect("the record's file system is full");
-        }
+        self.report("held", bytemuck::cast_slice(&ids));
+        self.report("counted", &[0]);
         self.held = held;
+    }
+
+    /// A lease that still stands after the drain stood throughout the census.
+    fn prove_listed(&mut self) {
+        self.prove();
+        let lost = self.process.lost.read().unwrap();
+        let gone = lost.iter().filter(|lease| self.listed.contains(lease));
+        self.events.extend(gone.map(|&lease| unproven(self.process.id, lease, true)));
+        drop(lost);
+        self.save();
+        self.report("proved", &[0]);
+    }
+
+    fn prove(&mut self) {
+        for (lease, asked, error) in failed_proofs(&self.held) {
+            self.note_error(&error, asked);
+            if !matches!(error, Error::LeaseLost { .. }) {
+                self.events.push(unproven(self.process.id, lease, false));
+            }
+        }
+    }
+
+    fn report(&self, kind: &str, bytes: &[u8]) {
+        let path = file(self.process.directory, self.process.id, kind);
+        let written = appender(&path).and_then(|mut file| file.write_all(bytes));
+        written.expect("the record's file system is full");
     }
 
     fn note_slow(&mut self, asked: Time, answered: Time) {
@@ -341,6 +371,33 @@ impl<'a> Worker<'a> {
     fn save(&mut self) {
         record::append(&self.process.events, &mut self.events);
     }
+}
+
+/// Reads a page of each lease, and lists the reads that failed for good, with when each was asked.
+///
+/// Only a read that succeeds proves a lease (promise 1). `LeaseId::check` does not: it passes for
+/// as long as a client has not heard of its loss.
+pub fn failed_proofs(pages: &[Page]) -> Vec<(LeaseId, Time, Error)> {
+    let mut witnesses = HashMap::new();
+    for page in pages {
+        witnesses.entry(page.lease()).or_insert(page);
+    }
+    let end = now() + PROOF_PATIENCE;
+    let failure = |(lease, page): (LeaseId, &Page)| loop {
+        let asked = now();
+        match page.read(0, &mut [0; 8]).err()? {
+            Error::Busy(_) | Error::Unusable { .. } if asked < end => {
+                thread::sleep(Duration::from_millis(50))
+            }
+            error => return Some((lease, asked, error)),
+        }
+    };
+    witnesses.into_iter().filter_map(failure).collect()
+}
+
+pub fn unproven(client: u16, lease: LeaseId, is_lost: bool) -> Event {
+    let event = Event::new(Kind::Unproven, client, now(), now());
+    Event { value: is_lost.into(), lease: lease.0, servers: 1 << lease.server(), ..event }
 }
 
 /// How long this thread has been runnable without a core, in all. Zero if the kernel does not say.

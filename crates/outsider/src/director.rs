@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Result, ensure};
-use keelring::{Client, Options};
+use keelring::{Client, Error, Options};
 use rustix::process::Signal;
 
 use crate::client::{self, Order};
@@ -243,7 +243,8 @@ impl Director {
         }
     }
 
-    /// Has every client list what it holds, and drains the rest with a fresh client.
+    /// Has every client list what it holds, and drains the rest with a fresh client. Then, with
+    /// nobody grabbing any more, each of them must prove the leases that it was counted under.
     fn take_census(&mut self) -> Result<()> {
         while !self.wounds.is_empty() {
             self.wait(0.1)?;
@@ -252,16 +253,8 @@ impl Director {
         self.record.run.to = now();
         let shape = self.fleet.shape;
         for place in 0..self.fleet.clients.len() {
-            let id = self.fleet.clients[place].id;
-            let [counted, held] =
-                ["counted", "held"].map(|kind| client::file(self.fleet.directory(), id, kind));
-            let threads = if id == PROBE { 1 } else { shape.threads as u64 };
-            while fs::metadata(&counted).map_or(0, |file| file.len()) < threads
-                && !self.fleet.clients[place].process.has_ended()
-            {
-                ensure!(now() < self.record.run.to + 60 * SECOND, "client {id} does not answer");
-                self.wait(0.02)?;
-            }
+            self.await_report(place, "counted", self.record.run.to)?;
+            let held = client::file(self.fleet.directory(), self.fleet.clients[place].id, "held");
             let bytes = fs::read(held).unwrap_or_default();
             self.record
                 .census
@@ -283,7 +276,27 @@ impl Director {
         }
         println!("{:>8} drained {} pages", self.record.at(now()), pages.len());
         self.record.census.extend(pages.iter().map(|page| shape.id(page)));
+        self.take(Step::Tell(Order::Prove))?;
+        let ordered = now();
+        for (lease, _, error) in client::failed_proofs(&pages) {
+            let is_lost = matches!(error, Error::LeaseLost { .. });
+            self.record.events.push(client::unproven(self.fleet.clients_started, lease, is_lost));
+        }
         std::mem::forget((pages, client));
+        (0..self.fleet.clients.len()).try_for_each(|n| self.await_report(n, "proved", ordered))
+    }
+
+    /// Waits until each of a client's workers has added its byte to a file.
+    fn await_report(&mut self, place: usize, kind: &str, ordered: Time) -> Result<()> {
+        let id = self.fleet.clients[place].id;
+        let report = client::file(self.fleet.directory(), id, kind);
+        let threads = if id == PROBE { 1 } else { self.fleet.shape.threads as u64 };
+        while fs::metadata(&report).map_or(0, |file| file.len()) < threads
+            && !self.fleet.clients[place].process.has_ended()
+        {
+            ensure!(now() < ordered + 60 * SECOND, "client {id} does not answer");
+            self.wait(0.02)?;
+        }
         Ok(())
     }
 

@@ -5,11 +5,14 @@ use crate::record::{Event, Fault, Harm, Kind, MS, PROBE, Record, SECOND};
 
 /// A second forgery for `not_serving`: a cut client wakes from a short pause, and stays refused.
 const WOKEN: &str = "not_serving after a pause";
+/// A second forgery for `double_hold`: an id is counted twice, and every lease was proved.
+const TWICE: &str = "double_hold in the census";
 
 /// Whether every planted violation was found.
 pub fn all_are_caught(record: &Record, honest: &Verdict) -> bool {
     let forgeries = VIOLATIONS.map(|violation| (violation, violation)).into_iter();
-    let missed = forgeries.chain([(WOKEN, "not_serving")]).filter(|(forgery, violation)| {
+    let forgeries = forgeries.chain([(WOKEN, "not_serving"), (TWICE, "double_hold")]);
+    let missed = forgeries.filter(|(forgery, violation)| {
         let mut forged = record.clone();
         let is_planted = plant(forgery, &mut forged).is_some();
         let found = judge(&forged).count(violation).saturating_sub(honest.count(violation));
@@ -32,6 +35,8 @@ fn plant(forgery: &str, record: &mut Record) -> Option<()> {
         "untold" => record.events.retain(|event| event.kind != Kind::Told),
         "corrupt" => record.events.iter_mut().find(|event| event.kind == Kind::Read)?.value ^= 1,
         "lost" => drop(record.census.pop()?),
+        TWICE => record.census.push(*record.census.first()?),
+        "unproven" => record.events.push(Event { kind: Kind::Unproven, ..grab }),
         "late_reclaim" => {
             let kill = *record.faults.iter().rfind(|f| matches!(f.harm, Harm::Killed { .. }))?;
             hide_grab(record, |grab| grab.asked > kill.began + 3 * SECOND)?;

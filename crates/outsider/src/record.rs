@@ -41,6 +41,8 @@ pub enum Kind {
     Surprise,
     /// The client killed itself, right after a confirmed return.
     Farewell,
+    /// The census could not prove `lease`. `value` is 1 if it was lost after its pages were listed.
+    Unproven,
     /// The rest are about one followed `page`, held under `lease`. This is written after the grab.
     Grab,
     /// Written before the return.

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 
 use crate::record::{Kind, Record, SECOND, Time, seconds};
 
-/// The promises' own names, and three for what they say but do not name.
-pub const VIOLATIONS: [&str; 13] = [
+/// The promises' own names, three for what they say but do not name, and one for a void census.
+pub const VIOLATIONS: [&str; 14] = [
     "double_hold",
     "untold",
     "corrupt",
@@ -24,6 +24,7 @@ pub const VIOLATIONS: [&str; 13] = [
     "guessed",
     "not_serving",
     "surprise",
+    "unproven",
 ];
 
 const LEASE: Time = 4 * SECOND;
@@ -123,7 +124,17 @@ pub fn judge(record: &Record) -> Verdict {
 }
 
 /// Promise 2: what is held and what is free make up the pool exactly.
+///
+/// A lease without proof fails the run. Its pages may or may not have moved on, so an id that is
+/// counted twice is then put down to that.
 fn check_census(record: &Record, verdict: &mut Verdict) {
+    for event in record.of(Kind::Unproven) {
+        let (client, server, at) = (event.client, event.server(), record.at(event.answered));
+        let what = ["could neither prove its lease nor learn of its loss", "lost a counted lease"];
+        let what = what[event.value as usize];
+        verdict.flag("unproven", || format!("client {client} {what} on server {server} at {at}"));
+    }
+    let twice = if verdict.count("unproven") == 0 { "double_hold" } else { "unproven" };
     let total = record.shape.total();
     let mut seen = vec![0u64; total.div_ceil(64) as usize];
     let place = |id: u32| (id as usize / 64, 1 << (id % 64));
@@ -132,7 +143,7 @@ fn check_census(record: &Record, verdict: &mut Verdict) {
         if id >= total {
             verdict.flag("wrong_page", || "the census has a page that does not exist".into());
         } else if seen[word] & bit != 0 {
-            verdict.flag("double_hold", || format!("page {id} is in the census twice"));
+            verdict.flag(twice, || format!("page {id} is in the census twice"));
         } else {
             seen[word] |= bit;
         }
