@@ -26,6 +26,7 @@ the rendered API, and none of the code, the design or the other checkers.
 | 5: no guessing | `guessed` | from 1 s into an outage or cut, that server's page is grabbed, read or written, or the answer is `Empty` |
 | 5: the others serve | `not_serving` | in an outage's second second most runs get nothing, though the other servers have free pages |
 | Only the listed errors | `surprise` | a call fails otherwise, or a process ends by itself |
+| The census is sound | `unproven` | a holder can neither prove a lease nor learn of its loss within 12 s, or loses one after its pages were counted |
 
 The documents also promise these, which the same runs exercise: a node restarted on its region keeps
 everything; a blank node, or one on a copy of its region, is refused until it is formatted, and its
@@ -51,7 +52,7 @@ and a probe asks every 2 ms while pages are returned one at a time and holders a
 Four idle threads record each time that they oversleep by 50 ms. That time is added to the deadlines
 it touches, and is printed with the verdict.
 
-`--plant` falsifies the real record for each of the 13 checks, and fails unless each fires. That
+`--plant` falsifies the real record for each of the 14 checks, and fails unless each fires. That
 is the run in `cargo test`.
 
 **What it cannot see.** A client that stops may just have claimed any free page, so its fault excuses
@@ -218,3 +219,33 @@ That outsider then checked 9b2015c, with no rerun. The list of promises above st
 
 Three small changes followed: a back-off, the watchers' spacing, and one try for a kept ticket. A fourth outsider then
 ran `tidewell` once on that last code, 8634ea7: **clean**, with 1,928 M pages grabbed, 820 faults, and 6.2, 0.31 and 0.56 s.
+
+## The pages that were counted twice
+
+Another outsider provoked that count at the small size. A throw-away build cut the three clients behind the proxy from
+every server, 10 s before the census. **The census was wrong, and the allocator was not.** It asked `LeaseId::check`,
+which passes until a client hears of its loss. So a client that was still cut off listed pages that had moved on.
+
+In each of three runs, 62,691 ids were counted twice. They were exactly the pages that the cut clients listed. No other
+id was doubled or missing, and no other check fired. Those clients had been silent for over two leases, so they were not
+live. No read or write of theirs succeeded. Once healed, each was told of all four lost leases, and listed nothing.
+
+The census now wants proof. Before it lists its pages, each worker reads a page of each lease, until that succeeds or it
+is told of the loss. After the drain, when nobody grabs, every counted lease must be proved again, the drainer's too.
+Anything else fails the run as `unproven`, and so do the ids that such a run counts twice. No limit, timing, workload or
+seed of the acts changed.
+
+| Run | Old census | New census |
+|---|---|---|
+| cut throughout the census | `double_hold` 62,691, twice | fails: "could neither prove its lease nor learn of its loss" |
+| healed 5 s into the census | `double_hold` 62,691 | clean: 12 leases lost, each id counted once |
+| cut for 10 s between the listing and the drain | | fails: "lost a counted lease" |
+| small | | clean |
+| small, brief, planted | | clean, three times; 16 of 16 found |
+
+The two new forgeries are an id that is counted twice, and a lease without proof. Two more planted runs failed with
+`surprise` 2, and missed the forged `evicted`: the shell that had started them ended during a pause, and both stopped
+clients died. The second was made to show this, and printed the cause, a SIGHUP. Run the check in the foreground.
+
+This shows how a correct allocator gets such a count. That the 572,719 arose so is still an inference, since that record
+is gone. The new census has not been run at the larger sizes.
