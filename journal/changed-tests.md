@@ -130,3 +130,29 @@ The new check has since failed a run for this very client, 44 refusals against 2
 | 21eeba5: agents report over sockets, and workers no longer all wake as the warm-up begins | Limits, schedule and seeds are the same, and each client's order is kept. If the benchmark stops listening for about 10 s, an agent blocks without reporting a stall. |
 | 3c723bb: servers in real time whenever the workers are niced | **Rejected**: it made `tidewell-faults.toml` easier. It now applies from 1,000 clients, which no workload with faults has, and a refusal is reported. |
 | f44cc61: the simulator allows a reach to be 1% long | Accepted. Clocks drift by 0.4% there, and the promises allow 1%. |
+
+## Several servers, and the two final counts
+
+Somebody who wrote none of these read them, and ran the simulator for the first. All were accepted.
+
+**0d700e8 counts an adopter that wakes, renews the seat, and is struck again.** The old judge was wrong. In seed 487 of
+the pools, at 467cd8b, it allowed for five of ten pauses. Each of the ten held up the same seat for 0.6 to 1 s. The new
+judge counts 13, all on that seat: those ten, and three that come after the old run had ended. The page is back at 15.9 s.
+
+The new judge is more lenient, but only by a little. In 1,828 runs of the storms, ordeals and pools it counts 2,816
+setbacks for 2,781, and none of those runs needs them. The planted bug `slow-second-adoption` fails the same five of 600 seeds.
+**Still lenient**, as before: any blow counts, however short, and for every seat of its server. That now holds for all
+the time in which an adopter gives pages back. It would be right to count only a blow that stops it, and only for its seats.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| 7443199: a cut is recorded only if it applies | Yes. It excused a client that was never cut. | Stricter. The same links are cut as before. |
+| 0243f56: pages are entered again after all grabs, under leases that a read has proved | Yes. An evicted client could overwrite the next holder's entry. | Yes, and a new test wants the exact number of lost pages. The drain now waits until cut clients have heard from their servers, for at most 30 s. |
+| 5f4ce59: the outsider's census wants proof of each lease | Yes. `LeaseId::check` passes until a client is told. | Stricter. An id that is counted twice still fails the run, under one of two names. A holder has 12 s to prove its lease, which is a new limit. |
+| 467cd8b: the simulator has pools | Not claimed. | Yes. With one server it throws the same dice, and the judge is untouched. |
+| 0094a0b: its worker asks dry servers after 20 ms | It no longer matched the real worker. | Yes. It changes the pools' workload, as the real one changed, and nothing with one server. |
+| 8c8714e: a server that said Empty is judged for that | Yes. It was blamed for another's spoiled batch. | Yes. It now answers for `false_empty`, and the other still answers for its batch. |
+| 403b407: `LINGER_MAX` goes from 400 to 460 ms | Not claimed. | Harder. Simulated clients and the defaults linger longer, and no deadline is derived from it. |
+| b88b40a, 4eb2cab: four ordeals and three planted bugs | New. | No planted bug was changed. Ordeals 0 to 19 are the same, but later seeds now name other ordeals. |
+| 212a442, 44722e4: tests of the heap and of a slow close | New. | Allocations are counted as before. The model of `OnceLock` can now be set again, as the real one can. |
+| 24576b8: the guest's interfaces are renamed | No. | Only names changed. |
