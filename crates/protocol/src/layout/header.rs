@@ -16,7 +16,7 @@ pub const NAME_LEN_MAX: usize = 64;
 pub const SEAL_CONDEMNED: u64 = u64::MAX;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"keelring");
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// What a format writes first.
 #[derive(Clone, Debug, PartialEq, Eq)]

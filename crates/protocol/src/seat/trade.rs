@@ -85,12 +85,15 @@ impl Seat {
         let draft = self.ledger.draft(layout, &moves, &took, &self.leaving[..given]);
 
         let segments = self.ledger.segments_for(layout, &draft);
-        while !self.spares.ensure(remote, mark, self.claims_until(), segments).await? {
-            if remote.now() <= self.claims_until() {
-                self.withdraw(remote, Instant(0));
-                return Ok(false);
-            }
+        let mut has_room = self.spares.ensure(remote, mark, self.claims_until(), segments).await?;
+        if !has_room && remote.now() > self.claims_until() {
+            // Only once: on a slow link, a search that finds nothing always runs out of time.
             self.renew(remote).await?;
+            has_room = self.spares.ensure(remote, mark, self.claims_until(), segments).await?;
+        }
+        if !has_room {
+            self.withdraw(remote, Instant(0));
+            return Ok(false);
         }
         while remote.now() - self.renewed_at > self.write_age_max() {
             self.renew(remote).await?;
