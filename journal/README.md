@@ -17,6 +17,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 |---|---|
 | Bottlenecks [1](bottleneck-1-collapse.md), [2](bottleneck-2-round-trips.md), [3](bottleneck-3-scarcity.md) | a collapse, wake-ups, and takers that chase the tail |
 | Bottlenecks [4](bottleneck-4-one-planner.md), [5](bottleneck-5-crowds.md) | one planner for all servers, and a crowd at a dry ring |
+| Bottleneck [6](bottleneck-6-wide.md) | four times the clients |
 | [FAA or CAS](faa-or-cas.md), [ids or owner words](ids-or-owner-words.md), [local reuse](local-reuse.md) | trade-offs built both ways |
 | [Sweeps](sweeps.md) | batch, lanes, linger and reserve |
 | [Redis](redis.md) | the allocator that a user would pick instead |
@@ -27,6 +28,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 |---|---|
 | [Measuring](measuring.md) | judging without trusting the allocator |
 | [Lost pages](lost-pages.md) | a count that was wrong in both directions |
+| [Pages passed round](passing-pages-round.md), [starved workers](starved-workers.md) | two promises that broke only on full cores |
 | [The simulator](simulator.md) | its faults, its findings, and the planted bugs |
 | [Fault tests](fault-tests.md), [hand-offs](checking-the-hand-offs.md) | real processes, and threads under loom |
 | [The independent check](independent-check.md) | a second checker, from the documents alone |

@@ -65,10 +65,10 @@ All on a shared machine, with a load average of 100 to 300.
 [changed-tests.md](changed-tests.md) has a second opinion on each of these, and says why the storm's
 `return_s_max` is 1.3 to 1.8 s on 2 full cores.
 
-## Open: the storm on two cores
+## The storm on two cores
 
-At 8634ea7, `workloads/storm.toml` passes on 32 cores, but **fails on two** (`taskset`). The test is unchanged. These are
-all the runs, each on its own pair of cores; the second and third rows ran side by side, and so did the last four.
+At 8634ea7, `workloads/storm.toml` passed on 32 cores, but **failed on two** (`taskset`). These are our
+first runs, each on its own pair of cores; the second and third rows ran side by side, and so did the last four.
 
 | Code | Failed | With |
 |---|---|---|
@@ -80,6 +80,5 @@ all the runs, each on its own pair of cores; the second and third rows ran side 
 | Runs of 64 pages, and shedding even while taking | 1 of 4 | `late_return` and `guessed` |
 | The first and third of these together | 2 of 4 | `late_return` |
 
-So it failed before the one planner too, and seems to fail more often since. None of the variants cured it, and none is
-kept. Each late page was seen while the probe kept the pool dry and the load ran seconds late. We do not know whether it
-was in the ring or passing through reserves, nor what caused `guessed`, which showed only with all 32 cores full.
+None of the variants cured it, and none is kept. They were all guesses. [Tracing the late pages](passing-pages-round.md) found
+the causes, and that of `guessed`. The one `late_reclaim` has not come back, and we did not trace it.
