@@ -248,4 +248,38 @@ The two new forgeries are an id that is counted twice, and a lease without proof
 clients died. The second was made to show this, and printed the cause, a SIGHUP. Run the check in the foreground.
 
 This shows how a correct allocator gets such a count. That the 572,719 arose so is still an inference, since that record
-is gone. The new census has not been run at the larger sizes.
+is gone. The next section runs the new census at the larger sizes.
+
+## The check of 5f49a15
+
+Another outsider, who had not read the allocator, checked the code after the last fixes, alone on 32 cores. **Every run was
+clean.** These are all the runs, in order. None was repeated, and the checker was not changed. The seed is 1 unless named.
+
+| Run | Pages grabbed | Faults | Slowest reclaim, return, return after an outage | Result |
+|---|---|---|---|---|
+| tidewell | 1,901 M | 820 | 6.2, 0.28, 0.56 s | clean |
+| tidewell, seed 2 | 1,926 M | 819 | 6.2, 0.46, 0.56 s | clean |
+| small | 2.0 M | 51 | 4.2, 0.04, 0.53 s | clean |
+| small, brief, planted | 0.9 M | 10 | -, 0.02 s, - | clean; 16 of 16 found |
+| small, two storms | 1.6 M | 181 | -, -, 4.7 s | clean |
+| tenth, two storms | 165 M | 534 | none timed | clean |
+
+Both full-size runs moved 25.5 M pages a second before the faults. Each counted all 268,435,456 ids once, under proved
+leases. They put 15 and 33 slow grabs down to the machine. The storms were added because no other act restores a node from
+a copy or pauses every client. They say little about deadlines: the judge excused the 4.7 s, and we did not trace it.
+
+The five promises are worded as before, and the first table still covers them. The documents also say these things:
+
+| Statement | Checked here? |
+|---|---|
+| A return lingers for up to 0.46 s | Only the 1 s of promise 4 is. |
+| With 64 busy clients on two cores, a page may need 2 s to reach a worker | No. Returns are timed among idle clients, on 32 cores. |
+| A lease runs from when its renewal was sent | In part. Requests are delivered late, and `double_hold`, `untold` and `evicted` apply. No reclaim is timed closely enough to tell. |
+| The background thread waits for no starved worker | Only through `evicted`, at 640 clients. The old failure needed 2,560. |
+| A late watcher may start over once; the 5 s allow for two failed adopters | In part. Wardens are killed and paused when a lease expires, but other clients are always watching, and nobody knows who adopts. |
+| `close` gives back every page, however long that takes; later calls get `Closed` | **No.** No client closes: all are killed. |
+| A close fails with `Busy(Unreachable)`, or `Busy(Stalled)` after 30 s, and its pages come back as after a crash | **No.** Nor does the checker tell one kind of `Busy` from another. |
+| A confirmed return has a deadline; reads, writes and `connect` wait about a second | No. Only grabs are held to a deadline. |
+| A region of another format version is refused | No. |
+
+`read_pages`, `write_pages`, the C library and DataFusion are not tried either, nor is anything under "What it cannot see".
