@@ -238,7 +238,7 @@ impl Planner {
         let goal = if is_idle { goal.min(levels.idle) } else { goal };
         let missing = goal.saturating_sub(tally.reserves + self.sources.expected(now));
         let tops_up = (tally.reserves < levels.floor || trades_anyway) && missing > goal / 4;
-        if begins_round || tops_up { self.sources.deal(now, missing) } else { 0 }
+        if begins_round || tops_up { self.sources.deal(now, missing, begins_round) } else { 0 }
     }
 
     /// Plans to give back what workers will not use soon.

@@ -105,8 +105,8 @@ impl Source {
     }
 
     /// Its claim to the next batch.
-    fn rank(&self, now: Instant) -> f64 {
-        let trades_anyway = self.order > 0 || self.give_by <= now + RENEWAL;
+    fn rank(&self, now: Instant, all_trade: bool) -> f64 {
+        let trades_anyway = all_trade || self.order > 0 || self.give_by <= now + RENEWAL;
         self.credit + if trades_anyway { FAVOUR } else { 0.0 }
     }
 
@@ -234,7 +234,11 @@ impl Sources {
     }
 
     /// Orders `pages`, and says how many no server could supply.
-    pub fn deal(&mut self, now: Instant, mut pages: usize) -> usize {
+    pub fn deal(&mut self, now: Instant, mut pages: usize, is_round: bool) -> usize {
+        // A client that is this busy gives to every server in each round. Even reserves then cost
+        // nothing, and spare the workers from looking past an empty one.
+        let all_trade = is_round && pages >= self.iter().map(|source| source.fill).sum();
+        let rank = |source: &Source| source.rank(now, all_trade);
         let lead = self.lead;
         let mut open: Vec<&mut Source> =
             self.all.iter_mut().flatten().filter(|source| !source.is_late(now, lead)).collect();
@@ -249,8 +253,7 @@ impl Sources {
         while pages > 0 {
             open.retain(|source| room(source) > 0);
             let total: f64 = open.iter().map(|source| source.weight()).sum();
-            let Some(next) = open.iter_mut().max_by(|a, b| a.rank(now).total_cmp(&b.rank(now)))
-            else {
+            let Some(next) = open.iter_mut().max_by(|a, b| rank(a).total_cmp(&rank(b))) else {
                 break;
             };
             if next.order == 0 {
