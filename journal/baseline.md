@@ -80,3 +80,13 @@ first.** These are single runs of `plain.toml` on f77fd30, with `pool.servers=1`
 With a lower cap, the rate is exactly the cap over 4.75 atomics a page. By that rule, and not by
 measurement, a NIC with 2 M allows 0.42 M pages a second, and four of them 1.7 M: a fifteenth of
 Tidewell's peak, however fast the fabric. At the peak the shipped defaults spend 0.0085 atomics a page.
+
+## Again, at 5f49a15
+
+The two loads above, in turn, three runs each, on a newer machine. The second round had a busy host.
+
+| | f77fd30 | 5f49a15 |
+|---|---|---|
+| At 50,000 a second: p99 | 2,490, 5,243, 2,490 us | 0.42, 0.45, 0.42 us |
+| Misses | 82, 70, 83% | 0.09, 0.10, 0.10% |
+| Flat out: pages a second | 40, 37, 41 k | 22, 32, 32 M |

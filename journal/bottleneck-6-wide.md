@@ -45,3 +45,18 @@ on the pages themselves. So it could save a fifth at most, for marks that stay t
 further ahead. Most of the cost is the kernel's, for TCP and for waking threads, and a real NIC has neither.
 
 The evictions in these runs had [another cause](starved-workers.md).
+
+## At full size
+
+In turn on an idle 32-core machine, three runs of 20 s each:
+
+| | M pages/s | Misses | In the last second | Round trips a second | Violations |
+|---|---|---|---|---|---|
+| ea5d395 | 15.5, 19.3, 21.9 | 43, 28, 16% | 8, 9, 18% | 194,000 | `evicted` 4 in the first |
+| 5f49a15 | 24.4, 23.6, 25.7 | 10, 12, 3.4% | 0.14, 0.27, 0.13% | 158,000 | none |
+
+**The favour had a price.** The same runs showed the peak's p99 rising from 1.41 to 1.47 us, to 1.47 to 1.66. A busy client gives to
+every server in each round, so favour saves it nothing, but it made its reserves uneven, and workers had to look past empty ones.
+A round that has a batch for every server is now dealt evenly (5b96397). In turn with 5f49a15, four runs each: 1.54 to 1.60 us
+against 1.60 to 1.66. On another machine that won back only part of it (1.6 us at first, then 1.9, now 1.8), and we did not find the rest.
+Neither dealing every round evenly nor the old chute made a difference that we could see.

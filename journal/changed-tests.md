@@ -131,6 +131,9 @@ The new check has since failed a run for this very client, 44 refusals against 2
 | 3c723bb: servers in real time whenever the workers are niced | **Rejected**: it made `tidewell-faults.toml` easier. It now applies from 1,000 clients, which no workload with faults has, and a refusal is reported. |
 | f44cc61: the simulator allows a reach to be 1% long | Accepted. Clocks drift by 0.4% there, and the promises allow 1%. |
 
+The renamed pattern of `watch-never-widens` and the narrowed `pool.real_time` were read later by somebody else. The first plants the
+same line, and is still caught. The second changes no fault test.
+
 ## Several servers, and the two final counts
 
 Somebody who wrote none of these read them, and ran the simulator for the first. All were accepted.

@@ -200,3 +200,31 @@ These are single runs of `bench drain` on one machine, with the full pool, four 
 
 Taking is no faster. A trade there gets about 21 batches in a little over three round trips, and a quarter of all trips claim
 ledger segments. Only a client that swallows a whole pool would gain from changing that. The fix has not run across machines.
+
+## The last runs
+
+At 5f49a15, on four servers of 8 cores and 24 client machines of 4. These machines were faster than the earlier ones, so the
+gains are not all ours. Cores are those of two servers and four client machines, tunnels included. No run had a violation.
+Those marked D ended with a drain, which found every page and closed, in 59 to 73 s.
+
+| Run | Grabbed | Misses | Worst second | p99 | Round trip | A server's cores | A client machine's |
+|---|---|---|---|---|---|---|---|
+| tidewell, 30 s, seed 1, D | 25.51 | 0.020% | 0.02% | 0.9 us | 1.2 ms | 1.5 | 0.5 to 0.8 |
+| seed 2 | 25.51 | 0.023% | 0.03% | 1.0 us | 1.2 ms | 1.7 | 0.6 to 0.9 |
+| seed 3 | 25.49 | 0.024% | 0.03% | 1.1 us | 1.2 ms | 1.4 to 1.7 | 0.6 to 0.9 |
+| scarce, 30 s | 25.47 | 0.14% | 1.9% | 1.1 us | 2.0 ms | 2.0 to 2.3 | 1.0 to 1.4 |
+| wide, 30 s, D | 25.50 | 0.074% | 0.09% | 1.5 us | 3.6 ms | 2.4 to 2.6 | 1.1 to 1.7 |
+| tidewell at 102 M/s, 16 s, 23 machines | 102.0 | 0.064% | 0.08% | 0.8 us | 2.3 ms | 2.2 to 2.5 | 1.7 to 2.3 |
+| The same at 153 M/s | 153.1 | 0.075% | 0.14% | 0.7 us | 5.0 ms | 2.2 to 2.6 | 2.0 to 3.2 |
+| Clients' faults, 100 s, D | 24.16 | 0.024% | 0.03% | 1.0 us | 1.3 ms | 1.6 | 0.5 to 0.8 |
+| Servers' faults on a bad network, 120 s, 68% held, D | 24.45 | 0.059% | 0.15% | 0.9 us | 8.2 ms | 1.6 to 1.7 | 0.5 to 0.9 |
+
+- **Clients' faults:** machines were paused for 1.8 s and for 10 s, and one lost power. One each was cut off for 10 s both
+  ways, in what it sends, and in what it hears. Two reached only two servers for 10 s. Wall clocks jumped by +5 h and -7 h,
+  and back, on two servers and four client machines.
+- **Servers' faults**, with 5 ms, 5 ms of jitter and 1% loss throughout: a server was cut off for 30 s. A client machine was
+  destroyed. Then a server was, and 46 s later a blank one had its address and was formatted.
+
+Six times the peak did not reach the limit this time, so we cannot say whether throughput still sags beyond it.
+`late_return` was judged in none of these runs, and `late_reclaim` only under the clients' faults. The merge inferred cuts that we
+had not made, and gives the allocator the benefit of those: 100 in wide, 85 on the bad network, and at most 8 elsewhere.
