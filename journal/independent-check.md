@@ -277,9 +277,39 @@ The five promises are worded as before, and the first table still covers them. T
 | A lease runs from when its renewal was sent | In part. Requests are delivered late, and `double_hold`, `untold` and `evicted` apply. No reclaim is timed closely enough to tell. |
 | The background thread waits for no starved worker | Only through `evicted`, at 640 clients. The old failure needed 2,560. |
 | A late watcher may start over once; the 5 s allow for two failed adopters | In part. Wardens are killed and paused when a lease expires, but other clients are always watching, and nobody knows who adopts. |
-| `close` gives back every page, however long that takes; later calls get `Closed` | **No.** No client closes: all are killed. |
-| A close fails with `Busy(Unreachable)`, or `Busy(Stalled)` after 30 s, and its pages come back as after a crash | **No.** Nor does the checker tell one kind of `Busy` from another. |
+| `close` gives back every page, however long that takes; later calls get `Closed` | Not by the checker, whose clients are all killed. A small pool was tried once; see the next section. |
+| A close fails with `Busy(Unreachable)`, or `Busy(Stalled)` after 30 s, and its pages come back as after a crash | `Unreachable` likewise. **`Stalled`: no.** The checker does not tell one kind of `Busy` from another. |
 | A confirmed return has a deadline; reads, writes and `connect` wait about a second | No. Only grabs are held to a deadline. |
 | A region of another format version is refused | No. |
 
 `read_pages`, `write_pages`, the C library and DataFusion are not tried either, nor is anything under "What it cannot see".
+
+## The check of 5b96397
+
+One change followed, to how a refill is dealt among the servers. Another outsider, who had not read the allocator, ran the
+unchanged checker on it, alone on 32 cores, with seed 1. **Both runs were clean**, and there were no others.
+
+| Run | Pages grabbed | Faults | Slowest reclaim, return, return after an outage | Result |
+|---|---|---|---|---|
+| tidewell | 1,821 M | 820 | 6.3, 0.32, 0.57 s | clean |
+| small | 2.0 M | 51 | 4.2, 0.03, 0.53 s | clean |
+
+The full-size run moved 25.5 M pages a second before the faults, counted every id once, and put 80 slow grabs down to the
+machine. In all it grabbed 4 to 5% fewer pages than the two before it. We did not trace that.
+
+A throw-away program tried closing, in one run on a busy machine, with four servers of 65,536 pages. Six other clients in
+its process moved about 0.7 M pages a second. The closing client held 58,000 pages, had 4,000 to 8,400 in reserve, and had
+just dropped 10,000. Then the others closed too, and a fresh client drained the pool.
+
+| Case | Times | The close | The drain |
+|---|---|---|---|
+| No fault | 12 | `Ok` in 7 to 16 ms | exactly the pool, 0.15 s after the close began |
+| A node killed, then restarted | 2 | `Busy(Unreachable)`, naming it, in 1.0 s | exactly the pool, 5.9 s after the node was back |
+| A node frozen, then resumed | 2 | the same, in **1.9 s** | exactly the pool, 5.9 and 6.0 s after the node was back |
+| No close, as a control | 1 | | short by exactly the pages still held |
+
+Every page of a closed client answered `Closed` to a read, a write and `check`. Dropping it later returned nothing twice.
+No page had two holders, and no other client lost a lease. A frozen node delays a close for nearly two seconds, not the one
+that [many-machines.md](many-machines.md) suggests. The documents in `docs/` promise no time for that.
+
+Still untried here: `Busy(Stalled)`, a close at full size or a long one, and a crash during a close. The other gaps remain.
