@@ -97,6 +97,9 @@ on a lease older than its own 500 ms (5f14e0c).
 
 **Half a million more** (seeds 400,000 to 899,999), with the fixes of the next two sections, had no failure.
 
+**A fourth million**, at 5f49a15 and again at 5b96397, had **no failure**: 3.99 billion verbs, 631 million audits and 177 days of
+virtual time. Nor had 100,000 `pools` at each, or 200 `crowds` at the first.
+
 `cargo +nightly fuzz run -s none memory` made 25,853 runs in 200 s, and `--suite garbage` 50,000 seeds,
 with no failure.
 
