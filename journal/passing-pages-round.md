@@ -50,7 +50,7 @@ the probes, and the pages that were logged.
 The last two gained nothing, and are not kept. Nor do 3 and 4 show in the tail; we keep them because each removes a wait
 that we saw in a trace. We did not trace the 4.5 s.
 
-At 0d700e8, with no logging, six more runs passed.
+At 0d700e8, with no logging, six more runs passed, and so did four at 5b96397.
 
 **What is left.** Nothing bounds how often a page is passed on; it has only become unlikely. The checker convicts at about
 2 s, if the probe was dry meanwhile, so the margin on two cores is thin. The longest absences now include up to 0.8 s in the
