@@ -1,17 +1,16 @@
 //! The library's public calls, against real memory nodes.
 
-mod crawl;
+mod bad_link;
 mod heap;
-mod hiccup;
 mod rig;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bad_link::Trouble;
 use keelring::admin::Geometry;
 use keelring::{Busy, Client, Error, Options, PAGE_SIZE, Page, Policy, Pool, Unusable};
 use rig::{PATIENCE, Rig, drain, eventually};
@@ -180,7 +179,7 @@ fn closing_takes_back_pages_that_are_still_held() {
 #[test]
 fn a_long_close_outlasts_a_broken_session() {
     let rig = Rig::new(1, small(100));
-    let options = Options { intercept: Some(Arc::new(hiccup::intercept)), ..Options::default() };
+    let options = bad_link::options(Trouble::Hiccup);
     let client = Client::connect(&rig.pool, options).unwrap();
     let _held = client.grab_within(PATIENCE).unwrap();
     client.close().unwrap();
@@ -191,7 +190,8 @@ fn a_long_close_outlasts_a_broken_session() {
 #[test]
 fn a_close_that_is_moving_is_not_cut_short() {
     let rig = Rig::new(1, small(320 * 32).with_batch(1));
-    let client = Client::connect(&rig.pool, crawl::options(Duration::from_millis(100))).unwrap();
+    let options = bad_link::options(Trouble::Crawl(Duration::from_millis(100)));
+    let client = Client::connect(&rig.pool, options).unwrap();
     let _held = drain(&client);
     client.close().unwrap();
     rig.assert_all_free();
@@ -200,7 +200,8 @@ fn a_close_that_is_moving_is_not_cut_short() {
 #[test]
 fn a_close_that_is_stuck_ends_and_does_not_call_the_server_unreachable() {
     let rig = Rig::new(1, small(100));
-    let client = Client::connect(&rig.pool, crawl::options(Duration::from_secs(3600))).unwrap();
+    let options = bad_link::options(Trouble::Crawl(Duration::from_secs(3600)));
+    let client = Client::connect(&rig.pool, options).unwrap();
     let _held = drain(&client);
     let refusal = client.close();
     assert!(matches!(&refusal, Err(Error::Busy(Busy::Stalled(at))) if *at == [0]), "{refusal:?}");
