@@ -1,7 +1,10 @@
 # Bottleneck 6: four times the clients
 
 `wide.toml` has the peak's load from 2,560 clients. On one 32-core machine it missed a third to two thirds of its grabs. These
-are single runs of a part of it on 16 cores, while the other 16 were in use.
+are single runs of a part of it on 16 cores, while the other 16 were in use. Half of the fleet is:
+
+    taskset -c 0-15 keelring bench workloads/wide.toml --seconds 15 --set clients.count=1280 \
+        --set load.pages_per_s=12750000 --set pool.pages_per_server=33554432
 
 **How we knew where the time went.** One client in 17 logged its round trips. With a quarter of the fleet, so that nothing
 queued, a client made 10.3 in each tick. Four are the least that four leases need, and two looks of the watch share their
@@ -40,7 +43,7 @@ None of these was committed.
 | Claiming ledger space ahead while a ledger grows | half as many such round trips at the start, and 3.3% missed against 1.7% |
 
 **The design that we did not build.** A link could claim its slots along with one renewal and commit them with the next, which
-is four round trips a tick. But 1,280 *idle* clients and their servers already used 6.2 cores, against 10 at full load, of which about 2 go
+is four round trips a tick. But 1,280 *idle* clients and their servers already used 6.2 cores, against 10 at full load, of which we guess that 2 go
 on the pages themselves. So it could save a fifth at most, for marks that stay twice as long and a planner that must look a tick
 further ahead. Most of the cost is the kernel's, for TCP and for waking threads, and a real NIC has neither.
 

@@ -20,7 +20,7 @@ We had tried four variants of the sweep and of the crowd's rules, all on a guess
 | 28.12 | C | gives it | 29.28 | F | a worker has it |
 
 It was never stuck. By the letter promise 4 held, since a page that is claimed counts as grabbed. But no user can tell
-that, and it is waste: about a third of the pages taken went back unused, when pages and processors were both short.
+that, and it is waste: by our estimate a third of the pages taken went back unused, when pages and processors were both short.
 So we fixed the system, and the test is unchanged.
 
 ## The causes
@@ -47,10 +47,12 @@ the probes, and the pages that were logged.
 | and two stragglers a sweep, not four | none | 39 to 70 | 0 to 166 | 1.2 to 2.1 |
 | or: a ring whose takes fail counts as low in every respect (ef861b0) | none | 93 to 149 | 0 to 58 | 1.4 to 2.2 |
 
-The last two gained nothing, and are not kept. Nor do 3 and 4 show in the tail; we keep them because each removes a wait
+Four runs of ea5d395 without the logging had no `late_return` that day, so a pass alone says little; the other columns say more.
+The last two rows gained nothing, and are not kept. Nor do 3 and 4 show in the tail; we keep them because each removes a wait
 that we saw in a trace. We did not trace the 4.5 s.
 
-At 0d700e8, with no logging, six more runs passed, and so did four at 5b96397.
+At 0d700e8, with no logging, six more runs passed, and so did four at 5b96397. In three of those we read
+`return_s_max`: 0.96 to 1.09 s.
 
 **What is left.** Nothing bounds how often a page is passed on; it has only become unlikely. The checker convicts at about
 2 s, if the probe was dry meanwhile, so the margin on two cores is thin. The longest absences now include up to 0.8 s in the

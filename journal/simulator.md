@@ -131,6 +131,12 @@ commit, is fenced at 9.8 s, and passes. So do the ordeals. Two planted bugs guar
 **What is left.** A watcher that began after the last renewal but one cannot tell how old that was. If the client was
 silent for long, posted once more and died, that CAS may still win as much time as the silence lasted.
 
+A pause between the reading of the clock and the post now counts against the lease, so two pauses of 2 s in quick succession can
+evict a client. One cannot. And since an old client's beat would tell a new watcher the wrong time, the format's version is now 2.
+
+Readers found two more faults, which we fixed without reproducing them. Fix 11 below could retry for ever on a slow link with no
+free ledger space; it now retries once. And from 700 clients, a watcher's alarm could end on a look at its neighbours only.
+
 ## Several servers
 
 In `pools`, each server has its own memory, faults and judge. A client has a link to each, and the links share one
