@@ -49,10 +49,14 @@ typedef enum keelring_status {
   KEELRING_SYSTEM = 11,
   // A bug in the library. Close the client, and please report the message.
   KEELRING_INTERNAL = 12,
+  // The client, or the page's client, was opened by the process that this one was forked from.
+  // It stays that process's. Connect a new one.
+  KEELRING_FORKED = 13,
 } keelring_status;
 
 // A connection to a pool, for all the threads of a process. It has one background thread, which
-// does not survive a fork().
+// does not survive a fork(). In the child, every call on the client or its pages fails with
+// KEELRING_FORKED and leaves the parent unharmed. The child may connect a client of its own.
 typedef struct keelring_client keelring_client;
 
 // How a client behaves. Start from keelring_default_options().

@@ -11,7 +11,8 @@ use crate::handle;
 use crate::status::{Result, Status, call};
 
 /// A connection to a pool, for all the threads of a process. It has one background thread, which
-/// does not survive a fork().
+/// does not survive a fork(). In the child, every call on the client or its pages fails with
+/// KEELRING_FORKED and leaves the parent unharmed. The child may connect a client of its own.
 pub struct Client(keelring::Client);
 
 impl Client {

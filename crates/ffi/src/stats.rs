@@ -2,7 +2,7 @@
 
 use crate::Client;
 use crate::args::Versioned;
-use crate::status::{Status, call};
+use crate::status::{Result, Status, call};
 
 /// A client's figures since it connected. They are read one by one while work goes on.
 #[repr(C)]
@@ -70,12 +70,21 @@ unsafe impl Versioned for ServerStats {
     const SIZE_MIN: usize = 32;
 }
 
+/// # Safety
+///
+/// As for [`Client::open`].
+unsafe fn stats_of(client: *const Client) -> Result<keelring::Stats> {
+    // SAFETY: the caller's promise.
+    let client = unsafe { Client::open(client)? };
+    if client.is_inherited() { Err(keelring::Error::Forked.into()) } else { Ok(client.stats()) }
+}
+
 /// Fills in a client's figures.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn keelring_get_stats(client: *const Client, stats: *mut Stats) -> Status {
     // SAFETY: the header's rules for pointers.
     call(|| unsafe {
-        let now = Client::open(client)?.stats();
+        let now = stats_of(client)?;
         let figures = Stats {
             size: size_of::<Stats>(),
             servers: now.servers.len() as u64,
@@ -109,7 +118,7 @@ pub unsafe extern "C" fn keelring_get_server_stats(
 ) -> Status {
     // SAFETY: the header's rules for pointers.
     call(|| unsafe {
-        let servers = Client::open(client)?.stats().servers;
+        let servers = stats_of(client)?.servers;
         let Some(now) = servers.get(server as usize) else {
             let why = format!("there is no server {server}; choose 0 to {}", servers.len() - 1);
             return Err(Status::KEELRING_INVALID.because(why));

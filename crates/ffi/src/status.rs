@@ -41,6 +41,9 @@ pub enum Status {
     KEELRING_SYSTEM = 11,
     /// A bug in the library. Close the client, and please report the message.
     KEELRING_INTERNAL = 12,
+    /// The client, or the page's client, was opened by the process that this one was forked from.
+    /// It stays that process's. Connect a new one.
+    KEELRING_FORKED = 13,
 }
 
 pub(crate) type Result<T = ()> = std::result::Result<T, Failure>;
@@ -79,6 +82,7 @@ impl From<Error> for Failure {
             Error::Busy(Busy::TooFew) => Status::KEELRING_TOO_FEW,
             Error::LeaseLost { .. } => Status::KEELRING_LEASE_LOST,
             Error::Closed => Status::KEELRING_CLOSED,
+            Error::Forked => Status::KEELRING_FORKED,
             Error::Unusable { .. } => Status::KEELRING_UNUSABLE,
             Error::Invalid(_) => Status::KEELRING_INVALID,
             Error::Io { .. } => Status::KEELRING_SYSTEM,

@@ -10,12 +10,18 @@ use keelring_protocol::{Fault, Unusable};
 
 use crate::page::Handle;
 use crate::shared::Shared;
-use crate::{Error, LeaseId, Options, PAGE_SIZE, Page, Pool, Result, Stats, background, clock};
+use crate::{
+    Error, LeaseId, Options, PAGE_SIZE, Page, Pool, Result, Stats, background, clock, fork,
+};
 
 /// A connection to a pool, for all the threads of a process. Dropping it closes it.
 ///
-/// It has one background thread, which does not survive a `fork`.
+/// It has one background thread, which does not survive a `fork`. In the child, every call on the
+/// client or its pages fails with [`Error::Forked`], and dropping them does nothing. The child may
+/// connect a client of its own.
 pub struct Client {
+    /// Its number in this process.
+    number: usize,
     shared: Arc<Shared>,
     deadline: Duration,
     thread: Option<JoinHandle<Result<()>>>,
@@ -35,8 +41,9 @@ impl Client {
         pool.check()?;
         options.policy.check().map_err(Error::Invalid)?;
         let shared = Shared::register(pool)?;
-        let mut client =
-            Client { shared: shared.clone(), deadline: options.deadline, thread: None };
+        let (number, deadline) = (shared.lease(0).client(), options.deadline);
+        let mut client = Client { number, shared: shared.clone(), deadline, thread: None };
+        fork::opened(number)?;
         client.thread = Some(background::start(shared.clone(), options)?);
         loop {
             let news = shared.news.count();
@@ -70,18 +77,18 @@ impl Client {
     /// In a shortage, a deadline of 20 ms or less is not waited out if no page could come in time.
     #[inline]
     pub fn grab(&self) -> Result<Page> {
-        self.shared.grab_one(self.deadline)
+        self.shared()?.grab_one(self.deadline)
     }
 
     /// Grabs a page, within `deadline`.
     #[inline]
     pub fn grab_within(&self, deadline: Duration) -> Result<Page> {
-        self.shared.grab_one(deadline)
+        self.shared()?.grab_one(deadline)
     }
 
     /// Appends `count` pages to `into`, or none.
     pub fn grab_exact(&self, count: usize, deadline: Duration, into: &mut Vec<Page>) -> Result<()> {
-        self.shared.grab_many(count, count, deadline, into).map(drop)
+        self.shared()?.grab_many(count, count, deadline, into).map(drop)
     }
 
     /// Appends as many of `count` pages as are at hand to `into`, and says how many. It waits only
@@ -92,7 +99,7 @@ impl Client {
         deadline: Duration,
         into: &mut Vec<Page>,
     ) -> Result<usize> {
-        self.shared.grab_many(count.min(1), count, deadline, into)
+        self.shared()?.grab_many(count.min(1), count, deadline, into)
     }
 
     /// Returns pages, and waits until they are in the ring, where they are safe whatever happens to
@@ -102,6 +109,7 @@ impl Client {
         pages: impl IntoIterator<Item = Page>,
         deadline: Duration,
     ) -> Result<()> {
+        fork::check(self.number)?;
         let (mut leases, mut stale) = (Vec::new(), None);
         for page in pages {
             let lease = page.lease();
@@ -120,6 +128,7 @@ impl Client {
 
     /// Waits until every page that any thread dropped before this call is in the ring.
     pub fn flush(&self, deadline: Duration) -> Result<()> {
+        fork::check(self.number)?;
         let leases: Vec<_> =
             (0..self.shared.shelves.len()).map(|server| self.shared.lease(server)).collect();
         self.shared.tell_loss()?;
@@ -128,21 +137,26 @@ impl Client {
 
     /// Reads whole pages into consecutive parts of `into`, many at a time.
     pub fn read_pages(&self, pages: &[Page], into: &mut [u8]) -> Result<()> {
-        self.shared.read(pages, 0, PAGE_SIZE, into)
+        self.shared()?.read(pages, 0, PAGE_SIZE, into)
     }
 
     /// Writes consecutive parts of `from` to whole pages, many at a time. If this fails, any part
     /// of it may have happened.
     pub fn write_pages(&self, pages: &mut [Page], from: &[u8]) -> Result<()> {
-        self.shared.write(pages, 0, PAGE_SIZE, from)
+        self.shared()?.write(pages, 0, PAGE_SIZE, from)
     }
 
     /// Whether the pages of a lease belong to this client, as far as it knows.
     pub fn holds(&self, lease: LeaseId) -> bool {
-        self.shared.holds(lease)
+        !self.is_inherited() && self.shared.holds(lease)
     }
 
-    /// What this client has done so far.
+    /// Whether this process got the client through a `fork`, so that every call on it fails.
+    pub fn is_inherited(&self) -> bool {
+        fork::is_inherited(self.number)
+    }
+
+    /// What this client has done so far. In a forked child, these are the figures at the fork.
     pub fn stats(&self) -> Stats {
         self.shared.stats()
     }
@@ -155,7 +169,13 @@ impl Client {
         self.stop()
     }
 
+    #[inline]
+    fn shared(&self) -> Result<&Shared> {
+        fork::check(self.number).map(|()| &*self.shared)
+    }
+
     fn stop(&mut self) -> Result<()> {
+        fork::check(self.number)?;
         self.shared.closing.store(true, SeqCst);
         self.shared.bell.ring();
         self.thread.take().map_or(Ok(()), |thread| thread.join().unwrap_or(Err(Error::Closed)))
@@ -164,9 +184,14 @@ impl Client {
 
 impl Drop for Client {
     fn drop(&mut self) {
+        if self.is_inherited() {
+            // The thread is the parent's, so it can be neither joined nor detached.
+            return std::mem::forget(self.thread.take());
+        }
         if let Err(error) = self.stop() {
             log::warn!("closing the client: {error}");
         }
+        fork::closed(self.number);
         self.shared.unregister();
     }
 }

@@ -29,6 +29,10 @@ pub enum Error {
     /// The page's client has closed, and gave the page back.
     #[error("the client has closed and given its pages back; keep it open while you use them")]
     Closed,
+    /// This process is a child, made by `fork`, of the process that opened the client. The client
+    /// and its pages stay the parent's.
+    #[error("the client belongs to the process that this one was forked from; connect a new one")]
+    Forked,
     /// A server answers, but cannot be used.
     #[error("server {server} ({address}) cannot be used: {reason}")]
     Unusable {

@@ -21,6 +21,7 @@ mod background;
 mod client;
 mod clock;
 mod error;
+mod fork;
 mod handoff;
 pub mod metrics;
 mod options;

@@ -4,7 +4,7 @@ use std::fmt;
 use std::mem::ManuallyDrop;
 
 use crate::shared::{self, Shared};
-use crate::{Error, Pool, Result};
+use crate::{Error, Pool, Result, fork};
 
 /// One client's one lease on one server. A process repeats an id only after 131,072 later leases
 /// of the same client, or 134 million later clients.
@@ -31,10 +31,11 @@ impl LeaseId {
         (self.0 >> 17) as usize % Pool::SERVERS_MAX
     }
 
-    /// Fails as a read of one of its pages would, with [`Error::LeaseLost`] or [`Error::Closed`].
-    /// That counts as being told of the loss.
+    /// Fails as a read of one of its pages would, with [`Error::LeaseLost`], [`Error::Closed`] or
+    /// [`Error::Forked`]. That counts as being told of the loss.
     #[inline]
     pub fn check(self) -> Result<()> {
+        fork::check(self.client())?;
         shared::client_of(self).as_ref().map_or(Err(Error::Closed), |shared| shared.check(self))
     }
 }
@@ -88,7 +89,7 @@ impl Page {
 
     /// Whether its client is open and has not learnt that the lease is lost.
     pub fn is_held(&self) -> bool {
-        shared::client_of(self.lease()).as_ref().is_some_and(|shared| shared.holds(self.lease()))
+        self.shared().is_ok_and(|shared| shared.holds(self.lease()))
     }
 
     /// Fills `into` from the page, starting at `offset`.
@@ -103,6 +104,7 @@ impl Page {
     }
 
     fn shared(&self) -> Result<std::sync::Arc<Shared>> {
+        fork::check(self.lease().client())?;
         shared::client_of(self.lease()).clone().ok_or(Error::Closed)
     }
 
@@ -128,7 +130,9 @@ impl Page {
 impl Drop for Page {
     #[inline]
     fn drop(&mut self) {
-        shared::with_client_of(self.lease(), |shared| shared.send_back(self.0));
+        if !fork::is_inherited(self.lease().client()) {
+            shared::with_client_of(self.lease(), |shared| shared.send_back(self.0));
+        }
     }
 }
 

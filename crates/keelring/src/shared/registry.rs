@@ -1,9 +1,9 @@
 //! Whose a page is: the process's clients by number, and the leases that each holds or has lost.
 
 use std::cell::RefCell;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::{Acquire, Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
 use arc_swap::{ArcSwapOption, Guard};
 
@@ -13,6 +13,9 @@ use crate::{Error, LeaseId, Pool, Result};
 /// The process's clients, by number. A page finds its client here, so it needs no pointer.
 static CLIENTS: [ArcSwapOption<Shared>; LeaseId::CLIENTS_MAX] =
     [const { ArcSwapOption::const_empty() }; _];
+
+/// Which client numbers are in use. A lock would not do, since a `fork` could leave it held.
+static TAKEN: [AtomicBool; LeaseId::CLIENTS_MAX] = [const { AtomicBool::new(false) }; _];
 
 /// For each client number, the serial number of its last lease.
 static SERIALS: [AtomicU32; LeaseId::CLIENTS_MAX] = [const { AtomicU32::new(0) }; _];
@@ -49,15 +52,16 @@ impl Shared {
     /// Makes a client's state, and gives it a number in this process.
     pub fn register(pool: &Pool) -> Result<Arc<Shared>> {
         // Numbers are used in turn, so that each one's serial numbers last longest.
-        static NEXT: Mutex<usize> = Mutex::new(0);
-        let mut next = NEXT.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
-        let mut numbers = (*next..CLIENTS.len()).chain(0..*next);
-        let number = numbers.find(|&number| CLIENTS[number].load().is_none()).ok_or_else(|| {
+        static NEXT: AtomicUsize = AtomicUsize::new(0);
+        let next = NEXT.load(Relaxed);
+        let mut numbers = (next..CLIENTS.len()).chain(0..next);
+        let number = numbers.find(|&at| !TAKEN[at].swap(true, Acquire)).ok_or_else(|| {
             Error::Invalid(format!("{} clients are open; share one between threads", CLIENTS.len()))
         })?;
-        *next = number + 1;
+        NEXT.store(number + 1, Relaxed);
 
-        let shared = Arc::new(Shared::new(pool, number, next_serial(number))?);
+        let shared = Shared::new(pool, number, next_serial(number));
+        let shared = Arc::new(shared.inspect_err(|_| TAKEN[number].store(false, Release))?);
         CLIENTS[number].store(Some(shared.clone()));
         Ok(shared)
     }
@@ -65,6 +69,7 @@ impl Shared {
     /// Frees the client's number. Its pages do nothing from now on.
     pub fn unregister(&self) {
         CLIENTS[self.number].store(None);
+        TAKEN[self.number].store(false, Release);
     }
 
     /// The current lease on a server.

@@ -1,0 +1,110 @@
+//! A forked child can use neither its parent's client nor its pages, in Rust or in C. This test has
+//! a process to itself, so that no other test's thread holds a lock at the fork.
+
+#![allow(dead_code, clippy::undocumented_unsafe_blocks)]
+
+#[path = "calls/api.rs"]
+mod api;
+#[path = "../../keelring/tests/client/rig.rs"]
+mod rig;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use api::*;
+use keelring::{Error, PAGE_SIZE};
+use keelring_ffi::Status::KEELRING_FORKED;
+use keelring_ffi::*;
+use rig::{PATIENCE, Rig};
+
+#[test]
+fn a_child_is_refused_and_its_parent_is_unharmed() {
+    let rig = pool_of(2, 10_000);
+    in_rust(&rig);
+    in_c(&rig);
+    rig.assert_all_free();
+}
+
+/// Runs `work` in a child, and asserts that it neither panics nor hangs. The child may drop what
+/// the parent goes on using, since each has its own copy.
+fn in_child(work: impl FnOnce()) {
+    unsafe {
+        let child = libc::fork();
+        if child == 0 {
+            libc::alarm(2 * PATIENCE.as_secs() as u32);
+            libc::_exit(catch_unwind(AssertUnwindSafe(work)).is_err().into());
+        }
+        let mut status = 0;
+        assert_eq!(libc::waitpid(child, &mut status, 0), child);
+        assert_eq!(status, 0, "the child failed; run with --no-capture to see why");
+    }
+}
+
+fn in_rust(rig: &Rig) {
+    let client = rig.client();
+    let mut page = client.grab().unwrap();
+    page.write(0, b"precious").unwrap();
+    let mut both = Some((client, page));
+    in_child(|| {
+        let (client, mut page) = both.take().unwrap();
+        let outcomes = [
+            client.grab().map(drop),
+            client.grab_within(PATIENCE).map(drop),
+            client.grab_exact(2, PATIENCE, &mut Vec::new()),
+            client.grab_up_to(2, PATIENCE, &mut Vec::new()).map(drop),
+            client.read_pages(std::slice::from_ref(&page), &mut [0; PAGE_SIZE]),
+            client.write_pages(std::slice::from_mut(&mut page), &[0; PAGE_SIZE]),
+            client.return_confirmed([], PATIENCE),
+            client.flush(PATIENCE),
+            page.read(0, &mut [0]),
+            page.write(0, b"spoiled!"),
+            page.lease().check(),
+        ];
+        assert!(outcomes.iter().all(|it| matches!(it, Err(Error::Forked))), "{outcomes:?}");
+        assert!(client.is_inherited() && !page.is_held() && !client.holds(page.lease()));
+        assert!(matches!(client.close(), Err(Error::Forked)));
+
+        let own = rig.client();
+        own.grab().unwrap().write(0, b"child's").unwrap();
+        assert!(matches!(page.read(0, &mut [0]), Err(Error::Forked)));
+        in_child(|| assert!(matches!(own.grab(), Err(Error::Forked))));
+        drop(page);
+        own.close().unwrap();
+    });
+
+    let (client, page) = both.unwrap();
+    let mut bytes = [0; 8];
+    page.read(0, &mut bytes).unwrap();
+    client.flush(PATIENCE).unwrap();
+    assert_eq!((&bytes, client.stats().held), (b"precious", 1));
+    client.grab().unwrap();
+    client.close().unwrap();
+}
+
+fn in_c(rig: &Rig) {
+    let client = C::connect(rig);
+    let page = client.grab(1)[0];
+    ok(write(page, 7));
+    in_child(|| {
+        let (c, mut out, mut got) = (client.0, Handle::default(), 0);
+        let mut stats = Stats { size: size_of::<Stats>(), ..Stats::default() };
+        client.assert_refused(&[], page, KEELRING_FORKED);
+        let statuses = unsafe {
+            [
+                keelring_grab(c, &mut out),
+                keelring_grab_within(c, PATIENCE_US, &mut out),
+                keelring_grab_exact(c, PATIENCE_US, &mut out, 1),
+                keelring_grab_up_to(c, PATIENCE_US, &mut out, 1, &mut got),
+                keelring_flush(c, PATIENCE_US),
+                keelring_get_stats(c, &mut stats),
+                keelring_close(c),
+            ]
+        };
+        assert_eq!(statuses, [KEELRING_FORKED; _]);
+        assert!(last_error().contains("forked"));
+
+        let own = C::connect(rig);
+        own.assert_refused(&own.grab(3), page, KEELRING_FORKED);
+    });
+    assert_eq!((read(page), client.flushed().held), (Ok(7), 1));
+    client.grab(1);
+}
