@@ -13,7 +13,8 @@ use crate::common::{Servers, at_once, grouped, problem, say};
 pub struct Args {
     #[command(flatten)]
     servers: Servers,
-    /// Put the pages of spoiled batches and damaged ledgers back in the ring. Stop all clients first
+    /// Put the pages of corrupt batches and corrupt ledgers back in the ring. Stop all clients
+    /// first
     #[arg(long)]
     repair: bool,
     /// Print one JSON object
@@ -85,11 +86,11 @@ fn flaws(audit: &Audit) -> Option<String> {
     if !audit.quiet {
         return Some("pages moved during the audit; run it again when the clients are idle".into());
     }
-    let seats: Vec<u32> = audit.damaged_seats.iter().map(|&seat| seat.into()).collect();
+    let seats: Vec<u32> = audit.corrupt_seats.iter().map(|&seat| seat.into()).collect();
     let kinds = [
         ("missing pages", &audit.missing),
         ("pages in two places", &audit.doubled),
-        ("slots that fail their checksum", &audit.spoiled_slots),
+        ("slots that fail their checksum", &audit.corrupt_slots),
         ("seats with a damaged ledger", &seats),
         ("slots with an unfinished move", &audit.orphaned_slots),
     ];

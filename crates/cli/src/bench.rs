@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use keelring_bench::machines::{self, Declared, Job, Share};
-use keelring_bench::{Progress, Report, Workload, catch_interrupts};
+use keelring_lab::machines::{self, Declared, Job, Share};
+use keelring_lab::{Progress, Report, Workload, catch_interrupts};
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -37,7 +37,7 @@ enum ManyMachines {
     },
     /// Account for every page of the pool, after all shares have ended
     Drain(JobArgs),
-    /// Judge the records of the shares and the drain as one run
+    /// Check the records of the shares and the drain as one run
     Merge {
         /// The records, of which some may be missing or cut short
         #[arg(required = true)]
@@ -92,7 +92,7 @@ pub fn run(args: Args) -> Result<()> {
     catch_interrupts()?;
     match args.many_machines {
         None => {
-            let report = keelring_bench::run(
+            let report = keelring_lab::run(
                 &std::env::current_exe()?,
                 &args.workload.load()?,
                 &mut progress_bar(),

@@ -101,19 +101,22 @@ impl Report {
         server: usize,
         usage: Option<&Usage>,
     ) -> keelring::Result<()> {
-        let greeting = admin::greet(pool, server)?;
-        let uptime = Duration::from_secs(greeting.uptime.as_secs());
+        let server_hello = admin::greet(pool, server)?;
+        let uptime = Duration::from_secs(server_hello.uptime.as_secs());
         self.check(
-            greeting.keep_alive,
-            format!("takes the key, offers {}, up for {uptime:?}", ByteSize(greeting.region_len)),
+            server_hello.keep_alive,
+            format!(
+                "takes the key, offers {}, up for {uptime:?}",
+                ByteSize(server_hello.region_len)
+            ),
             "a frozen client could write to a page that it has lost; drop --no-keep-alive",
         );
-        self.judge_speed(admin::measure(pool, server)?);
-        usage.iter().for_each(|usage| self.judge_usage(usage));
+        self.check_speed(admin::measure(pool, server)?);
+        usage.iter().for_each(|usage| self.check_usage(usage));
         Ok(())
     }
 
-    fn judge_speed(&mut self, Speed { round_trip, atomics_per_s }: Speed) {
+    fn check_speed(&mut self, Speed { round_trip, atomics_per_s }: Speed) {
         self.check(
             round_trip * COLD_GRAB_TRIPS < Options::default().deadline,
             format!("a round trip takes {round_trip:.0?}"),
@@ -126,7 +129,7 @@ impl Report {
         );
     }
 
-    fn judge_usage(&mut self, usage: &Usage) {
+    fn check_usage(&mut self, usage: &Usage) {
         for (used, all, what, advice) in [
             (usage.pages - usage.free, usage.pages, "pages", "grabs will be refused; add memory"),
             (usage.seats_used, usage.seats, "seats", "format with more --seats"),
@@ -147,8 +150,8 @@ impl Report {
             format!("{stopped} of {} clients have stopped renewing", usage.clients.len()),
             "if that lasts for 10 s, nobody is taking their pages back; start `keelring warden`",
         );
-        if let damaged @ 1.. = count(Lease::Damaged) {
-            self.fail(format!("{damaged} ledgers are damaged; run `keelring audit --repair`"));
+        if let corrupt @ 1.. = count(Lease::Corrupt) {
+            self.fail(format!("{corrupt} ledgers are damaged; run `keelring audit --repair`"));
         }
     }
 }

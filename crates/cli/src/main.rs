@@ -48,7 +48,7 @@ enum Command {
     Sim(sim::Args),
     /// Draw the benchmark's reports as SVG
     Plot(plot::Args),
-    #[command(name = keelring_bench::agent::SUBCOMMAND, hide = true)]
+    #[command(name = keelring_lab::agent::SUBCOMMAND, hide = true)]
     BenchAgent,
 }
 
@@ -67,7 +67,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => bench::run(*args),
         Command::Sim(args) => sim::run(args),
         Command::Plot(args) => plot::run(args),
-        Command::BenchAgent => keelring_bench::agent::main(),
+        Command::BenchAgent => keelring_lab::agent::main(),
     };
     if let Err(error) = outcome {
         eprintln!("error: {error:#}");

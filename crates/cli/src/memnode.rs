@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use keelring::{RdmaDevice, Transport};
-use keelring_memnode::{Config, Node, Origin};
+use keelring_node::{Config, Node, Origin};
 
 use crate::common::{PoolFile, address_of, say, stop_signals};
 

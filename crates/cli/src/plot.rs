@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use keelring_bench::plot::{Plot, Run};
+use keelring_lab::plot::{Plot, Run};
 
 use crate::common::say;
 

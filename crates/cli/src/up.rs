@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
 use keelring::{Error, PAGE_SIZE, Pool, admin};
-use keelring_bench::workload::PoolSpec;
-use keelring_bench::{Cluster, Process, catch_interrupts, check_interrupt};
+use keelring_lab::workload::PoolSpec;
+use keelring_lab::{Cluster, Process, catch_interrupts, check_interrupt};
 
 use crate::common::{PoolFile, at_once, grouped, say};
 

@@ -1,4 +1,4 @@
-//! `keelring bench` itself: its report, its clean-up, and its judging of many machines' records.
+//! `keelring bench` itself: its report, its clean-up, and its checking of many machines' records.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use keelring::Client;
 use keelring::admin::{self, Format};
-use keelring_bench::{Cluster, Process, Workload};
+use keelring_lab::{Cluster, Process, Workload};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -248,7 +248,7 @@ fn children_of(parent: Pid) -> Vec<PathBuf> {
 }
 
 #[test]
-fn the_records_of_two_machines_are_judged_as_one() {
+fn the_records_of_two_machines_are_checked_as_one() {
     let (desk, cluster) = (Desk::new(""), cluster());
     desk.shares([&cluster.pool_file(); 2].map(PathBuf::as_path)).into_iter().for_each(finish);
     desk.drain(&cluster);

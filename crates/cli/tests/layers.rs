@@ -5,8 +5,8 @@ use std::path::Path;
 /// Each crate's directory, and the crates of ours that it may be built from.
 const LAYERS: &[(&str, &[&str])] = &[
     ("verbs", &[]),
-    ("memnode", &["verbs"]),
-    ("rdma", &["verbs", "memnode"]),
+    ("node", &["verbs"]),
+    ("rdma", &["verbs", "node"]),
     ("protocol", &["verbs"]),
     ("keelring", &["verbs", "rdma", "protocol"]),
     ("ffi", &["keelring"]),
@@ -14,23 +14,25 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("outsider", &["keelring"]),
     ("check", &[]),
     ("sim", &["verbs", "protocol", "check"]),
-    ("bench", &["verbs", "protocol", "keelring", "check"]),
-    ("cli", &["memnode", "rdma", "keelring", "sim", "bench"]),
+    ("lab", &["verbs", "protocol", "keelring", "check"]),
+    ("cli", &["node", "rdma", "keelring", "sim", "lab"]),
 ];
 
 #[test]
 fn every_crate_keeps_to_its_layer() {
-    for entry in Path::new(env!("CARGO_MANIFEST_DIR")).join("..").read_dir().unwrap() {
+    let top = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    for entry in ["crates", "testing"].iter().flat_map(|group| top.join(group).read_dir().unwrap())
+    {
         let directory = entry.unwrap().path();
         let Ok(manifest) = std::fs::read_to_string(directory.join("Cargo.toml")) else { continue };
         let name = directory.file_name().unwrap().to_str().unwrap();
         let layer = LAYERS.iter().find(|(layer, _)| *layer == name);
-        let (_, allowed) = layer.unwrap_or_else(|| panic!("give crates/{name} a place in LAYERS"));
+        let (_, allowed) = layer.unwrap_or_else(|| panic!("give {name} a place in LAYERS"));
         let manifest: toml::Table = manifest.parse().unwrap();
         let packages = manifest["dependencies"].as_table().unwrap().keys();
         for package in packages.filter(|package| package.starts_with("keelring")) {
             let used = package.trim_start_matches("keelring-");
-            assert!(allowed.contains(&used), "crates/{name} must not depend on {package}");
+            assert!(allowed.contains(&used), "{name} must not depend on {package}");
         }
     }
 }

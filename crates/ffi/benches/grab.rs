@@ -5,18 +5,18 @@
 //! on all alike. The figures are the median turn's, which is one that the reserve served.
 
 #[allow(dead_code)]
-#[path = "../../keelring/tests/client/rig.rs"]
-mod rig;
+#[path = "../../keelring/tests/client/fixture.rs"]
+mod fixture;
 
 use std::ffi::{CString, c_char};
 use std::hint::black_box;
 use std::ptr::{null, null_mut};
 use std::time::{Duration, Instant};
 
+use fixture::{Fixture, TIMEOUT};
 use keelring::admin::Geometry;
 use keelring::{Client, Page};
 use keelring_ffi::{self as ffi, Handle, Status};
-use rig::{PATIENCE, Rig};
 
 const TURNS: usize = 3000;
 const TURN_LEN: usize = 256;
@@ -42,7 +42,7 @@ impl Side for Client {
     }
 
     fn grab_exact(&self, count: usize, into: &mut Vec<Page>) {
-        self.grab_exact(count, PATIENCE, into).unwrap();
+        self.grab_exact(count, TIMEOUT, into).unwrap();
     }
 
     fn give_back(&self, page: Page) {
@@ -65,22 +65,22 @@ type Connect =
     unsafe extern "C" fn(*const c_char, *const ffi::Options, *mut *mut ffi::Client) -> Status;
 
 impl C {
-    fn linked(rig: &Rig) -> C {
+    fn linked(fixture: &Fixture) -> C {
         black_box(C {
-            client: C::connect(rig, ffi::keelring_connect),
+            client: C::connect(fixture, ffi::keelring_connect),
             grab: ffi::keelring_grab,
             grab_exact: ffi::keelring_grab_exact,
             give_back: ffi::keelring_return,
         })
     }
 
-    fn loaded(rig: &Rig) -> C {
+    fn loaded(fixture: &Fixture) -> C {
         let path = std::env::current_exe().unwrap().with_file_name("libkeelring_ffi.so");
         // SAFETY: the types are those of the header, and the library is never unloaded.
         unsafe {
             let library = Box::leak(Box::new(libloading::Library::new(path).unwrap()));
             C {
-                client: C::connect(rig, *library.get(b"keelring_connect").unwrap()),
+                client: C::connect(fixture, *library.get(b"keelring_connect").unwrap()),
                 grab: *library.get(b"keelring_grab").unwrap(),
                 grab_exact: *library.get(b"keelring_grab_exact").unwrap(),
                 give_back: *library.get(b"keelring_return").unwrap(),
@@ -88,9 +88,9 @@ impl C {
         }
     }
 
-    fn connect(rig: &Rig, connect: Connect) -> *const ffi::Client {
+    fn connect(fixture: &Fixture, connect: Connect) -> *const ffi::Client {
         let (file, mut client) = (tempfile::NamedTempFile::new().unwrap(), null_mut());
-        rig.pool.save(file.path()).unwrap();
+        fixture.pool.save(file.path()).unwrap();
         let path = CString::new(file.path().to_str().unwrap()).unwrap();
         // SAFETY: the pointers are valid.
         assert_eq!(unsafe { connect(path.as_ptr(), null(), &mut client) }, Status::KEELRING_OK);
@@ -116,7 +116,7 @@ impl Side for C {
         // SAFETY: there is room, and a grab that succeeds fills it.
         unsafe {
             let room = into.as_mut_ptr().add(into.len());
-            let status = (self.grab_exact)(self.client, PATIENCE.as_micros() as u64, room, count);
+            let status = (self.grab_exact)(self.client, TIMEOUT.as_micros() as u64, room, count);
             assert_eq!(status, Status::KEELRING_OK);
             into.set_len(into.len() + count);
         }
@@ -169,8 +169,8 @@ fn timed(work: impl FnOnce()) -> f64 {
 }
 
 fn main() {
-    let rig = Rig::new(4, Geometry::new(1 << 19).with_seats(16));
-    let (rust, libraries) = (rig.client(), [C::linked(&rig), C::loaded(&rig)]);
+    let fixture = Fixture::new(4, Geometry::new(1 << 19).with_seats(16));
+    let (rust, libraries) = (fixture.client(), [C::linked(&fixture), C::loaded(&fixture)]);
     println!("ns a page            | grab                            | return");
     println!("threads   held batch{0}{0}", " |  Rust       static       shared");
     for (threads, held, batch) in

@@ -158,21 +158,21 @@ pub(crate) fn redeem(
 
 /// Pages that cannot be returned for now, so that a write in flight cannot land on their next
 /// holder.
-pub(crate) struct Loan {
+pub(crate) struct PinGuard {
     entries: Vec<&'static Entry>,
     pages: Vec<ManuallyDrop<Page>>,
 }
 
-impl Loan {
-    pub fn new(client: Option<&Client>, handles: &[Handle]) -> Result<Loan> {
+impl PinGuard {
+    pub fn new(client: Option<&Client>, handles: &[Handle]) -> Result<PinGuard> {
         vet(client, handles)?;
-        let mut loan = Loan { entries: Vec::new(), pages: Vec::new() };
+        let mut guard = PinGuard { entries: Vec::new(), pages: Vec::new() };
         for handle in handles {
             handle.claim(Entry::pin)?;
-            loan.entries.push(handle.vetted());
-            loan.pages.push(view(handle.raw()));
+            guard.entries.push(handle.vetted());
+            guard.pages.push(view(handle.raw()));
         }
-        Ok(loan)
+        Ok(guard)
     }
 
     pub fn pages(&mut self) -> &mut [Page] {
@@ -181,7 +181,7 @@ impl Loan {
     }
 }
 
-impl Drop for Loan {
+impl Drop for PinGuard {
     fn drop(&mut self) {
         self.entries.iter().for_each(|entry| entry.unpin());
     }

@@ -2,7 +2,7 @@
 
 use std::ffi::c_void;
 
-use crate::handle::{self, Handle, Loan};
+use crate::handle::{self, Handle, PinGuard};
 use crate::status::{Status, call};
 use crate::{Client, KEELRING_PAGE_SIZE, args};
 
@@ -23,7 +23,7 @@ pub unsafe extern "C" fn keelring_read(
     call(|| {
         // SAFETY: the header's rules for pointers.
         let into = unsafe { args::array(into.cast(), len, "into")?.as_mut() };
-        Loan::new(None, &[page])?.pages()[0].read(offset, into).map_err(handle::heed)
+        PinGuard::new(None, &[page])?.pages()[0].read(offset, into).map_err(handle::heed)
     })
 }
 
@@ -39,7 +39,7 @@ pub unsafe extern "C" fn keelring_write(
     call(|| {
         // SAFETY: the header's rules for pointers.
         let from = unsafe { args::array(from.cast(), len, "from")?.as_ref() };
-        Loan::new(None, &[page])?.pages()[0].write(offset, from).map_err(handle::heed)
+        PinGuard::new(None, &[page])?.pages()[0].write(offset, from).map_err(handle::heed)
     })
 }
 
@@ -56,8 +56,8 @@ pub unsafe extern "C" fn keelring_read_pages(
     call(|| unsafe {
         let (client, pages) = (Client::open(client)?, args::array(pages, count, "pages")?);
         let mut into = args::array(into.cast::<[u8; KEELRING_PAGE_SIZE]>(), count, "into")?;
-        let mut loan = Loan::new(Some(client), pages.as_ref())?;
-        client.read_pages(loan.pages(), into.as_mut().as_flattened_mut()).map_err(handle::heed)
+        let mut guard = PinGuard::new(Some(client), pages.as_ref())?;
+        client.read_pages(guard.pages(), into.as_mut().as_flattened_mut()).map_err(handle::heed)
     })
 }
 
@@ -74,7 +74,7 @@ pub unsafe extern "C" fn keelring_write_pages(
     call(|| unsafe {
         let (client, pages) = (Client::open(client)?, args::array(pages, count, "pages")?);
         let from = args::array(from.cast::<[u8; KEELRING_PAGE_SIZE]>(), count, "from")?;
-        let mut loan = Loan::new(Some(client), pages.as_ref())?;
-        client.write_pages(loan.pages(), from.as_ref().as_flattened()).map_err(handle::heed)
+        let mut guard = PinGuard::new(Some(client), pages.as_ref())?;
+        client.write_pages(guard.pages(), from.as_ref().as_flattened()).map_err(handle::heed)
     })
 }

@@ -5,23 +5,23 @@
 
 #[path = "calls/api.rs"]
 mod api;
-#[path = "../../keelring/tests/client/rig.rs"]
-mod rig;
+#[path = "../../keelring/tests/client/fixture.rs"]
+mod fixture;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use api::*;
+use fixture::{Fixture, TIMEOUT};
 use keelring::{Error, PAGE_SIZE};
 use keelring_ffi::Status::KEELRING_FORKED;
 use keelring_ffi::*;
-use rig::{PATIENCE, Rig};
 
 #[test]
 fn a_child_is_refused_and_its_parent_is_unharmed() {
-    let rig = pool_of(2, 10_000);
-    in_rust(&rig);
-    in_c(&rig);
-    rig.assert_all_free();
+    let fixture = pool_of(2, 10_000);
+    in_rust(&fixture);
+    in_c(&fixture);
+    fixture.assert_all_free();
 }
 
 /// Runs `work` in a child, and asserts that it neither panics nor hangs. The child may drop what
@@ -30,7 +30,7 @@ fn in_child(work: impl FnOnce()) {
     unsafe {
         let child = libc::fork();
         if child == 0 {
-            libc::alarm(2 * PATIENCE.as_secs() as u32);
+            libc::alarm(2 * TIMEOUT.as_secs() as u32);
             libc::_exit(catch_unwind(AssertUnwindSafe(work)).is_err().into());
         }
         let mut status = 0;
@@ -39,8 +39,8 @@ fn in_child(work: impl FnOnce()) {
     }
 }
 
-fn in_rust(rig: &Rig) {
-    let client = rig.client();
+fn in_rust(fixture: &Fixture) {
+    let client = fixture.client();
     let mut page = client.grab().unwrap();
     page.write(0, b"precious").unwrap();
     let mut both = Some((client, page));
@@ -48,13 +48,13 @@ fn in_rust(rig: &Rig) {
         let (client, mut page) = both.take().unwrap();
         let outcomes = [
             client.grab().map(drop),
-            client.grab_within(PATIENCE).map(drop),
-            client.grab_exact(2, PATIENCE, &mut Vec::new()),
-            client.grab_up_to(2, PATIENCE, &mut Vec::new()).map(drop),
+            client.grab_within(TIMEOUT).map(drop),
+            client.grab_exact(2, TIMEOUT, &mut Vec::new()),
+            client.grab_up_to(2, TIMEOUT, &mut Vec::new()).map(drop),
             client.read_pages(std::slice::from_ref(&page), &mut [0; PAGE_SIZE]),
             client.write_pages(std::slice::from_mut(&mut page), &[0; PAGE_SIZE]),
-            client.return_confirmed([], PATIENCE),
-            client.flush(PATIENCE),
+            client.return_confirmed([], TIMEOUT),
+            client.flush(TIMEOUT),
             page.read(0, &mut [0]),
             page.write(0, b"spoiled!"),
             page.lease().check(),
@@ -63,7 +63,7 @@ fn in_rust(rig: &Rig) {
         assert!(client.is_inherited() && !page.is_held() && !client.holds(page.lease()));
         assert!(matches!(client.close(), Err(Error::Forked)));
 
-        let own = rig.client();
+        let own = fixture.client();
         own.grab().unwrap().write(0, b"child's").unwrap();
         assert!(matches!(page.read(0, &mut [0]), Err(Error::Forked)));
         in_child(|| assert!(matches!(own.grab(), Err(Error::Forked))));
@@ -74,14 +74,14 @@ fn in_rust(rig: &Rig) {
     let (client, page) = both.unwrap();
     let mut bytes = [0; 8];
     page.read(0, &mut bytes).unwrap();
-    client.flush(PATIENCE).unwrap();
+    client.flush(TIMEOUT).unwrap();
     assert_eq!((&bytes, client.stats().held), (b"precious", 1));
     client.grab().unwrap();
     client.close().unwrap();
 }
 
-fn in_c(rig: &Rig) {
-    let client = C::connect(rig);
+fn in_c(fixture: &Fixture) {
+    let client = C::connect(fixture);
     let page = client.grab(1)[0];
     ok(write(page, 7));
     in_child(|| {
@@ -91,10 +91,10 @@ fn in_c(rig: &Rig) {
         let statuses = unsafe {
             [
                 keelring_grab(c, &mut out),
-                keelring_grab_within(c, PATIENCE_US, &mut out),
-                keelring_grab_exact(c, PATIENCE_US, &mut out, 1),
-                keelring_grab_up_to(c, PATIENCE_US, &mut out, 1, &mut got),
-                keelring_flush(c, PATIENCE_US),
+                keelring_grab_within(c, TIMEOUT_US, &mut out),
+                keelring_grab_exact(c, TIMEOUT_US, &mut out, 1),
+                keelring_grab_up_to(c, TIMEOUT_US, &mut out, 1, &mut got),
+                keelring_flush(c, TIMEOUT_US),
                 keelring_get_stats(c, &mut stats),
                 keelring_close(c),
             ]
@@ -102,7 +102,7 @@ fn in_c(rig: &Rig) {
         assert_eq!(statuses, [KEELRING_FORKED; _]);
         assert!(last_error().contains("forked"));
 
-        let own = C::connect(rig);
+        let own = C::connect(fixture);
         own.assert_refused(&own.grab(3), page, KEELRING_FORKED);
     });
     assert_eq!((read(page), client.flushed().held), (Ok(7), 1));

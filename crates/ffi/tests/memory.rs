@@ -5,8 +5,8 @@
 
 #[path = "calls/api.rs"]
 mod api;
-#[path = "../../keelring/tests/client/rig.rs"]
-mod rig;
+#[path = "../../keelring/tests/client/fixture.rs"]
+mod fixture;
 
 use api::*;
 use keelring_ffi::Status::KEELRING_LEASE_LOST;
@@ -19,8 +19,8 @@ fn extent(pages: &[keelring_ffi::Handle]) -> usize {
 #[test]
 fn entries_are_used_again_after_returns_a_lost_lease_and_a_close() {
     const HELD: usize = 50_000;
-    let rig = pool_of(1, 4 * HELD as u32);
-    let client = C::connect(&rig);
+    let fixture = pool_of(1, 4 * HELD as u32);
+    let client = C::connect(&fixture);
     let mut pages = client.grab(HELD);
     for _ in 0..400 {
         (0..1000)
@@ -29,10 +29,10 @@ fn entries_are_used_again_after_returns_a_lost_lease_and_a_close() {
         assert!(extent(&pages) <= 2 * HELD + 8192);
     }
 
-    rig.format(0, true).unwrap();
-    rig::eventually(|| (read(pages[0]) == Err(KEELRING_LEASE_LOST)).then_some(()));
+    fixture.format(0, true).unwrap();
+    fixture::eventually(|| (read(pages[0]) == Err(KEELRING_LEASE_LOST)).then_some(()));
     // This thread first fills the block of 4,096 that it is in, wherever that is.
     assert!(extent(&client.grab(HELD)[4096..]) <= HELD + 8192);
     drop(client);
-    assert!(extent(&C::connect(&rig).grab(HELD)) <= HELD + 8192);
+    assert!(extent(&C::connect(&fixture).grab(HELD)) <= HELD + 8192);
 }

@@ -4,12 +4,12 @@
 //! inside an asynchronous task.
 
 use keelring_protocol::admin as protocol;
-pub use keelring_protocol::admin::{Audit, Format, SeatSurvey, Speed, Survey};
+pub use keelring_protocol::admin::{Audit, Format, SeatSnapshot, Snapshot, Speed};
 pub use keelring_protocol::layout::{Geometry, SeatState};
-use keelring_protocol::{Fault, Remote, Server};
-pub use keelring_verbs::Greeting;
+use keelring_protocol::{Connection, Fault, Server};
+pub use keelring_verbs::ServerHello;
 
-use crate::background::{self, Runtime};
+use crate::background::{self, OsRuntime};
 use crate::{Error, Options, Pool, Result};
 
 /// How often an audit starts again because pages moved under it.
@@ -22,7 +22,8 @@ pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
     // It computes for seconds. On full cores, at a worker's priority, its session would lapse.
     let work = || {
         background::raise_priority(20);
-        Errand::new(pool, server)?.run(async |server| protocol::format(server, format).await)
+        BlockingConnection::new(pool, server)?
+            .run(async |server| protocol::format(server, format).await)
     };
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().spawn_scoped(scope, work);
@@ -34,89 +35,93 @@ pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
 /// Says whether [`format()`] would refuse, and changes nothing.
 pub fn check_format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
     format.geometry.check().map_err(Error::Invalid)?;
-    Errand::new(pool, server)?.run(async |server| protocol::check_format(server, format).await)
+    BlockingConnection::new(pool, server)?
+        .run(async |server| protocol::check_format(server, format).await)
 }
 
 /// What a server's memory node says about itself. The server need not be formatted.
-pub fn greet(pool: &Pool, server: usize) -> Result<Greeting> {
-    Errand::new(pool, server)?.run(async |server| Ok(server.fabric.connect().await?.greeting()))
+pub fn greet(pool: &Pool, server: usize) -> Result<ServerHello> {
+    BlockingConnection::new(pool, server)?
+        .run(async |server| Ok(server.fabric.connect().await?.server_hello()))
 }
 
 /// Times a server's round trips and atomics. It changes nothing, but for some tens of milliseconds
 /// it competes with clients for the atomics.
 pub fn measure(pool: &Pool, server: usize) -> Result<Speed> {
-    Errand::new(pool, server)?.run(async |server| protocol::measure(&server.open().await?).await)
+    BlockingConnection::new(pool, server)?
+        .run(async |server| protocol::measure(&server.open().await?).await)
 }
 
 /// Accounts for every page of a server by id. See [`Audit::quiet`] and [`Audit::is_sound`].
 pub fn audit(pool: &Pool, server: usize) -> Result<Audit> {
-    Errand::new(pool, server)?.run(async |server| {
-        let remote = server.open().await?;
+    BlockingConnection::new(pool, server)?.run(async |server| {
+        let conn = server.open().await?;
         let mut audit = Audit::default();
         for _ in 0..AUDIT_ATTEMPTS {
             if !audit.quiet {
-                audit = protocol::audit(&remote, &mut |_, _| {}).await?;
+                audit = protocol::audit(&conn, &mut |_, _| {}).await?;
             }
         }
         Ok(audit)
     })
 }
 
-/// Puts the pages of spoiled batches and damaged ledgers back in the ring, and says how many. It
+/// Puts the pages of corrupt batches and corrupt ledgers back in the ring, and says how many. It
 /// refuses while any client has a seat.
 pub fn repair(pool: &Pool, server: usize) -> Result<u64> {
-    Errand::new(pool, server)?.run(async |server| protocol::repair(&server.open().await?).await)
+    BlockingConnection::new(pool, server)?
+        .run(async |server| protocol::repair(&server.open().await?).await)
 }
 
 /// Looks at a server again and again, with READs alone.
 pub struct Observer {
-    remote: Option<Remote>,
-    errand: Errand,
+    conn: Option<Connection>,
+    blocking: BlockingConnection,
 }
 
 impl Observer {
     /// Connects to a server.
     pub fn connect(pool: &Pool, server: usize) -> Result<Observer> {
-        let errand = Errand::new(pool, server)?;
-        Ok(Observer { remote: Some(errand.run(async |server| server.open().await)?), errand })
+        let blocking = BlockingConnection::new(pool, server)?;
+        Ok(Observer { conn: Some(blocking.run(async |server| server.open().await)?), blocking })
     }
 
     /// How the server stands. It connects again if it has to.
-    pub fn survey(&mut self) -> Result<Survey> {
-        let remote = &mut self.remote;
-        self.errand.run(async |server| {
-            if let Some(remote) = remote
-                && let Ok(survey) = protocol::survey(remote).await
+    pub fn snapshot(&mut self) -> Result<Snapshot> {
+        let conn = &mut self.conn;
+        self.blocking.run(async |server| {
+            if let Some(conn) = conn
+                && let Ok(snapshot) = protocol::snapshot(conn).await
             {
-                return Ok(survey);
+                return Ok(snapshot);
             }
-            *remote = None;
-            protocol::survey(remote.insert(server.open().await?)).await
+            *conn = None;
+            protocol::snapshot(conn.insert(server.open().await?)).await
         })
     }
 }
 
 /// An event loop for dealing with one server.
-struct Errand {
+struct BlockingConnection {
     pool: Pool,
     server: Server,
-    runtime: Runtime,
+    runtime: OsRuntime,
 }
 
-impl Errand {
-    fn new(pool: &Pool, index: usize) -> Result<Errand> {
+impl BlockingConnection {
+    fn new(pool: &Pool, index: usize) -> Result<BlockingConnection> {
         pool.check()?;
         if index >= pool.servers.len() {
             let last = pool.servers.len() - 1;
             return Err(Error::Invalid(format!("there is no server {index}; choose 0 to {last}")));
         }
-        let (runtime, options) = (Runtime::new()?, Options::default());
+        let (runtime, options) = (OsRuntime::new()?, Options::default());
         let server = async { background::server(pool, index, &options, 0, Default::default()) };
-        Ok(Errand { pool: pool.clone(), server: runtime.block_on(server), runtime })
+        Ok(BlockingConnection { pool: pool.clone(), server: runtime.block_on(server), runtime })
     }
 
-    fn run<T>(&self, errand: impl AsyncFnOnce(&Server) -> Result<T, Fault>) -> Result<T> {
-        let outcome = self.runtime.block_on(errand(&self.server));
+    fn run<T>(&self, blocking: impl AsyncFnOnce(&Server) -> Result<T, Fault>) -> Result<T> {
+        let outcome = self.runtime.block_on(blocking(&self.server));
         outcome.map_err(|fault| self.pool.explain(self.server.index as usize, fault))
     }
 }

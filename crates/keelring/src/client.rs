@@ -59,9 +59,9 @@ impl Client {
 
     fn first_complaint(&self) -> Option<Error> {
         let shelves = &self.shared.shelves;
-        let none_works = !shelves.iter().any(|shelf| shelf.in_reach(clock::now()));
+        let none_works = !shelves.iter().any(|shelf| shelf.in_validity_window(clock::now()));
         shelves.iter().enumerate().find_map(|(server, shelf)| {
-            let problem = shelf.activity.problem.load_full()?;
+            let problem = shelf.counters.problem.load_full()?;
             let Fault::Unusable(reason) = &*problem else { return None };
             let our_mistake = matches!(reason, Unusable::Refused(_) | Unusable::Foreign { .. });
             (our_mistake || none_works)

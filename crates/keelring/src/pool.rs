@@ -28,7 +28,7 @@ pub struct Pool {
     pub key: Key,
     /// How verbs travel.
     pub transport: Transport,
-    /// Each server's `host:port`. Their order is part of the pool.
+    /// Each server's `runtime:port`. Their order is part of the pool.
     pub servers: Vec<String>,
 }
 
@@ -123,7 +123,7 @@ impl Pool {
     pub fn check(&self) -> Result<()> {
         let has_port = |address: &str| {
             let parts = address.rsplit_once(':');
-            parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+            parts.is_some_and(|(runtime, port)| !runtime.is_empty() && port.parse::<u16>().is_ok())
         };
         let repeated = |(at, address): &(usize, &String)| self.servers[..*at].contains(address);
         let why = if !(1..=NAME_LEN_MAX).contains(&self.name.len())

@@ -65,9 +65,9 @@ pub struct ServerStats {
 
 /// A figure that is only ever read for statistics.
 #[derive(Default)]
-pub(crate) struct Figure(AtomicU64);
+pub(crate) struct Counter(AtomicU64);
 
-impl Figure {
+impl Counter {
     pub fn add(&self, count: usize) {
         self.0.fetch_add(count as u64, Relaxed);
     }
@@ -83,19 +83,19 @@ impl Figure {
 
 /// What the protocol has reported about one server, to a client or a warden.
 #[derive(Default)]
-pub(crate) struct Activity {
-    atomics: Figure,
-    round_trips: Figure,
-    adoptions: Figure,
-    pages_reclaimed: Figure,
-    spoiled: Figure,
+pub(crate) struct ServerCounters {
+    atomics: Counter,
+    round_trips: Counter,
+    adoptions: Counter,
+    pages_reclaimed: Counter,
+    spoiled: Counter,
     /// Rises while a closing client's pages are going back.
-    pub vacating: Figure,
+    pub releasing: Counter,
     /// Why the server cannot be used, while it cannot.
     pub problem: ArcSwapOption<Fault>,
 }
 
-impl Activity {
+impl ServerCounters {
     pub fn record(&self, server: usize, event: Event) {
         match event {
             Event::RoundTrip { atomics } => {
@@ -107,8 +107,8 @@ impl Activity {
                 self.pages_reclaimed.add(pages);
                 log::info!("server {server}: took back {pages} pages from dead seat {seat}");
             }
-            Event::Vacating => self.vacating.add(1),
-            Event::SpoiledBatch { .. } | Event::DamagedLedger { .. } => {
+            Event::Releasing => self.releasing.add(1),
+            Event::CorruptBatch { .. } | Event::CorruptLedger { .. } => {
                 self.spoiled.add(1);
                 log::error!("server {server}: {event:?}; run `keelring audit --repair`");
             }

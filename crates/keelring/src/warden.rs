@@ -8,15 +8,15 @@ use std::thread::JoinHandle;
 use keelring_protocol::run_warden;
 use tokio::sync::oneshot;
 
-use crate::background::{Runtime, outrank_workers, server};
-use crate::stats::Activity;
+use crate::background::{OsRuntime, outrank_workers, server};
+use crate::stats::ServerCounters;
 use crate::{Error, Options, Pool, Result, ServerStats, Stats};
 
-/// Watches every seat of a pool and adopts the dead ones. It holds no seat and no page, and any
-/// number may run. Dropping it stops it; another watcher finishes what it was doing.
+/// Watches every seat of a pool and reclaims the dead ones. It holds no seat and no page, and any
+/// number may run. Dropping it stops it; another failure detector finishes what it was doing.
 pub struct Warden {
     pool: Pool,
-    servers: Vec<(Arc<Activity>, Arc<AtomicBool>)>,
+    servers: Vec<(Arc<ServerCounters>, Arc<AtomicBool>)>,
     threads: Vec<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
@@ -34,23 +34,23 @@ impl Warden {
     }
 
     fn watch(&mut self, index: usize, options: Options) -> Result<()> {
-        let (pool, (activity, reachable)) = (self.pool.clone(), self.servers[index].clone());
+        let (pool, (counters, reachable)) = (self.pool.clone(), self.servers[index].clone());
         let (stop, stopped) = oneshot::channel();
         let (started, start) = std::sync::mpsc::channel();
         let watch = move || {
-            // A starved adopter renews a seat just often enough to keep it from a faster one.
+            // A starved reclaimer renews a seat just often enough to keep it from a faster one.
             outrank_workers();
-            let runtime = match Runtime::new() {
+            let runtime = match OsRuntime::new() {
                 Ok(runtime) => runtime,
                 Err(error) => return drop(started.send(Err(error))),
             };
             _ = started.send(Ok(()));
             runtime.block_on(async {
-                let server = server(&pool, index, &options, fastrand::u64(..), activity.clone());
+                let server = server(&pool, index, &options, fastrand::u64(..), counters.clone());
                 tokio::task::spawn_local(async move {
                     run_warden(&server, |problem| {
                         reachable.store(problem.is_none(), Relaxed);
-                        activity.set_problem(index, problem);
+                        counters.set_problem(index, problem);
                     })
                     .await
                 });
@@ -65,9 +65,9 @@ impl Warden {
     /// What it has done so far.
     pub fn stats(&self) -> Stats {
         let mut stats = Stats::default();
-        for ((activity, reachable), address) in self.servers.iter().zip(&self.pool.servers) {
+        for ((counters, reachable), address) in self.servers.iter().zip(&self.pool.servers) {
             let (address, reachable) = (address.clone(), reachable.load(Relaxed));
-            activity.add_to(&mut stats, ServerStats { address, reachable, ..Default::default() });
+            counters.add_to(&mut stats, ServerStats { address, reachable, ..Default::default() });
         }
         stats
     }

@@ -1,9 +1,9 @@
-//! What the protocol tells its host: figures for statistics, and the rare paths that it took.
+//! What the protocol tells its runtime: figures for statistics, and the rare paths that it took.
 
 /// Something that happened on a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
-    /// A batch of allocator verbs was posted.
+    /// A work list of allocator verbs was posted.
     RoundTrip {
         /// How many of them were atomics.
         atomics: usize,
@@ -12,18 +12,18 @@ pub enum Event {
     Reclaimed {
         /// The seat that it had.
         seat: u16,
-        /// How many pages this adopter found there.
+        /// How many pages this reclaimer found there.
         pages: usize,
     },
     /// A closing client has given back some more of its own pages.
-    Vacating,
+    Releasing,
     /// A batch failed its checksum. It stays in its slot until the pool is repaired.
-    SpoiledBatch {
+    CorruptBatch {
         /// Where it is.
         slot: u32,
     },
     /// A dead client's ledger failed its checksum. Its pages stay out until the pool is repaired.
-    DamagedLedger {
+    CorruptLedger {
         /// Whose it is.
         seat: u16,
     },
@@ -57,7 +57,7 @@ branches! {
     TailPulledUp,
     /// Tickets were drawn along with a commit, for the next.
     DrewAhead,
-    /// A commit's marks were left to the next trade or renewal.
+    /// A commit's owner tags were left to the next transaction or renewal.
     FinishPostponed,
     /// A taker passed a slot that was empty or claimed.
     TakerPassed,
@@ -68,16 +68,16 @@ branches! {
     /// A giver's slot was in use.
     GiverPassed,
     /// A sweep found a batch behind the head.
-    StragglerFound,
-    /// One of many rivals drew the duty to sweep.
+    SkippedBatchFound,
+    /// One of many contenders drew the duty to sweep.
     SweptByLot,
-    /// One of a crowd did not repeat a sweep, since nothing had moved.
+    /// One of a large fleet did not repeat a sweep, since nothing had moved.
     SweepSkipped,
-    /// A sweep's floor passed a slot that stays unsettled.
-    LaggardNoted,
+    /// A sweep's scan start passed a slot that stays unsettled.
+    UnsettledSlotNoted,
     /// A sweep closed a slot whose giver never came.
     HoleClosed,
-    /// A sweep undid the claim of a closed tenure.
+    /// A sweep undid the claim of a closed generation.
     ClaimUndone,
     /// A sweep proved that no page is free.
     ProvedEmpty,
@@ -86,33 +86,33 @@ branches! {
     /// A short batch was merged with one from the ring.
     Merged,
     /// An idle reserve was given back.
-    ReserveShed,
+    ReserveTrimmed,
     /// A ledger's oldest segment was dropped.
     LedgerTrimmed,
     /// An idle ledger was compacted.
-    LedgerTidied,
+    LedgerCompacted,
     /// Another client claimed a segment first.
     SegmentRaceLost,
     /// A resumed client found that its commit in doubt had won.
     DoubtfulCommitWon,
     /// A resumed client found that its commit in doubt had not won.
     DoubtfulCommitLost,
-    /// A resumed client set memory aside.
-    SetAside,
-    /// A client had set too much aside, and waited.
+    /// A resumed client quarantined memory.
+    Quarantined,
+    /// A client had quarantined too much, and waited.
     ShareUsedUp,
-    /// A client found its seat adopted.
+    /// A client found its seat reclaimed.
     Fenced,
-    /// An adopter finished a committed move.
+    /// A reclaimer finished a committed move.
     MoveFinished,
-    /// Another adopter was first.
-    AdoptionRaceLost,
-    /// An adopter's seat was adopted again.
-    AdopterSuperseded,
-    /// A giver that found no room waited out the quarantine of its seat's earlier tenures.
+    /// Another reclaimer was first.
+    ReclaimRaceLost,
+    /// A reclaimer's seat was reclaimed again.
+    ReclaimerSuperseded,
+    /// A giver that found no room waited out the quarantine of its seat's earlier generations.
     RoomMade,
     /// A seat's quarantine ended.
-    SeatCleaned,
-    /// A client saw its root go back in time.
-    Condemned,
+    QuarantineEnded,
+    /// A client saw its lease word go back in time.
+    Poisoned,
 }

@@ -34,7 +34,7 @@ pub enum Unusable {
     Reformatted,
     /// It holds something else.
     #[error("its region is not a Keelring pool; check the address, or `keelring format --force`")]
-    Alien,
+    NotKeelring,
     /// Another release formatted it.
     #[error(
         "it has format version {0}; use the release that wrote it, or `keelring format --force`"
@@ -50,10 +50,10 @@ pub enum Unusable {
     },
     /// Its header fails its checksum, or describes something impossible.
     #[error("its header is damaged; run `keelring format --force`")]
-    Damaged,
+    CorruptHeader,
     /// A client saw its memory go back in time.
     #[error("its memory went back in time; run `keelring format --force`")]
-    Condemned,
+    Poisoned,
     /// The geometry does not fit.
     #[error("it offers {offered} bytes of {needed}; give it a larger --size or use fewer pages")]
     TooSmall {
@@ -70,7 +70,7 @@ pub enum Unusable {
     NoSeat(u32),
     /// Its only free pages are in batches that fail their checksums.
     #[error("its last free pages failed their checksum; run `keelring audit --repair`")]
-    Spoiled,
+    CorruptBatches,
     /// A command needs the pool to itself.
     #[error("{0} of its seats are in use; stop the clients, and let a warden clear dead ones")]
     InUse(usize),

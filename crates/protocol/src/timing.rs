@@ -14,25 +14,26 @@ pub const RENEWAL: Duration = ms(150);
 
 /// A client hands out or touches a server's pages only this long after it *posted* its last
 /// successful renewal. This is what refuses the pages of an unreachable server.
-pub const REACH: Duration = ms(500);
+pub const VALIDITY_WINDOW: Duration = ms(500);
 
 /// The default lease, and the shortest.
 pub const LEASE: Duration = ms(4_000);
 
-/// The time that one step of a root's beat stands for. A client raises the beat by enough steps to
-/// cover the time since it posted its last CAS, so a CAS that lands late cannot pass for a new one.
-pub const BEAT: Duration = ms(500);
+/// The time that one step of a lease word's heartbeat stands for. A client raises the heartbeat by
+/// enough steps to cover the time since it posted its last CAS, so a CAS that lands late cannot
+/// pass for a new one.
+pub const HEARTBEAT_STEP: Duration = ms(500);
 
-/// An adopter protects no workers, so its seat may be adopted again after this much stillness.
-pub const ADOPTER_LEASE: Duration = ms(500);
+/// A reclaimer protects no workers, so its seat may be reclaimed again after this much stillness.
+pub const RECLAIMER_LEASE: Duration = ms(500);
 
 /// How often a client looks at other seats.
-pub const WATCH: Duration = ms(300);
+pub const SCAN_PERIOD: Duration = ms(300);
 
-/// How long, by default, memory that a fenced WRITE could still hit is set aside.
+/// How long, by default, memory that a fenced WRITE could still hit is quarantined.
 pub const QUARANTINE: Duration = ms(30_000);
 
-/// Without the keep-alive, each commit that a broken session leaves unanswered sets memory aside.
+/// Without the keep-alive, each commit that a broken session leaves unanswered quarantines memory.
 /// A seat may have this many in one quarantine. After more, it may have to wait for the end of it.
 pub const BROKEN_COMMITS_FREE: usize = 4;
 
@@ -47,7 +48,7 @@ pub const RECONNECT: Duration = ms(50);
 
 /// How long so many impatient clients take to visit a server in turn, at 4,000 visits a second.
 /// It is at most a renewal's period, or else a half or a quarter and so on, so it ends with a tick.
-pub(crate) fn turn(clients: usize) -> Duration {
+pub(crate) fn back_off_period(clients: usize) -> Duration {
     let turns = 4 * RENEWAL.as_millis() as usize / clients.max(1);
     RENEWAL / (1 << turns.clamp(1, 128).ilog2())
 }
@@ -55,11 +56,12 @@ pub(crate) fn turn(clients: usize) -> Duration {
 /// The pause that must cost a client nothing.
 const PAUSE: Duration = ms(2_000);
 
-// An echo trails its challenge by up to three renewals, or four periods, and must survive a pause on top.
+// An ack trails its token by up to three renewals, or four periods, and must survive a pause on
+// top.
 const _: () = assert!(4 * RENEWAL.as_millis() + PAUSE.as_millis() < KEEP_ALIVE.as_millis());
 // A session is dead well before its lease is, however the clocks drift.
-const _: () = assert!(KEEP_ALIVE.as_millis() + REACH.as_millis() < LEASE.as_millis());
-// One late renewal does not close the reach.
-const _: () = assert!(3 * RENEWAL.as_millis() < REACH.as_millis());
+const _: () = assert!(KEEP_ALIVE.as_millis() + VALIDITY_WINDOW.as_millis() < LEASE.as_millis());
+// One late renewal does not close the validity window.
+const _: () = assert!(3 * RENEWAL.as_millis() < VALIDITY_WINDOW.as_millis());
 // A returned page is in the ring, and an older "empty" is forgotten, within the promised second.
 const _: () = assert!(LINGER_MAX.as_millis() + EMPTY_AGE_MAX.as_millis() < 1_000);

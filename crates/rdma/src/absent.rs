@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::rc::Rc;
 
-use keelring_memnode::{Config, Node};
+use keelring_node::{Config, Node};
 use keelring_verbs::{ConnectError, Fabric, Key, Pending, Session};
 
 use crate::{Device, Error};

@@ -63,7 +63,7 @@ pub enum Error {
     Verbs(String),
     /// The node could not open its region or its socket.
     #[error(transparent)]
-    Node(#[from] keelring_memnode::Error),
+    Node(#[from] keelring_node::Error),
 }
 
 impl From<Error> for ConnectError {

@@ -37,7 +37,7 @@ pub enum Error {
          again, and check the servers' memory and that their keep-alive is on"
     )]
     Corrupt {
-        /// Where the damaged chunk starts.
+        /// Where the corrupt chunk starts.
         offset: u64,
     },
     /// The client refused for another reason.

@@ -1,24 +1,24 @@
 //! Streams on real memory nodes.
 
 #[expect(dead_code, reason = "the library's own tests use the rest")]
-#[path = "../../keelring/tests/client/rig.rs"]
-mod rig;
+#[path = "../../keelring/tests/client/fixture.rs"]
+mod fixture;
 
 use std::io::{Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
+use fixture::{Fixture, TIMEOUT, drain, eventually};
 use keelring::admin::Geometry;
 use keelring::{Client, PAGE_SIZE, Page};
 use keelring_stream::{CHUNK_LEN, Error, Stream};
-use rig::{PATIENCE, Rig, drain, eventually};
 
 const PAGES: u32 = 2048;
 
-fn pool(servers: usize) -> (Rig, Arc<Client>) {
-    let rig = Rig::new(servers, Geometry::new(PAGES).with_seats(8));
-    let client = Arc::new(rig.client());
-    (rig, client)
+fn pool(servers: usize) -> (Fixture, Arc<Client>) {
+    let fixture = Fixture::new(servers, Geometry::new(PAGES).with_seats(8));
+    let client = Arc::new(fixture.client());
+    (fixture, client)
 }
 
 fn noise(len: usize) -> Vec<u8> {
@@ -42,15 +42,15 @@ fn contents(stream: &Stream) -> Result<Vec<u8>, Error> {
 
 #[test]
 fn any_mix_of_calls_reads_like_a_vector() {
-    let (_rig, client) = pool(2);
+    let (_fixture, client) = pool(2);
     for seed in 0..20 {
-        let mut dice = fastrand::Rng::with_seed(seed);
-        let stream = Stream::new(client.clone(), PATIENCE);
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let stream = Stream::new(client.clone(), TIMEOUT);
         let (mut reader, mut written, mut read) = (stream.reader(), Vec::new(), Vec::new());
         for _ in 0..40 {
-            let scale = dice.choice([0, PAGE_SIZE, CHUNK_LEN]).unwrap();
-            let mut bytes = noise((scale + dice.usize(..3)).saturating_sub(1));
-            match dice.u8(..6) {
+            let scale = rng.choice([0, PAGE_SIZE, CHUNK_LEN]).unwrap();
+            let mut bytes = noise((scale + rng.usize(..3)).saturating_sub(1));
+            match rng.u8(..6) {
                 0 => stream.trim().unwrap(),
                 1 => read.extend(reader.next_chunk().unwrap().unwrap_or_default()),
                 2 | 3 => {
@@ -72,8 +72,8 @@ fn any_mix_of_calls_reads_like_a_vector() {
 
 #[test]
 fn readers_follow_a_writer_on_another_thread() {
-    let (_rig, client) = pool(2);
-    let (stream, bytes) = (Stream::new(client, PATIENCE), noise(10 * CHUNK_LEN + 7));
+    let (_fixture, client) = pool(2);
+    let (stream, bytes) = (Stream::new(client, TIMEOUT), noise(10 * CHUNK_LEN + 7));
     std::thread::scope(|scope| {
         for _ in 0..2 {
             scope.spawn(|| {
@@ -94,27 +94,27 @@ fn readers_follow_a_writer_on_another_thread() {
 
 #[test]
 fn the_pages_go_back_with_the_last_reader() {
-    let (rig, client) = pool(1);
+    let (fixture, client) = pool(1);
     let bytes = noise(300 * PAGE_SIZE + 5);
-    let mut reader = stream_of(&client, &bytes, PATIENCE).reader();
-    assert_eq!(drain(&rig.client()).len(), PAGES as usize - 300);
+    let mut reader = stream_of(&client, &bytes, TIMEOUT).reader();
+    assert_eq!(drain(&fixture.client()).len(), PAGES as usize - 300);
 
     let mut read = Vec::new();
     reader.read_to_end(&mut read).unwrap();
     assert!(read == bytes);
     drop(reader);
-    client.flush(PATIENCE).unwrap();
-    assert_eq!(drain(&rig.client()).len(), PAGES as usize);
+    client.flush(TIMEOUT).unwrap();
+    assert_eq!(drain(&fixture.client()).len(), PAGES as usize);
 }
 
 #[test]
 fn a_full_pool_fails_the_stream_for_good_and_gets_its_pages_back() {
-    let (_rig, client) = pool(1);
-    let mut stream = Stream::new(client.clone(), PATIENCE);
+    let (_fixture, client) = pool(1);
+    let mut stream = Stream::new(client.clone(), TIMEOUT);
     let too_much = noise(PAGES as usize * PAGE_SIZE + CHUNK_LEN);
     assert_eq!(stream.write(&too_much).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
 
-    client.flush(PATIENCE).unwrap();
+    client.flush(TIMEOUT).unwrap();
     assert_eq!(drain(&client).len(), PAGES as usize);
     assert!(matches!(stream.append(b"more"), Err(Error::Full)));
     assert!(matches!(contents(&stream), Err(Error::Full)));
@@ -123,12 +123,12 @@ fn a_full_pool_fails_the_stream_for_good_and_gets_its_pages_back() {
 
 #[test]
 fn a_changed_byte_is_an_error() {
-    let (_rig, client) = pool(1);
+    let (_fixture, client) = pool(1);
     let mut others = drain(&client);
     let raw = others.pop().unwrap().into_raw();
     // SAFETY: this is the only page made from `raw` that is returned.
-    client.return_confirmed([unsafe { Page::from_raw(raw) }], PATIENCE).unwrap();
-    let stream = stream_of(&client, &[7; PAGE_SIZE], PATIENCE);
+    client.return_confirmed([unsafe { Page::from_raw(raw) }], TIMEOUT).unwrap();
+    let stream = stream_of(&client, &[7; PAGE_SIZE], TIMEOUT);
 
     // SAFETY: it is never dropped.
     let mut stray = std::mem::ManuallyDrop::new(unsafe { Page::from_raw(raw) });
@@ -138,39 +138,39 @@ fn a_changed_byte_is_an_error() {
 
 #[test]
 fn a_lost_lease_fails_its_streams_and_no_later_one() {
-    let (rig, client) = pool(1);
+    let (fixture, client) = pool(1);
     let bytes = noise(2 * CHUNK_LEN);
-    let before = stream_of(&client, &bytes, PATIENCE);
-    rig.format(0, true).unwrap();
+    let before = stream_of(&client, &bytes, TIMEOUT);
+    fixture.format(0, true).unwrap();
     eventually(|| (client.stats().leases_lost == 1).then_some(()));
 
-    let after = stream_of(&client, &bytes, PATIENCE);
+    let after = stream_of(&client, &bytes, TIMEOUT);
     assert!(contents(&after).unwrap() == bytes);
     assert!(matches!(contents(&before), Err(Error::LeaseLost { server: 0 })));
 }
 
 #[test]
 fn an_outage_is_waited_out_but_only_for_so_long() {
-    let (mut rig, client) = pool(1);
+    let (mut fixture, client) = pool(1);
     let bytes = noise(2 * CHUNK_LEN);
-    let patient = stream_of(&client, &bytes, PATIENCE);
-    rig.stop(0);
+    let patient = stream_of(&client, &bytes, TIMEOUT);
+    fixture.stop(0);
 
     let hasty = Stream::new(client.clone(), Duration::from_millis(700));
     assert!(matches!(hasty.append(&bytes), Err(Error::Stalled { .. })));
     std::thread::scope(|scope| {
         scope.spawn(|| assert!(contents(&patient).unwrap() == bytes));
-        scope.spawn(|| assert!(contents(&stream_of(&client, &bytes, PATIENCE)).unwrap() == bytes));
+        scope.spawn(|| assert!(contents(&stream_of(&client, &bytes, TIMEOUT)).unwrap() == bytes));
         std::thread::sleep(Duration::from_millis(300));
-        rig.restart(0);
+        fixture.restart(0);
     });
 }
 
 #[test]
 fn appends_go_around_a_server_that_is_down() {
-    let (mut rig, client) = pool(2);
-    let _warm = stream_of(&client, &noise(2 * CHUNK_LEN), PATIENCE);
-    rig.stop(0);
+    let (mut fixture, client) = pool(2);
+    let _warm = stream_of(&client, &noise(2 * CHUNK_LEN), TIMEOUT);
+    fixture.stop(0);
     let bytes = noise(8 * CHUNK_LEN);
-    assert!(contents(&stream_of(&client, &bytes, PATIENCE)).unwrap() == bytes);
+    assert!(contents(&stream_of(&client, &bytes, TIMEOUT)).unwrap() == bytes);
 }

@@ -12,7 +12,7 @@ use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::handshake::{self, Hello, Purpose, SessionId};
-use crate::{Challenge, ConnectError, Greeting, Key, SILENCE_MAX};
+use crate::{ConnectError, KeepAliveToken, Key, SILENCE_MAX, ServerHello};
 
 /// The kernel repeats a lost SYN only after a second, which is all the time that a server gets to
 /// come back into use. So we send our own, on a fresh socket, this often.
@@ -50,13 +50,13 @@ impl Dialer {
         &self,
         purpose: Purpose,
         session: SessionId,
-    ) -> Result<(TcpStream, Greeting, Challenge), ConnectError> {
+    ) -> Result<(TcpStream, ServerHello, KeepAliveToken), ConnectError> {
         let mut stream = patiently(async { reach(&self.resolve().await?).await }).await??;
         stream.set_nodelay(true)?;
         let hello = Hello { purpose, session };
-        let (greeting, challenge) =
+        let (server_hello, token) =
             patiently(handshake::introduce(&mut stream, &self.key, hello)).await??;
-        Ok((stream, greeting, challenge))
+        Ok((stream, server_hello, token))
     }
 
     async fn resolve(&self) -> io::Result<Vec<SocketAddr>> {

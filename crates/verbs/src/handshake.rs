@@ -5,7 +5,7 @@
 //!   preamble, hello, nonce          ->
 //!                                   <-       preamble, nonce, proof
 //!   proof                           ->
-//!                                   <-       verdict, greeting, challenge
+//!                                   <-       verdict, server_hello, token
 //! ```
 //!
 //! A proof is an HMAC of the hello and both nonces, so each end shows that it has the key without
@@ -19,7 +19,7 @@ use hmac::{Hmac, Mac};
 use sha2::Sha256;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::{Challenge, ConnectError, Greeting, Key};
+use crate::{ConnectError, KeepAliveToken, Key, ServerHello};
 
 const MAGIC: [u8; 8] = *b"KEELWIRE";
 const VERSION: u8 = 1;
@@ -56,8 +56,8 @@ pub struct Hello {
 /// A node's answer to a client that has proved the key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// The session runs, and its keep-alive counts from the challenge.
-    Welcome(Greeting, Challenge),
+    /// The session runs, and its keep-alive counts from the token.
+    Welcome(ServerHello, KeepAliveToken),
     /// The session has ended already, or its fabric has begun a newer one.
     Stale,
     /// The node serves the other transport.
@@ -76,7 +76,7 @@ pub async fn introduce(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     key: &Key,
     hello: Hello,
-) -> Result<(Greeting, Challenge), ConnectError> {
+) -> Result<(ServerHello, KeepAliveToken), ConnectError> {
     let opening = [
         &[hello.purpose as u8][..],
         &hello.session.fabric.to_le_bytes(),
@@ -109,13 +109,13 @@ pub async fn introduce(
     let word = |index: usize| u64::from_le_bytes(verdict.as_chunks().0[index]);
     match word(0) {
         0 => {
-            let greeting = Greeting {
+            let server_hello = ServerHello {
                 region_len: word(1),
-                registration: word(2),
+                incarnation: word(2),
                 uptime: Duration::from_micros(word(3)),
                 keep_alive: word(4) != 0,
             };
-            Ok((greeting, Challenge(word(5))))
+            Ok((server_hello, KeepAliveToken(word(5))))
         }
         1 => Err(ConnectError::Unreachable("the memory node has ended this session".into())),
         _ => Err(ConnectError::Unsuitable(
@@ -164,13 +164,13 @@ pub async fn examine(
 /// The node's last word. Before a welcome, the sessions that this one replaces must have ended.
 pub async fn answer(stream: &mut (impl AsyncWrite + Unpin), verdict: Verdict) -> io::Result<()> {
     let words = match verdict {
-        Verdict::Welcome(greeting, challenge) => [
+        Verdict::Welcome(server_hello, token) => [
             0,
-            greeting.region_len,
-            greeting.registration,
-            greeting.uptime.as_micros() as u64,
-            greeting.keep_alive.into(),
-            challenge.0,
+            server_hello.region_len,
+            server_hello.incarnation,
+            server_hello.uptime.as_micros() as u64,
+            server_hello.keep_alive.into(),
+            token.0,
         ],
         Verdict::Stale => [1, 0, 0, 0, 0, 0],
         Verdict::WrongTransport => [2, 0, 0, 0, 0, 0],

@@ -1,4 +1,4 @@
-//! A node's books on its sessions: which may still execute verbs, and which replace which.
+//! A node's records on its sessions: which may still execute verbs, and which replace which.
 //!
 //! Stopping a session's verbs is up to the transport. This module only says when.
 
@@ -9,35 +9,36 @@ use std::sync::atomic::Ordering::SeqCst;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::handshake::SessionId;
-use crate::{Challenge, KEEP_ALIVE};
+use crate::{KEEP_ALIVE, KeepAliveToken};
 
 const KEEP_ALIVE_NS: u64 = KEEP_ALIVE.as_nanos() as u64;
 
-/// The node's clock, in nanoseconds. It counts suspended time, and a [`Challenge`] is its reading.
+/// The node's clock, in nanoseconds. It counts suspended time, and a [`KeepAliveToken`] is its
+/// reading.
 pub fn now() -> u64 {
     let time = clock_gettime(ClockId::Boottime);
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
-/// The time at which a session dies. Once it has been seen dead, no echo revives it.
+/// The time at which a session dies. Once it has been seen dead, no ack revives it.
 #[derive(Debug)]
-pub struct Lifeline(AtomicU64);
+pub struct SessionDeadline(AtomicU64);
 
-impl Lifeline {
-    /// For a session whose greeting carried this challenge.
-    pub fn new(greeted: Challenge, keep_alive: bool) -> Self {
+impl SessionDeadline {
+    /// For a session whose server hello carried this token.
+    pub fn new(greeted: KeepAliveToken, keep_alive: bool) -> Self {
         Self(AtomicU64::new(if keep_alive { greeted.0 + KEEP_ALIVE_NS } else { u64::MAX }))
     }
 
-    /// The time from which nothing may execute, unless an echo comes first.
+    /// The time from which nothing may execute, unless an ack comes first.
     pub fn deadline(&self) -> u64 {
         self.0.load(SeqCst)
     }
 
-    /// Takes in an echo. One from the future was never issued, and counts for nothing.
-    pub fn echo(&self, challenge: Challenge, now: u64) {
-        if challenge.0 <= now {
-            let extended = challenge.0 + KEEP_ALIVE_NS;
+    /// Takes in an ack. One from the future was never issued, and counts for nothing.
+    pub fn ack(&self, token: KeepAliveToken, now: u64) {
+        if token.0 <= now {
+            let extended = token.0 + KEEP_ALIVE_NS;
             let _ = self.0.fetch_update(SeqCst, SeqCst, |deadline| {
                 (now < deadline && deadline < extended).then_some(extended)
             });
@@ -57,13 +58,13 @@ impl Lifeline {
 
 /// A node's sessions by name. `S` is the transport's handle on one.
 #[derive(Debug)]
-pub struct Roster<S> {
+pub struct SessionTable<S> {
     sessions: BTreeMap<SessionId, S>,
     keep_alive: bool,
 }
 
-impl<S> Roster<S> {
-    /// An empty roster. Without the keep-alive, no session replaces another.
+impl<S> SessionTable<S> {
+    /// An empty session table. Without the keep-alive, no session replaces another.
     pub fn new(keep_alive: bool) -> Self {
         Self { sessions: BTreeMap::new(), keep_alive }
     }

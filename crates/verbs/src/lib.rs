@@ -1,7 +1,7 @@
 //! The four one-sided verbs: READ, WRITE, 8-byte CAS and FAA.
 //!
 //! A [`Fabric`] leads to one memory node. It opens [`Session`]s, and a session carries
-//! [`Batch`]es of verbs. Nothing here knows what the bytes mean.
+//! [`WorkList`]es of verbs. Nothing here knows what the bytes mean.
 //!
 //! # Ordering
 //!
@@ -18,9 +18,8 @@
 //! not a snapshot: its words are touched one by one, in any order. A verb runs whether or not a
 //! CAS before it won. Words are little-endian.
 //!
-//! [fenced]: Batch::fence
+//! [fenced]: WorkList::fence
 
-mod batch;
 #[cfg(feature = "conformance")]
 pub mod conformance;
 mod dial;
@@ -29,11 +28,14 @@ pub mod keep_alive;
 mod key;
 mod session;
 pub mod tcp;
+mod work_list;
 
-pub use batch::{BATCH_BYTES_MAX, BATCH_VERBS_MAX, Batch, Bytes, Op, Replies, Verb, Word};
 pub use dial::{Dialer, patiently};
 pub use key::Key;
 pub use session::{
-    Challenge, ConnectError, Fabric, Greeting, InDoubt, KEEP_ALIVE, Pending, Queue, SILENCE_MAX,
-    Session,
+    ConnectError, Fabric, InDoubt, KEEP_ALIVE, KeepAliveToken, Pending, Queue, SILENCE_MAX,
+    ServerHello, Session,
+};
+pub use work_list::{
+    Bytes, Op, Replies, Verb, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, Word, WorkList,
 };

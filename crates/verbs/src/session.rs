@@ -5,10 +5,10 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use crate::{Batch, Replies};
+use crate::{Replies, WorkList};
 
 /// With the keep-alive on, a node executes nothing from a session this long after it issued the
-/// newest [`Challenge`] that was echoed, or the [`Greeting`] if none was.
+/// newest [`KeepAliveToken`] that was acked, or the [`ServerHello`] if none was.
 pub const KEEP_ALIVE: Duration = Duration::from_secs(3);
 
 /// A session ends when one of its queues has had verbs outstanding, and no progress, for this
@@ -22,8 +22,8 @@ pub type Pending<'a, T> = Pin<Box<dyn Future<Output = T> + 'a>>;
 pub trait Fabric {
     /// Opens a session, or fails within about [`SILENCE_MAX`].
     ///
-    /// If the greeting says that the keep-alive is on, the node has ended all earlier sessions of
-    /// this fabric: each of their verbs has run or never will.
+    /// If the server hello says that the keep-alive is on, the node has ended all earlier sessions
+    /// of this fabric: each of their verbs has run or never will.
     fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>>;
 }
 
@@ -39,20 +39,20 @@ pub enum Queue {
 /// A connection to a memory node. Its queues live and end together, and dropping it ends it.
 pub trait Session {
     /// What the node said when the session began.
-    fn greeting(&self) -> Greeting;
+    fn server_hello(&self) -> ServerHello;
 
-    /// Posts a batch now, behind the queue's earlier batches. Many may be outstanding.
+    /// Posts a work list now, behind the queue's earlier work lists. Many may be outstanding.
     ///
     /// Dropping the result does not recall the verbs. After one [`InDoubt`] the session has ended,
-    /// and every outstanding and later batch fails too.
-    fn post(&self, queue: Queue, batch: Batch) -> Pending<'_, Result<Replies, InDoubt>>;
+    /// and every outstanding and later work list fails too.
+    fn post(&self, queue: Queue, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>>;
 
     /// The newest timestamp that the node has sent. It may be 100 ms older than the newest reply.
-    fn challenge(&self) -> Challenge;
+    fn token(&self) -> KeepAliveToken;
 
-    /// Extends the session's life to [`KEEP_ALIVE`] after the node issued `challenge`. The echo
-    /// leaves with the next batch, or on a channel of its own within a round trip.
-    fn echo(&self, challenge: Challenge);
+    /// Extends the session's life to [`KEEP_ALIVE`] after the node issued `token`. The ack leaves
+    /// with the next work list, or on a channel of its own within a round trip.
+    fn ack(&self, token: KeepAliveToken);
 
     /// Ends the session. Outstanding verbs are in doubt.
     fn end(&self);
@@ -60,20 +60,20 @@ pub trait Session {
 
 /// What a node says about itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Greeting {
+pub struct ServerHello {
     /// The size of its region in bytes.
     pub region_len: u64,
     /// Differs for each start of the node, as a remote key does.
-    pub registration: u64,
+    pub incarnation: u64,
     /// How long ago it started.
     pub uptime: Duration,
-    /// Whether it ends sessions that stop echoing, and those that a newer one replaces.
+    /// Whether it ends sessions that stop acking, and those that a newer one replaces.
     pub keep_alive: bool,
 }
 
 /// A timestamp on the node's clock. Only the node can interpret it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Challenge(pub u64);
+pub struct KeepAliveToken(pub u64);
 
 /// The session ended before the replies came. Each verb may have run, may never run, or may still
 /// run at any later time, within the ordering rules.

@@ -1,6 +1,6 @@
 //! How a pool stands, from READs alone: what `status`, `top`, `doctor` and the metrics show.
 
-mod lookout;
+mod poller;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use keelring::Pool;
 use serde::Serialize;
 
-use lookout::{Lookout, PERIOD};
+use poller::{PERIOD, Poller};
 
 use crate::common::at_once;
 
@@ -46,7 +46,8 @@ pub struct Usage {
     /// Including those of dead clients, which rest for a while.
     pub seats_used: u64,
     /// Slots that a dead client's late write could still hit. They hold no pages.
-    pub slots_set_aside: u64,
+    #[serde(rename = "slots_set_aside")]
+    pub slots_quarantined: u64,
     pub ledger_segments: u64,
     pub ledger_segments_used: u64,
     #[serde(skip)]
@@ -79,7 +80,8 @@ pub enum Lease {
     /// It expired, and its pages are being given back.
     Expired,
     /// Its ledger cannot be read.
-    Damaged,
+    #[serde(rename = "damaged")]
+    Corrupt,
 }
 
 impl ServerView {
@@ -99,7 +101,7 @@ impl ClientView {
             Lease::Resuming => "resuming".into(),
             Lease::Silent => format!("silent {:.1} s", self.silent_s),
             Lease::Expired => "expired".into(),
-            Lease::Damaged => "damaged".into(),
+            Lease::Corrupt => "damaged".into(),
         }
     }
 
@@ -117,7 +119,7 @@ impl ClientView {
 impl PoolView {
     /// One view, which takes two looks.
     pub fn take(pool: &Pool) -> PoolView {
-        let look = |server| Lookout::new(pool, server).look_twice();
+        let look = |server| Poller::new(pool, server).look_twice();
         PoolView::of(pool, at_once(0..pool.servers.len(), look))
     }
 
@@ -146,13 +148,13 @@ pub struct LiveView {
 
 impl LiveView {
     pub fn start(pool: &Pool) -> LiveView {
-        let first = |server| Lookout::new(pool, server).look();
+        let first = |server| Poller::new(pool, server).look();
         let servers = Arc::new(Mutex::new(at_once(0..pool.servers.len(), first)));
         for server in 0..pool.servers.len() {
             let (pool, servers) = (pool.clone(), Arc::downgrade(&servers));
             std::thread::spawn(move || {
-                let mut lookout = Lookout::new(&pool, server);
-                while let (view, Some(servers)) = (lookout.look(), servers.upgrade()) {
+                let mut poller = Poller::new(&pool, server);
+                while let (view, Some(servers)) = (poller.look(), servers.upgrade()) {
                     servers.lock().expect("no holder panics")[server] = view;
                     std::thread::sleep(PERIOD);
                 }

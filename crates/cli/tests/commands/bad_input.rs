@@ -4,13 +4,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use keelring::{Client, Error, Key, Pool};
-use keelring_bench::Cluster;
-use keelring_bench::workload::PoolSpec;
+use keelring_lab::Cluster;
+use keelring_lab::workload::PoolSpec;
 use keelring_protocol::layout::Layout;
 use tempfile::TempDir;
 
-use crate::rig::{
-    Holder, PAGES, PATIENCE, cluster, eventually, fails, json, spec, succeeds, tamper,
+use crate::fixture::{
+    Holder, PAGES, TIMEOUT, cluster, eventually, fails, json, spec, succeeds, tamper,
 };
 
 /// Checks that a client and every command but a forced format refuse, and leave server 0 as it is.
@@ -65,7 +65,7 @@ fn a_region_that_came_up_blank() {
     cluster.restart(0).unwrap();
     all_refuse(&cluster, &cluster.pool_file(), "blank; run `keelring format`");
     succeeds(&cluster.pool_file(), "format --server 0 --seats 16");
-    assert!(matches!(holder.client.grab_within(PATIENCE), Err(Error::LeaseLost { .. })));
+    assert!(matches!(holder.client.grab_within(TIMEOUT), Err(Error::LeaseLost { .. })));
     assert!(!holder.pages[0].is_held());
     eventually(|| holder.client.grab().ok());
     drop(holder);
@@ -73,7 +73,7 @@ fn a_region_that_came_up_blank() {
 }
 
 #[test]
-fn a_foreign_region_another_version_or_a_damaged_header() {
+fn a_foreign_region_another_version_or_a_corrupt_header() {
     let cluster = cluster(&spec(1));
     for (at, hint) in [(30, "header is damaged"), (8, "format version 99"), (0, "not a Keelring")] {
         tamper(cluster.pool(), 0, |batch| batch.write(at, &[99]));

@@ -1,7 +1,7 @@
 //! The commands, run as an operator would run them.
 
 mod bad_input;
+mod fixture;
 mod memnode;
-mod rig;
 mod setting_up;
 mod watching;

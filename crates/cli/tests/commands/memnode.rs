@@ -12,7 +12,7 @@ use keelring_verbs::conformance::{load, run, store};
 use keelring_verbs::{ConnectError, KEEP_ALIVE};
 use tempfile::TempDir;
 
-use crate::rig::{KEELRING, cluster, fails, spec, start, succeeds, tamper};
+use crate::fixture::{KEELRING, cluster, fails, spec, start, succeeds, tamper};
 
 fn last_word() -> u64 {
     spec(1).geometry().region_len() - 8
@@ -79,7 +79,7 @@ fn it_refuses_to_start_where_it_would_do_harm() {
     cluster.restart(0).unwrap();
     succeeds(&file, "audit");
 
-    let remote = fs::read_to_string(&file).unwrap().replace("\"127.", "\"10.");
-    fs::write(&file, remote).unwrap();
+    let conn = fs::read_to_string(&file).unwrap().replace("\"127.", "\"10.");
+    fs::write(&file, conn).unwrap();
     fails(&file, &memnode(&region, "--server 0"), "add --listen 0.0.0.0:");
 }

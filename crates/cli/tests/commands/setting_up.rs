@@ -6,14 +6,14 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use keelring::{Client, Pool};
-use keelring_bench::Process;
-use keelring_bench::workload::PoolSpec;
-use keelring_protocol::layout::SEAL;
+use keelring_lab::Process;
+use keelring_lab::workload::PoolSpec;
+use keelring_protocol::layout::FORMAT_WORD;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::rig::{
-    Holder, PATIENCE, cluster, command, eventually, fails, json, spec, start, succeeds, tamper,
+use crate::fixture::{
+    Holder, TIMEOUT, cluster, command, eventually, fails, json, spec, start, succeeds, tamper,
 };
 
 /// The process ids and command lines of a process's children.
@@ -47,7 +47,7 @@ fn up_serves_until_ctrl_c_and_leaves_nothing() {
     assert_eq!((count(" memnode "), count(" warden ")), (4, 1));
 
     let client = Client::open(&file).unwrap();
-    client.grab_within(PATIENCE).unwrap().write(0, b"rows").unwrap();
+    client.grab_within(TIMEOUT).unwrap().write(0, b"rows").unwrap();
     client.close().unwrap();
     succeeds(&file, "audit");
     fails(&file, "up", "belongs to another pool");
@@ -116,7 +116,7 @@ fn format_spares_a_pool_in_use_unless_forced() {
 #[test]
 fn format_touches_no_server_unless_all_are_fit() {
     let mut cluster = cluster(&spec(2));
-    let header = |pool: &Pool| tamper(pool, 0, |batch| batch.read(0, SEAL as usize + 8));
+    let header = |pool: &Pool| tamper(pool, 0, |batch| batch.read(0, FORMAT_WORD as usize + 8));
     let (before, file) = (header(cluster.pool()), cluster.pool_file());
     fails(&file, "format --pages 1000000", "larger --size");
     fails(&file, "format --seats 16384", "fewer --seats");
@@ -134,7 +134,7 @@ fn an_interrupted_format_is_refused_until_it_is_repeated() {
         cluster(&PoolSpec { latency_us: Some(100_000), pages_per_server: 1 << 22, ..spec(1) });
     let (pool, file) = (cluster.pool(), cluster.pool_file());
     let format = Process::spawn(command(&file, "format --seats 16")).unwrap();
-    eventually(|| (tamper(pool, 0, |batch| batch.read_word(SEAL)) == [0; 8]).then_some(()));
+    eventually(|| (tamper(pool, 0, |batch| batch.read_word(FORMAT_WORD)) == [0; 8]).then_some(()));
     drop(format);
 
     fails(&file, "audit", "format is unfinished");

@@ -6,10 +6,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use keelring_bench::workload::PoolSpec;
+use keelring_lab::workload::PoolSpec;
 use serde_json::Value;
 
-use crate::rig::{
+use crate::fixture::{
     Holder, KEELRING, PAGES, cluster, command, eventually, fails, json, spec, start, succeeds,
 };
 

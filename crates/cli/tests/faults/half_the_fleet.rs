@@ -2,7 +2,7 @@
 
 use keelring_check::Violation::{Corrupt, LateReclaim};
 
-use crate::rig::{judge, struck};
+use crate::fixture::{check, struck};
 
 #[test]
 fn the_other_half_gets_every_page_back_in_time() {
@@ -14,7 +14,7 @@ fn the_other_half_gets_every_page_back_in_time() {
         data = { token_share = 0.002 }
         fault = [{ kind = 'kill', at_s = 1, count = 16 }]
         probe = [{ at_s = 3, for_s = 9 }]";
-    let report = judge("half-the-fleet", workload, &[Corrupt, LateReclaim]);
+    let report = check("half-the-fleet", workload, &[Corrupt, LateReclaim]);
     assert_eq!(struck(&report, "client_kill"), 16);
     assert_eq!(report.verdict.reclaims_measured, 16, "not every victim's pages were seen in time");
 }

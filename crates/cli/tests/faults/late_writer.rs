@@ -1,9 +1,9 @@
 //! A client freezes past its lease. Its pages get a new holder, and then it wakes and writes.
 
-use keelring_bench::workload::PoolSpec;
+use keelring_lab::workload::PoolSpec;
 
-use crate::commands::{PATIENCE, cluster};
-use crate::rig::*;
+use crate::commands::{TIMEOUT, cluster};
+use crate::fixture::*;
 
 #[derive(PartialEq)]
 enum Frozen {
@@ -15,10 +15,10 @@ enum Frozen {
 /// How many of the new holder's pages the sleeper overwrote.
 fn overwritten(keep_alive: bool, frozen: Frozen) -> usize {
     let cluster = cluster(&PoolSpec { keep_alive, ..spec(1) });
-    let (mut sleeper, held) = Puppet::holding(&cluster, BATCH);
+    let (mut sleeper, held) = ScriptedClient::holding(&cluster, BATCH);
     let heir = bystander(cluster.pool());
     if frozen == Frozen::InsideTheWrite {
-        sleeper.ask(Trap::freeze(Moment::Before, "page.write")).unwrap();
+        sleeper.ask(Failpoint::freeze(Moment::Before, "page.write")).unwrap();
         sleeper.tell(Order::Write);
         sleeper.await_freeze();
     } else {
@@ -43,7 +43,7 @@ fn overwritten(keep_alive: bool, frozen: Frozen) -> usize {
     let freed = pages.split_off(PAGES - BATCH);
     let freed_ids = ids(&freed);
     drop(freed);
-    patiently(|| heir.flush(PATIENCE)).unwrap();
+    patiently(|| heir.flush(TIMEOUT)).unwrap();
     assert_eq!(sleeper.insist(Order::Grab(BATCH)), Ok(freed_ids));
     assert_sound(&cluster);
     overwritten

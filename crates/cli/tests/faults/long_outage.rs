@@ -6,7 +6,7 @@ use keelring::{Busy, Error};
 use keelring_check::Violation::{Corrupt, Guessed};
 
 use crate::commands::cluster;
-use crate::rig::*;
+use crate::fixture::*;
 
 const OUTAGE: Duration = Duration::from_secs(30);
 const SECOND: Duration = Duration::from_secs(1);
@@ -15,7 +15,8 @@ const SECOND: Duration = Duration::from_secs(1);
 fn every_holder_keeps_its_pages_and_their_contents() {
     let mut cluster = cluster(&spec(1));
     cluster.start_warden().unwrap();
-    let mut holders: Vec<_> = (0..4).map(|_| Puppet::holding(&cluster, 3 * BATCH)).collect();
+    let mut holders: Vec<_> =
+        (0..4).map(|_| ScriptedClient::holding(&cluster, 3 * BATCH)).collect();
     // With the shipped policy it has a reserve, whose pages must be refused as well.
     let grabber = keelring::Client::open(cluster.pool_file()).unwrap();
     let first = gather(&grabber, 1);
@@ -59,7 +60,7 @@ fn under_load_the_last_server_keeps_serving() {
             { kind = 'kill', target = 'server', server = 1, at_s = 1, for_s = 30 },
             { kind = 'cut', target = 'server', server = 2, at_s = 1, for_s = 30 },
         ]";
-    let report = judge("long-outage", workload, &[Corrupt, Guessed]);
+    let report = check("long-outage", workload, &[Corrupt, Guessed]);
     assert_eq!(
         ["server_pause", "server_kill", "server_cut"].map(|kind| struck(&report, kind)),
         [1; 3]

@@ -3,11 +3,11 @@
 use std::thread;
 
 use keelring::{Client, Error, Page};
-use keelring_bench::workload::PoolSpec;
 use keelring_check::Violation::{Corrupt, FalseEmpty};
+use keelring_lab::workload::PoolSpec;
 
-use crate::commands::{self, PATIENCE, cluster};
-use crate::rig::{assert_sound, ids, judge, patiently};
+use crate::commands::{self, TIMEOUT, cluster};
+use crate::fixture::{assert_sound, check, ids, patiently};
 
 const PAGES: usize = 5;
 
@@ -19,7 +19,7 @@ fn sixty_four_threads_churn_a_dozen_pages() {
         clients = { count = 16, threads = 4, deadline_ms = 20 }
         load = { pages_per_s = 2_000, run = 1, sizes = { 1 = 1 }, confirmed_share = 0.5 }
         data = { token_share = 1 }";
-    let report = judge("nearly-empty", workload, &[Corrupt, FalseEmpty]);
+    let report = check("nearly-empty", workload, &[Corrupt, FalseEmpty]);
     assert!(report.calls["refused"] > 0, "the ring never ran dry");
     assert!(report.series.iter().all(|second| second.grabs > 0), "a wedge: {:?}", report.series);
 }
@@ -59,7 +59,7 @@ fn every_page_finds_one_grabber_and_the_others_hear_empty() {
             let (winners, pages): (Vec<_>, Vec<_>) = scramble(&clients).into_iter().unzip();
             assert_eq!(ids(&pages).len(), PAGES, "Empty was said while a page was free");
             for (winner, page) in winners.into_iter().zip(pages) {
-                winner.return_confirmed([page], PATIENCE).unwrap();
+                winner.return_confirmed([page], TIMEOUT).unwrap();
             }
             // Until now, the earlier finding that the pool is empty may be repeated.
             thread::sleep(std::time::Duration::from_secs(1));

@@ -1,8 +1,8 @@
 //! Many clients draw from one head counter, on a NIC that can do only so many atomics.
 
-use keelring_bench::Report;
+use keelring_lab::Report;
 
-use crate::rig::judge;
+use crate::fixture::check;
 
 /// So low that two busy cores can reach it.
 const ATOMICS_PER_S: f64 = 4_000.0;
@@ -20,7 +20,7 @@ fn crowd(name: &str, is_plain: bool) -> Report {
         clients = {{ count = 32, threads = 2, plain = {is_plain}, deadline_ms = 250 }}
         load = {{ pages_per_s = {PAGES_PER_S}, run = 4, sizes = {{ 1 = 1 }} }}"
     );
-    judge(name, &workload, &[])
+    check(name, &workload, &[])
 }
 
 fn share_of_cap(report: &Report) -> f64 {

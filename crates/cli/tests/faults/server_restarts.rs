@@ -4,25 +4,31 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use keelring::{Client, Error, Unusable};
-use keelring_bench::Cluster;
 use keelring_check::PageId;
+use keelring_lab::Cluster;
 
 use crate::commands::{cluster, eventually, fails};
-use crate::rig::*;
+use crate::fixture::*;
 
 const HELD: usize = 4 * BATCH;
 
 #[test]
 fn intact_it_carries_on() {
     let mut cluster = cluster(&spec(1));
-    let (mut holder, held) = Puppet::holding(&cluster, HELD);
-    let books = Books::of(&cluster);
-    let tenures = || books.roots().iter().map(|root| root.tenure).collect::<Vec<_>>();
+    let (mut holder, held) = ScriptedClient::holding(&cluster, HELD);
+    let remote_state = RemoteState::of(&cluster);
+    let generations = || {
+        remote_state
+            .lease_words()
+            .iter()
+            .map(|lease_word| lease_word.generation)
+            .collect::<Vec<_>>()
+    };
     for _ in 0..3 {
-        let before = tenures();
+        let before = generations();
         cluster.restart(0).unwrap();
         assert_eq!(holder.insist(Order::Verify).as_ref(), Ok(&held));
-        assert_ne!(tenures(), before, "the holder's session did not break");
+        assert_ne!(generations(), before, "the holder's session did not break");
     }
     let other = bystander(cluster.pool());
     assert!(ids(&gather(&other, PAGES - HELD)).is_disjoint(&held));
@@ -32,7 +38,7 @@ fn intact_it_carries_on() {
 #[test]
 fn blank_it_is_refused_until_it_is_formatted() {
     let mut cluster = cluster(&spec(1));
-    let (holder, held) = Puppet::holding(&cluster, HELD);
+    let (holder, held) = ScriptedClient::holding(&cluster, HELD);
     cluster.kill(0);
     fs::remove_file(cluster.region(0)).unwrap();
     cluster.restart(0).unwrap();
@@ -46,7 +52,7 @@ fn from_a_copy_it_is_blank() {
         let mut cluster = cluster(&spec(1));
         let (region, copy) = (cluster.region(0), cluster.region(0).with_extension("copy"));
         fs::copy(&region, &copy).unwrap();
-        let (holder, held) = Puppet::holding(&cluster, HELD);
+        let (holder, held) = ScriptedClient::holding(&cluster, HELD);
         cluster.kill(0);
         match is_in_place {
             true => _ = fs::copy(copy, region).unwrap(),
@@ -59,22 +65,22 @@ fn from_a_copy_it_is_blank() {
 
 /// As when a snapshot of a virtual machine is restored: the node itself notices nothing.
 #[test]
-fn gone_back_in_time_it_is_condemned() {
+fn gone_back_in_time_it_is_poisoned() {
     let cluster = cluster(&spec(1));
-    let (mut holder, _) = Puppet::holding(&cluster, BATCH);
-    let books = Books::of(&cluster);
-    let past = books.read(0, books.layout.page(0) as usize);
+    let (mut holder, _) = ScriptedClient::holding(&cluster, BATCH);
+    let remote_state = RemoteState::of(&cluster);
+    let past = remote_state.read(0, remote_state.layout.page(0) as usize);
     let held = holder.insist(Order::Grab(HELD)).unwrap();
     holder.process.pause();
     holder.await_freeze();
-    books.write(0, &past);
+    remote_state.write(0, &past);
     holder.process.resume();
-    is_refused_until_formatted(&cluster, holder, &held, Unusable::Condemned);
+    is_refused_until_formatted(&cluster, holder, &held, Unusable::Poisoned);
 }
 
 fn is_refused_until_formatted(
     cluster: &Cluster,
-    mut holder: Puppet,
+    mut holder: ScriptedClient,
     held: &BTreeSet<PageId>,
     why: Unusable,
 ) {

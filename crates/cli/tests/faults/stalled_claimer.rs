@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use keelring::{Client, admin};
-use keelring_bench::Cluster;
 use keelring_check::PageId;
+use keelring_lab::Cluster;
 use keelring_protocol::layout::Slot;
 
-use crate::commands::{PATIENCE, cluster};
-use crate::rig::*;
+use crate::commands::{TIMEOUT, cluster};
+use crate::fixture::*;
 
 const HELD: usize = 4 * BATCH;
 /// More than its reserve can have left over.
@@ -24,51 +24,51 @@ enum Role {
 
 struct Scene {
     role: Role,
-    claimer: Puppet,
+    claimer: ScriptedClient,
     /// The claimer's pages, before its move.
     held: BTreeSet<PageId>,
     other: Client,
-    books: Books,
+    remote_state: RemoteState,
     cluster: Cluster,
 }
 
 impl Scene {
-    /// Sends the claimer into the trap, just behind its claim.
-    fn new(role: Role, trap: fn(Moment, &str) -> Order) -> Scene {
+    /// Sends the claimer into the failpoint, just behind its claim.
+    fn new(role: Role, failpoint: fn(Moment, &str) -> Order) -> Scene {
         let cluster = cluster(&spec(1));
-        let (mut claimer, held) = Puppet::holding_alone(&cluster, HELD);
-        let (other, books) = (bystander(cluster.pool()), Books::of(&cluster));
+        let (mut claimer, held) = ScriptedClient::holding_alone(&cluster, HELD);
+        let (other, remote_state) = (bystander(cluster.pool()), RemoteState::of(&cluster));
         let (step, order) = match role {
             Role::Giver => ("give.claim", Order::Drop(MOVED)),
             Role::Taker => ("take.claim", Order::Grab(MOVED)),
         };
-        claimer.ask(trap(Moment::After, step)).unwrap();
+        claimer.ask(failpoint(Moment::After, step)).unwrap();
         claimer.tell(order);
-        Scene { role, claimer, held, other, books, cluster }
+        Scene { role, claimer, held, other, remote_state, cluster }
     }
 
     /// The other client takes every page that is left and gives it back, again and again, until it
     /// has passed the claimed slots twice. The claims must still be there.
     fn others_pass_the_claims(&self) {
-        let (claims, laps) = (self.books.claims(), self.books.laps());
+        let (claims, laps) = (self.remote_state.claims(), self.remote_state.laps());
         let is_aimed_at = |(_, slot): &(u32, Slot)| slot.is_filling() == (self.role == Role::Giver);
         assert!(claims.iter().any(is_aimed_at), "the trap missed: {claims:?}");
 
         let left = admin::audit(self.cluster.pool(), 0).unwrap().free as usize;
         let taken = claims.iter().filter(|(_, slot)| !slot.is_filling()).count() * BATCH;
         assert!(left + taken + BATCH >= PAGES - HELD, "the claimer keeps all but {left} pages");
-        while self.books.laps() < laps + 3 {
+        while self.remote_state.laps() < laps + 3 {
             let pages = gather(&self.other, left);
             assert!(ids(&pages).is_disjoint(&self.held));
-            self.other.return_confirmed(pages, PATIENCE).unwrap();
+            self.other.return_confirmed(pages, TIMEOUT).unwrap();
         }
-        let is_there = |&(slot, claim): &(u32, Slot)| self.books.slot(slot) == claim;
+        let is_there = |&(slot, claim): &(u32, Slot)| self.remote_state.slot(slot) == claim;
         assert!(claims.iter().all(is_there), "the other client waited for the claimer");
     }
 }
 
 fn crashes(role: Role) {
-    let mut scene = Scene::new(role, Trap::kill);
+    let mut scene = Scene::new(role, Failpoint::kill);
     let died = scene.claimer.await_death();
     scene.others_pass_the_claims();
     assert!(died.elapsed() < PAUSE, "the other client stalled");
@@ -80,7 +80,7 @@ fn crashes(role: Role) {
 }
 
 fn pauses(role: Role) {
-    let mut scene = Scene::new(role, Trap::freeze);
+    let mut scene = Scene::new(role, Failpoint::freeze);
     let wakes = scene.claimer.await_freeze() + PAUSE;
     scene.others_pass_the_claims();
     assert!(Instant::now() < wakes, "the other client stalled");

@@ -1,8 +1,8 @@
 //! Every client is killed under load. When their leases are long over, one is started.
 
-use keelring_check::{Blow, Seen};
+use keelring_check::{FaultKind, Seen};
 
-use crate::rig::{RECOVERY, judge, last_recovery, struck};
+use crate::fixture::{RECOVERY, check, last_recovery, struck};
 
 const CLIENTS: u32 = 24;
 
@@ -16,11 +16,11 @@ fn one_newcomer_gets_every_page_back() {
         load = {{ pages_per_s = 50_000, run = 64 }}
         fault = [{{ kind = 'kill', at_s = 1, count = {CLIENTS} }}]"
     );
-    let report = judge("whole-fleet", &workload, &[]);
+    let report = check("whole-fleet", &workload, &[]);
     assert_eq!(struck(&report, "client_kill"), u64::from(CLIENTS));
     let faults = &report.history.faults;
     let deserted =
-        faults.iter().find(|fault| fault.blow == Blow::Blind).expect("somebody survived");
+        faults.iter().find(|fault| fault.kind == FaultKind::Blind).expect("somebody survived");
 
     let mut takers =
         report.history.events.iter().filter(|event| matches!(event.seen, Seen::Took { .. }));

@@ -7,12 +7,12 @@ use keelring::admin::Geometry;
 use keelring_ffi::Status::*;
 use keelring_ffi::*;
 
-use crate::rig::{PATIENCE, Rig};
+use crate::fixture::{Fixture, TIMEOUT};
 
-pub const PATIENCE_US: u64 = PATIENCE.as_micros() as u64;
+pub const TIMEOUT_US: u64 = TIMEOUT.as_micros() as u64;
 
-pub fn pool_of(servers: usize, pages: u32) -> Rig {
-    Rig::new(servers, Geometry::new(pages).with_seats(16))
+pub fn pool_of(servers: usize, pages: u32) -> Fixture {
+    Fixture::new(servers, Geometry::new(pages).with_seats(16))
 }
 
 pub fn last_error() -> String {
@@ -29,13 +29,13 @@ pub struct C(pub *mut Client);
 unsafe impl Sync for C {}
 
 impl C {
-    pub fn connect(rig: &Rig) -> C {
-        C::connect_with(rig, null()).unwrap()
+    pub fn connect(fixture: &Fixture) -> C {
+        C::connect_with(fixture, null()).unwrap()
     }
 
-    pub fn connect_with(rig: &Rig, options: *const Options) -> Result<C, Status> {
+    pub fn connect_with(fixture: &Fixture, options: *const Options) -> Result<C, Status> {
         let file = tempfile::NamedTempFile::new().unwrap();
-        rig.pool.save(file.path()).unwrap();
+        fixture.pool.save(file.path()).unwrap();
         let (path, mut client) = (CString::new(file.path().to_str().unwrap()).unwrap(), null_mut());
         match unsafe { keelring_connect(path.as_ptr(), options, &mut client) } {
             KEELRING_OK => Ok(C(client)),
@@ -45,7 +45,7 @@ impl C {
 
     pub fn try_grab(&self) -> Result<Handle, Status> {
         let mut page = Handle::default();
-        match unsafe { keelring_grab_within(self.0, PATIENCE_US, &mut page) } {
+        match unsafe { keelring_grab_within(self.0, TIMEOUT_US, &mut page) } {
             KEELRING_OK => Ok(page),
             failure => Err(failure),
         }
@@ -53,18 +53,18 @@ impl C {
 
     pub fn grab(&self, count: usize) -> Vec<Handle> {
         let mut pages = vec![Handle::default(); count];
-        ok(unsafe { keelring_grab_exact(self.0, PATIENCE_US, pages.as_mut_ptr(), count) });
+        ok(unsafe { keelring_grab_exact(self.0, TIMEOUT_US, pages.as_mut_ptr(), count) });
         pages
     }
 
     pub fn return_confirmed(&self, pages: &[Handle]) -> Status {
-        unsafe { keelring_return_confirmed(self.0, PATIENCE_US, pages.as_ptr(), pages.len()) }
+        unsafe { keelring_return_confirmed(self.0, TIMEOUT_US, pages.as_ptr(), pages.len()) }
     }
 
     /// The statistics, once every return is in the ring.
     pub fn flushed(&self) -> Stats {
         let mut stats = Stats { size: size_of::<Stats>(), ..Stats::default() };
-        ok(unsafe { keelring_flush(self.0, PATIENCE_US) });
+        ok(unsafe { keelring_flush(self.0, TIMEOUT_US) });
         ok(unsafe { keelring_get_stats(self.0, &mut stats) });
         stats
     }

@@ -9,9 +9,9 @@ use crate::api::*;
 
 #[test]
 fn null_pointers_and_impossible_lengths_change_nothing() {
-    let rig = pool_of(1, 100);
-    let client = C::connect(&rig);
-    let (c, page, us) = (client.0, client.grab(1)[0], PATIENCE_US);
+    let fixture = pool_of(1, 100);
+    let client = C::connect(&fixture);
+    let (c, page, us) = (client.0, client.grab(1)[0], TIMEOUT_US);
     let (mut out, mut got, mut opened) = (Handle::default(), 0, null_mut());
     let mut stats = Stats { size: size_of::<Stats>(), ..Stats::default() };
     let mut server = ServerStats { size: size_of::<ServerStats>(), ..ServerStats::default() };
@@ -67,9 +67,9 @@ fn null_pointers_and_impossible_lengths_change_nothing() {
 
 #[test]
 fn each_refusal_has_its_code_and_a_message() {
-    let mut rig = pool_of(1, 10);
-    let (client, mut pages) = (C::connect(&rig), [Handle::default(); 11]);
-    let status = unsafe { keelring_grab_exact(client.0, PATIENCE_US, pages.as_mut_ptr(), 11) };
+    let mut fixture = pool_of(1, 10);
+    let (client, mut pages) = (C::connect(&fixture), [Handle::default(); 11]);
+    let status = unsafe { keelring_grab_exact(client.0, TIMEOUT_US, pages.as_mut_ptr(), 11) };
     assert_eq!((status, pages), (KEELRING_TOO_FEW, [Handle::default(); _]));
     client.grab(10);
     assert_eq!(client.try_grab(), Err(KEELRING_EMPTY));
@@ -78,10 +78,10 @@ fn each_refusal_has_its_code_and_a_message() {
 
     let status = unsafe { keelring_connect(c"/no/such/file".as_ptr(), null(), &mut null_mut()) };
     assert!(status == KEELRING_SYSTEM && last_error().contains("/no/such/file"));
-    rig.pool.name = "another".into();
-    assert_eq!(C::connect_with(&rig, null()).err(), Some(KEELRING_UNUSABLE));
-    rig.stop(0);
-    let client = C::connect(&rig);
+    fixture.pool.name = "another".into();
+    assert_eq!(C::connect_with(&fixture, null()).err(), Some(KEELRING_UNUSABLE));
+    fixture.stop(0);
+    let client = C::connect(&fixture);
     assert_eq!(unsafe { keelring_grab(client.0, &mut pages[0]) }, KEELRING_UNREACHABLE);
 }
 
@@ -89,14 +89,17 @@ fn each_refusal_has_its_code_and_a_message() {
 fn a_program_may_be_newer_than_the_library() {
     #[repr(C)]
     struct Newer<T>(T, u64);
-    let rig = pool_of(2, 10);
+    let fixture = pool_of(2, 10);
     let size = size_of::<Newer<Options>>();
     let mut options = Newer(Options { size, deadline_us: 0, ..Options::default() }, 7);
     ok(unsafe { keelring_default_options((&raw mut options).cast()) });
     assert_eq!((options.0.size, options.0.deadline_us, options.1), (size, 5000, 0));
-    let client = C::connect_with(&rig, (&raw const options).cast()).unwrap();
+    let client = C::connect_with(&fixture, (&raw const options).cast()).unwrap();
     options.1 = 7;
-    assert_eq!(C::connect_with(&rig, (&raw const options).cast()).err(), Some(KEELRING_INVALID));
+    assert_eq!(
+        C::connect_with(&fixture, (&raw const options).cast()).err(),
+        Some(KEELRING_INVALID)
+    );
 
     let mut stats = Newer(Stats::default(), 7);
     let mut fill = |size| {

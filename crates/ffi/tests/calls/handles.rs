@@ -4,12 +4,12 @@ use keelring_ffi::Status::*;
 use keelring_ffi::*;
 
 use crate::api::*;
-use crate::rig::eventually;
+use crate::fixture::eventually;
 
 #[test]
 fn a_returned_handle_stays_dead_when_its_page_is_grabbed_again() {
-    let rig = pool_of(1, 1);
-    let client = C::connect(&rig);
+    let fixture = pool_of(1, 1);
+    let client = C::connect(&fixture);
     let first = client.grab(1)[0];
     ok(client.return_confirmed(&[first]));
     client.assert_refused(&[], first, KEELRING_BAD_HANDLE);
@@ -17,13 +17,13 @@ fn a_returned_handle_stays_dead_when_its_page_is_grabbed_again() {
     let second = client.grab(1)[0];
     assert_eq!((second.server, second.index), (first.server, first.index));
     client.assert_refused(&[second], first, KEELRING_BAD_HANDLE);
-    assert_eq!((client.flushed().returned, rig.audit(0).held), (1, 1));
+    assert_eq!((client.flushed().returned, fixture.audit(0).held), (1, 1));
 }
 
 #[test]
 fn a_returned_handle_stays_dead_when_its_entry_is_used_again_for_the_same_page() {
-    let rig = pool_of(1, 1);
-    let client = C::connect(&rig);
+    let fixture = pool_of(1, 1);
+    let client = C::connect(&fixture);
     let mut spent: Vec<Handle> = Vec::new();
     // Each new thread starts at the front of a block.
     let grab = || std::thread::scope(|scope| scope.spawn(|| client.grab(1)[0]).join().unwrap());
@@ -42,8 +42,8 @@ fn a_returned_handle_stays_dead_when_its_entry_is_used_again_for_the_same_page()
 
 #[test]
 fn made_up_handles_are_refused() {
-    let rig = pool_of(2, 100);
-    let client = C::connect(&rig);
+    let fixture = pool_of(2, 100);
+    let client = C::connect(&fixture);
     let pages = client.grab(200);
     let real = pages[0];
     for made_up in [
@@ -76,8 +76,8 @@ fn made_up_handles_are_refused() {
 
 #[test]
 fn a_batch_that_lists_a_page_twice_returns_none() {
-    let rig = pool_of(1, 100);
-    let client = C::connect(&rig);
+    let fixture = pool_of(1, 100);
+    let client = C::connect(&fixture);
     let pages = client.grab(3);
     let repeating = [pages[0], pages[1], pages[2], pages[1]];
     assert_eq!(return_pages(&repeating), KEELRING_BAD_HANDLE);
@@ -90,8 +90,8 @@ fn a_batch_that_lists_a_page_twice_returns_none() {
 
 #[test]
 fn a_handle_is_good_only_for_its_own_client_while_that_is_open() {
-    let rig = pool_of(1, 100);
-    let (first, second) = (C::connect(&rig), C::connect(&rig));
+    let fixture = pool_of(1, 100);
+    let (first, second) = (C::connect(&fixture), C::connect(&fixture));
     let (old, good) = (first.grab(1)[0], second.grab(2));
     assert_eq!(second.return_confirmed(&[good[0], old]), KEELRING_BAD_HANDLE);
     ok(keelring_check(old));
@@ -99,19 +99,19 @@ fn a_handle_is_good_only_for_its_own_client_while_that_is_open() {
     drop(first);
     let _rest = second.grab(98);
     second.assert_refused(&good, old, KEELRING_CLOSED);
-    assert_eq!((second.flushed().held, rig.audit(0).held), (100, 100));
+    assert_eq!((second.flushed().held, fixture.audit(0).held), (100, 100));
 }
 
 #[test]
 fn handles_of_a_lost_lease_are_refused_and_the_others_are_not() {
-    let rig = pool_of(2, 100);
-    let client = C::connect(&rig);
+    let fixture = pool_of(2, 100);
+    let client = C::connect(&fixture);
     let (lost, kept): (Vec<_>, Vec<_>) = client.grab(200).iter().partition(|page| page.server == 0);
-    rig.format(0, true).unwrap();
+    fixture.format(0, true).unwrap();
     eventually(|| (client.try_grab().unwrap_err() == KEELRING_LEASE_LOST).then_some(()));
 
     let again = eventually(|| client.try_grab().ok());
     let _rest = client.grab(99);
     client.assert_refused(&[kept[0], again], lost[0], KEELRING_LEASE_LOST);
-    assert_eq!((client.flushed().held, rig.audit(0).held), (200, 100));
+    assert_eq!((client.flushed().held, fixture.audit(0).held), (200, 100));
 }

@@ -5,8 +5,8 @@
 
 mod api;
 mod arguments;
+#[allow(dead_code)]
+#[path = "../../../keelring/tests/client/fixture.rs"]
+mod fixture;
 mod handles;
 mod races;
-#[allow(dead_code)]
-#[path = "../../../keelring/tests/client/rig.rs"]
-mod rig;

@@ -9,8 +9,8 @@ use crate::api::*;
 
 #[test]
 fn of_racing_returns_exactly_one_succeeds() {
-    let rig = pool_of(2, 20_000);
-    let client = C::connect(&rig);
+    let fixture = pool_of(2, 20_000);
+    let client = C::connect(&fixture);
     let (pages, together) = (client.grab(40_000), Barrier::new(4));
     let race = |batch: usize| {
         let returned = |pages: &&[Handle]| return_pages(pages) == KEELRING_OK;
@@ -28,14 +28,14 @@ fn of_racing_returns_exactly_one_succeeds() {
     let left = pages.iter().filter(|&&page| keelring_return(page) == KEELRING_OK).count();
     assert_eq!((won + left, client.flushed().returned), (40_000, 40_000));
     drop(client);
-    rig.assert_all_free();
+    fixture.assert_all_free();
 }
 
 #[test]
 fn a_write_that_races_a_return_never_reaches_the_next_holder() {
     const FILLER: usize = 4000;
-    let rig = pool_of(1, FILLER as u32 + 1);
-    let client = C::connect(&rig);
+    let fixture = pool_of(1, FILLER as u32 + 1);
+    let client = C::connect(&fixture);
     let mut batch = client.grab(FILLER + 1);
     let bytes = vec![1_u8; batch.len() * KEELRING_PAGE_SIZE];
     let mut refusals = 0;

@@ -1,17 +1,17 @@
-//! One server's desk: what its link sees of the workers.
+//! One server's desk: what its driver sees of the workers.
 
 use std::rc::Rc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::time::Duration;
 
-use keelring_protocol::{DataPath, Desk, Fault, Instant, Outlook, Tally};
+use keelring_protocol::{CacheLevels, DataPath, Desk, Fault, Instant, RefillHint};
 use keelring_verbs::Pending;
 
 use super::office::{Office, Station};
 use crate::clock;
 use crate::page::Handle;
 use crate::shared::Shelf;
-use crate::stats::Figure;
+use crate::stats::Counter;
 
 /// The chutes are emptied when a worker rings, and otherwise at most this often.
 const GATHER_AGE: Duration = Duration::from_millis(10);
@@ -34,7 +34,7 @@ impl Clerk {
     }
 
     /// Counts the collected pages under `figure`, and completes the flushes that waited for them.
-    fn book_collected(&self, figure: &Figure, except: usize) {
+    fn book_collected(&self, figure: &Counter, except: usize) {
         let mut outbox = self.station().outbox.borrow_mut();
         let done = outbox.collected.saturating_sub(except as u64);
         if outbox.delivered < done {
@@ -50,7 +50,7 @@ impl Clerk {
 }
 
 impl Desk for Clerk {
-    fn tally(&self) -> Tally {
+    fn levels(&self) -> CacheLevels {
         let (shared, shelf, now) = (&self.office.shared, self.shelf(), clock::now());
         if now - self.office.gathered_at.get() >= GATHER_AGE {
             self.office.gather();
@@ -61,7 +61,7 @@ impl Desk for Clerk {
         // A refused grab leaves word before it withdraws its wish, so in this order we see one.
         let wanted = shelf.wanted.load(SeqCst);
         let refused = now - Instant(shelf.refused_at.load(Relaxed)) < REFUSAL_AGE;
-        Tally {
+        CacheLevels {
             reserve: shelf.reserve.len(),
             room: shelf.reserve.room(),
             reserves: shared.reserves(now),
@@ -130,27 +130,27 @@ impl Desk for Clerk {
         self.book_collected(&self.office.shared.figures.delivered, except);
     }
 
-    fn publish(&self, outlook: Outlook) {
+    fn publish(&self, hint: RefillHint) {
         let shelf = self.shelf();
-        self.station().give_at.set(outlook.give_at);
-        self.office.shared.refill_below.store(outlook.refill_below, Relaxed);
-        shelf.takes_at.store(outlook.takes_at.map_or(0, |at| at.0), Relaxed);
-        if shelf.supply() != outlook.supply {
-            shelf.set_supply(outlook.supply);
+        self.station().give_at.set(hint.give_at);
+        self.office.shared.refill_below.store(hint.refill_below, Relaxed);
+        shelf.takes_at.store(hint.takes_at.map_or(0, |at| at.0), Relaxed);
+        if shelf.availability() != hint.availability {
+            shelf.set_availability(hint.availability);
             self.tell_workers();
         }
     }
 
     fn open(&self, path: Rc<DataPath>) {
         self.station().path.replace(Some(path));
-        self.shelf().activity.set_problem(self.server, None);
+        self.shelf().counters.set_problem(self.server, None);
     }
 
-    fn extend_reach(&self, until: Instant) {
+    fn extend_validity(&self, until: Instant) {
         let shelf = self.shelf();
-        let was_in_reach = shelf.in_reach(clock::now());
-        shelf.set_reach(until);
-        if !was_in_reach {
+        let was_in_validity_window = shelf.in_validity_window(clock::now());
+        shelf.set_valid_until(until);
+        if !was_in_validity_window {
             shelf.tried.store(true, Release);
             self.office.shared.starved_since.store(0, Relaxed);
             self.tell_workers();
@@ -159,8 +159,8 @@ impl Desk for Clerk {
 
     fn shut(&self, why: &Fault) {
         let shelf = self.shelf();
-        shelf.set_reach(Instant(0));
-        shelf.activity.set_problem(self.server, Some(why));
+        shelf.set_valid_until(Instant(0));
+        shelf.counters.set_problem(self.server, Some(why));
         shelf.tried.store(true, Release);
         self.tell_workers();
     }

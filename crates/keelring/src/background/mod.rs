@@ -1,9 +1,9 @@
-//! The background thread: one link for each server, and a task that answers the workers' bell.
+//! The background thread: one driver for each server, and a task that answers the workers' bell.
 //! Each is a task of its own, so a silent server holds up no other.
 
 mod clerk;
-mod host;
 mod office;
+mod runtime;
 mod transfer;
 
 use std::cell::RefCell;
@@ -15,22 +15,23 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use futures_util::future::{Either, join_all, select};
-use keelring_protocol::{Link, Planner};
+use keelring_protocol::{Driver, Planner};
 
 use clerk::Clerk;
-pub(crate) use host::{Runtime, outrank_workers, raise_priority, server};
 use office::Office;
+pub(crate) use runtime::{OsRuntime, outrank_workers, raise_priority, server};
 
 use crate::handoff::Bell;
 use crate::shared::Shared;
-use crate::stats::Activity;
+use crate::stats::ServerCounters;
 use crate::{Busy, Error, Options, Result, clock};
 
 /// A closing client waits this long for a server that does not answer.
 const CLOSE_SILENCE: Duration = Duration::from_secs(1);
 
-/// It waits this long for one that does, but takes no pages. Whatever it leaves behind is adopted.
-/// A close that is moving has no limit, since an adopter would have to do the same work.
+/// It waits this long for one that does, but takes no pages. Whatever it leaves behind is
+/// reclaimed. A close that is moving has no limit, since a reclaimer would have to do the same
+/// work.
 const CLOSE_STALL: Duration = Duration::from_secs(30);
 
 /// Starts a client's thread. It ends once the client is closing, and says how that went.
@@ -38,7 +39,7 @@ pub(crate) fn start(shared: Arc<Shared>, options: Options) -> Result<JoinHandle<
     let body = move || {
         let _stopped = Stopped(&shared);
         outrank_workers();
-        Runtime::new()?.block_on(run(shared.clone(), options))
+        OsRuntime::new()?.block_on(run(shared.clone(), options))
     };
     let builder = std::thread::Builder::new().name("keelring-links".into());
     builder.spawn(body).map_err(Error::io("start the background thread"))
@@ -51,15 +52,15 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     tokio::task::spawn_local(transfer::serve(office.clone(), listen(&shared.transfer_bell)?));
     let planner = Rc::new(RefCell::new(Planner::new(options.policy)));
     let phase = fastrand::u64(..);
-    let links: Vec<_> = (shared.shelves.iter().enumerate())
+    let drivers: Vec<_> = (shared.shelves.iter().enumerate())
         .map(|(index, shelf)| {
-            let link = Link {
-                server: server(&shared.pool, index, &options, phase, shelf.activity.clone()),
+            let driver = Driver {
+                server: server(&shared.pool, index, &options, phase, shelf.counters.clone()),
                 name: options.name.clone(),
                 planner: planner.clone(),
                 desk: Rc::new(Clerk { office: office.clone(), server: index }),
             };
-            tokio::task::spawn_local(async move { link.run().await })
+            tokio::task::spawn_local(async move { driver.run().await })
         })
         .collect();
 
@@ -77,10 +78,10 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     _ = answering.await;
     office.answer();
 
-    let closings = links.into_iter().zip(&shared.shelves).map(|(link, shelf)| async move {
-        match select(link, pin!(patience(&shelf.activity))).await {
+    let closings = drivers.into_iter().zip(&shared.shelves).map(|(driver, shelf)| async move {
+        match select(driver, pin!(patience(&shelf.counters))).await {
             Either::Left((Ok(()), _)) => Ending::Left,
-            // The link has panicked, so nothing of ours reaches the server.
+            // The driver has panicked, so nothing of ours reaches the server.
             Either::Left((Err(_), _)) => Ending::Silent,
             Either::Right((ending, _)) => ending,
         }
@@ -104,15 +105,15 @@ enum Ending {
 }
 
 /// Ends when a closing client should give a server up.
-async fn patience(activity: &Activity) -> Ending {
+async fn patience(counters: &ServerCounters) -> Ending {
     let (mut answered, mut moved, mut seen) = (clock::now(), clock::now(), 0);
     loop {
         tokio::time::sleep(CLOSE_SILENCE / 10).await;
-        let (now, vacating) = (clock::now(), activity.vacating.get());
-        if activity.problem.load().is_none() {
+        let (now, releasing) = (clock::now(), counters.releasing.get());
+        if counters.problem.load().is_none() {
             answered = now;
         }
-        if std::mem::replace(&mut seen, vacating) != vacating {
+        if std::mem::replace(&mut seen, releasing) != releasing {
             moved = now;
         }
         if now >= answered + CLOSE_SILENCE {

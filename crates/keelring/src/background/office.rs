@@ -26,7 +26,7 @@ pub(super) struct Office {
 #[derive(Default)]
 pub(super) struct Station {
     pub outbox: RefCell<Outbox>,
-    /// The link wants to hear when the outbox has this many pages.
+    /// The driver wants to hear when the outbox has this many pages.
     pub give_at: Cell<usize>,
     /// The way to the pages, from the first session of a lease on.
     pub path: RefCell<Option<Rc<DataPath>>>,
@@ -42,7 +42,7 @@ impl Station {
 /// Returned pages on their way to the ring, in order.
 #[derive(Default)]
 pub(super) struct Outbox {
-    /// Those that the link has not collected.
+    /// Those that the driver has not collected.
     pub pages: VecDeque<u32>,
     /// The oldest of those was returned no earlier than this.
     pub since: Instant,
@@ -60,7 +60,7 @@ impl Office {
         Office { shared, stations, gathered_at: Cell::new(clock::now()), grabbed: Cell::new(0) }
     }
 
-    /// Has every link look at its desk. They trade together, and so share their wake-ups.
+    /// Has every driver look at its desk. They trade together, and so share their wake-ups.
     pub fn answer(&self) {
         self.gather();
         self.stations.iter().for_each(|station| station.bell.notify_one());
@@ -140,7 +140,7 @@ impl Office {
         }
     }
 
-    /// Tells the workers after how many more returns some link is likely to want them.
+    /// Tells the workers after how many more returns some driver is likely to want them.
     pub fn ask_for_returns(&self) {
         let lacking = |station: &Station| {
             station

@@ -52,7 +52,7 @@ async fn run_part(
         }
         let path = office.stations[server].path.borrow().clone();
         let outcome = match path {
-            None => Err(DataError::OutOfReach),
+            None => Err(DataError::ValidityExpired),
             Some(path) if is_write => path.write(&part.pages, range.clone(), &part.bytes).await,
             Some(path) => {
                 let read = path.read(&part.pages, range.clone()).await;
@@ -62,7 +62,7 @@ async fn run_part(
         match outcome {
             Ok(()) => return Ok(()),
             Err(DataError::InDoubt) => break,
-            Err(DataError::OutOfReach) => tokio::time::sleep(RETRY).await,
+            Err(DataError::ValidityExpired) => tokio::time::sleep(RETRY).await,
         }
     }
     Err(server)

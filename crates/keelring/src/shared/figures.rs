@@ -1,25 +1,25 @@
 //! A client's counts, and how they add up to its [`Stats`].
 
 use super::{Shared, Shelf};
-use crate::stats::Figure;
+use crate::stats::Counter;
 use crate::{ServerStats, Stats, clock};
 
 #[derive(Default)]
 pub(crate) struct Figures {
     /// Pages that left the reserve for a grab that then failed.
-    pub put_back: Figure,
+    pub put_back: Counter,
     /// Those of them that went back to the reserve, and not to the ring.
-    pub restocked: Figure,
+    pub restocked: Counter,
     /// Pages asked for by grabs that were refused without waiting.
-    pub turned_away: Figure,
-    pub delivered: Figure,
-    pub reused: Figure,
-    pub cold_grabs: Figure,
-    pub refused_empty: Figure,
-    pub refused_contention: Figure,
-    pub refused_unreachable: Figure,
-    pub refused_too_few: Figure,
-    pub leases_lost: Figure,
+    pub turned_away: Counter,
+    pub delivered: Counter,
+    pub reused: Counter,
+    pub cold_grabs: Counter,
+    pub refused_empty: Counter,
+    pub refused_contention: Counter,
+    pub refused_unreachable: Counter,
+    pub refused_too_few: Counter,
+    pub leases_lost: Counter,
 }
 
 impl Shared {
@@ -49,12 +49,12 @@ impl Shared {
             stats.outbox += shelf.outbox.get();
             let server = ServerStats {
                 address: address.clone(),
-                reachable: shelf.in_reach(clock::now()),
+                reachable: shelf.in_validity_window(clock::now()),
                 problem: None,
                 reserved: shelf.reserve.len() as u64,
                 held: handed_out.saturating_sub(shelf.not_held.get()),
             };
-            shelf.activity.add_to(&mut stats, server);
+            shelf.counters.add_to(&mut stats, server);
         }
         stats
     }

@@ -37,7 +37,7 @@ pub(crate) struct Shared {
     pub closing: AtomicBool,
     /// Whether the background thread has ended.
     pub stopped: AtomicBool,
-    /// Wakes the links.
+    /// Wakes the drivers.
     pub bell: Bell,
     /// Wakes the workers that wait for the background thread.
     pub news: CachePadded<Signal>,
@@ -55,7 +55,7 @@ pub(crate) struct Shared {
     /// The worker that brings `in_chutes` to this rings the bell.
     pub gather_at: CachePadded<AtomicUsize>,
 
-    /// Says that some tray has a transfer. It is a bell of its own, so that the links sleep on.
+    /// Says that some tray has a transfer. It is a bell of its own, so that the drivers sleep on.
     pub transfer_bell: Bell,
     pub figures: CachePadded<Figures>,
 }
@@ -104,13 +104,17 @@ impl Shared {
 
     /// The pages in the reserves that workers may be given.
     pub fn reserves(&self, now: Instant) -> usize {
-        self.shelves.iter().filter(|shelf| shelf.in_reach(now)).map(|at| at.reserve.len()).sum()
+        self.shelves
+            .iter()
+            .filter(|shelf| shelf.in_validity_window(now))
+            .map(|at| at.reserve.len())
+            .sum()
     }
 
     /// The servers that are out of reach, of those that `matter`.
     pub fn unreachable(&self, now: Instant, matter: impl Fn(usize) -> bool) -> Vec<usize> {
         (0..self.shelves.len())
-            .filter(|&at| matter(at) && !self.shelves[at].in_reach(now))
+            .filter(|&at| matter(at) && !self.shelves[at].in_validity_window(now))
             .collect()
     }
 }

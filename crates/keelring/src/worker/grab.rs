@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use keelring_protocol::timing::EMPTY_AGE_MAX;
-use keelring_protocol::{Fault, Instant, Supply, Unusable};
+use keelring_protocol::{Availability, Fault, Instant, Unusable};
 
 use crate::handoff::Reserve;
 use crate::page::Handle;
@@ -25,8 +25,8 @@ const POP_MAX: usize = 64;
 /// A worker that has waited this long for one server asks all that have pages.
 const PATIENCE: Duration = Duration::from_millis(2);
 
-/// After this long without a page, the servers that seem dry are asked too. They may have
-/// stragglers, while one that seems stocked may have fallen silent.
+/// After this long without a page, the servers that seem dry are asked too. They may have skipped
+/// batches, while one that seems stocked may have fallen silent.
 const DOUBT: Duration = Duration::from_millis(20);
 
 /// After this long without a page, hurried grabs are refused without waiting. A shorter hitch is
@@ -117,7 +117,7 @@ impl Shared {
     /// Pops pages that a worker may have. This is the fast path.
     #[inline]
     fn pop(&self, shelf: &Shelf, now: Instant, out: &mut [u64]) -> usize {
-        if !shelf.in_reach(now) {
+        if !shelf.in_validity_window(now) {
             return 0;
         }
         let (count, left) = shelf.reserve.pop(out);
@@ -165,7 +165,7 @@ impl Shared {
     /// A slow grab's first pages may have come long ago, and their server or lease gone since.
     fn put_back_stale(&self, now: Instant, pages: &mut Vec<Page>, start: usize) {
         let stale = |page: &mut Page| {
-            !self.shelves[page.server()].in_reach(now) || !self.may_hand_out(page.lease())
+            !self.shelves[page.server()].in_validity_window(now) || !self.may_hand_out(page.lease())
         };
         pages.extract_if(start.., stale).for_each(|page| self.put_back(Handle(page.into_raw())));
     }
@@ -208,14 +208,15 @@ impl Shared {
         }
     }
 
-    /// Whether no link will even ask for pages in time; or none has come for long, and a sibling is
-    /// waiting already. If all workers slept out their deadlines, call after call, the wake-ups
+    /// Whether no driver will even ask for pages in time; or none has come for long, and a sibling
+    /// is waiting already. If all workers slept out their deadlines, call after call, the wake-ups
     /// alone would take the processors from the threads that could end the shortage.
     fn is_hopeless(&self, now: Instant, deadline: Duration) -> bool {
         let since = self.starved_since.load(Relaxed);
         let is_famine = since != 0 && now - Instant(since) >= FAMINE;
-        let in_reach = self.shelves.iter().filter(|shelf| shelf.in_reach(now));
-        let first_take = in_reach.map(|shelf| Instant(shelf.takes_at.load(Relaxed))).min();
+        let in_validity_window = self.shelves.iter().filter(|shelf| shelf.in_validity_window(now));
+        let first_take =
+            in_validity_window.map(|shelf| Instant(shelf.takes_at.load(Relaxed))).min();
         let is_pausing = first_take.is_some_and(|at| at > now + HURRIED);
         deadline <= HURRIED && (is_pausing || is_famine && self.waiting.load(Relaxed) > 0)
     }
@@ -223,9 +224,12 @@ impl Shared {
     /// When the oldest of the servers' findings was made, if all are recent and say "no pages".
     fn empty_since(&self, now: Instant) -> Option<Instant> {
         self.shelves.iter().try_fold(now, |oldest, shelf| {
-            let (Supply::Empty(at) | Supply::Spoiled(at)) = shelf.supply() else { return None };
-            let stands =
-                now - at < EMPTY_AGE_MAX && shelf.in_reach(now) && shelf.reserve.len() == 0;
+            let (Availability::Empty(at) | Availability::Corrupt(at)) = shelf.availability() else {
+                return None;
+            };
+            let stands = now - at < EMPTY_AGE_MAX
+                && shelf.in_validity_window(now)
+                && shelf.reserve.len() == 0;
             stands.then_some(oldest.min(at))
         })
     }
@@ -235,11 +239,11 @@ impl Shared {
         let none_left = unreachable.len() == self.shelves.len();
         let unusable = |(server, shelf): (usize, &Shelf)| {
             // A thread's first load allocates.
-            let problem = none_left.then(|| shelf.activity.problem.load_full()).flatten();
+            let problem = none_left.then(|| shelf.counters.problem.load_full()).flatten();
             let fault = match problem.as_deref() {
                 Some(fault @ Fault::Unusable(_)) => fault.clone(),
-                _ if empty && matches!(shelf.supply(), Supply::Spoiled(_)) => {
-                    Unusable::Spoiled.into()
+                _ if empty && matches!(shelf.availability(), Availability::Corrupt(_)) => {
+                    Unusable::CorruptBatches.into()
                 }
                 _ => return None,
             };
@@ -297,7 +301,9 @@ impl Wish<'_> {
             since => waited.max(now - Instant(since)),
         };
         let pages = pages.min(u32::MAX as usize);
-        let stocked = |shelf: &Shelf| shelf.in_reach(now) && shelf.supply() == Supply::Stocked;
+        let stocked = |shelf: &Shelf| {
+            shelf.in_validity_window(now) && shelf.availability() == Availability::Available
+        };
         let choice = shared.shelves.iter().filter(|shelf| stocked(shelf)).count();
         let parts = pages.div_ceil(WISH_PART).min(choice).max(1);
         let width = if waited < PATIENCE { parts } else { choice };
@@ -308,7 +314,7 @@ impl Wish<'_> {
             let ask = asks_all || chosen < width && stocked(shelf);
             chosen += usize::from(ask);
             let more = self.set(server, if ask { pages.div_ceil(parts) } else { 0 });
-            is_news |= more && shelf.in_reach(now) && shelf.takes_at.load(SeqCst) == 0;
+            is_news |= more && shelf.in_validity_window(now) && shelf.takes_at.load(SeqCst) == 0;
         }
         if is_news {
             shared.bell.ring();

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use keelring::Options;
 use keelring_verbs::{
-    Batch, Challenge, ConnectError, Fabric, Greeting, InDoubt, Pending, Queue, Replies, Session,
+    ConnectError, Fabric, InDoubt, KeepAliveToken, Pending, Queue, Replies, ServerHello, Session,
+    WorkList,
 };
 use tokio::time::sleep;
 
@@ -49,8 +50,8 @@ impl Fabric for BadLink<Box<dyn Fabric>> {
 }
 
 impl Session for BadLink<Rc<dyn Session>> {
-    fn post(&self, queue: Queue, batch: Batch) -> Pending<'_, Result<Replies, InDoubt>> {
-        let is_at = |step| batch.labels().contains(&step);
+    fn post(&self, queue: Queue, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
+        let is_at = |step| work.labels().contains(&step);
         match self.trouble {
             Trouble::Hiccup if is_at("vacate") && !self.has_broken.replace(true) => {
                 Box::pin(async {
@@ -60,22 +61,22 @@ impl Session for BadLink<Rc<dyn Session>> {
             }
             Trouble::Crawl(delay) if is_at("give.commit") => Box::pin(async move {
                 sleep(delay).await;
-                self.inner.post(queue, batch).await
+                self.inner.post(queue, work).await
             }),
-            _ => self.inner.post(queue, batch),
+            _ => self.inner.post(queue, work),
         }
     }
 
-    fn greeting(&self) -> Greeting {
-        self.inner.greeting()
+    fn server_hello(&self) -> ServerHello {
+        self.inner.server_hello()
     }
 
-    fn challenge(&self) -> Challenge {
-        self.inner.challenge()
+    fn token(&self) -> KeepAliveToken {
+        self.inner.token()
     }
 
-    fn echo(&self, challenge: Challenge) {
-        self.inner.echo(challenge);
+    fn ack(&self, token: KeepAliveToken) {
+        self.inner.ack(token);
     }
 
     fn end(&self) {

@@ -1,8 +1,8 @@
 //! The library's public calls, against real memory nodes.
 
 mod bad_link;
+mod fixture;
 mod heap;
-mod rig;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -11,9 +11,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bad_link::Trouble;
+use fixture::{Fixture, TIMEOUT, drain, eventually};
 use keelring::admin::Geometry;
 use keelring::{Busy, Client, Error, Options, PAGE_SIZE, Page, Policy, Pool, Unusable};
-use rig::{PATIENCE, Rig, drain, eventually};
 
 fn small(pages: u32) -> Geometry {
     Geometry::new(pages).with_seats(16)
@@ -26,27 +26,27 @@ fn ids(pages: &[Page]) -> BTreeSet<(usize, u32)> {
 #[test]
 fn a_drain_gets_every_page_once_and_then_a_truthful_empty() {
     for geometry in [small(20_000), Geometry::plain(500).with_seats(4), small(1)] {
-        let rig = Rig::new(2, geometry);
-        let (first, second) = (rig.client(), rig.client());
+        let fixture = Fixture::new(2, geometry);
+        let (first, second) = (fixture.client(), fixture.client());
         let mut pages = drain(&first);
         assert_eq!([pages.len(), ids(&pages).len()], [2 * geometry.pages as usize; 2]);
         assert!(matches!(second.grab(), Err(Error::Empty)));
 
         let last = pages.split_off(pages.len() - 1);
         let expected = ids(&last);
-        first.return_confirmed(last, PATIENCE).unwrap();
+        first.return_confirmed(last, TIMEOUT).unwrap();
         assert_eq!(ids(&[second.grab().unwrap()]), expected);
         drop((first, second));
-        rig.assert_all_free();
+        fixture.assert_all_free();
     }
 }
 
 #[test]
 fn pages_keep_what_was_written() {
-    let rig = Rig::new(3, small(1000));
-    let client = rig.client();
+    let fixture = Fixture::new(3, small(1000));
+    let client = fixture.client();
     let mut pages = Vec::new();
-    client.grab_exact(700, PATIENCE, &mut pages).unwrap();
+    client.grab_exact(700, TIMEOUT, &mut pages).unwrap();
     let written: Vec<u8> = (0..700 * PAGE_SIZE).map(|at| (at % 251) as u8).collect();
     client.write_pages(&mut pages, &written).unwrap();
     let mut read = vec![0; written.len()];
@@ -63,28 +63,28 @@ fn pages_keep_what_was_written() {
 
 #[test]
 fn an_all_or_nothing_grab_that_fails_keeps_nothing() {
-    let rig = Rig::new(1, small(3000));
-    let (client, mut pages) = (rig.client(), Vec::new());
-    let refusal = client.grab_exact(3001, PATIENCE, &mut pages);
+    let fixture = Fixture::new(1, small(3000));
+    let (client, mut pages) = (fixture.client(), Vec::new());
+    let refusal = client.grab_exact(3001, TIMEOUT, &mut pages);
     assert!(matches!(refusal, Err(Error::Busy(Busy::TooFew))), "{refusal:?}");
     assert!(pages.is_empty());
-    client.grab_exact(3000, PATIENCE, &mut pages).unwrap();
+    client.grab_exact(3000, TIMEOUT, &mut pages).unwrap();
     assert_eq!(client.stats().grabbed, 3000);
 }
 
 #[test]
 fn a_caller_that_never_waits_still_gets_pages() {
-    let rig = Rig::new(2, small(1000));
+    let fixture = Fixture::new(2, small(1000));
     let options = Options { policy: Policy::PLAIN, ..Options::default() };
-    let client = Client::connect(&rig.pool, options).unwrap();
+    let client = Client::connect(&fixture.pool, options).unwrap();
     eventually(|| client.grab_within(Duration::ZERO).ok());
 }
 
 #[test]
 fn a_new_thread_waits_for_a_page_and_is_refused_one_without_the_heap() {
-    let rig = Rig::new(1, small(1));
-    let options = Options { policy: Policy::PLAIN, deadline: PATIENCE, ..Options::default() };
-    let client = Client::connect(&rig.pool, options).unwrap();
+    let fixture = Fixture::new(1, small(1));
+    let options = Options { policy: Policy::PLAIN, deadline: TIMEOUT, ..Options::default() };
+    let client = Client::connect(&fixture.pool, options).unwrap();
     let grab_twice = || heap::allocations_in(|| (client.grab(), client.grab()));
     let (allocations, grabs) = std::thread::scope(|scope| scope.spawn(grab_twice).join().unwrap());
     assert!(matches!(grabs, (Ok(_), Err(Error::Empty))), "{grabs:?}");
@@ -93,9 +93,9 @@ fn a_new_thread_waits_for_a_page_and_is_refused_one_without_the_heap() {
 
 #[test]
 fn a_refused_grab_puts_its_pages_back_without_the_heap() {
-    let rig = Rig::new(1, small(100));
-    let (client, mut pages) = (rig.client(), Vec::with_capacity(101));
-    let grab = || heap::allocations_in(|| client.grab_exact(101, PATIENCE, &mut pages));
+    let fixture = Fixture::new(1, small(100));
+    let (client, mut pages) = (fixture.client(), Vec::with_capacity(101));
+    let grab = || heap::allocations_in(|| client.grab_exact(101, TIMEOUT, &mut pages));
     let outcome = std::thread::scope(|scope| scope.spawn(grab).join().unwrap());
     assert!(matches!(outcome, (0, Err(Error::Busy(Busy::TooFew)))), "{outcome:?}");
     assert_eq!(drain(&client).len(), 100);
@@ -104,15 +104,15 @@ fn a_refused_grab_puts_its_pages_back_without_the_heap() {
 /// A worker that lost its core inside `malloc` would otherwise hold up the renewals.
 #[test]
 fn no_block_of_the_heap_passes_between_a_worker_and_the_background_thread() {
-    let rig = Rig::new(2, small(20_000));
-    let client = rig.client();
+    let fixture = Fixture::new(2, small(20_000));
+    let client = fixture.client();
     let work = || {
         for _ in 0..20 {
             let (mut pages, mut bytes) = (Vec::new(), vec![7; 100 * PAGE_SIZE]);
-            client.grab_exact(5_000, PATIENCE, &mut pages).unwrap();
+            client.grab_exact(5_000, TIMEOUT, &mut pages).unwrap();
             client.write_pages(&mut pages[..100], &bytes).unwrap();
             client.read_pages(&pages[..100], &mut bytes).unwrap();
-            client.return_confirmed(pages, PATIENCE).unwrap();
+            client.return_confirmed(pages, TIMEOUT).unwrap();
         }
     };
     std::thread::scope(|scope| _ = scope.spawn(|| assert_eq!(heap::crossings_in(work), 0)));
@@ -120,8 +120,8 @@ fn no_block_of_the_heap_passes_between_a_worker_and_the_background_thread() {
 
 #[test]
 fn a_caller_that_keeps_asking_for_too_much_does_not_starve_another_client() {
-    let rig = Rig::new(1, small(200));
-    let (greedy, modest, is_over) = (rig.client(), rig.client(), AtomicBool::new(false));
+    let fixture = Fixture::new(1, small(200));
+    let (greedy, modest, is_over) = (fixture.client(), fixture.client(), AtomicBool::new(false));
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !is_over.load(Relaxed) {
@@ -129,7 +129,7 @@ fn a_caller_that_keeps_asking_for_too_much_does_not_starve_another_client() {
             }
         });
         eventually(|| (greedy.stats().cold_grabs > 20).then_some(()));
-        let outcome = modest.grab_exact(100, PATIENCE, &mut Vec::new());
+        let outcome = modest.grab_exact(100, TIMEOUT, &mut Vec::new());
         is_over.store(true, Relaxed);
         outcome.unwrap();
     });
@@ -137,15 +137,15 @@ fn a_caller_that_keeps_asking_for_too_much_does_not_starve_another_client() {
 
 #[test]
 fn threads_churn_and_a_flush_covers_all_of_them() {
-    let rig = Rig::new(2, small(50_000));
-    let client = rig.client();
+    let fixture = Fixture::new(2, small(50_000));
+    let client = fixture.client();
     std::thread::scope(|scope| {
         for seed in 0..4 {
             let (client, mut random) = (&client, fastrand::Rng::with_seed(seed));
             scope.spawn(move || {
                 let mut pages = Vec::new();
                 for _ in 0..500 {
-                    client.grab_exact(random.usize(..200), PATIENCE, &mut pages).unwrap();
+                    client.grab_exact(random.usize(..200), TIMEOUT, &mut pages).unwrap();
                     while pages.len() > 5000 {
                         pages.swap_remove(random.usize(..pages.len()));
                     }
@@ -153,55 +153,55 @@ fn threads_churn_and_a_flush_covers_all_of_them() {
             });
         }
     });
-    client.flush(PATIENCE).unwrap();
+    client.flush(TIMEOUT).unwrap();
     let stats = client.stats();
     assert_eq!((stats.returned, stats.outbox, stats.held), (stats.grabbed, 0, 0));
     client.close().unwrap();
-    rig.assert_all_free();
+    fixture.assert_all_free();
 }
 
 #[test]
 fn closing_takes_back_pages_that_are_still_held() {
-    let rig = Rig::new(1, small(100));
-    let client = rig.client();
+    let fixture = Fixture::new(1, small(100));
+    let client = fixture.client();
     let mut stale = client.grab().unwrap();
     client.close().unwrap();
-    rig.assert_all_free();
+    fixture.assert_all_free();
 
-    let client = rig.client();
+    let client = fixture.client();
     let pages = drain(&client);
     assert!(!stale.is_held() && matches!(stale.write(0, b"x"), Err(Error::Closed)));
     drop(stale);
-    client.flush(PATIENCE).unwrap();
-    assert_eq!(rig.audit(0).held, pages.len() as u64);
+    client.flush(TIMEOUT).unwrap();
+    assert_eq!(fixture.audit(0).held, pages.len() as u64);
 }
 
 #[test]
 fn a_long_close_outlasts_a_broken_session() {
-    let rig = Rig::new(1, small(100));
+    let fixture = Fixture::new(1, small(100));
     let options = bad_link::options(Trouble::Hiccup);
-    let client = Client::connect(&rig.pool, options).unwrap();
-    let _held = client.grab_within(PATIENCE).unwrap();
+    let client = Client::connect(&fixture.pool, options).unwrap();
+    let _held = client.grab_within(TIMEOUT).unwrap();
     client.close().unwrap();
-    rig.assert_all_free();
+    fixture.assert_all_free();
 }
 
 /// It needs at least 320 commits, and so 32 s.
 #[test]
 fn a_close_that_is_moving_is_not_cut_short() {
-    let rig = Rig::new(1, small(320 * 32).with_batch(1));
+    let fixture = Fixture::new(1, small(320 * 32).with_batch(1));
     let options = bad_link::options(Trouble::Crawl(Duration::from_millis(100)));
-    let client = Client::connect(&rig.pool, options).unwrap();
+    let client = Client::connect(&fixture.pool, options).unwrap();
     let _held = drain(&client);
     client.close().unwrap();
-    rig.assert_all_free();
+    fixture.assert_all_free();
 }
 
 #[test]
 fn a_close_that_is_stuck_ends_and_does_not_call_the_server_unreachable() {
-    let rig = Rig::new(1, small(100));
+    let fixture = Fixture::new(1, small(100));
     let options = bad_link::options(Trouble::Crawl(Duration::from_secs(3600)));
-    let client = Client::connect(&rig.pool, options).unwrap();
+    let client = Client::connect(&fixture.pool, options).unwrap();
     let _held = drain(&client);
     let refusal = client.close();
     assert!(matches!(&refusal, Err(Error::Busy(Busy::Stalled(at))) if *at == [0]), "{refusal:?}");
@@ -209,30 +209,30 @@ fn a_close_that_is_stuck_ends_and_does_not_call_the_server_unreachable() {
 
 #[test]
 fn a_server_that_is_down_is_named_and_used_when_it_returns() {
-    let mut rig = Rig::new(2, small(500));
-    rig.stop(1);
-    let (client, mut pages) = (rig.client(), Vec::new());
-    client.grab_exact(500, PATIENCE, &mut pages).unwrap();
+    let mut fixture = Fixture::new(2, small(500));
+    fixture.stop(1);
+    let (client, mut pages) = (fixture.client(), Vec::new());
+    client.grab_exact(500, TIMEOUT, &mut pages).unwrap();
     let refusal = client.grab_within(Duration::from_millis(20));
     assert!(matches!(refusal, Err(Error::Busy(Busy::Unreachable(servers))) if servers == [1]));
-    rig.restart(1);
+    fixture.restart(1);
     assert_eq!(client.grab().unwrap().server(), 1);
 }
 
 #[test]
 fn a_forced_format_ends_the_lease_and_the_client_rejoins() {
-    let rig = Rig::new(1, small(500));
-    let client = rig.client();
+    let fixture = Fixture::new(1, small(500));
+    let client = fixture.client();
     let old = client.grab().unwrap();
-    let refusal = rig.format(0, false);
+    let refusal = fixture.format(0, false);
     assert!(matches!(refusal, Err(Error::Unusable { reason: Unusable::InUse(1), .. })));
-    rig.format(0, true).unwrap();
+    fixture.format(0, true).unwrap();
 
     assert!(matches!(client.grab(), Err(Error::LeaseLost { lease, .. }) if lease == old.lease()));
     let pages = drain(&client);
     assert!(matches!(old.read(0, &mut [0]), Err(Error::LeaseLost { .. })));
-    assert!(matches!(client.return_confirmed([old], PATIENCE), Err(Error::LeaseLost { .. })));
-    assert_eq!((pages.len(), rig.audit(0).held), (500, 500));
+    assert!(matches!(client.return_confirmed([old], TIMEOUT), Err(Error::LeaseLost { .. })));
+    assert_eq!((pages.len(), fixture.audit(0).held), (500, 500));
 }
 
 #[test]
@@ -241,42 +241,45 @@ fn a_pool_that_cannot_be_used_says_why() {
         Err(Error::Unusable { reason, .. }) => reason,
         other => panic!("{:?}", other.map(|client| client.stats())),
     };
-    let rig = Rig::blank(1, small(100).with_seats(1));
-    assert_eq!(reason(&rig.pool), Unusable::Blank);
-    rig.format(0, false).unwrap();
-    assert!(matches!(reason(&Pool::new("test", rig.pool.servers.clone())), Unusable::Refused(_)));
-    let renamed = Pool { name: "other".into(), ..rig.pool.clone() };
+    let fixture = Fixture::blank(1, small(100).with_seats(1));
+    assert_eq!(reason(&fixture.pool), Unusable::Blank);
+    fixture.format(0, false).unwrap();
+    assert!(matches!(
+        reason(&Pool::new("test", fixture.pool.servers.clone())),
+        Unusable::Refused(_)
+    ));
+    let renamed = Pool { name: "other".into(), ..fixture.pool.clone() };
     assert!(matches!(reason(&renamed), Unusable::Foreign { .. }));
-    let _seated = rig.client();
-    assert_eq!(reason(&rig.pool), Unusable::NoSeat(1));
+    let _seated = fixture.client();
+    assert_eq!(reason(&fixture.pool), Unusable::NoSeat(1));
 }
 
 #[test]
 fn a_page_may_be_dropped_while_its_thread_exits() {
     thread_local!(static CACHE: RefCell<Vec<Page>> = const { RefCell::new(Vec::new()) });
-    let rig = Rig::new(1, small(100));
-    let client = rig.client();
+    let fixture = Fixture::new(1, small(100));
+    let client = fixture.client();
     // The cache is used first, so it is destroyed after the library's own thread-locals.
     let work = || {
         CACHE.with_borrow_mut(|cache| cache.push(client.grab().unwrap()));
         drop(client.grab().unwrap());
     };
     std::thread::scope(|scope| scope.spawn(work).join().unwrap());
-    client.flush(PATIENCE).unwrap();
+    client.flush(TIMEOUT).unwrap();
     assert_eq!(client.stats().returned, 2);
 }
 
 #[test]
 fn a_slow_grab_leaves_out_the_pages_of_a_server_that_has_since_gone() {
-    let mut rig = Rig::new(2, small(100));
-    rig.stop(1);
-    let (client, mut pages) = (rig.client(), Vec::new());
+    let mut fixture = Fixture::new(2, small(100));
+    fixture.stop(1);
+    let (client, mut pages) = (fixture.client(), Vec::new());
     std::thread::scope(|scope| {
         scope.spawn(|| client.grab_exact(101, Duration::from_secs(4), &mut pages));
         eventually(|| (client.stats().grabbed == 100).then_some(()));
-        rig.stop(0);
+        fixture.stop(0);
         eventually(|| (!client.stats().servers[0].reachable).then_some(()));
-        rig.restart(1);
+        fixture.restart(1);
     });
     assert!(pages.is_empty(), "only 100 pages were in reach at any time");
 }

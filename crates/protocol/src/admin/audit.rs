@@ -1,21 +1,21 @@
 //! Accounting for every page by id: the invariant, made executable.
 
-use keelring_verbs::Batch;
+use keelring_verbs::WorkList;
 use serde::Serialize;
 
-use crate::layout::{Root, SeatState, Slot, SlotState};
+use crate::connection::CHUNK;
+use crate::layout::{LeaseWord, SeatState, Slot, SlotState};
 use crate::ledger::{Recovered, segments_by_seat};
-use crate::remote::CHUNK;
-use crate::ring::Place;
+use crate::ring::SlotRef;
 use crate::timing::RENEWAL;
-use crate::{Fault, Remote};
+use crate::{Connection, Fault};
 
 /// Where an audit found a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Holder {
     /// In a FULL slot.
     Ring,
-    /// In a marked slot that still, or already, has it.
+    /// In a tagged slot that still, or already, has it.
     Moving,
     /// In this seat's committed ledger.
     Seat(u16),
@@ -41,10 +41,12 @@ pub struct Audit {
     #[serde(serialize_with = "summarise")]
     pub doubled: Vec<u32>,
     /// Slots that should have a batch, and fail their checksums.
-    pub spoiled_slots: Vec<u32>,
+    #[serde(rename = "spoiled_slots")]
+    pub corrupt_slots: Vec<u32>,
     /// Seats whose ledgers cannot be read.
-    pub damaged_seats: Vec<u16>,
-    /// Slots with a committed move that nobody will finish, because its tenure is closed.
+    #[serde(rename = "damaged_seats")]
+    pub corrupt_seats: Vec<u16>,
+    /// Slots with a committed move that nobody will finish, because its generation is closed.
     pub orphaned_slots: Vec<u32>,
 }
 
@@ -62,8 +64,8 @@ impl Audit {
     pub fn is_sound(&self) -> bool {
         self.missing.is_empty()
             && self.doubled.is_empty()
-            && self.spoiled_slots.is_empty()
-            && self.damaged_seats.is_empty()
+            && self.corrupt_slots.is_empty()
+            && self.corrupt_seats.is_empty()
             && self.orphaned_slots.is_empty()
     }
 }
@@ -72,55 +74,57 @@ impl Audit {
 pub type Whereabouts<'a> = &'a mut dyn FnMut(Holder, &[u32]);
 
 /// Reads every ledger and every batch. It changes nothing.
-pub async fn audit(remote: &Remote, whereabouts: Whereabouts<'_>) -> Result<Audit, Fault> {
+pub async fn audit(conn: &Connection, whereabouts: Whereabouts<'_>) -> Result<Audit, Fault> {
     // Long computations must not let the session's keep-alive lapse.
-    let mut looked_at = remote.now();
-    let pace = async || {
-        if remote.now() - looked_at > RENEWAL {
-            looked_at = remote.now();
-            remote.look().await?;
+    let mut looked_at = conn.now();
+    let renew_or_yield = async || {
+        if conn.now() - looked_at > RENEWAL {
+            looked_at = conn.now();
+            conn.read_counters().await?;
         }
         Ok(())
     };
-    audit_paced(remote, whereabouts, pace).await
+    audit_renewing(conn, whereabouts, renew_or_yield).await
 }
 
-pub(super) async fn audit_paced(
-    remote: &Remote,
+pub(super) async fn audit_renewing(
+    conn: &Connection,
     whereabouts: Whereabouts<'_>,
-    mut pace: impl AsyncFnMut() -> Result<(), Fault>,
+    mut renew_or_yield: impl AsyncFnMut() -> Result<(), Fault>,
 ) -> Result<Audit, Fault> {
-    let layout = &remote.layout;
+    let layout = &conn.layout;
     let pages = layout.geometry.pages;
     let mut count = Count {
         audit: Audit { pages: pages.into(), ..Audit::default() },
         seen: vec![0; pages.div_ceil(64) as usize],
         whereabouts,
     };
-    let roots = remote.read_roots("audit").await?;
-    let slots = remote.read_words("audit", layout.slot(0), layout.slots()).await?;
+    let lease_words = conn.read_lease_words("audit").await?;
+    let slots = conn.read_words("audit", layout.slot(0), layout.slots()).await?;
 
-    let committed = count.ledgers(remote, &roots, &mut pace).await?;
+    let committed = count.ledgers(conn, &lease_words, &mut renew_or_yield).await?;
     let mut stocked = Vec::new();
     for (slot, &word) in (0..).zip(&slots) {
-        let place = Place { slot, word: Slot::from_word(word) };
-        let Some(mark) = place.word.mark() else {
-            stocked.extend((place.word.state == SlotState::Full).then_some(place));
+        let slot_ref = SlotRef { slot, word: Slot::from_word(word) };
+        let Some(owner_tag) = slot_ref.word.owner_tag() else {
+            stocked.extend((slot_ref.word.state == SlotState::Full).then_some(slot_ref));
             continue;
         };
-        let root = roots.get(usize::from(mark.seat));
-        if root.is_none() || count.audit.damaged_seats.contains(&mark.seat) {
+        let lease_word = lease_words.get(usize::from(owner_tag.seat));
+        if lease_word.is_none() || count.audit.corrupt_seats.contains(&owner_tag.seat) {
             // Nobody can tell whether its move was committed.
-            count.audit.spoiled_slots.push(slot);
+            count.audit.corrupt_slots.push(slot);
             continue;
         }
-        let is_committed = committed.contains(&place);
-        if is_committed && root.is_some_and(|root| root.has_closed(mark.tenure)) {
+        let is_committed = committed.contains(&slot_ref);
+        if is_committed
+            && lease_word.is_some_and(|lease_word| lease_word.has_closed(owner_tag.generation))
+        {
             count.audit.orphaned_slots.push(slot);
         }
-        stocked.extend((is_committed == place.word.is_filling()).then_some(place));
+        stocked.extend((is_committed == slot_ref.word.is_filling()).then_some(slot_ref));
     }
-    count.batches(remote, &stocked, &mut pace).await?;
+    count.batches(conn, &stocked, &mut renew_or_yield).await?;
 
     let Count { mut audit, seen, .. } = count;
     for (first, word) in (0..).step_by(64).zip(seen).filter(|(_, word)| *word != u64::MAX) {
@@ -128,10 +132,12 @@ pub(super) async fn audit_paced(
             .missing
             .extend((first..pages.min(first + 64)).filter(|id| word >> (id % 64) & 1 == 0));
     }
-    // Every move changes a slot's word for good, and every other commit a root's `newest`.
-    let ledgers = |roots: Vec<Root>| roots.into_iter().map(|root| (root.tenure, root.newest));
-    audit.quiet = remote.read_words("audit", layout.slot(0), layout.slots()).await? == slots
-        && ledgers(remote.read_roots("audit").await?).eq(ledgers(roots));
+    // Every move changes a slot's word for good, and every other commit a lease word's `log_tail`.
+    let ledgers = |lease_words: Vec<LeaseWord>| {
+        lease_words.into_iter().map(|lease_word| (lease_word.generation, lease_word.log_tail))
+    };
+    audit.quiet = conn.read_words("audit", layout.slot(0), layout.slots()).await? == slots
+        && ledgers(conn.read_lease_words("audit").await?).eq(ledgers(lease_words));
     Ok(audit)
 }
 
@@ -145,18 +151,23 @@ impl Count<'_> {
     /// Counts the ledgers' pages, and lists the claims of their newest records.
     async fn ledgers(
         &mut self,
-        remote: &Remote,
-        roots: &[Root],
-        pace: &mut impl AsyncFnMut() -> Result<(), Fault>,
-    ) -> Result<Vec<Place>, Fault> {
-        let mut segments = segments_by_seat(remote, "audit", |_| true).await?;
+        conn: &Connection,
+        lease_words: &[LeaseWord],
+        renew_or_yield: &mut impl AsyncFnMut() -> Result<(), Fault>,
+    ) -> Result<Vec<SlotRef>, Fault> {
+        let mut segments = segments_by_seat(conn, "audit", |_| true).await?;
         let (mut committed, mut ids) = (Vec::new(), Vec::new());
-        let has_ledger = |root: &Root| root.newest != 0 || root.state == SeatState::Damaged;
-        for (seat, root) in (0..).zip(roots).filter(|(_, root)| has_ledger(root)) {
+        let has_ledger = |lease_word: &LeaseWord| {
+            lease_word.log_tail != 0 || lease_word.state == SeatState::Corrupt
+        };
+        for (seat, lease_word) in
+            (0..).zip(lease_words).filter(|(_, lease_word)| has_ledger(lease_word))
+        {
             let segments = segments.remove(&seat).unwrap_or_default();
-            let read = Recovered::read(remote, root.newest, &segments, &mut *pace).await?;
-            let Some(mut read) = read.filter(|_| root.state != SeatState::Damaged) else {
-                self.audit.damaged_seats.push(seat);
+            let read =
+                Recovered::read(conn, lease_word.log_tail, &segments, &mut *renew_or_yield).await?;
+            let Some(mut read) = read.filter(|_| lease_word.state != SeatState::Corrupt) else {
+                self.audit.corrupt_seats.push(seat);
                 continue;
             };
             committed.append(&mut read.moves);
@@ -172,26 +183,27 @@ impl Count<'_> {
     /// Counts the pages in slots that should have a batch.
     async fn batches(
         &mut self,
-        remote: &Remote,
-        places: &[Place],
-        pace: &mut impl AsyncFnMut() -> Result<(), Fault>,
+        conn: &Connection,
+        slot_refs: &[SlotRef],
+        renew_or_yield: &mut impl AsyncFnMut() -> Result<(), Fault>,
     ) -> Result<(), Fault> {
-        let layout = &remote.layout;
-        for places in places.chunks((CHUNK / layout.body_len()).min(1024)) {
-            let mut batch = Batch::new();
-            batch.label("audit");
-            let read = |place: &Place| batch.read(layout.body(place.slot), layout.body_len());
-            let reads: Vec<_> = places.iter().map(read).collect();
-            let replies = remote.post(batch).await?;
-            for (&Place { slot, word }, read) in places.iter().zip(reads) {
+        let layout = &conn.layout;
+        for slot_refs in slot_refs.chunks((CHUNK / layout.body_len()).min(1024)) {
+            let mut work = WorkList::new();
+            work.label("audit");
+            let read =
+                |slot_ref: &SlotRef| work.read(layout.body(slot_ref.slot), layout.body_len());
+            let reads: Vec<_> = slot_refs.iter().map(read).collect();
+            let replies = conn.post(work).await?;
+            for (&SlotRef { slot, word }, read) in slot_refs.iter().zip(reads) {
                 match layout.decode_body(slot, word.stamp, replies.bytes(read)) {
                     Some(ids) => {
-                        self.add(word.mark().map_or(Holder::Ring, |_| Holder::Moving), &ids)
+                        self.add(word.owner_tag().map_or(Holder::Ring, |_| Holder::Moving), &ids)
                     }
-                    None => self.audit.spoiled_slots.push(slot),
+                    None => self.audit.corrupt_slots.push(slot),
                 }
             }
-            pace().await?;
+            renew_or_yield().await?;
         }
         Ok(())
     }

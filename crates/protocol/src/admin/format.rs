@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use keelring_verbs::{BATCH_VERBS_MAX, Batch};
+use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
+use crate::connection::{CHUNK, read_header};
 use crate::layout::{
-    Geometry, Header, Root, SEAL, SEAL_CONDEMNED, SeatState, Slot, SlotState, Stamp,
+    FORMAT_WORD, FORMAT_WORD_POISONED, Geometry, Header, LeaseWord, SeatState, Slot, SlotState,
+    Stamp,
 };
-use crate::remote::{CHUNK, read_header};
-use crate::{Fault, Remote, Server, Unusable};
+use crate::{Connection, Fault, Server, Unusable};
 
 /// How to format a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,24 +29,24 @@ pub async fn check_format(server: &Server, format: &Format) -> Result<(), Fault>
 
 /// Formats a server. If this is interrupted, the region is refused until it is formatted again.
 pub async fn format(server: &Server, format: &Format) -> Result<(), Fault> {
-    let (remote, header, grace) = prepare(server, format).await?;
+    let (conn, header, grace) = prepare(server, format).await?;
 
-    // From here until the last step the seal is zero, so every client refuses the region.
-    let mut writer = Writer { remote: &remote, batch: Batch::new() };
-    writer.write(SEAL, &[0; 8]).await?;
+    // From here until the last step the format word is zero, so every client refuses the region.
+    let mut writer = Writer { conn: &conn, work: WorkList::new() };
+    writer.write(FORMAT_WORD, &[0; 8]).await?;
     writer.flush().await?;
     if let Some(grace) = grace {
         // Within a lease, every client has seen that or lost its session.
-        let until = remote.now() + grace;
-        while remote.now() < until {
-            remote.sleep(crate::timing::RENEWAL).await;
-            writer.write(SEAL, &[0; 8]).await?;
+        let until = conn.now() + grace;
+        while conn.now() < until {
+            conn.sleep(crate::timing::RENEWAL).await;
+            writer.write(FORMAT_WORD, &[0; 8]).await?;
             writer.flush().await?;
         }
     }
     writer.write(0, &header.encode()).await?;
     writer.fill(format.shuffle).await?;
-    writer.write(SEAL, &header.epoch.to_le_bytes()).await?;
+    writer.write(FORMAT_WORD, &header.format_id.to_le_bytes()).await?;
     writer.flush().await
 }
 
@@ -53,51 +54,53 @@ pub async fn format(server: &Server, format: &Format) -> Result<(), Fault> {
 async fn prepare(
     server: &Server,
     format: &Format,
-) -> Result<(Remote, Header, Option<Duration>), Fault> {
+) -> Result<(Connection, Header, Option<Duration>), Fault> {
     let session = server.fabric.connect().await?;
     let header = Header {
         pool: server.pool.clone(),
         server: server.index,
-        epoch: 1 + server.host.random(SEAL_CONDEMNED - 1),
+        format_id: 1 + server.runtime.random(FORMAT_WORD_POISONED - 1),
         geometry: format.geometry,
     };
-    let remote = Remote::new(session, server.host.clone(), &header)?;
-    let grace = match occupancy(server, &remote).await {
+    let conn = Connection::new(session, server.runtime.clone(), &header)?;
+    let grace = match occupancy(server, &conn).await {
         Err(Fault::Unusable(_)) if format.force => Some(format.geometry.lease),
         Ok(Some((seats @ 1.., _))) if !format.force => return Err(Unusable::InUse(seats).into()),
         outcome => outcome?.map(|(_, old)| old.lease),
     };
-    Ok((remote, header, grace))
+    Ok((conn, header, grace))
 }
 
 /// How many seats of this pool are in use on the server, and under what geometry; `None` if no
 /// client can be using it.
-async fn occupancy(server: &Server, new: &Remote) -> Result<Option<(usize, Geometry)>, Fault> {
-    let (header, seal) = match read_header(&*new.session).await {
+async fn occupancy(server: &Server, new: &Connection) -> Result<Option<(usize, Geometry)>, Fault> {
+    let (header, format_word) = match read_header(&*new.session).await {
         Err(Fault::Unusable(Unusable::Blank)) => return Ok(None),
         outcome => outcome?,
     };
     // An interrupted format left nothing to protect, but maybe clients that are yet to notice.
-    if seal == 0 {
+    if format_word == 0 {
         return Ok(Some((0, header.geometry)));
     }
-    server.recognise(&header, seal)?;
-    let old = Remote::new(new.session.clone(), server.host.clone(), &header)?;
-    let roots = old.read_roots("format").await?;
-    let in_use = |root: &&Root| !matches!(root.state, SeatState::Vacant | SeatState::Resting);
-    let seats = roots.iter().filter(in_use).count();
+    server.recognise(&header, format_word)?;
+    let old = Connection::new(new.session.clone(), server.runtime.clone(), &header)?;
+    let lease_words = old.read_lease_words("format").await?;
+    let in_use = |lease_word: &&LeaseWord| {
+        !matches!(lease_word.state, SeatState::Free | SeatState::Quarantined)
+    };
+    let seats = lease_words.iter().filter(in_use).count();
     Ok((seats > 0).then_some((seats, header.geometry)))
 }
 
-/// Gathers WRITEs into batches.
+/// Gathers WRITEs into work lists.
 struct Writer<'a> {
-    remote: &'a Remote,
-    batch: Batch,
+    conn: &'a Connection,
+    work: WorkList,
 }
 
 impl Writer<'_> {
     async fn fill(&mut self, shuffle: Option<u64>) -> Result<(), Fault> {
-        let layout = self.remote.layout;
+        let layout = self.conn.layout;
         let Geometry { pages, batch, lanes, seats, .. } = layout.geometry;
         let mut ids: Vec<u32> = Vec::with_capacity(pages as usize);
         let mut random = shuffle.map(fastrand::Rng::with_seed);
@@ -108,7 +111,7 @@ impl Writer<'_> {
             }
             // A session that says nothing for seconds is ended by the keep-alive.
             if id % (1 << 19) == (1 << 19) - 1 {
-                self.write(SEAL, &[0; 8]).await?;
+                self.write(FORMAT_WORD, &[0; 8]).await?;
                 self.flush().await?;
             }
         }
@@ -125,7 +128,8 @@ impl Writer<'_> {
         }
         self.write_words(layout.slot(0), &slots).await?;
         self.write_words(layout.head(0), counters.as_flattened()).await?;
-        self.write_words(layout.root(0), &vec![Root::FORMATTED.word(); seats as usize]).await?;
+        self.write_words(layout.lease_word(0), &vec![LeaseWord::FORMATTED.word(); seats as usize])
+            .await?;
         self.write_words(layout.owner(0), &vec![0; layout.segments as usize]).await
     }
 
@@ -138,16 +142,16 @@ impl Writer<'_> {
     }
 
     async fn write(&mut self, address: u64, bytes: &[u8]) -> Result<(), Fault> {
-        let batch = &self.batch;
-        if batch.verbs().len() == BATCH_VERBS_MAX || batch.payload().len() + bytes.len() > CHUNK {
+        let work = &self.work;
+        if work.verbs().len() == WORK_LIST_VERBS_MAX || work.payload().len() + bytes.len() > CHUNK {
             self.flush().await?;
         }
-        self.batch.write(address, bytes);
+        self.work.write(address, bytes);
         Ok(())
     }
 
     async fn flush(&mut self) -> Result<(), Fault> {
-        self.batch.label("format");
-        self.remote.post(std::mem::take(&mut self.batch)).await.map(drop)
+        self.work.label("format");
+        self.conn.post(std::mem::take(&mut self.work)).await.map(drop)
     }
 }

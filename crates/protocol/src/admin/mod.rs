@@ -3,11 +3,11 @@
 mod audit;
 mod format;
 mod repair;
+mod snapshot;
 mod speed;
-mod survey;
 
 pub use audit::{Audit, Holder, Whereabouts, audit};
 pub use format::{Format, check_format, format};
 pub use repair::repair;
+pub use snapshot::{SeatSnapshot, Snapshot, snapshot};
 pub use speed::{Speed, measure};
-pub use survey::{SeatSurvey, Survey, survey};

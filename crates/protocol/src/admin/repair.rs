@@ -1,62 +1,77 @@
-//! Recovering the pages of spoiled batches and damaged ledgers, on a quiet pool.
+//! Recovering the pages of corrupt batches and corrupt ledgers, on a quiet pool.
 
-use super::audit::audit_paced;
-use crate::layout::{MOVES_MAX, Root, SeatState, Slot, SlotState};
-use crate::remote::Swap;
-use crate::ring::Place;
-use crate::seat::Seat;
+use super::audit::audit_renewing;
+use crate::connection::CasOp;
+use crate::layout::{LeaseWord, MOVES_MAX, SeatState, Slot, SlotState};
+use crate::lease::Seat;
+use crate::ring::SlotRef;
 use crate::timing::RENEWAL;
-use crate::{Fault, Remote, Unusable};
+use crate::{Connection, Fault, Unusable};
 
 /// Discards what cannot be read, puts every page that is then nowhere back in the ring, and says
 /// how many those were. If this is interrupted, running it again finishes the job.
-pub async fn repair(remote: &Remote) -> Result<u64, Fault> {
+pub async fn repair(conn: &Connection) -> Result<u64, Fault> {
     // We hold a seat throughout, so that a second repair sees us and refuses, and so that our
-    // adopter fences us if we stall.
-    let mut seat = Seat::join(remote, "repair").await?;
-    let outcome = repair_from(remote, &mut seat).await;
+    // reclaimer fences us if we stall.
+    let mut seat = Seat::join(conn, "repair").await?;
+    let outcome = repair_from(conn, &mut seat).await;
     if matches!(outcome, Ok(_) | Err(Fault::Unusable(Unusable::InUse(_)))) {
-        seat.vacate(remote).await?;
+        seat.release(conn).await?;
     }
     outcome
 }
 
-async fn repair_from(remote: &Remote, seat: &mut Seat) -> Result<u64, Fault> {
-    let layout = &remote.layout;
-    let roots = remote.read_roots("repair").await?;
-    let others = roots.iter().filter(|root| root.state.is_leased()).count().saturating_sub(1);
-    let slots = remote.read_words("repair", layout.slot(0), layout.slots()).await?;
+async fn repair_from(conn: &Connection, seat: &mut Seat) -> Result<u64, Fault> {
+    let layout = &conn.layout;
+    let lease_words = conn.read_lease_words("repair").await?;
+    let others = lease_words
+        .iter()
+        .filter(|lease_word| lease_word.state.is_leased())
+        .count()
+        .saturating_sub(1);
+    let slots = conn.read_words("repair", layout.slot(0), layout.slots()).await?;
     if others > 0 {
         return Err(Unusable::InUse(others).into());
     }
 
     // First discard, so that nothing is left from which a missing page could come back twice.
-    let found = audit_paced(remote, &mut |_, _| {}, async || seat.pace(remote).await).await?;
+    let found =
+        audit_renewing(conn, &mut |_, _| {}, async || seat.renew_or_yield(conn).await).await?;
     if !found.quiet {
         return Err(Unusable::InUse(1).into());
     }
-    let spoiled = found.spoiled_slots.iter().map(|&slot| {
+    let corrupt = found.corrupt_slots.iter().map(|&slot| {
         let word = Slot::from_word(slots[slot as usize]);
-        Place { slot, word }.swap(layout, "repair", Slot { state: SlotState::Empty, ..word })
+        SlotRef { slot, word }.cas_op(layout, "repair", Slot { state: SlotState::Empty, ..word })
     });
-    remote.swap_all(&spoiled.collect::<Vec<_>>()).await?;
-    let damaged = found.damaged_seats.iter().map(|&index| {
-        let root = roots[usize::from(index)];
-        let resting = Root { newest: 0, has_spare: false, ..root.next_tenure(SeatState::Resting) };
-        Swap { step: "repair", address: layout.root(index), from: root.word(), to: resting.word() }
+    conn.cas_all(&corrupt.collect::<Vec<_>>()).await?;
+    let corrupt = found.corrupt_seats.iter().map(|&index| {
+        let lease_word = lease_words[usize::from(index)];
+        let quarantined = LeaseWord {
+            log_tail: 0,
+            has_spare: false,
+            ..lease_word.next_generation(SeatState::Quarantined)
+        };
+        CasOp {
+            step: "repair",
+            address: layout.lease_word(index),
+            from: lease_word.word(),
+            to: quarantined.word(),
+        }
     });
-    remote.swap_all(&damaged.collect::<Vec<_>>()).await?;
+    conn.cas_all(&corrupt.collect::<Vec<_>>()).await?;
 
-    let left = audit_paced(remote, &mut |_, _| {}, async || seat.pace(remote).await).await?;
-    if !left.quiet || !left.spoiled_slots.is_empty() || !left.damaged_seats.is_empty() {
+    let left =
+        audit_renewing(conn, &mut |_, _| {}, async || seat.renew_or_yield(conn).await).await?;
+    if !left.quiet || !left.corrupt_slots.is_empty() || !left.corrupt_seats.is_empty() {
         return Err(Unusable::InUse(1).into());
     }
     // The missing pages enter our ledger, and leave it in the ordinary way.
     for ids in left.missing.chunks(MOVES_MAX * layout.geometry.batch as usize) {
-        while !seat.commit(remote, ids).await? {
-            seat.finish(remote).await?;
-            remote.sleep(RENEWAL).await;
-            seat.pace(remote).await?;
+        while !seat.commit(conn, ids).await? {
+            seat.finish(conn).await?;
+            conn.sleep(RENEWAL).await;
+            seat.renew_or_yield(conn).await?;
         }
     }
     Ok(left.missing.len() as u64)

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use keelring_verbs::{BATCH_VERBS_MAX, Batch};
+use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
-use crate::{Fault, Remote};
+use crate::{Connection, Fault};
 
 /// Each of the two measurements stops after about this long.
 const BUDGET: Duration = Duration::from_millis(30);
@@ -21,25 +21,25 @@ pub struct Speed {
 }
 
 /// Times READs, and CASes that change nothing whether they win or lose.
-pub async fn measure(remote: &Remote) -> Result<Speed, Fault> {
+pub async fn measure(conn: &Connection) -> Result<Speed, Fault> {
     let mut trips = Vec::new();
     while trips.len() < ROUND_TRIPS_MAX && trips.iter().sum::<Duration>() < BUDGET {
-        let posted = remote.now();
-        remote.look().await?;
-        trips.push(remote.now() - posted);
+        let posted = conn.now();
+        conn.read_counters().await?;
+        trips.push(conn.now() - posted);
     }
     trips.sort_unstable();
 
     // Batches start small, so that a slow server is not swamped.
     let (mut count, mut spent, mut atomics_per_s) = (16, Duration::ZERO, 0.0_f64);
     while spent < BUDGET + 5 * trips[trips.len() - 1] {
-        let mut batch = Batch::new();
-        (0..count).for_each(|_| _ = batch.cas(remote.layout.head(0), 0, 0));
-        let posted = remote.now();
-        remote.post(batch).await?;
-        let took = remote.now() - posted;
+        let mut work = WorkList::new();
+        (0..count).for_each(|_| _ = work.cas(conn.layout.head(0), 0, 0));
+        let posted = conn.now();
+        conn.post(work).await?;
+        let took = conn.now() - posted;
         atomics_per_s = atomics_per_s.max(count as f64 / took.as_secs_f64());
-        (count, spent) = (BATCH_VERBS_MAX.min(4 * count), spent + took);
+        (count, spent) = (WORK_LIST_VERBS_MAX.min(4 * count), spent + took);
     }
     Ok(Speed { round_trip: trips[trips.len() / 2], atomics_per_s })
 }

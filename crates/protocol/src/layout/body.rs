@@ -18,7 +18,7 @@ impl Layout {
         let mut body = Vec::with_capacity(self.body_len());
         put_ids(&mut body, &[0, ids.len() as u32]);
         put_ids(&mut body, ids);
-        let sum = checksum([self.epoch, slot.into(), stamp.0.into()], &body[4..]);
+        let sum = checksum([self.format_id, slot.into(), stamp.0.into()], &body[4..]);
         body[..4].copy_from_slice(&sum.to_le_bytes());
         body
     }
@@ -30,7 +30,7 @@ impl Layout {
         let count = reader.u32().filter(|count| (1..=self.geometry.batch).contains(count))?;
         let ids = reader.ids(count, self.geometry.pages)?;
         let covered = &body[4..8 + 4 * ids.len()];
-        (sum == checksum([self.epoch, slot.into(), stamp.0.into()], covered)).then_some(ids)
+        (sum == checksum([self.format_id, slot.into(), stamp.0.into()], covered)).then_some(ids)
     }
 }
 

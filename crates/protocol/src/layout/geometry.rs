@@ -25,7 +25,7 @@ pub struct Geometry {
     pub segment_len: u32,
     /// How long a silent client keeps its pages.
     pub lease: Duration,
-    /// How long memory that a fenced WRITE could still hit is set aside.
+    /// How long memory that a fenced WRITE could still hit is quarantined.
     pub quarantine: Duration,
 }
 

@@ -6,14 +6,14 @@ use super::codec::put_name;
 use super::{Geometry, Reader, checksum, put_ids};
 use crate::Unusable;
 
-/// The header's size. The seal follows it.
+/// The header's size. The format word follows it.
 pub const HEADER_LEN: usize = 256;
 
 /// The longest name of a pool or a client, in bytes.
 pub const NAME_LEN_MAX: usize = 64;
 
-/// The seal of a server whose memory went back in time.
-pub const SEAL_CONDEMNED: u64 = u64::MAX;
+/// The format word of a server whose memory went back in time.
+pub const FORMAT_WORD_POISONED: u64 = u64::MAX;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"keelring");
 const VERSION: u32 = 2;
@@ -25,8 +25,8 @@ pub struct Header {
     pub pool: String,
     /// The server's place in the pool file.
     pub server: u32,
-    /// Differs for each format; neither zero nor [`SEAL_CONDEMNED`].
-    pub epoch: u64,
+    /// Differs for each format; neither zero nor [`FORMAT_WORD_POISONED`].
+    pub format_id: u64,
     /// The server's shape.
     pub geometry: Geometry,
 }
@@ -38,7 +38,7 @@ impl Header {
         let [lease, quarantine] = [lease, quarantine].map(|span| span.as_millis() as u32);
         let mut out = MAGIC.to_le_bytes().to_vec();
         put_ids(&mut out, &[VERSION, self.server]);
-        out.extend(self.epoch.to_le_bytes());
+        out.extend(self.format_id.to_le_bytes());
         put_ids(&mut out, &[pages, batch, lanes, seats, segment_len, lease, quarantine]);
         put_name(&mut out, &self.pool, NAME_LEN_MAX);
         out.resize(HEADER_LEN - 4, 0);
@@ -46,23 +46,23 @@ impl Header {
         out
     }
 
-    /// Reads a header, whatever its seal says.
+    /// Reads a header, whatever its format word says.
     pub fn decode(bytes: &[u8]) -> Result<Header, Unusable> {
         let mut reader = Reader(bytes);
         match (reader.u64(), reader.u32()) {
             _ if bytes.iter().all(|&byte| byte == 0) => Err(Unusable::Blank),
             (Some(MAGIC), Some(VERSION)) => Self::decode_fields(reader)
                 .filter(|header| header.geometry.check().is_ok() && header.encode() == bytes)
-                .ok_or(Unusable::Damaged),
+                .ok_or(Unusable::CorruptHeader),
             (Some(MAGIC), Some(other)) => Err(Unusable::Version(other)),
-            _ => Err(Unusable::Alien),
+            _ => Err(Unusable::NotKeelring),
         }
     }
 
     fn decode_fields(mut reader: Reader) -> Option<Header> {
         Some(Header {
             server: reader.u32()?,
-            epoch: reader.u64()?,
+            format_id: reader.u64()?,
             geometry: Geometry {
                 pages: reader.u32()?,
                 batch: reader.u32()?,
@@ -76,12 +76,12 @@ impl Header {
         })
     }
 
-    /// Whether `seal` lets the format with this epoch be used.
-    pub fn check_seal(epoch: u64, seal: u64) -> Result<(), Unusable> {
-        match seal {
+    /// Whether `format_word` lets the format with this format id be used.
+    pub fn check_format_word(format_id: u64, format_word: u64) -> Result<(), Unusable> {
+        match format_word {
             0 => Err(Unusable::Unfinished),
-            SEAL_CONDEMNED => Err(Unusable::Condemned),
-            _ if seal == epoch => Ok(()),
+            FORMAT_WORD_POISONED => Err(Unusable::Poisoned),
+            _ if format_word == format_id => Ok(()),
             _ => Err(Unusable::Reformatted),
         }
     }
@@ -94,7 +94,7 @@ mod tests {
     #[test]
     fn each_kind_of_bad_header_gets_its_own_error() {
         let header =
-            Header { pool: "tide".into(), server: 2, epoch: 5, geometry: Geometry::new(99) };
+            Header { pool: "tide".into(), server: 2, format_id: 5, geometry: Geometry::new(99) };
         let with = |at: usize, byte| {
             let mut bytes = header.encode();
             bytes[at] = byte;
@@ -102,8 +102,8 @@ mod tests {
         };
         assert_eq!(Header::decode(&header.encode()), Ok(header.clone()));
         assert_eq!(Header::decode(&[0; HEADER_LEN]), Err(Unusable::Blank));
-        assert_eq!(with(0, b'x'), Err(Unusable::Alien));
+        assert_eq!(with(0, b'x'), Err(Unusable::NotKeelring));
         assert_eq!(with(8, 9), Err(Unusable::Version(9)));
-        assert_eq!(with(24, 100), Err(Unusable::Damaged));
+        assert_eq!(with(24, 100), Err(Unusable::CorruptHeader));
     }
 }

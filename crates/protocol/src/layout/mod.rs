@@ -3,12 +3,12 @@
 //! | part        | content                                   | changed by |
 //! |-------------|-------------------------------------------|------------|
 //! | header      | version, pool, geometry                   | format |
-//! | seal        | the format's epoch, while it may be used  | format, last; CAS to condemn |
+//! | format word        | the format's format id, while it may be used  | format, last; CAS to poison |
 //! | lanes       | a head and a tail each                    | FAA, CAS |
-//! | roots       | one [`Root`] a seat                       | CAS |
-//! | nameplates  | a name and figures a seat, for operators  | WRITE; nothing depends on them |
+//! | lease words       | one [`LeaseWord`] a seat                       | CAS |
+//! | client infos  | a name and figures a seat, for operators  | WRITE; nothing depends on them |
 //! | slot words  | one [`Slot`] a slot                       | CAS |
-//! | owner words | one [`Mark`] a segment, or zero           | CAS |
+//! | owner words | one [`OwnerTag`] a segment, or zero           | CAS |
 //! | slot bodies | a batch of page ids                       | WRITE, by the FILLING claimer |
 //! | segments    | ledgers                                   | WRITE, by the owner |
 //! | pages       | the users' data                           | WRITE, by the holder |
@@ -16,23 +16,24 @@
 //! After formatting, no word that an atomic touches is the target of a WRITE.
 
 mod body;
+mod client_info;
 mod codec;
 mod geometry;
 mod header;
-mod nameplate;
 mod words;
 
+pub use client_info::ClientInfo;
 pub(crate) use codec::{Reader, checksum, put_ids};
 pub use geometry::{Geometry, PAGE_SIZE};
-pub use header::{HEADER_LEN, Header, NAME_LEN_MAX, SEAL_CONDEMNED};
-pub use nameplate::Nameplate;
-pub use words::{Mark, Root, SeatState, Slot, SlotState, Stamp};
+pub use header::{FORMAT_WORD_POISONED, HEADER_LEN, Header, NAME_LEN_MAX};
+pub use words::{LeaseWord, OwnerTag, SeatState, Slot, SlotState, Stamp};
 
-/// The address of the seal. The lanes' counters follow it, so one READ fetches them all, and no
-/// two of them share their low 12 address bits, by which a NIC serialises atomics.
-pub const SEAL: u64 = HEADER_LEN as u64;
+/// The address of the format word. The lanes' counters follow it, so one READ fetches them all, and
+/// no two of them share their low 12 address bits, by which a NIC serialises atomics.
+pub const FORMAT_WORD: u64 = HEADER_LEN as u64;
 
-/// Ledger fragments start at multiples of this, so that a root has room for the address of one.
+/// Ledger fragments start at multiples of this, so that a lease word has room for the address of
+/// one.
 pub(crate) const FRAGMENT_ALIGN: usize = 64;
 
 /// The most batches that one commit moves each way.
@@ -44,14 +45,14 @@ pub struct Layout {
     /// What was asked for.
     pub geometry: Geometry,
     /// Differs for each format. Every checksum covers it.
-    pub epoch: u64,
+    pub format_id: u64,
     /// Slots in each lane.
     pub lane_len: u32,
     /// A short batch may enter a lane only while it has fewer batches than this.
     pub shallow: u32,
     /// Ledger segments.
     pub segments: u32,
-    nameplates: u64,
+    client_infos: u64,
     slot_words: u64,
     owner_words: u64,
     bodies: u64,
@@ -60,32 +61,32 @@ pub struct Layout {
 }
 
 impl Layout {
-    const ROOTS: u64 = PAGE_SIZE as u64;
+    const LEASE_WORDS: u64 = PAGE_SIZE as u64;
 
     /// Lays out a geometry that has passed [`Geometry::check`].
-    pub fn new(geometry: Geometry, epoch: u64) -> Layout {
+    pub fn new(geometry: Geometry, format_id: u64) -> Layout {
         let Geometry { pages, batch, lanes, seats, segment_len, .. } = geometry;
         // Batches are at least half full, but for those that entered a shallow lane. The rest of
-        // the slack is for slots that are claimed or set aside.
+        // the slack is for slots that are claimed or quarantined.
         let half_batches = (2 * pages.div_ceil(batch)).div_ceil(lanes);
         let slack = half_batches / 16 + seats / (2 * lanes) + 4;
         let lane_len = half_batches + slack;
         let segments = ledger_segments(geometry);
 
         let slots = u64::from(lane_len) * u64::from(lanes);
-        let nameplates = Self::ROOTS + 8 * u64::from(seats);
-        let slot_words = nameplates + Nameplate::LEN as u64 * u64::from(seats);
+        let client_infos = Self::LEASE_WORDS + 8 * u64::from(seats);
+        let slot_words = client_infos + ClientInfo::LEN as u64 * u64::from(seats);
         let owner_words = slot_words + 8 * slots;
         let bodies = owner_words + 8 * u64::from(segments);
         let ledgers = (bodies + body::len(batch) as u64 * slots).next_multiple_of(PAGE_SIZE as u64);
         let end = ledgers + u64::from(segments) * u64::from(segment_len);
         Layout {
             geometry,
-            epoch,
+            format_id,
             lane_len,
             shallow: slack / 2,
             segments,
-            nameplates,
+            client_infos,
             slot_words,
             owner_words,
             bodies,
@@ -99,8 +100,8 @@ impl Layout {
         self.lane_len * self.geometry.lanes
     }
 
-    /// The most batches that one commit gives. A giver that dies leaves that many slots set
-    /// aside, which must be a small part even of a small ring.
+    /// The most batches that one commit gives. A giver that dies leaves that many slots
+    /// quarantined, which must be a small part even of a small ring.
     pub(crate) fn gives_max(&self) -> usize {
         (self.slots() as usize / 16).clamp(2, MOVES_MAX)
     }
@@ -111,14 +112,14 @@ impl Layout {
         (lane * self.lane_len + (ticket % len) as u32, Stamp::of_lap(ticket / len))
     }
 
-    /// Whether a mark that was read from remote memory names a seat that exists.
-    pub fn has_seat_of(&self, mark: Mark) -> bool {
-        u32::from(mark.seat) < self.geometry.seats
+    /// Whether an owner tag that was read from remote memory names a seat that exists.
+    pub fn has_seat_of(&self, owner_tag: OwnerTag) -> bool {
+        u32::from(owner_tag.seat) < self.geometry.seats
     }
 
     /// The address of a lane's head.
     pub fn head(&self, lane: u32) -> u64 {
-        SEAL + 8 + 16 * u64::from(lane)
+        FORMAT_WORD + 8 + 16 * u64::from(lane)
     }
 
     /// The address of a lane's tail.
@@ -126,14 +127,14 @@ impl Layout {
         self.head(lane) + 8
     }
 
-    /// The address of a seat's root.
-    pub fn root(&self, seat: u16) -> u64 {
-        Self::ROOTS + 8 * u64::from(seat)
+    /// The address of a seat's lease word.
+    pub fn lease_word(&self, seat: u16) -> u64 {
+        Self::LEASE_WORDS + 8 * u64::from(seat)
     }
 
-    /// The address of a seat's nameplate.
-    pub fn nameplate(&self, seat: u16) -> u64 {
-        self.nameplates + Nameplate::LEN as u64 * u64::from(seat)
+    /// The address of a seat's client info.
+    pub fn client_info(&self, seat: u16) -> u64 {
+        self.client_infos + ClientInfo::LEN as u64 * u64::from(seat)
     }
 
     /// The address of a slot's word.
@@ -191,7 +192,7 @@ mod tests {
             geometry.check().unwrap();
             let layout = Layout::new(geometry, 1);
             let ledgers = layout.segment(layout.segments) - layout.segment(0);
-            assert!(ledgers / (FRAGMENT_ALIGN as u64) < u64::from(Root::NEWEST_MAX));
+            assert!(ledgers / (FRAGMENT_ALIGN as u64) < u64::from(LeaseWord::LOG_TAIL_MAX));
             assert!(layout.slots() > 2 * geometry.pages);
         }
     }

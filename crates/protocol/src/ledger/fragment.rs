@@ -1,21 +1,21 @@
 //! The part of a record that lies in one segment.
 //!
 //! ```text
-//! checksum u32, previous u32, length u32, writer's tenure u16, starts a record u16, the bytes
+//! checksum u32, previous u32, length u32, writer's generation u16, starts a record u16, the bytes
 //! ```
 
-use crate::layout::{FRAGMENT_ALIGN, Layout, Mark, Reader, checksum, put_ids};
+use crate::layout::{FRAGMENT_ALIGN, Layout, OwnerTag, Reader, checksum, put_ids};
 
 pub(super) const HEADER_LEN: usize = 16;
 
-/// A segment, and the mark in its owner word.
+/// A segment, and the owner tag in its owner word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Segment {
     pub index: u32,
-    pub owner: Mark,
+    pub owner: OwnerTag,
 }
 
-/// How a root or a fragment names the fragment at `offset` in a segment. It is never zero.
+/// How a lease word or a fragment names the fragment at `offset` in a segment. It is never zero.
 pub(super) fn pointer(layout: &Layout, segment: u32, offset: usize) -> u32 {
     let position = layout.segment(segment) - layout.segment(0) + offset as u64;
     (position / FRAGMENT_ALIGN as u64) as u32 + 1
@@ -31,7 +31,7 @@ pub(super) fn follow(layout: &Layout, pointer: u32) -> Option<(u32, usize)> {
 pub(super) struct Fragment<'a> {
     /// The pointer to the fragment before; zero for a ledger's first.
     pub previous: u32,
-    pub tenure: u16,
+    pub generation: u16,
     pub starts_record: bool,
     pub bytes: &'a [u8],
 }
@@ -39,7 +39,7 @@ pub(super) struct Fragment<'a> {
 impl<'a> Fragment<'a> {
     pub fn encode(&self, layout: &Layout, segment: Segment, offset: usize) -> Vec<u8> {
         let mut out = Vec::with_capacity(HEADER_LEN + self.bytes.len());
-        let last = u32::from(self.starts_record) << 16 | u32::from(self.tenure);
+        let last = u32::from(self.starts_record) << 16 | u32::from(self.generation);
         put_ids(&mut out, &[0, self.previous, self.bytes.len() as u32, last]);
         out.extend_from_slice(self.bytes);
         let sum = sum(layout, segment, offset, &out[4..]);
@@ -57,15 +57,16 @@ impl<'a> Fragment<'a> {
         let from_here = contents.get(offset..)?;
         let mut reader = Reader(from_here);
         let (stated, previous, len) = (reader.u32()?, reader.u32()?, reader.u32()? as usize);
-        let (tenure, starts_record) = (reader.u16()?, reader.u16()? == 1);
+        let (generation, starts_record) = (reader.u16()?, reader.u16()? == 1);
         let bytes = reader.bytes(len)?;
         let valid = stated == sum(layout, segment, offset, &from_here[4..HEADER_LEN + len]);
-        valid.then_some(Fragment { previous, tenure, starts_record, bytes })
+        valid.then_some(Fragment { previous, generation, starts_record, bytes })
     }
 }
 
-/// The checksum covers the owner's mark, so an earlier owner's late WRITE cannot pass for ours.
+/// The checksum covers the owner's owner tag, so an earlier owner's late WRITE cannot pass for
+/// ours.
 fn sum(layout: &Layout, segment: Segment, offset: usize, bytes: &[u8]) -> u32 {
     let pointer = pointer(layout, segment.index, offset);
-    checksum([layout.epoch, segment.owner.to_owner(), pointer.into()], bytes)
+    checksum([layout.format_id, segment.owner.to_owner(), pointer.into()], bytes)
 }

@@ -1,8 +1,8 @@
 //! A seat's ledger: the log, in the server's memory, of the pages that it holds.
 //!
 //! Each commit appends one record, which names the slots that it moved and lists their page ids.
-//! Each record also restates a slice of the whole set, as many ids as it moved, and the slices go
-//! round and round the range of ids. Once they have been all the way round, older records say
+//! Each record also checkpoints a slice of the whole set, as many ids as it moved, and the slices
+//! go round and round the range of ids. Once they have been all the way round, older records say
 //! nothing new and their segments are reused. So there is no compaction pause, and a ledger stays
 //! at about 6 bytes a page held: 2 for its place in a slice, and 4 for one move.
 
@@ -14,30 +14,30 @@ mod segments;
 
 use std::collections::VecDeque;
 
-use keelring_verbs::Batch;
+use keelring_verbs::WorkList;
 
 use fragment::Fragment;
 pub(crate) use fragment::Segment;
 use id_set::IdSet;
 pub(crate) use read::{Recovered, segments_by_seat};
-use record::Cover;
-pub(crate) use segments::Spares;
+use record::CheckpointRange;
+pub(crate) use segments::SegmentCache;
 
 use crate::Instant;
 use crate::layout::{FRAGMENT_ALIGN, Layout};
-use crate::ring::Place;
+use crate::ring::SlotRef;
 
-/// Ids that each record restates for its own headers' sake.
-const RESTATE_MIN: usize = 16;
+/// Ids that each record checkpoints for its own headers' sake.
+const CHECKPOINT_MIN: usize = 16;
 
-/// Ids that a record restates when it is written only to shorten the ledger.
-const RESTATE_TIDY: usize = 16 << 10;
+/// Ids that a record checkpoints when it is written only to shorten the ledger.
+const CHECKPOINT_WHEN_COMPACTING: usize = 16 << 10;
 
 /// A segment that has committed records.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Used {
     pub segment: Segment,
-    /// Until then, a WRITE of an earlier tenure may still land in its unused part.
+    /// Until then, a WRITE of an earlier generation may still land in its unused part.
     pub quiet_at: Instant,
 }
 
@@ -51,16 +51,16 @@ struct Entry {
 /// A record that is not committed yet.
 pub(crate) struct Draft {
     bytes: Vec<u8>,
-    cover: Cover,
+    checkpoint_range: CheckpointRange,
     toggles: Vec<u32>,
     held: usize,
 }
 
-/// A draft whose WRITEs have been added to a batch.
+/// A draft whose WRITEs have been added to a work list.
 pub(crate) struct Staged {
     draft: Draft,
-    /// What the root must name to commit it.
-    pub newest: u32,
+    /// What the lease word must name to commit it.
+    pub log_tail: u32,
     /// The segments that it begins.
     pub fresh: Vec<Segment>,
     offset: usize,
@@ -70,7 +70,7 @@ pub(crate) struct Staged {
 pub(crate) struct Ledger {
     set: IdSet,
     held: usize,
-    /// The bucket that the next record restates first.
+    /// The bucket that the next record checkpoints first.
     cursor: u32,
     entries: VecDeque<Entry>,
     /// The sum of the entries' buckets.
@@ -124,17 +124,23 @@ impl Ledger {
     }
 
     /// The record of some moves, or with none, a record that only shortens the ledger.
-    pub fn draft(&mut self, layout: &Layout, moves: &[Place], took: &[u32], gave: &[u32]) -> Draft {
+    pub fn draft(
+        &mut self,
+        layout: &Layout,
+        moves: &[SlotRef],
+        took: &[u32],
+        gave: &[u32],
+    ) -> Draft {
         let toggles = [took, gave].concat();
         let held = (self.held + took.len()).saturating_sub(gave.len());
         let budget = match toggles.len() {
-            0 => RESTATE_TIDY,
-            moved if self.is_bloated(layout) => 2 * (moved + RESTATE_MIN),
-            moved => moved + RESTATE_MIN,
+            0 => CHECKPOINT_WHEN_COMPACTING,
+            moved if self.is_bloated(layout) => 2 * (moved + CHECKPOINT_MIN),
+            moved => moved + CHECKPOINT_MIN,
         };
-        let (bytes, cover) =
+        let (bytes, checkpoint_range) =
             record::encode(&mut self.set, self.cursor, budget, held, moves, &toggles);
-        Draft { bytes, cover, toggles, held }
+        Draft { bytes, checkpoint_range, toggles, held }
     }
 
     /// How many fresh segments a draft needs.
@@ -144,14 +150,14 @@ impl Ledger {
         draft.bytes.len().saturating_sub(self.offset.map_or(0, room)).div_ceil(room(0))
     }
 
-    /// Adds the WRITEs that append a draft to the ledger that ends at `newest`.
+    /// Adds the WRITEs that append a draft to the ledger that ends at `log_tail`.
     pub fn stage(
         &self,
         layout: &Layout,
-        batch: &mut Batch,
+        work: &mut WorkList,
         draft: Draft,
         fresh: Vec<Segment>,
-        (mut newest, tenure): (u32, u16),
+        (mut log_tail, generation): (u32, u16),
     ) -> Staged {
         let open = self.chain.back().map(|used| used.segment).zip(self.offset);
         let (mut rest, mut end) = (&draft.bytes[..], 0);
@@ -159,23 +165,23 @@ impl Ledger {
             let room = layout.geometry.segment_len as usize - offset - fragment::HEADER_LEN;
             let starts_record = rest.len() == draft.bytes.len();
             let (bytes, after) = rest.split_at(room.min(rest.len()));
-            let fragment = Fragment { previous: newest, tenure, starts_record, bytes };
+            let fragment = Fragment { previous: log_tail, generation, starts_record, bytes };
             let encoded = fragment.encode(layout, segment, offset);
-            batch.write(layout.segment(segment.index) + offset as u64, &encoded);
-            newest = fragment::pointer(layout, segment.index, offset);
+            work.write(layout.segment(segment.index) + offset as u64, &encoded);
+            log_tail = fragment::pointer(layout, segment.index, offset);
             (rest, end) = (after, offset + encoded.len());
         }
         assert!(rest.is_empty(), "`fresh` has as many segments as `segments_for` asked for");
-        Staged { draft, newest, fresh, offset: end.next_multiple_of(FRAGMENT_ALIGN) }
+        Staged { draft, log_tail, fresh, offset: end.next_multiple_of(FRAGMENT_ALIGN) }
     }
 
-    /// Books a record whose commit won, and gives back the segments that are no longer needed.
+    /// Applies a record whose commit won, and gives back the segments that are no longer needed.
     pub fn commit(&mut self, layout: &Layout, staged: Staged) -> Vec<Used> {
         let Staged { draft, fresh, offset, .. } = staged;
         self.set.toggle(&draft.toggles);
         self.held = draft.held;
         let begun = self.dropped + self.chain.len() as u64;
-        self.push_entry(draft.cover, begun - u64::from(self.offset.is_some()));
+        self.push_entry(draft.checkpoint_range, begun - u64::from(self.offset.is_some()));
         self.chain.extend(fresh.into_iter().map(|segment| Used { segment, quiet_at: Instant(0) }));
         self.offset = Some(offset).filter(|&end| end < layout.geometry.segment_len as usize);
 
@@ -188,10 +194,10 @@ impl Ledger {
         self.chain.drain(..unneeded as usize).collect()
     }
 
-    fn push_entry(&mut self, cover: Cover, first_segment: u64) {
-        self.entries.push_back(Entry { buckets: cover.count, first_segment });
-        self.covered += cover.count;
-        self.cursor = (cover.first + cover.count) % self.buckets();
+    fn push_entry(&mut self, checkpoint_range: CheckpointRange, first_segment: u64) {
+        self.entries.push_back(Entry { buckets: checkpoint_range.count, first_segment });
+        self.covered += checkpoint_range.count;
+        self.cursor = (checkpoint_range.first + checkpoint_range.count) % self.buckets();
     }
 
     /// Writes no more in the last segment, which a WRITE in doubt may hit until `quiet_at`.
@@ -201,7 +207,7 @@ impl Ledger {
         }
     }
 
-    /// Forgets a ledger that the root no longer names, and gives back its segments.
+    /// Forgets a ledger that the lease word no longer names, and gives back its segments.
     pub fn discard(&mut self, layout: &Layout) -> Vec<Used> {
         std::mem::replace(self, Ledger::new(layout)).chain.into()
     }

@@ -2,26 +2,26 @@
 
 use std::collections::BTreeMap;
 
-use keelring_verbs::Batch;
+use keelring_verbs::WorkList;
 
 use super::fragment::{self, Fragment, Segment};
 use super::record::Record;
 use super::{Ledger, Used};
-use crate::layout::{FRAGMENT_ALIGN, Layout, Mark};
-use crate::remote::CHUNK;
-use crate::ring::Place;
-use crate::{Fault, Instant, Remote};
+use crate::connection::CHUNK;
+use crate::layout::{FRAGMENT_ALIGN, Layout, OwnerTag};
+use crate::ring::SlotRef;
+use crate::{Connection, Fault, Instant};
 
 /// Reads the owner words, and lists each seat's segments.
 pub(crate) async fn segments_by_seat(
-    remote: &Remote,
+    conn: &Connection,
     step: &'static str,
     wanted: impl Fn(u16) -> bool,
 ) -> Result<BTreeMap<u16, Vec<Segment>>, Fault> {
-    let words = remote.read_words(step, remote.layout.owner(0), remote.layout.segments).await?;
+    let words = conn.read_words(step, conn.layout.owner(0), conn.layout.segments).await?;
     let mut by_seat = BTreeMap::<u16, Vec<Segment>>::new();
     for (index, word) in (0..).zip(words) {
-        if let Some(owner) = Mark::from_owner(word).filter(|owner| wanted(owner.seat)) {
+        if let Some(owner) = OwnerTag::from_owner(word).filter(|owner| wanted(owner.seat)) {
             by_seat.entry(owner.seat).or_default().push(Segment { index, owner });
         }
     }
@@ -32,49 +32,50 @@ pub(crate) async fn segments_by_seat(
 pub(crate) struct Recovered {
     pub ledger: Ledger,
     /// The claims of its newest record. A seat finishes one record's moves before it commits the
-    /// next, so these are the only committed moves that can still be marked.
-    pub moves: Vec<Place>,
+    /// next, so these are the only committed moves that can still be tagged.
+    pub moves: Vec<SlotRef>,
 }
 
 impl Recovered {
-    /// Reads the ledger that ends at `newest` from a seat's segments, or gives `None` if it fails
-    /// a check. The result counts only if the root still names `newest` afterwards, since the
-    /// segments may have been reused meanwhile. `pace` runs between the steps of a long read.
+    /// Reads the ledger that ends at `log_tail` from a seat's segments, or gives `None` if it fails
+    /// a check. The result counts only if the lease word still names `log_tail` afterwards, since
+    /// the segments may have been reused meanwhile. `renew_or_yield` runs between the steps of a
+    /// long read.
     pub async fn read(
-        remote: &Remote,
-        newest: u32,
+        conn: &Connection,
+        log_tail: u32,
         segments: &[Segment],
-        mut pace: impl AsyncFnMut() -> Result<(), Fault>,
+        mut renew_or_yield: impl AsyncFnMut() -> Result<(), Fault>,
     ) -> Result<Option<Recovered>, Fault> {
-        let layout = &remote.layout;
+        let layout = &conn.layout;
         let mut ledger = Ledger::new(layout);
         let len = layout.geometry.segment_len as usize;
         let mut walk = Walk {
             contents: BTreeMap::new(),
-            next: newest,
+            next: log_tail,
             steps_left: segments.len() * (len / FRAGMENT_ALIGN),
             chain: Vec::new(),
-            later_tenure: None,
+            later_generation: None,
         };
-        for segments in segments.chunks((CHUNK / len).min(1024)).take_while(|_| newest != 0) {
-            let mut batch = Batch::new();
-            batch.label("adopt.read");
+        for segments in segments.chunks((CHUNK / len).min(1024)).take_while(|_| log_tail != 0) {
+            let mut work = WorkList::new();
+            work.label("adopt.read");
             let reads: Vec<_> =
-                segments.iter().map(|at| batch.read(layout.segment(at.index), len)).collect();
-            let replies = remote.post(batch).await?;
+                segments.iter().map(|at| work.read(layout.segment(at.index), len)).collect();
+            let replies = conn.post(work).await?;
             for (&segment, read) in segments.iter().zip(reads) {
                 walk.contents.insert(segment.index, (segment, replies.bytes(read).to_vec()));
             }
-            pace().await?;
+            renew_or_yield().await?;
         }
 
-        // Backwards, until the records have restated every bucket or the ledger begins.
+        // Backwards, until the records have checkpointed every bucket or the ledger begins.
         let (mut records, mut covered) = (Vec::new(), 0);
         while walk.next != 0 && covered < ledger.buckets() {
             let Some(record) = walk.record(layout, ledger.buckets()) else { return Ok(None) };
-            covered += record.cover.count;
+            covered += record.checkpoint_range.count;
             records.push((record, walk.chain.len()));
-            pace().await?;
+            renew_or_yield().await?;
         }
 
         ledger.chain = walk.chain.into_iter().rev().collect();
@@ -83,15 +84,15 @@ impl Recovered {
             if record.replay(&mut ledger.set, layout.geometry.pages).is_none() {
                 return Ok(None);
             }
-            ledger.push_entry(record.cover, (ledger.chain.len() - from_end) as u64);
+            ledger.push_entry(record.checkpoint_range, (ledger.chain.len() - from_end) as u64);
             (ledger.held, moves) = (record.held, record.moves);
-            pace().await?;
+            renew_or_yield().await?;
         }
 
         let mut counted = 0;
         for bucket in 0..ledger.buckets() {
             counted += ledger.set.offsets(bucket).len();
-            pace().await?;
+            renew_or_yield().await?;
         }
         Ok((counted == ledger.held).then_some(Recovered { ledger, moves }))
     }
@@ -101,11 +102,11 @@ impl Recovered {
 struct Walk {
     contents: BTreeMap<u32, (Segment, Vec<u8>)>,
     next: u32,
-    /// Ends a walk that damaged pointers lead in a circle.
+    /// Ends a walk that corrupt pointers lead in a circle.
     steps_left: usize,
     /// The segments passed so far.
     chain: Vec<Used>,
-    later_tenure: Option<u16>,
+    later_generation: Option<u16>,
 }
 
 impl Walk {
@@ -119,9 +120,9 @@ impl Walk {
             if self.chain.last().is_none_or(|used| used.segment != *segment) {
                 self.chain.push(Used { segment: *segment, quiet_at: Instant(0) });
             }
-            // A tenure's last WRITE in doubt lies just behind its last committed fragment. That
+            // A generation's last WRITE in doubt lies just behind its last committed fragment. That
             // segment is left to the seat's quarantine.
-            if self.later_tenure.replace(fragment.tenure) != Some(fragment.tenure) {
+            if self.later_generation.replace(fragment.generation) != Some(fragment.generation) {
                 self.chain.last_mut()?.quiet_at = Instant::NEVER;
             }
             self.next = fragment.previous;

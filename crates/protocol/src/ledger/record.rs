@@ -11,53 +11,53 @@
 
 use super::id_set::IdSet;
 use crate::layout::{Layout, Reader, Slot, put_ids};
-use crate::ring::Place;
+use crate::ring::SlotRef;
 
-/// The buckets that a record restates: `count` of them from `first`, wrapping around.
+/// The buckets that a record checkpoints: `count` of them from `first`, wrapping around.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Cover {
+pub(super) struct CheckpointRange {
     pub first: u32,
     pub count: u32,
 }
 
-/// Encodes a record that restates whole buckets from `cursor` on, until it has `budget` ids.
+/// Encodes a record that checkpoints whole buckets from `cursor` on, until it has `budget` ids.
 pub(super) fn encode(
     set: &mut IdSet,
     cursor: u32,
     budget: usize,
     held_after: usize,
-    moves: &[Place],
+    moves: &[SlotRef],
     toggles: &[u32],
-) -> (Vec<u8>, Cover) {
+) -> (Vec<u8>, CheckpointRange) {
     let mut out = Vec::with_capacity(4 * toggles.len() + 3 * budget + 512);
     put_ids(&mut out, &[held_after as u32, cursor, 0, moves.len() as u32, toggles.len() as u32]);
-    for place in moves {
-        out.extend(place.slot.to_le_bytes());
-        out.extend(place.word.word().to_le_bytes());
+    for slot_ref in moves {
+        out.extend(slot_ref.slot.to_le_bytes());
+        out.extend(slot_ref.word.word().to_le_bytes());
     }
     put_ids(&mut out, toggles);
 
-    let (mut count, mut restated) = (0, 0);
-    while count < set.buckets() && restated < budget {
+    let (mut count, mut checkpointed) = (0, 0);
+    while count < set.buckets() && checkpointed < budget {
         let bucket = (cursor + count) % set.buckets();
         let offsets = set.offsets(bucket);
         if let Some(last) = offsets.len().checked_sub(1) {
             out.extend([bucket as u16, last as u16].map(u16::to_le_bytes).as_flattened());
             out.extend(offsets.iter().flat_map(|offset| offset.to_le_bytes()));
         }
-        restated += offsets.len();
+        checkpointed += offsets.len();
         count += 1;
     }
     out[8..12].copy_from_slice(&count.to_le_bytes());
-    (out, Cover { first: cursor, count })
+    (out, CheckpointRange { first: cursor, count })
 }
 
 /// A record that was read back.
 pub(super) struct Record {
     /// Pages in the ledger after this record.
     pub held: usize,
-    pub cover: Cover,
-    pub moves: Vec<Place>,
+    pub checkpoint_range: CheckpointRange,
+    pub moves: Vec<SlotRef>,
     toggles: Vec<u32>,
     runs: Vec<u8>,
 }
@@ -70,14 +70,14 @@ impl Record {
         let first = reader.u32().filter(|&first| first < buckets)?;
         let count = reader.u32().filter(|&count| count <= buckets)?;
         let (moves, toggles) = (reader.u32()?, reader.u32()?);
-        let place = |_| {
+        let slot_ref = |_| {
             let slot = reader.u32().filter(|&slot| slot < layout.slots())?;
-            Some(Place { slot, word: Slot::from_word(reader.u64()?) })
+            Some(SlotRef { slot, word: Slot::from_word(reader.u64()?) })
         };
         Some(Record {
             held,
-            cover: Cover { first, count },
-            moves: (0..moves).map(place).collect::<Option<_>>()?,
+            checkpoint_range: CheckpointRange { first, count },
+            moves: (0..moves).map(slot_ref).collect::<Option<_>>()?,
             toggles: reader.ids(toggles, layout.geometry.pages)?,
             runs: reader.0.to_vec(),
         })
@@ -85,8 +85,8 @@ impl Record {
 
     /// Applies the record to `set`, or fails if a run names a page that does not exist.
     pub fn replay(&self, set: &mut IdSet, pages: u32) -> Option<()> {
-        for step in 0..self.cover.count {
-            set.replace((self.cover.first + step) % set.buckets(), Vec::new());
+        for step in 0..self.checkpoint_range.count {
+            set.replace((self.checkpoint_range.first + step) % set.buckets(), Vec::new());
         }
         let mut reader = Reader(&self.runs);
         while !reader.0.is_empty() {

@@ -1,9 +1,9 @@
 //! When an outbox must be given.
 
-use super::{Planner, Tally};
+use super::{CacheLevels, Planner};
 use crate::Instant;
 use crate::layout::MOVES_MAX;
-use crate::timing::{RENEWAL, turn};
+use crate::timing::{RENEWAL, back_off_period};
 
 /// What one server's outbox calls for.
 pub(super) struct Duty {
@@ -22,9 +22,9 @@ pub(super) struct Duty {
 }
 
 impl Duty {
-    pub fn new(planner: &Planner, server: usize, now: Instant, tally: &Tally) -> Duty {
+    pub fn new(planner: &Planner, server: usize, now: Instant, levels: &CacheLevels) -> Duty {
         let (source, is_low) = (planner.sources.get(server), planner.sources.are_low());
-        let (ring, outbox) = (source.ring, tally.outbox);
+        let (ring, outbox) = (source.ring, levels.outbox);
         let batch = ring.batch();
         let linger = planner.policy.linger;
         let linger = match (is_low, ring.is_low() || source.has_failed_lately(now)) {
@@ -32,12 +32,12 @@ impl Duty {
             (false, true) => linger.min(RENEWAL),
             (false, false) => linger,
         };
-        let mut due_at = if outbox > 0 { tally.outbox_since } else { now } + linger;
-        if is_low && tally.wanted > 0 {
+        let mut due_at = if outbox > 0 { levels.outbox_since } else { now } + linger;
+        if is_low && levels.wanted > 0 {
             // A waiting worker may be waiting for these very pages.
-            due_at = due_at.min(source.traded_at + turn(ring.clients));
+            due_at = due_at.min(source.transacted_at + back_off_period(ring.clients));
         }
-        let overdue = tally.flushing || now >= due_at;
+        let overdue = levels.flushing || now >= due_at;
         let give_at = (2 * source.share()).max(planner.demand.expected() / 2);
         let give_at = give_at.clamp(2 * batch, MOVES_MAX / 2 * batch);
         let duty = Duty {
@@ -49,12 +49,12 @@ impl Duty {
             review_at: if outbox > 0 { due_at } else { Instant::NEVER },
         };
         // A bulk return is spread over half of its linger, unless the ring would miss it, so that
-        // it does not crowd out other clients' refills.
+        // it does not large fleet out other clients' refills.
         if overdue || !(2 * give_at..ring.depth * batch / 32).contains(&outbox) {
             return duty;
         }
         let pause = ((due_at - now) / 2).mul_f64(give_at as f64 / outbox as f64);
-        let next_at = source.traded_at + pause;
+        let next_at = source.transacted_at + pause;
         Duty { is_due: now >= next_at, most: give_at, review_at: next_at.max(now), ..duty }
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::Instant;
 use crate::layout::{Geometry, MOVES_MAX};
-use crate::timing::{LINGER_MAX, RENEWAL, turn};
+use crate::timing::{LINGER_MAX, RENEWAL, back_off_period};
 
 /// A ring is low when it has fewer batches than one a lane, and this many more.
 const DEPTH_MIN: usize = 2;
@@ -15,8 +15,8 @@ const SPARED_BELOW: usize = 16;
 /// The least time for which a return lingers while every ring is low.
 const HASTE_MIN: Duration = Duration::from_millis(20);
 
-/// A trade costs a round trip, however much it moves. So a server whose link trades anyway gets
-/// orders until it is this many batches ahead of its due.
+/// A transaction costs a round trip, however much it moves. So a server whose driver transacts
+/// anyway gets orders until it is this many batches ahead of its due.
 const FAVOUR: f64 = 6.0;
 
 /// An order that is this much older than usual is dealt out again.
@@ -52,25 +52,25 @@ impl RingView {
 /// One server.
 pub(super) struct Source {
     pub ring: RingView,
-    /// Batches that its link is to take, or is taking.
+    /// Batches that its driver is to take, or is taking.
     pub order: usize,
     ordered_at: Instant,
-    /// The batches that its reserve has room for. An order for more would be cut down by its link,
-    /// and dealt again by the others, for ever.
+    /// The batches that its reserve has room for. An order for more would be cut down by its
+    /// driver, and dealt again by the others, for ever.
     room: usize,
-    /// Whether its link has yet to hear of the order.
+    /// Whether its driver has yet to hear of the order.
     has_news: bool,
     /// The pages that its batches have had lately.
     fill: usize,
     /// How far it is owed orders, against the others.
     credit: f64,
-    /// The tick that ends the last round that its link has seen.
+    /// The tick that ends the last round that its driver has seen.
     tick_at: Instant,
     /// When its outbox must be given.
     pub give_by: Instant,
     /// When a take last got nothing.
     failed_at: Instant,
-    pub traded_at: Instant,
+    pub transacted_at: Instant,
     pub restocked_at: Instant,
 }
 
@@ -105,9 +105,9 @@ impl Source {
     }
 
     /// Its claim to the next batch.
-    fn rank(&self, now: Instant, all_trade: bool) -> f64 {
-        let trades_anyway = all_trade || self.order > 0 || self.give_by <= now + RENEWAL;
-        self.credit + if trades_anyway { FAVOUR } else { 0.0 }
+    fn rank(&self, now: Instant, all_transact: bool) -> f64 {
+        let transacts_anyway = all_transact || self.order > 0 || self.give_by <= now + RENEWAL;
+        self.credit + if transacts_anyway { FAVOUR } else { 0.0 }
     }
 
     /// Whether it is behind with an order, or has missed a renewal.
@@ -128,7 +128,7 @@ pub(super) struct Sources {
 }
 
 impl Sources {
-    /// Hears from a server's link. Says whether that is for the first time in this round.
+    /// Hears from a server's driver. Says whether that is for the first time in this round.
     pub fn see(
         &mut self,
         server: usize,
@@ -148,7 +148,7 @@ impl Sources {
             tick_at: Instant(0),
             give_by: Instant::NEVER,
             failed_at: Instant(0),
-            traded_at: Instant(0),
+            transacted_at: Instant(0),
             restocked_at: now,
         });
         if ring.depth == 0 || source.is_late(now, self.lead) {
@@ -168,9 +168,9 @@ impl Sources {
         self.all.get_mut(server).map(Option::take);
     }
 
-    pub fn traded(&mut self, server: usize, now: Instant, takes: usize, pages: usize) {
+    pub fn transacted(&mut self, server: usize, now: Instant, takes: usize, pages: usize) {
         let Some(Some(source)) = self.all.get_mut(server) else { return };
-        source.traded_at = now;
+        source.transacted_at = now;
         if takes == 0 {
             return;
         }
@@ -208,7 +208,7 @@ impl Sources {
     /// How long pages may lie with a client while `ring` is low. To pass them on takes a give and a
     /// take, so a client that will use them sooner than that helps nobody by hurrying.
     pub fn haste(&self, ring: RingView) -> Duration {
-        turn(ring.clients).max(2 * self.lead).clamp(HASTE_MIN, RENEWAL)
+        back_off_period(ring.clients).max(2 * self.lead).clamp(HASTE_MIN, RENEWAL)
     }
 
     pub fn share(&self) -> usize {
@@ -237,8 +237,8 @@ impl Sources {
     pub fn deal(&mut self, now: Instant, mut pages: usize, is_round: bool) -> usize {
         // A client that is this busy gives to every server in each round. Even reserves then cost
         // nothing, and spare the workers from looking past an empty one.
-        let all_trade = is_round && pages >= self.iter().map(|source| source.fill).sum();
-        let rank = |source: &Source| source.rank(now, all_trade);
+        let all_transact = is_round && pages >= self.iter().map(|source| source.fill).sum();
+        let rank = |source: &Source| source.rank(now, all_transact);
         let lead = self.lead;
         let mut open: Vec<&mut Source> =
             self.all.iter_mut().flatten().filter(|source| !source.is_late(now, lead)).collect();
@@ -267,14 +267,14 @@ impl Sources {
         pages
     }
 
-    /// Hears a link's plan: the batches that it takes now, and when it must give next.
+    /// Hears a driver's plan: the batches that it takes now, and when it must give next.
     pub fn planned(&mut self, server: usize, takes: usize, give_by: Instant) {
         if let Some(source) = &mut self.all[server] {
             (source.order, source.give_by) = (source.order.min(takes), give_by);
         }
     }
 
-    /// Whether other links have orders of which they have not been told.
+    /// Whether other drivers have orders of which they have not been told.
     pub fn has_news_for_others(&mut self, server: usize) -> bool {
         let mut has_news = false;
         for (at, source) in self.all.iter_mut().enumerate() {

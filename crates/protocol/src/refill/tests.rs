@@ -1,4 +1,4 @@
-//! A planner, with a model of one client whose trades take no time.
+//! A planner, with a model of one client whose transactions take no time.
 
 use super::*;
 use crate::layout::Geometry;
@@ -9,7 +9,7 @@ const SERVERS: usize = 4;
 struct Client {
     planner: Planner,
     depths: [usize; SERVERS],
-    /// A server whose link never wakes.
+    /// A server whose driver never wakes.
     silent: Option<usize>,
     /// One whose takes get nothing.
     barren: Option<usize>,
@@ -62,7 +62,7 @@ impl Client {
         }
     }
 
-    /// One step of a link. Says whether it roused the others.
+    /// One step of a driver. Says whether it roused the others.
     fn serve(&mut self, server: usize) -> bool {
         if self.silent == Some(server) {
             return false;
@@ -71,18 +71,18 @@ impl Client {
         let times = (at(self.ms), at((self.ms / 150 + 1) * 150));
         let (reserve, reserves) = (self.reserves[server], self.reserves.iter().sum());
         let (room, handed_out) = ((1 << 16) - reserve, self.handed_out);
-        let tally = Tally { reserve, room, reserves, handed_out, ..Tally::default() };
+        let levels = CacheLevels { reserve, room, reserves, handed_out, ..CacheLevels::default() };
         let geometry = Geometry::new(1 << 26);
         let ring =
             RingView { geometry, depth: self.depths[server], clients: 640, renewed_at: times.0 };
-        let plan = self.planner.plan(server, times, &tally, ring);
+        let plan = self.planner.plan(server, times, &levels, ring);
         let takes = plan.takes.min(ring.depth);
         self.refill_below = plan.refill_below;
         let pages = if self.barren == Some(server) { 0 } else { takes * BATCH };
         self.reserves[server] += pages;
         self.reserves[server] -= plan.shed;
         if takes > 0 {
-            self.planner.traded(server, times.0, takes, pages);
+            self.planner.transacted(server, times.0, takes, pages);
             self.taken[server] += takes;
             self.trades += 1;
         }
@@ -91,7 +91,7 @@ impl Client {
 }
 
 #[test]
-fn a_steady_client_trades_only_in_rounds_and_evenly() {
+fn a_steady_client_transactions_only_in_rounds_and_evenly() {
     let mut client = Client::busy([12_000; _]);
     client.grab_for(15_000, 40);
     assert_eq!(client.misses, 0);
@@ -100,7 +100,7 @@ fn a_steady_client_trades_only_in_rounds_and_evenly() {
 }
 
 #[test]
-fn a_round_of_two_batches_is_one_trade_and_the_servers_take_turns() {
+fn a_round_of_two_batches_is_one_transaction_and_the_servers_take_turns() {
     let mut client = Client::busy([12_000; _]);
     client.grab_for(3_000, 13);
     (client.taken, client.trades) = ([0; _], 0);

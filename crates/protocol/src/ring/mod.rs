@@ -1,8 +1,8 @@
 //! The ring of free batches.
 //!
 //! A ticket only says where to look. A batch changes hands by one CAS on its slot's word, which
-//! leaves the claimer's mark there, so nobody ever waits for a slot: others pass it now, and can
-//! finish or undo the move later.
+//! leaves the claimer's owner tag there, so nobody ever waits for a slot: others pass it now, and
+//! can finish or undo the move later.
 
 mod claim;
 mod sweep;
@@ -12,29 +12,29 @@ pub(crate) use claim::{Claims, Request};
 pub(crate) use sweep::{Finding, Sweeper};
 pub(crate) use ticket::Tickets;
 
+use crate::connection::CasOp;
 use crate::layout::{Layout, Slot};
-use crate::remote::Swap;
 
 /// A slot, and a word that it was seen or made to have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Place {
+pub(crate) struct SlotRef {
     pub slot: u32,
     pub word: Slot,
 }
 
-impl Place {
+impl SlotRef {
     /// The CAS that completes this claim's move, once that is committed.
-    pub fn finish(self, layout: &Layout) -> Swap {
+    pub fn finish(self, layout: &Layout) -> CasOp {
         let step = if self.word.is_filling() { "give.finish" } else { "take.finish" };
-        self.swap(layout, step, self.word.finished())
+        self.cas_op(layout, step, self.word.finished())
     }
 
     /// The CAS that withdraws this claim, once its move can never be committed.
-    pub fn undo(self, layout: &Layout) -> Swap {
-        self.swap(layout, "undo", self.word.undone())
+    pub fn undo(self, layout: &Layout) -> CasOp {
+        self.cas_op(layout, "undo", self.word.undone())
     }
 
-    pub fn swap(self, layout: &Layout, step: &'static str, to: Slot) -> Swap {
-        Swap { step, address: layout.slot(self.slot), from: self.word.word(), to: to.word() }
+    pub fn cas_op(self, layout: &Layout, step: &'static str, to: Slot) -> CasOp {
+        CasOp { step, address: layout.slot(self.slot), from: self.word.word(), to: to.word() }
     }
 }

@@ -1,63 +1,64 @@
 //! The sweep: what a client does when it needs pages and every head has reached its tail.
 //!
-//! A *straggler* is a batch behind the head: its taker stopped after drawing the ticket, its giver
-//! was passed, or its claim was undone. While the ring has other batches nobody can tell, and the
-//! next lap takes it. So nobody sweeps until the ring runs dry, and then the one who needs pages
-//! does. The same sweep is the evidence for answering "empty".
+//! A *skipped batch* is a batch behind the head: its taker stopped after drawing the ticket, its
+//! giver was passed, or its claim was undone. While the ring has other batches nobody can tell, and
+//! the next lap takes it. So nobody sweeps until the ring runs dry, and then the one who needs
+//! pages does. The same sweep is the evidence for answering "empty".
 
 use std::ops::Range;
 use std::time::Duration;
 
-use keelring_verbs::Batch;
+use keelring_verbs::WorkList;
 
-use super::Place;
-use crate::layout::{MOVES_MAX, Root, SeatState, Slot, SlotState};
-use crate::remote::{CHUNK, Lane, Swap};
+use super::SlotRef;
+use crate::connection::{CHUNK, CasOp, Lane};
+use crate::layout::{LeaseWord, MOVES_MAX, SeatState, Slot, SlotState};
 use crate::timing::RENEWAL;
-use crate::{Branch, Fault, Instant, Remote};
+use crate::{Branch, Connection, Fault, Instant};
 
 /// A giver has this long to use its ticket before a sweep may close the slot.
 const HOLE_AGE: Duration = Duration::from_millis(250);
 
-/// The most holes that one sweep closes, and the most stragglers that it remembers.
+/// The most holes that one sweep closes, and the most skipped batches that it remembers.
 const NOTES_MAX: usize = 8 * MOVES_MAX;
 
-/// A batch that is ahead of its head is left to a ticket, unless this many blank ones come first.
-const BLANKS_MAX: u64 = 8;
+/// A batch that is ahead of its head is left to a ticket, unless this many stale tickets come
+/// first.
+const STALE_TICKETS_MAX: u64 = 8;
 
 /// How long a look at the seats stands, if it found spare pages and if it found none.
-const CENSUS_AGE: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
+const FULL_SCAN_AGE: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
 
 /// What a sweep found.
 #[derive(Debug)]
 pub(crate) enum Finding {
     /// Batches to take.
-    Stragglers(Vec<Place>),
+    SkippedBatches(Vec<SlotRef>),
     /// No batch, but pages may be on their way.
     Unsure,
     /// No page is in the ring, on its way there, or idle in another client's reserve.
     Empty,
     /// The same, but for batches that fail their checksums.
-    Spoiled,
+    Corrupt,
 }
 
 /// One client's memory of its earlier sweeps.
 #[derive(Default)]
 pub(crate) struct Sweeper {
     /// For each lane, the first ticket whose slot could hold a batch, now or later,
-    floors: Vec<u64>,
-    /// but for these lanes' tickets. A dead client's claim would otherwise hold a floor down for a
-    /// whole quarantine, and every sweep would read up to a lap.
-    laggards: Vec<(u32, u64)>,
+    scan_from: Vec<u64>,
+    /// but for these lanes' tickets. A dead client's claim would otherwise hold a scan start down
+    /// for a whole quarantine, and every sweep would read up to a lap.
+    unsettled_slots: Vec<(u32, u64)>,
     /// The tails at some time, and those at least [`HOLE_AGE`] before that.
     recent: (Instant, Vec<Lane>),
     aged: Vec<Lane>,
-    census: Option<Census>,
+    full_scan: Option<FullScan>,
     /// FULL slots that are known to fail their checksums.
-    pub spoiled: Vec<Place>,
+    pub corrupt: Vec<SlotRef>,
 }
 
-struct Census {
+struct FullScan {
     expires: Instant,
     lanes: Vec<Lane>,
     clean: bool,
@@ -66,70 +67,70 @@ struct Census {
 /// The slots of one sweep that need attention.
 #[derive(Default)]
 struct Notes {
-    full: Vec<Place>,
-    /// The straggler that is furthest behind its head, and how far.
-    oldest: Option<(u64, Place)>,
-    marked: Vec<Place>,
-    holes: Vec<Swap>,
-    spoiled: bool,
+    full: Vec<SlotRef>,
+    /// The skipped batch that is furthest behind its head, and how far.
+    oldest: Option<(u64, SlotRef)>,
+    tagged: Vec<SlotRef>,
+    holes: Vec<CasOp>,
+    corrupt: bool,
     /// Whether a batch is still ahead of its head, and so is left to a ticket.
     ahead: bool,
-    /// How far behind a head a batch may be, and yet be left to a rival that has its ticket.
+    /// How far behind a head a batch may be, and yet be left to a contender that has its ticket.
     spoken_for: u64,
     is_spoken_for: bool,
 }
 
 impl Sweeper {
-    /// Reads the laggards, and the slots between each lane's floor and its tail as last seen.
-    /// `pace` runs between the round trips of a long sweep.
+    /// Reads the unsettled slots, and the slots between each lane's scan start and its tail as last
+    /// seen. `renew_or_yield` runs between the round trips of a long sweep.
     pub async fn sweep(
         &mut self,
-        remote: &Remote,
-        mut pace: impl AsyncFnMut() -> Result<(), Fault>,
+        conn: &Connection,
+        mut renew_or_yield: impl AsyncFnMut() -> Result<(), Fault>,
     ) -> Result<Finding, Fault> {
-        let lanes = remote.lanes().clone();
-        self.floors.resize(lanes.len(), 0);
-        if remote.now() - self.recent.0 >= HOLE_AGE {
-            self.aged = std::mem::replace(&mut self.recent, (remote.now(), lanes.clone())).1;
+        let lanes = conn.lanes().clone();
+        self.scan_from.resize(lanes.len(), 0);
+        if conn.now() - self.recent.0 >= HOLE_AGE {
+            self.aged = std::mem::replace(&mut self.recent, (conn.now(), lanes.clone())).1;
         }
 
-        let spoken_for = remote.taken_by_rivals_in(2 * RENEWAL) / lanes.len() as u64;
+        let spoken_for = conn.taken_by_contenders_in(2 * RENEWAL) / lanes.len() as u64;
         let mut notes = Notes { spoken_for, ..Notes::default() };
-        let mut stretches = self.stretches(remote, &lanes).into_iter().peekable();
+        let mut stretches = self.stretches(conn, &lanes).into_iter().peekable();
         loop {
-            let mut batch = Batch::new();
-            batch.label("sweep");
+            let mut work = WorkList::new();
+            work.label("sweep");
             let mut reads = Vec::new();
-            while let Some((lane, tickets)) = stretches.next_if(|_| batch.reply_len() < CHUNK) {
-                let address = remote.layout.slot(remote.layout.locate(lane, tickets.start).0);
-                let read = batch.read(address, 8 * (tickets.end - tickets.start) as usize);
+            while let Some((lane, tickets)) = stretches.next_if(|_| work.reply_len() < CHUNK) {
+                let address = conn.layout.slot(conn.layout.locate(lane, tickets.start).0);
+                let read = work.read(address, 8 * (tickets.end - tickets.start) as usize);
                 reads.push((lane, tickets, read));
             }
-            let replies = remote.post_and_look(batch).await?;
+            let replies = conn.post_and_read_counters(work).await?;
             for (lane, tickets, read) in reads {
                 for (ticket, word) in tickets.zip(replies.words(read)) {
-                    self.inspect(remote, lane, ticket, Slot::from_word(word), &mut notes);
+                    self.inspect(conn, lane, ticket, Slot::from_word(word), &mut notes);
                 }
             }
             if stretches.peek().is_none() {
                 break;
             }
-            pace().await?;
+            renew_or_yield().await?;
         }
-        self.conclude(remote, lanes, notes).await
+        self.conclude(conn, lanes, notes).await
     }
 
     /// The tickets to inspect, cut so that one READ fetches each stretch.
-    fn stretches(&mut self, remote: &Remote, lanes: &[Lane]) -> Vec<(u32, Range<u64>)> {
-        let len = u64::from(remote.layout.lane_len);
+    fn stretches(&mut self, conn: &Connection, lanes: &[Lane]) -> Vec<(u32, Range<u64>)> {
+        let len = u64::from(conn.layout.lane_len);
         // Once a tail is a lap ahead, a later ticket names the same slot.
         let counts =
             |&(lane, ticket): &(u32, u64)| ticket >= lanes[lane as usize].tail.saturating_sub(len);
-        let laggards = self.laggards.drain(..).filter(counts);
-        let mut stretches: Vec<_> = laggards.map(|(lane, at)| (lane, at..at + 1)).collect();
-        for (lane, (floor, seen)) in self.floors.iter_mut().zip(lanes).enumerate() {
-            *floor = seen.tail.saturating_sub(len).max(*floor);
-            let mut start = *floor;
+        let unsettled_slots = self.unsettled_slots.drain(..).filter(counts);
+        let mut stretches: Vec<_> = unsettled_slots.map(|(lane, at)| (lane, at..at + 1)).collect();
+        for (lane, (scan_from, seen)) in self.scan_from.iter_mut().zip(lanes).enumerate() {
+            *scan_from = seen.tail.saturating_sub(len).max(*scan_from);
+            let mut start = *scan_from;
             while start < seen.tail {
                 let count = (seen.tail - start).min(len - start % len).min(CHUNK as u64 / 16);
                 stretches.push((lane as u32, start..start + count));
@@ -139,127 +140,152 @@ impl Sweeper {
         stretches
     }
 
-    fn inspect(&mut self, remote: &Remote, lane: u32, ticket: u64, word: Slot, notes: &mut Notes) {
-        let (slot, stamp) = remote.layout.locate(lane, ticket);
-        let (place, floor) = (Place { slot, word }, &mut self.floors[lane as usize]);
+    fn inspect(
+        &mut self,
+        conn: &Connection,
+        lane: u32,
+        ticket: u64,
+        word: Slot,
+        notes: &mut Notes,
+    ) {
+        let (slot, stamp) = conn.layout.locate(lane, ticket);
+        let (slot_ref, scan_from) = (SlotRef { slot, word }, &mut self.scan_from[lane as usize]);
         let aged = self.aged.get(lane as usize).is_some_and(|aged| ticket < aged.tail);
         // Only a giver with a later ticket can fill a settled slot.
         let settled = word.state == SlotState::Empty && !word.stamp.is_before(stamp);
-        let fits = aged && ticket == *floor && self.laggards.len() < NOTES_MAX;
-        let lags = !settled && (ticket < *floor || fits);
+        let fits = aged && ticket == *scan_from && self.unsettled_slots.len() < NOTES_MAX;
+        let lags = !settled && (ticket < *scan_from || fits);
         if lags {
-            remote.took(Branch::LaggardNoted);
-            self.laggards.push((lane, ticket));
+            conn.took(Branch::UnsettledSlotNoted);
+            self.unsettled_slots.push((lane, ticket));
         }
-        *floor += u64::from(ticket == *floor && (settled || lags));
+        *scan_from += u64::from(ticket == *scan_from && (settled || lags));
 
-        let head = remote.lanes()[lane as usize].head;
+        let head = conn.lanes()[lane as usize].head;
         match word.state {
             SlotState::Empty if settled => {}
             SlotState::Empty => {
                 if aged && notes.holes.len() < NOTES_MAX {
-                    notes.holes.push(place.swap(&remote.layout, "sweep", Slot { stamp, ..word }));
+                    notes.holes.push(slot_ref.cas_op(
+                        &conn.layout,
+                        "sweep",
+                        Slot { stamp, ..word },
+                    ));
                 }
             }
-            SlotState::Full if self.spoiled.contains(&place) => notes.spoiled = true,
+            SlotState::Full if self.corrupt.contains(&slot_ref) => notes.corrupt = true,
             SlotState::Full if ticket >= head => {
                 let is_nearest = !std::mem::replace(&mut notes.ahead, true);
-                notes.full.extend((is_nearest && ticket - head >= BLANKS_MAX).then_some(place));
+                notes
+                    .full
+                    .extend((is_nearest && ticket - head >= STALE_TICKETS_MAX).then_some(slot_ref));
             }
             SlotState::Full if head - ticket <= notes.spoken_for => notes.is_spoken_for = true,
             SlotState::Full => {
                 if notes.oldest.is_none_or(|(behind, _)| behind < head - ticket) {
-                    notes.oldest = Some((head - ticket, place));
+                    notes.oldest = Some((head - ticket, slot_ref));
                 }
-                notes.full.extend((notes.full.len() < NOTES_MAX).then_some(place));
+                notes.full.extend((notes.full.len() < NOTES_MAX).then_some(slot_ref));
             }
-            SlotState::Filling(_) | SlotState::Taking(_) => notes.marked.push(place),
+            SlotState::Filling(_) | SlotState::Taking(_) => notes.tagged.push(slot_ref),
         }
     }
 
     async fn conclude(
         &mut self,
-        remote: &Remote,
+        conn: &Connection,
         lanes: Vec<Lane>,
         mut notes: Notes,
     ) -> Result<Finding, Fault> {
-        if remote.swap_all(&notes.holes).await? > 0 {
-            remote.took(Branch::HoleClosed);
+        if conn.cas_all(&notes.holes).await? > 0 {
+            conn.took(Branch::HoleClosed);
         }
-        let closed = closed_claims(remote, &notes.marked).await?;
-        // A closed tenure's FILLING slot holds no page, and stays set aside. Its TAKING slot has a
-        // batch that was never committed to its ledger.
-        let stuck = closed.iter().filter(|place| !place.word.is_filling());
-        let undos: Vec<Swap> = stuck.clone().map(|place| place.undo(&remote.layout)).collect();
-        if remote.swap_all(&undos).await? > 0 {
-            remote.took(Branch::ClaimUndone);
+        let closed = closed_claims(conn, &notes.tagged).await?;
+        // A closed generation's FILLING slot holds no page, and stays quarantined. Its TAKING slot
+        // has a batch that was never committed to its ledger.
+        let stuck = closed.iter().filter(|slot_ref| !slot_ref.word.is_filling());
+        let undos: Vec<CasOp> = stuck.clone().map(|slot_ref| slot_ref.undo(&conn.layout)).collect();
+        if conn.cas_all(&undos).await? > 0 {
+            conn.took(Branch::ClaimUndone);
         }
-        notes.full.extend(stuck.map(|&place| Place { word: place.word.undone(), ..place }));
+        notes
+            .full
+            .extend(stuck.map(|&slot_ref| SlotRef { word: slot_ref.word.undone(), ..slot_ref }));
 
         if !notes.full.is_empty() {
-            remote.took(Branch::StragglerFound);
+            conn.took(Branch::SkippedBatchFound);
             // Other sweepers have the same list. Start somewhere else than they do.
-            let start = remote.pick(notes.full.len());
+            let start = conn.pick(notes.full.len());
             notes.full.rotate_left(start);
-            // But chance alone could pass one batch over for seconds, while new stragglers come.
+            // But chance alone could pass one batch over for seconds, while new skipped batches
+            // come.
             if let Some((_, oldest)) = notes.oldest {
-                notes.full.retain(|&place| place != oldest);
+                notes.full.retain(|&slot_ref| slot_ref != oldest);
                 notes.full.insert(0, oldest);
             }
-            Ok(Finding::Stragglers(notes.full))
+            Ok(Finding::SkippedBatches(notes.full))
         } else if notes.ahead
             || notes.is_spoken_for
-            || closed.len() < notes.marked.len()
-            || !self.seats_are_bare(remote, lanes).await?
+            || closed.len() < notes.tagged.len()
+            || !self.seats_are_bare(conn, lanes).await?
         {
             Ok(Finding::Unsure)
-        } else if notes.spoiled {
-            Ok(Finding::Spoiled)
+        } else if notes.corrupt {
+            Ok(Finding::Corrupt)
         } else {
-            remote.took(Branch::ProvedEmpty);
+            conn.took(Branch::ProvedEmpty);
             Ok(Finding::Empty)
         }
     }
 
     /// Whether no other seat has spare pages. A page cannot slip from a seat to the ring between
     /// the two readings unseen: its giver would have moved a tail since `lanes` was read.
-    async fn seats_are_bare(&mut self, remote: &Remote, lanes: Vec<Lane>) -> Result<bool, Fault> {
-        let now = remote.now();
-        let still = || *remote.lanes() == lanes && remote.depth() == 0;
+    async fn seats_are_bare(&mut self, conn: &Connection, lanes: Vec<Lane>) -> Result<bool, Fault> {
+        let now = conn.now();
+        let still = || *conn.lanes() == lanes && conn.depth() == 0;
         if !still() {
             return Ok(false);
         }
-        if let Some(census) = self.census.as_ref().filter(|c| now < c.expires && c.lanes == lanes) {
-            return Ok(census.clean);
+        if let Some(full_scan) =
+            self.full_scan.as_ref().filter(|c| now < c.expires && c.lanes == lanes)
+        {
+            return Ok(full_scan.clean);
         }
-        let roots = remote.read_roots("sweep").await?;
-        let bare = |(seat, root): (u16, &Root)| {
-            Some(seat) == remote.own_seat.get()
-                || !root.state.is_leased()
-                || root.state == SeatState::Live && !root.has_spare
+        let lease_words = conn.read_lease_words("sweep").await?;
+        let bare = |(seat, lease_word): (u16, &LeaseWord)| {
+            Some(seat) == conn.own_seat.get()
+                || !lease_word.state.is_leased()
+                || lease_word.state == SeatState::Live && !lease_word.has_spare
         };
-        let clean = (0..).zip(&roots).all(bare) && still();
-        self.census = Some(Census { expires: now + CENSUS_AGE[usize::from(clean)], lanes, clean });
+        let clean = (0..).zip(&lease_words).all(bare) && still();
+        self.full_scan =
+            Some(FullScan { expires: now + FULL_SCAN_AGE[usize::from(clean)], lanes, clean });
         Ok(clean)
     }
 }
 
-/// Those of the claims whose tenures are closed.
-async fn closed_claims(remote: &Remote, marked: &[Place]) -> Result<Vec<Place>, Fault> {
+/// Those of the claims whose generations are closed.
+async fn closed_claims(conn: &Connection, tagged: &[SlotRef]) -> Result<Vec<SlotRef>, Fault> {
     let mut closed = Vec::new();
-    for marked in marked.chunks(NOTES_MAX) {
-        let mut batch = Batch::new();
-        batch.label("sweep");
+    for tagged in tagged.chunks(NOTES_MAX) {
+        let mut work = WorkList::new();
+        work.label("sweep");
         let mut reads = Vec::new();
-        for &place in marked {
-            let known = |mark: &_| remote.layout.has_seat_of(*mark);
-            if let Some(mark) = place.word.mark().filter(known) {
-                reads.push((place, mark, batch.read_word(remote.layout.root(mark.seat))));
+        for &slot_ref in tagged {
+            let known = |owner_tag: &_| conn.layout.has_seat_of(*owner_tag);
+            if let Some(owner_tag) = slot_ref.word.owner_tag().filter(known) {
+                reads.push((
+                    slot_ref,
+                    owner_tag,
+                    work.read_word(conn.layout.lease_word(owner_tag.seat)),
+                ));
             }
         }
-        let replies = remote.post_and_look(batch).await?;
-        closed.extend(reads.into_iter().filter_map(|(place, mark, root)| {
-            Root::from_word(replies.word(root)).has_closed(mark.tenure).then_some(place)
+        let replies = conn.post_and_read_counters(work).await?;
+        closed.extend(reads.into_iter().filter_map(|(slot_ref, owner_tag, lease_word)| {
+            LeaseWord::from_word(replies.word(lease_word))
+                .has_closed(owner_tag.generation)
+                .then_some(slot_ref)
         }));
     }
     Ok(closed)

@@ -1,19 +1,19 @@
 //! Drawing tickets from a lane's head or tail.
 //!
-//! Nothing is ever subtracted from a counter. A client that stops after a draw leaves a straggler
-//! or a hole, and the sweep deals with both.
+//! Nothing is ever subtracted from a counter. A client that stops after a draw leaves a skipped
+//! batch or a hole, and the sweep deals with both.
 
 use std::time::Duration;
 
-use keelring_verbs::{Batch, Replies, Word};
+use keelring_verbs::{Replies, Word, WorkList};
 
 use crate::layout::MOVES_MAX;
-use crate::{Branch, Instant, Remote};
+use crate::{Branch, Connection, Instant};
 
 /// A lane with fewer batches than this is drawn from by CAS, which cannot pass the tail.
 const DEEP: u64 = 16;
 
-/// An early ticket is tried again after the first of these, and dropped after the second.
+/// A pending ticket is tried again after the first of these, and dropped after the second.
 const RETRY: Duration = Duration::from_millis(10);
 const KEPT_FOR: Duration = Duration::from_millis(400);
 
@@ -25,21 +25,21 @@ pub(super) struct Ticket {
 }
 
 /// A ticket for taking that is kept for a while if its giver has not finished. To drop it would
-/// make a straggler of the batch.
+/// make a skipped batch of the batch.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Early {
+pub(super) struct PendingTicket {
     pub ticket: Ticket,
     until: Instant,
 }
 
-impl Early {
-    pub fn new(ticket: Ticket, now: Instant) -> Early {
-        Early { ticket, until: now + KEPT_FOR }
+impl PendingTicket {
+    pub fn new(ticket: Ticket, now: Instant) -> PendingTicket {
+        PendingTicket { ticket, until: now + KEPT_FOR }
     }
 }
 
-fn is_ripe(&(early, tried_at): &(Early, Instant), now: Instant) -> bool {
-    (tried_at + RETRY..early.until).contains(&now)
+fn is_due_for_retry(&(pending, tried_at): &(PendingTicket, Instant), now: Instant) -> bool {
+    (tried_at + RETRY..pending.until).contains(&now)
 }
 
 /// Tickets that were drawn along with one commit for the next, which then saves a round trip.
@@ -48,56 +48,73 @@ pub(crate) struct Tickets {
     takes: Vec<Ticket>,
     gives: Vec<Ticket>,
     /// Tickets for taking that came too early for their givers, and when each was last tried.
-    early: Vec<(Early, Instant)>,
+    pending: Vec<(PendingTicket, Instant)>,
 }
 
 /// The draws that will top up [`Tickets`].
-pub(crate) struct Draws([Option<Draw>; 2]);
+pub(crate) struct TicketRequests([Option<TicketRequest>; 2]);
 
 impl Tickets {
-    /// Adds draws that leave enough tickets for another trade of about this size.
-    pub fn draw(&self, remote: &Remote, batch: &mut Batch, takes: usize, gives: usize) -> Draws {
+    /// Adds draws that leave enough tickets for another transaction of about this size.
+    pub fn next_tickets(
+        &self,
+        conn: &Connection,
+        work: &mut WorkList,
+        takes: usize,
+        gives: usize,
+    ) -> TicketRequests {
         let lacking = |used: usize, left: &[Ticket]| {
             (used + usize::from(used > 1)).min(MOVES_MAX).saturating_sub(left.len())
         };
         let (takes, gives) = (lacking(takes, &self.takes), lacking(gives, &self.gives));
-        let gives = (gives > 0).then(|| Draw::from_tail(remote, batch, gives, false));
-        Draws([Draw::from_head(remote, batch, takes, None), gives])
+        let gives = (gives > 0).then(|| TicketRequest::from_tail(conn, work, gives, false));
+        TicketRequests([TicketRequest::from_head(conn, work, takes, None), gives])
     }
 
-    pub fn keep(&mut self, remote: &Remote, Draws(draws): Draws, replies: &Replies) {
-        for (tickets, draw) in [&mut self.takes, &mut self.gives].into_iter().zip(draws) {
-            tickets.extend(draw.iter().flat_map(|draw| draw.tickets(remote, replies)));
+    pub fn keep(
+        &mut self,
+        conn: &Connection,
+        TicketRequests(ticket_requests): TicketRequests,
+        replies: &Replies,
+    ) {
+        for (tickets, ticket_request) in
+            [&mut self.takes, &mut self.gives].into_iter().zip(ticket_requests)
+        {
+            tickets.extend(
+                ticket_request
+                    .iter()
+                    .flat_map(|ticket_request| ticket_request.tickets(conn, replies)),
+            );
         }
     }
 
-    /// How many early tickets are worth another try.
-    pub fn ripe(&self, now: Instant) -> usize {
-        self.early.iter().filter(|early| is_ripe(early, now)).count()
+    /// How many pending tickets are worth another try.
+    pub fn due_for_retry(&self, now: Instant) -> usize {
+        self.pending.iter().filter(|pending| is_due_for_retry(pending, now)).count()
     }
 
-    pub(super) fn keep_early(&mut self, early: Early, now: Instant) {
-        self.early.retain(|(early, _)| now < early.until);
-        self.early.push((early, now));
+    pub(super) fn keep_pending(&mut self, pending: PendingTicket, now: Instant) {
+        self.pending.retain(|(pending, _)| now < pending.until);
+        self.pending.push((pending, now));
     }
 
-    pub(super) fn for_retries(&mut self, now: Instant, count: usize) -> Vec<Early> {
-        let ripe = self.early.extract_if(.., |early| is_ripe(early, now));
-        ripe.take(count).map(|(early, _)| early).collect()
+    pub(super) fn for_retries(&mut self, now: Instant, count: usize) -> Vec<PendingTicket> {
+        let due_for_retry = self.pending.extract_if(.., |pending| is_due_for_retry(pending, now));
+        due_for_retry.take(count).map(|(pending, _)| pending).collect()
     }
 
     pub(super) fn for_takes(&mut self, count: usize) -> Vec<Ticket> {
         self.takes.drain(..count.min(self.takes.len())).collect()
     }
 
-    pub(super) fn for_gives(&mut self, remote: &Remote, count: usize) -> Vec<Ticket> {
-        self.gives.retain(|ticket| ticket.number >= remote.lanes()[ticket.lane as usize].head);
+    pub(super) fn for_gives(&mut self, conn: &Connection, count: usize) -> Vec<Ticket> {
+        self.gives.retain(|ticket| ticket.number >= conn.lanes()[ticket.lane as usize].head);
         self.gives.drain(..count.min(self.gives.len())).collect()
     }
 }
 
-/// A draw that has been added to a batch.
-pub(super) struct Draw {
+/// A draw that has been added to a work list.
+pub(super) struct TicketRequest {
     lane: u32,
     count: u64,
     old: Word,
@@ -111,84 +128,89 @@ enum Kind {
     Tail,
 }
 
-impl Draw {
+impl TicketRequest {
     /// Draws up to `count` tickets for taking, unless every lane looks empty. It stops short of
     /// `own`, a ticket with which we have yet to give.
     pub fn from_head(
-        remote: &Remote,
-        batch: &mut Batch,
+        conn: &Connection,
+        work: &mut WorkList,
         count: usize,
         own: Option<Ticket>,
-    ) -> Option<Draw> {
-        let lanes = remote.lanes();
+    ) -> Option<TicketRequest> {
+        let lanes = conn.lanes();
         let depth = |&lane: &usize| {
             let own = own.filter(|own| own.lane as usize == lane).map_or(u64::MAX, |at| at.number);
             lanes[lane].depth().min(own.saturating_sub(lanes[lane].head))
         };
-        let pair = [remote.pick(lanes.len()), remote.pick(lanes.len())];
+        let pair = [conn.pick(lanes.len()), conn.pick(lanes.len())];
         let deeper = pair.into_iter().max_by_key(depth).filter(|lane| depth(lane) > 0);
         let lane = deeper.or_else(|| (0..lanes.len()).max_by_key(depth))?;
         let (head, depth) = (lanes[lane].head, depth(&lane));
-        let count = depth.min(count as u64).min(remote.layout.lane_len.into());
+        let count = depth.min(count as u64).min(conn.layout.lane_len.into());
         if count == 0 {
             return None;
         }
-        batch.label("take.draw");
-        let address = remote.layout.head(lane as u32);
+        work.label("take.draw");
+        let address = conn.layout.head(lane as u32);
         // Givers that find no room run the tail ahead. Its last lap names every slot there is.
-        let surplus = (lanes[lane].tail - head).saturating_sub(remote.layout.lane_len.into());
+        let surplus = (lanes[lane].tail - head).saturating_sub(conn.layout.lane_len.into());
         let (old, kind) = if surplus == 0 && depth >= DEEP + count {
-            (batch.faa(address, count), Kind::Head)
+            (work.faa(address, count), Kind::Head)
         } else {
-            (batch.cas(address, head, head + surplus + count), Kind::HeadIfStill(head, surplus))
+            (work.cas(address, head, head + surplus + count), Kind::HeadIfStill(head, surplus))
         };
-        Some(Draw { lane: lane as u32, count, old, kind })
+        Some(TicketRequest { lane: lane as u32, count, old, kind })
     }
 
     /// Draws `count` tickets for giving. A short batch goes to the shallowest lane.
-    pub fn from_tail(remote: &Remote, batch: &mut Batch, count: usize, short: bool) -> Draw {
-        let lanes = remote.lanes();
+    pub fn from_tail(
+        conn: &Connection,
+        work: &mut WorkList,
+        count: usize,
+        short: bool,
+    ) -> TicketRequest {
+        let lanes = conn.lanes();
         let depth = |lane: &usize| lanes[*lane].depth();
-        let pair = [remote.pick(lanes.len()), remote.pick(lanes.len())];
+        let pair = [conn.pick(lanes.len()), conn.pick(lanes.len())];
         let mut lane = std::cmp::min_by_key(pair[0], pair[1], depth);
-        if short && depth(&lane) >= remote.layout.shallow.into() {
+        if short && depth(&lane) >= conn.layout.shallow.into() {
             lane = (0..lanes.len()).min_by_key(depth).unwrap_or(lane);
         }
-        batch.label("give.draw");
-        let (address, seen) = (remote.layout.tail(lane as u32), lanes[lane]);
+        work.label("give.draw");
+        let (address, seen) = (conn.layout.tail(lane as u32), lanes[lane]);
         if seen.tail < seen.head {
-            remote.took(Branch::TailPulledUp);
-            batch.cas(address, seen.tail, seen.head);
-            batch.fence();
+            conn.took(Branch::TailPulledUp);
+            work.cas(address, seen.tail, seen.head);
+            work.fence();
         }
         let count = count as u64;
-        Draw { lane: lane as u32, count, old: batch.faa(address, count), kind: Kind::Tail }
+        TicketRequest { lane: lane as u32, count, old: work.faa(address, count), kind: Kind::Tail }
     }
 
     /// The tickets that are worth trying, given the counters that were read behind the draw.
-    pub fn tickets(&self, remote: &Remote, replies: &Replies) -> impl Iterator<Item = Ticket> {
+    pub fn tickets(&self, conn: &Connection, replies: &Replies) -> impl Iterator<Item = Ticket> {
         let first = replies.word(self.old);
         let end = first.saturating_add(self.count);
-        let seen = remote.lanes()[self.lane as usize];
+        let seen = conn.lanes()[self.lane as usize];
         let numbers = match self.kind {
             Kind::HeadIfStill(head, _) if head != first => {
-                remote.took(Branch::HeadRaceLost);
+                conn.took(Branch::HeadRaceLost);
                 0..0
             }
             Kind::Head if end > seen.tail => {
-                remote.took(Branch::HeadOvershot);
+                conn.took(Branch::HeadOvershot);
                 first..seen.tail
             }
             Kind::HeadIfStill(_, surplus @ 1..) => {
-                remote.took(Branch::HeadPulledUp);
+                conn.took(Branch::HeadPulledUp);
                 first + surplus..end + surplus
             }
             Kind::Head | Kind::HeadIfStill(..) => first..end,
-            // A batch behind the head would be a straggler from the start.
+            // A batch behind the head would be a skipped batch from the start.
             Kind::Tail => first.max(seen.head)..end,
         };
         if !matches!(self.kind, Kind::Tail) {
-            remote.flow.update(|flow| flow.drew(self.count));
+            conn.flow.update(|flow| flow.drew(self.count));
         }
         numbers.map(|number| Ticket { lane: self.lane, number })
     }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use keelring_verbs::handshake::Purpose;
 use keelring_verbs::{
-    Batch, ConnectError, Dialer, Fabric, Key, Pending, Queue, Session, patiently,
+    ConnectError, Dialer, Fabric, Key, Pending, Queue, Session, WorkList, patiently,
 };
 use tokio::io::AsyncWriteExt;
 use zerocopy::IntoBytes;
@@ -38,13 +38,13 @@ impl RdmaFabric {
             list(&self.device)?;
         }
         let id = self.dialer.next_session();
-        let (mut stream, greeting, challenge) = self.dialer.dial(Purpose::Rdma, id).await?;
+        let (mut stream, server_hello, token) = self.dialer.dial(Purpose::Rdma, id).await?;
         let mut requester = self.requester(stream.local_addr()?.ip())?;
         stream.write_all(requester.pairs.endpoint().as_bytes()).await?;
         let offer: Offer = patiently(receive(&mut stream)).await??;
         requester.pairs.connect(&offer.endpoint)?;
 
-        let session = RdmaSession::start(requester, stream, greeting, challenge)?;
+        let session = RdmaSession::start(requester, stream, server_hello, token)?;
         session.aim(offer.probe);
         probe(&session).await?;
         session.aim(offer.region);
@@ -75,13 +75,13 @@ impl Fabric for RdmaFabric {
 /// Shows that verbs get through, which a working TCP stream does not, and that atomics add and
 /// answer in the byte order in which READs see the word.
 async fn probe(session: &RdmaSession) -> Result<(), ConnectError> {
-    let mut batch = Batch::new();
-    let before = batch.read_word(0);
-    batch.fence();
-    let fetched = batch.faa(0, 1);
-    batch.fence();
-    let after = batch.read_word(0);
-    let replies = session.post(Queue::Control, batch).await.map_err(|why| {
+    let mut work = WorkList::new();
+    let before = work.read_word(0);
+    work.fence();
+    let fetched = work.faa(0, 1);
+    work.fence();
+    let after = work.read_word(0);
+    let replies = session.post(Queue::Control, work).await.map_err(|why| {
         ConnectError::Unreachable(format!(
             "the memory node answers over TCP but not over RDMA ({why}); try `ib_atomic_lat` with \
              the same devices and GID indexes"

@@ -10,10 +10,10 @@ use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use keelring_memnode::{Config, Door, Node};
+use keelring_node::{Config, Listener, Node};
 use keelring_verbs::handshake::{self, Hello, Purpose, Verdict};
-use keelring_verbs::keep_alive::{Lifeline, Roster, now};
-use keelring_verbs::{Challenge, Greeting};
+use keelring_verbs::keep_alive::{SessionDeadline, SessionTable, now};
+use keelring_verbs::{KeepAliveToken, ServerHello};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{Mutex, Notify};
@@ -35,62 +35,63 @@ pub fn start_node(config: Config, device: Device, address: IpAddr) -> Result<Nod
     Node::start_with(move || {
         // Pinning a large region takes a while. Until then clients are refused, not kept waiting.
         let responder = Responder::open(&config, &device, address)?;
-        let door = Door::open(config.listen, config.key)?;
-        let (address, origin) = (door.address(), responder.region.origin());
-        Ok((address, origin, Reception::new(responder, config.keep_alive).serve(door)))
+        let listener = Listener::open(config.listen, config.key)?;
+        let (address, origin) = (listener.address(), responder.region.origin());
+        Ok((address, origin, Acceptor::new(responder, config.keep_alive).serve(listener)))
     })
 }
 
-struct Reception {
-    roster: RefCell<Roster<Rc<Session>>>,
+struct Acceptor {
+    session_table: RefCell<SessionTable<Rc<Session>>>,
     /// No session that is still connected falls due before this time.
     clear_until: Cell<u64>,
     connecting: Mutex<()>,
     responder: Responder,
-    greeting: Greeting,
+    server_hello: ServerHello,
     started: Instant,
 }
 
 struct Session {
-    lifeline: Lifeline,
+    session_deadline: SessionDeadline,
     pairs: RefCell<Option<Pairs>>,
     ended: Notify,
 }
 
 impl Session {
     fn end(&self) {
-        self.lifeline.cut();
+        self.session_deadline.cut();
         self.pairs.take();
         self.ended.notify_one();
     }
 }
 
-impl Reception {
+impl Acceptor {
     fn new(responder: Responder, keep_alive: bool) -> Rc<Self> {
-        let greeting = Greeting {
+        let server_hello = ServerHello {
             region_len: responder.region.len(),
-            registration: u64::from_le_bytes(handshake::random()),
+            incarnation: u64::from_le_bytes(handshake::random()),
             uptime: Duration::ZERO,
             keep_alive,
         };
-        let (roster, started) = (RefCell::new(Roster::new(keep_alive)), Instant::now());
+        let (session_table, started) =
+            (RefCell::new(SessionTable::new(keep_alive)), Instant::now());
         Rc::new(Self {
-            roster,
+            session_table,
             clear_until: Cell::new(0),
             connecting: Mutex::new(()),
             responder,
-            greeting,
+            server_hello,
             started,
         })
     }
 
-    async fn serve(self: Rc<Self>, mut door: Door) {
+    async fn serve(self: Rc<Self>, mut listener: Listener) {
         spawn_local(self.clone().do_rounds());
         loop {
-            let (stream, hello) = door.next().await;
-            let reception = self.clone();
+            let (stream, hello) = listener.next().await;
+            let acceptor = self.clone();
             spawn_local(async move {
-                if let Err(error) = reception.attend(stream, hello).await {
+                if let Err(error) = acceptor.attend(stream, hello).await {
                     log::debug!("a session ended: {error}");
                 }
             });
@@ -109,8 +110,8 @@ impl Reception {
     /// A device cannot be given a deadline, so a session ends a little early rather than late.
     fn end_overdue(&self) {
         let horizon = now() + 2 * ROUND.as_nanos() as u64;
-        self.roster.borrow_mut().retain(|session| {
-            let dead = session.lifeline.is_dead(horizon);
+        self.session_table.borrow_mut().retain(|session| {
+            let dead = session.session_deadline.is_dead(horizon);
             if dead {
                 session.end();
             }
@@ -119,16 +120,17 @@ impl Reception {
         self.clear_until.set(horizon);
     }
 
-    /// One session, from its greeting to its end.
+    /// One session, from its server hello to its end.
     async fn attend(&self, mut stream: TcpStream, hello: Hello) -> io::Result<()> {
         if hello.purpose != Purpose::Rdma {
             return handshake::answer(&mut stream, Verdict::WrongTransport).await;
         }
-        let challenge = Challenge(now());
-        let lifeline = Lifeline::new(challenge, self.greeting.keep_alive);
+        let token = KeepAliveToken(now());
+        let session_deadline = SessionDeadline::new(token, self.server_hello.keep_alive);
         let session =
-            Rc::new(Session { lifeline, pairs: RefCell::default(), ended: Notify::new() });
-        let Some(replaced) = self.roster.borrow_mut().admit(hello.session, session.clone()) else {
+            Rc::new(Session { session_deadline, pairs: RefCell::default(), ended: Notify::new() });
+        let Some(replaced) = self.session_table.borrow_mut().admit(hello.session, session.clone())
+        else {
             return handshake::answer(&mut stream, Verdict::Stale).await;
         };
         replaced.iter().for_each(|earlier| earlier.end());
@@ -137,7 +139,7 @@ impl Reception {
         let outcome = tokio::select! {
             biased;
             () = session.ended.notified() => Ok(()),
-            Err(error) = self.converse(&mut stream, &session, challenge) => Err(error),
+            Err(error) = self.converse(&mut stream, &session, token) => Err(error),
         };
         session.end();
         outcome
@@ -147,10 +149,10 @@ impl Reception {
         &self,
         stream: &mut TcpStream,
         session: &Session,
-        challenge: Challenge,
+        token: KeepAliveToken,
     ) -> io::Result<Infallible> {
-        let greeting = Greeting { uptime: self.started.elapsed(), ..self.greeting };
-        handshake::answer(stream, Verdict::Welcome(greeting, challenge)).await?;
+        let server_hello = ServerHello { uptime: self.started.elapsed(), ..self.server_hello };
+        handshake::answer(stream, Verdict::Welcome(server_hello, token)).await?;
         let endpoint = receive(stream).await?;
         let offer = tokio::select! {
             biased;
@@ -159,11 +161,11 @@ impl Reception {
         };
         stream.write_all(offer.as_bytes()).await?;
         loop {
-            let echo = Challenge(stream.read_u64_le().await?);
+            let ack = KeepAliveToken(stream.read_u64_le().await?);
             let heard = now();
-            session.lifeline.echo(echo, heard);
+            session.session_deadline.ack(ack, heard);
             // The answer vouches that no overdue session is left. After a pause of this process,
-            // the echo may be here before the next round is.
+            // the ack may be here before the next round is.
             if heard >= self.clear_until.get() {
                 self.end_overdue();
             }
@@ -172,7 +174,7 @@ impl Reception {
     }
 
     /// A device takes its time over new queue pairs. So when a whole fleet connects at once, they
-    /// are made for one session at a time, and the others' echoes are answered in between.
+    /// are made for one session at a time, and the others' acks are answered in between.
     async fn connect(&self, session: &Session, endpoint: &Endpoint) -> Result<Offer, Error> {
         let _turn = self.connecting.lock().await;
         yield_now().await;

@@ -1,4 +1,4 @@
-//! Streams one queue's batches through a few registered buffers.
+//! Streams one queue's work lists through a few registered buffers.
 //!
 //! A device touches only pinned memory, and a client may pin little. So long READs and WRITEs are
 //! cut into pieces, and each piece on the wire has one of [`DEPTH`] buffers. A reliable connection
@@ -9,7 +9,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::Read;
 use std::sync::LazyLock;
 
-use keelring_verbs::{Batch, Op, Replies, Verb};
+use keelring_verbs::{Op, Replies, Verb, WorkList};
 use tokio::sync::oneshot;
 
 use crate::Error;
@@ -25,10 +25,10 @@ pub const PIECE_LEN_MAX: usize = 4096;
 /// It is random, so that no region holds it. A READ of less than a word has no room for it.
 static NO_REPLY: LazyLock<[u8; 8]> = LazyLock::new(|| RandomState::new().hash_one(0).to_ne_bytes());
 
-/// One queue's unfinished batches.
+/// One queue's unfinished work lists.
 #[derive(Default)]
 pub struct Pipeline {
-    batches: VecDeque<Unfinished>,
+    lists: VecDeque<Unfinished>,
     /// The pieces that have not completed. The first `posted` of them are on the wire.
     pieces: VecDeque<Verb>,
     posted: usize,
@@ -45,24 +45,25 @@ struct Unfinished {
 }
 
 impl Pipeline {
-    /// Queues a batch. Its replies arrive on the result, which fails if the pipeline is dropped.
-    pub fn push(&mut self, batch: &Batch) -> oneshot::Receiver<Replies> {
+    /// Queues a work list. Its replies arrive on the result, which fails if the pipeline is
+    /// dropped.
+    pub fn push(&mut self, work: &WorkList) -> oneshot::Receiver<Replies> {
         let before = self.pieces.len();
-        batch.verbs().iter().for_each(|verb| cut(*verb, &mut self.pieces));
-        self.payload.extend(batch.payload());
+        work.verbs().iter().for_each(|verb| cut(*verb, &mut self.pieces));
+        self.payload.extend(work.payload());
         let (done, replies) = oneshot::channel();
-        self.batches.push_back(Unfinished {
+        self.lists.push_back(Unfinished {
             pieces_left: self.pieces.len() - before,
-            replies: Vec::with_capacity(batch.reply_len()),
+            replies: Vec::with_capacity(work.reply_len()),
             done,
         });
         self.deliver();
         replies
     }
 
-    /// Whether every batch has finished.
+    /// Whether every work list has finished.
     pub fn is_idle(&self) -> bool {
-        self.batches.is_empty()
+        self.lists.is_empty()
     }
 
     /// The next piece to post and the number of its buffer, if a buffer is free.
@@ -85,14 +86,14 @@ impl Pipeline {
 
     /// Retires the oldest piece, given what is in its buffer. After an error, drop the pipeline.
     pub fn complete(&mut self, buffer: &[u8]) -> Result<(), Error> {
-        let (piece, batch) = (self.pieces.pop_front().zip(self.batches.front_mut()))
+        let (piece, work) = (self.pieces.pop_front().zip(self.lists.front_mut()))
             .expect("only posted pieces complete");
         let reply = &buffer[..piece.op.reply_len()];
         if reply.ends_with(&*NO_REPLY) {
             return Err(Error::Verbs(format!("{:?} succeeded without a reply", piece.op)));
         }
-        batch.replies.extend_from_slice(reply);
-        batch.pieces_left -= 1;
+        work.replies.extend_from_slice(reply);
+        work.pieces_left -= 1;
         self.posted -= 1;
         self.oldest = (self.oldest + 1) % DEPTH;
         self.deliver();
@@ -100,10 +101,10 @@ impl Pipeline {
     }
 
     fn deliver(&mut self) {
-        while self.batches.front().is_some_and(|batch| batch.pieces_left == 0) {
-            let batch = self.batches.pop_front().expect("there is a first batch");
+        while self.lists.front().is_some_and(|work| work.pieces_left == 0) {
+            let work = self.lists.pop_front().expect("there is a first batch");
             // Whoever posted it may have stopped waiting.
-            let _ = batch.done.send(Replies(batch.replies));
+            let _ = work.done.send(Replies(work.replies));
         }
     }
 }
@@ -145,9 +146,9 @@ mod tests {
 
     #[test]
     fn a_completion_that_brought_no_reply_is_an_error() {
-        let (mut pipeline, mut batch, mut buffer) = (Pipeline::default(), Batch::new(), [7; 8]);
-        batch.cas(0, 1, 2);
-        let mut replies = pipeline.push(&batch);
+        let (mut pipeline, mut work, mut buffer) = (Pipeline::default(), WorkList::new(), [7; 8]);
+        work.cas(0, 1, 2);
+        let mut replies = pipeline.push(&work);
         let (piece, _) = pipeline.next().unwrap();
         pipeline.fill(piece, &mut buffer);
         assert!(pipeline.complete(&buffer).is_err() && replies.try_recv().is_err());
@@ -156,9 +157,9 @@ mod tests {
     #[test]
     fn a_buffer_is_reused_only_after_its_piece_completed() {
         let mut pipeline = Pipeline::default();
-        let mut batch = Batch::new();
-        batch.read(0, (DEPTH + 1) * PIECE_LEN_MAX);
-        let _replies = pipeline.push(&batch);
+        let mut work = WorkList::new();
+        work.read(0, (DEPTH + 1) * PIECE_LEN_MAX);
+        let _replies = pipeline.push(&work);
         let buffers = std::iter::from_fn(|| pipeline.next()).map(|(_, buffer)| buffer);
         assert!(buffers.eq(0..DEPTH));
         pipeline.complete(&[0; PIECE_LEN_MAX]).unwrap();

@@ -5,7 +5,7 @@ use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::ptr::{self, NonNull};
 use std::sync::Arc;
 
-use keelring_verbs::{Batch, Op, Queue, Replies};
+use keelring_verbs::{Op, Queue, Replies, WorkList};
 use rdma_mummy_sys::{ibv_ack_cq_events, ibv_get_cq_event, ibv_req_notify_cq};
 use sideway::ibverbs::AccessFlags;
 use sideway::ibverbs::completion::{
@@ -35,7 +35,7 @@ pub struct Requester {
     pipelines: [Pipeline; 2],
     completions: Arc<BasicCompletionQueue>,
     channel: Arc<CompletionChannel>,
-    registration: Arc<MemoryRegion>,
+    incarnation: Arc<MemoryRegion>,
     buffers: Buffers,
 }
 
@@ -44,7 +44,7 @@ impl Requester {
     pub fn new(nic: &Nic) -> Result<Self, Error> {
         let buffers = Buffers::new();
         // SAFETY: the registration drops first, here and in `Self`. Only `buffer` makes references.
-        let registration = unsafe { nic.register(buffers.bytes(), AccessFlags::LocalWrite) }?;
+        let incarnation = unsafe { nic.register(buffers.bytes(), AccessFlags::LocalWrite) }?;
         let channel = nic.context.create_comp_channel().map_err(failed)?;
         channel.set_nonblocking(true).map_err(failed)?;
         let completions = (nic.context.create_cq_builder())
@@ -55,7 +55,7 @@ impl Requester {
         let pairs = Pairs::new(nic, &completions, DEPTH as u32, AccessFlags::none())?;
         let (window, pipelines) = Default::default();
         let requester =
-            Self { pairs, window, pipelines, completions, channel, registration, buffers };
+            Self { pairs, window, pipelines, completions, channel, incarnation, buffers };
         requester.arm()?;
         Ok(requester)
     }
@@ -69,19 +69,19 @@ impl Requester {
         Ok(unsafe { AsyncFd::register_with_interest(copy, Interest::READABLE) }?)
     }
 
-    /// Queues a batch for the next [`Self::post`].
-    pub fn push(&mut self, queue: Queue, batch: &Batch) -> oneshot::Receiver<Replies> {
-        self.pipelines[queue as usize].push(batch)
+    /// Queues a work list for the next [`Self::post`].
+    pub fn push(&mut self, queue: Queue, work: &WorkList) -> oneshot::Receiver<Replies> {
+        self.pipelines[queue as usize].push(work)
     }
 
-    /// Which queues have unfinished batches.
+    /// Which queues have unfinished work lists.
     pub fn busy(&self) -> [bool; 2] {
         self.pipelines.each_ref().map(|pipeline| !pipeline.is_idle())
     }
 
     /// Hands the device as many pieces as there are buffers for.
     pub fn post(&mut self) -> Result<(), Error> {
-        let (key, local_key) = (self.window.key.get(), self.registration.lkey());
+        let (key, local_key) = (self.window.key.get(), self.incarnation.lkey());
         for (queue, pipeline) in self.pipelines.iter_mut().enumerate() {
             let mut list = self.pairs.pairs[queue].start_post_send();
             let mut any = false;

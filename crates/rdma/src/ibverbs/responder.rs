@@ -5,7 +5,7 @@ use std::ptr::NonNull;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use keelring_memnode::{Config, Region};
+use keelring_node::{Config, Region};
 use sideway::ibverbs::AccessFlags;
 use sideway::ibverbs::completion::BasicCompletionQueue;
 use sideway::ibverbs::memory_region::MemoryRegion;

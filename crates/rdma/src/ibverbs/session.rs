@@ -3,12 +3,12 @@
 //! # A node whose process has stopped
 //!
 //! The node's CPU ends overdue sessions, but its device executes verbs without it. If both went
-//! their own ways, one client could adopt another's seat while that one's queue pair still took
-//! WRITEs. So with the keep-alive on, the node answers an echo only after it has ended every
-//! overdue session, and a client posts verbs only for [`VOUCHED`] after sending an echo that was
-//! answered. A seat is adopted a whole lease after its last renewal, which is more than
-//! [`keelring_verbs::KEEP_ALIVE`] and [`VOUCHED`] together: the old holder's session is gone before
-//! the adopter's CAS can leave. To its clients, a stopped node is then simply unreachable.
+//! their own ways, one client could reclaim another's seat while that one's queue pair still took
+//! WRITEs. So with the keep-alive on, the node answers an ack only after it has ended every overdue
+//! session, and a client posts verbs only for [`ACK_VALIDITY`] after sending an ack that was
+//! answered. A seat is reclaimed a whole lease after its last renewal, which is more than
+//! [`keelring_verbs::KEEP_ALIVE`] and [`ACK_VALIDITY`] together: the old holder's session is gone
+//! before the reclaimer's CAS can leave. To its clients, a stopped node is then simply unreachable.
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -19,7 +19,8 @@ use std::time::Duration;
 
 use keelring_verbs::tcp::wire::check;
 use keelring_verbs::{
-    Batch, Challenge, Greeting, InDoubt, Pending, Queue, Replies, SILENCE_MAX, Session, keep_alive,
+    InDoubt, KeepAliveToken, Pending, Queue, Replies, SILENCE_MAX, ServerHello, Session, WorkList,
+    keep_alive,
 };
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -32,15 +33,15 @@ use super::requester::Requester;
 use super::wire::Window;
 use crate::Error;
 
-/// How long an answered echo lets a client post. With the reach on top, a stopped node's pages are
-/// refused within a second.
-const VOUCHED: Duration = Duration::from_millis(400);
+/// How long an answered ack lets a client post. With the validity window on top, a stopped node's
+/// pages are refused within a second.
+const ACK_VALIDITY: Duration = Duration::from_millis(400);
 
-/// How often the node is asked for a challenge, and the queues for progress.
+/// How often the node is asked for a token, and the queues for progress.
 const TICK: Duration = Duration::from_millis(100);
 
 pub struct RdmaSession {
-    greeting: Greeting,
+    server_hello: ServerHello,
     shared: Rc<Shared>,
     task: AbortHandle,
 }
@@ -48,11 +49,11 @@ pub struct RdmaSession {
 struct Shared {
     /// The queue pairs, or why they are gone.
     requester: RefCell<Result<Requester, InDoubt>>,
-    challenge: Cell<Challenge>,
-    echo: Cell<Challenge>,
-    echo_changed: Notify,
+    token: Cell<KeepAliveToken>,
+    ack: Cell<KeepAliveToken>,
+    ack_changed: Notify,
     /// On [`keep_alive::now`], which counts suspended time.
-    vouched_until: Cell<u64>,
+    confirmed_until: Cell<u64>,
     /// For each queue, the ticks for which it has had verbs outstanding and no progress.
     silent_ticks: [Cell<u32>; 2],
 }
@@ -62,28 +63,28 @@ impl RdmaSession {
     pub fn start(
         requester: Requester,
         mut stream: TcpStream,
-        greeting: Greeting,
-        challenge: Challenge,
+        server_hello: ServerHello,
+        token: KeepAliveToken,
     ) -> io::Result<Self> {
         let events = requester.events()?;
         let shared = Rc::new(Shared {
             requester: RefCell::new(Ok(requester)),
-            challenge: Cell::new(challenge),
-            echo: Cell::default(),
-            echo_changed: Notify::new(),
-            vouched_until: Cell::new(if greeting.keep_alive { 0 } else { u64::MAX }),
+            token: Cell::new(token),
+            ack: Cell::default(),
+            ack_changed: Notify::new(),
+            confirmed_until: Cell::new(if server_hello.keep_alive { 0 } else { u64::MAX }),
             silent_ticks: Default::default(),
         });
         let driven = shared.clone();
         let task = spawn_local(async move {
             let Err(why) = tokio::select! {
                 why = driven.follow_completions(events) => why,
-                why = driven.follow_node(&mut stream, greeting.keep_alive) => why.map_err(hung_up),
+                why = driven.follow_node(&mut stream, server_hello.keep_alive) => why.map_err(hung_up),
                 why = driven.watch_silence() => why,
             };
             driven.end(why);
         });
-        Ok(Self { greeting, shared, task: task.abort_handle() })
+        Ok(Self { server_hello, shared, task: task.abort_handle() })
     }
 
     /// Chooses the memory that later verbs go to.
@@ -112,8 +113,8 @@ impl Shared {
 
     /// Posts what is queued, if the node has vouched for it.
     fn post(&self) -> Result<(), InDoubt> {
-        let vouched = keep_alive::now() < self.vouched_until.get();
-        if vouched { self.with(Requester::post) } else { Ok(()) }
+        let confirmed = keep_alive::now() < self.confirmed_until.get();
+        if confirmed { self.with(Requester::post) } else { Ok(()) }
     }
 
     /// Retires what has completed, and posts into the room that this makes.
@@ -132,8 +133,8 @@ impl Shared {
         }
     }
 
-    /// Trades echoes for challenges. Without the keep-alive the node says nothing more, and need
-    /// not even run; the stream then only tells that it has exited.
+    /// Exchanges acks for tokens. Without the keep-alive the node says nothing more, and need not
+    /// even run; the stream then only tells that it has exited.
     async fn follow_node(
         &self,
         stream: &mut TcpStream,
@@ -145,11 +146,11 @@ impl Shared {
         }
         loop {
             let (asked, next) = (keep_alive::now(), Instant::now() + TICK);
-            stream.write_u64_le(self.echo.get().0).await?;
-            self.challenge.set(Challenge(stream.read_u64_le().await?));
-            self.vouched_until.set(asked + VOUCHED.as_nanos() as u64);
+            stream.write_u64_le(self.ack.get().0).await?;
+            self.token.set(KeepAliveToken(stream.read_u64_le().await?));
+            self.confirmed_until.set(asked + ACK_VALIDITY.as_nanos() as u64);
             self.post().map_err(|why| io::Error::other(why.0))?;
-            let _ = timeout_at(next, self.echo_changed.notified()).await;
+            let _ = timeout_at(next, self.ack_changed.notified()).await;
         }
     }
 
@@ -169,7 +170,7 @@ impl Shared {
         }
     }
 
-    /// Destroys the queue pairs, which fails every outstanding batch. The first reason stays.
+    /// Destroys the queue pairs, which fails every outstanding work list. The first reason stays.
     fn end(&self, why: InDoubt) {
         let mut requester = self.requester.borrow_mut();
         if requester.is_ok() {
@@ -186,15 +187,15 @@ fn hung_up(error: io::Error) -> InDoubt {
 }
 
 impl Session for RdmaSession {
-    fn greeting(&self) -> Greeting {
-        self.greeting
+    fn server_hello(&self) -> ServerHello {
+        self.server_hello
     }
 
-    fn post(&self, queue: Queue, batch: Batch) -> Pending<'_, Result<Replies, InDoubt>> {
+    fn post(&self, queue: Queue, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
         // The device would refuse a bad verb too, but only after running those before it.
-        let replies = check(&batch, self.greeting.region_len)
+        let replies = check(&work, self.server_hello.region_len)
             .map_err(|fault| InDoubt(format!("the client posted {fault}")))
-            .and_then(|()| self.shared.with(|requester| Ok(requester.push(queue, &batch))))
+            .and_then(|()| self.shared.with(|requester| Ok(requester.push(queue, &work))))
             .and_then(|replies| self.shared.post().map(|()| replies))
             .inspect_err(|why| self.end_because(why.clone()));
         Box::pin(async move {
@@ -204,14 +205,14 @@ impl Session for RdmaSession {
         })
     }
 
-    fn challenge(&self) -> Challenge {
-        self.shared.challenge.get()
+    fn token(&self) -> KeepAliveToken {
+        self.shared.token.get()
     }
 
-    fn echo(&self, challenge: Challenge) {
-        if challenge > self.shared.echo.get() {
-            self.shared.echo.set(challenge);
-            self.shared.echo_changed.notify_one();
+    fn ack(&self, token: KeepAliveToken) {
+        if token > self.shared.ack.get() {
+            self.shared.ack.set(token);
+            self.shared.ack_changed.notify_one();
         }
     }
 

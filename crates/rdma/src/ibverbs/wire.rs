@@ -4,8 +4,8 @@
 //! client                   node
 //!   Endpoint        ->
 //!                   <-     Offer           the queue pairs are connected
-//!   echo: u64       ->                     from here on, only with the keep-alive
-//!                   <-     challenge: u64  every overdue session has been ended
+//!   ack: u64       ->                     from here on, only with the keep-alive
+//!                   <-     token: u64  every overdue session has been ended
 //!   ...
 //! ```
 //!

@@ -5,10 +5,10 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use keelring_verbs::Queue::{Control, Data};
-use keelring_verbs::conformance::{KEY, Rig, batch_of, connect, load, run, store};
-use keelring_verbs::{Batch, ConnectError, SILENCE_MAX, Session};
+use keelring_verbs::conformance::{Fixture, KEY, connect, load, run, store, work_list_of};
+use keelring_verbs::{ConnectError, SILENCE_MAX, Session, WorkList};
 
-use super::RdmaRig;
+use super::RdmaFixture;
 
 /// What leaves one end of the cable suffers as `netem` is told, until this is dropped.
 struct Damage(&'static str);
@@ -37,13 +37,13 @@ async fn overtaken(session: &dyn Session, read_len: usize, fenced: bool) -> usiz
     let last = read_len as u64 - 8;
     let mut count = 0;
     for _ in 0..100 {
-        let mut batch = store(last, 0);
-        let read = batch.read(0, read_len);
+        let mut work = store(last, 0);
+        let read = work.read(0, read_len);
         if fenced {
-            batch.fence();
+            work.fence();
         }
-        batch.write(last, &[1]);
-        let replies = session.post(Control, batch).await.unwrap();
+        work.write(last, &[1]);
+        let replies = session.post(Control, work).await.unwrap();
         count += usize::from(replies.words(read).last() != Some(0));
     }
     count
@@ -53,8 +53,8 @@ async fn overtaken(session: &dyn Session, read_len: usize, fenced: bool) -> usiz
 #[test]
 fn only_a_fence_keeps_a_write_behind_a_read() {
     run(async {
-        let rig = RdmaRig::start(false);
-        let session = connect(&rig).await;
+        let fixture = RdmaFixture::start(false);
+        let session = connect(&fixture).await;
         let clean = overtaken(&*session, 4096, false).await;
         let _lossy = Damage::at("memnode0", "delay 200us loss 10%");
         let unfenced = overtaken(&*session, 4096, false).await;
@@ -68,13 +68,13 @@ fn only_a_fence_keeps_a_write_behind_a_read() {
 #[test]
 fn an_atomic_runs_once_however_often_it_is_sent() {
     run(async {
-        let rig = RdmaRig::start(false);
-        let session = connect(&rig).await;
+        let fixture = RdmaFixture::start(false);
+        let session = connect(&fixture).await;
         let _lossy = Damage::at("memnode0", "delay 200us loss 2%");
-        let _echoing = Damage::at("client0", "delay 200us duplicate 5%");
-        let mut batch = Batch::new();
-        let tickets: Vec<_> = (0..2000).map(|_| batch.faa(0, 1)).collect();
-        let replies = session.post(Control, batch).await.unwrap();
+        let _acking = Damage::at("client0", "delay 200us duplicate 5%");
+        let mut work = WorkList::new();
+        let tickets: Vec<_> = (0..2000).map(|_| work.faa(0, 1)).collect();
+        let replies = session.post(Control, work).await.unwrap();
         assert!(tickets.into_iter().map(|ticket| replies.word(ticket)).eq(0..2000));
         assert_eq!(load(&*session, Control, 0).await, Ok(2000));
     });
@@ -84,15 +84,15 @@ fn an_atomic_runs_once_however_often_it_is_sent() {
 #[test]
 fn an_atomic_behind_a_write_is_answered_truly_or_not_at_all() {
     run(async {
-        let rig = RdmaRig::start(false);
+        let fixture = RdmaFixture::start(false);
         for _ in 0..3 {
-            let session = connect(&rig).await;
+            let session = connect(&fixture).await;
             let first = load(&*session, Control, 0).await.unwrap();
             let _lossy = Damage::at("memnode0", "delay 200us loss 25%");
             for count in first..first + 100 {
-                let mut batch = store(8, count);
-                let ticket = batch.faa(0, 1);
-                match session.post(Control, batch).await {
+                let mut work = store(8, count);
+                let ticket = work.faa(0, 1);
+                match session.post(Control, work).await {
                     Ok(replies) => assert_eq!(replies.word(ticket), count),
                     Err(why) => {
                         println!("after {} tries: {why}", count - first);
@@ -109,11 +109,11 @@ fn an_atomic_behind_a_write_is_answered_truly_or_not_at_all() {
 fn a_cut_link_is_in_doubt_within_the_silence() {
     run(async {
         for (end, ran) in [("client0", 0), ("memnode0", 1)] {
-            let rig = RdmaRig::start(true);
-            let fabric = rig.fabric(KEY);
+            let fixture = RdmaFixture::start(true);
+            let fabric = fixture.fabric(KEY);
             let session = fabric.connect().await.unwrap();
             let (cut, posted) = (Damage::at(end, "loss 100%"), Instant::now());
-            let why = session.post(Control, batch_of(|batch| batch.faa(0, 1))).await.unwrap_err();
+            let why = session.post(Control, work_list_of(|work| work.faa(0, 1))).await.unwrap_err();
             println!("cut at {end}, after {:?}: {why}", posted.elapsed());
             assert!(posted.elapsed() < SILENCE_MAX + Duration::from_millis(200));
             assert!(session.post(Data, store(0, 9)).await.is_err());
@@ -127,10 +127,10 @@ fn a_cut_link_is_in_doubt_within_the_silence() {
 #[test]
 fn a_short_cut_only_delays() {
     run(async {
-        let rig = RdmaRig::start(true);
-        let session = connect(&rig).await;
+        let fixture = RdmaFixture::start(true);
+        let session = connect(&fixture).await;
         let cut = Damage::at("memnode0", "loss 100%");
-        let added = session.post(Control, batch_of(|batch| batch.faa(0, 1)));
+        let added = session.post(Control, work_list_of(|work| work.faa(0, 1)));
         tokio::time::sleep(SILENCE_MAX / 3).await;
         drop(cut);
         added.await.unwrap();
@@ -143,8 +143,8 @@ fn a_short_cut_only_delays() {
 fn the_keep_alive_stops_a_write_that_the_network_held_back() {
     run(async {
         for (keep_alive, landed) in [(false, 1), (true, 0)] {
-            let rig = RdmaRig::start(keep_alive);
-            let fabric = rig.fabric(KEY);
+            let fixture = RdmaFixture::start(keep_alive);
+            let fabric = fixture.fabric(KEY);
             let earlier = fabric.connect().await.unwrap();
             let slow = Damage::at("client0", "delay 600ms");
             drop(earlier.post(Data, store(0, 1)));

@@ -6,21 +6,21 @@ mod stopped;
 use std::net::{IpAddr, Ipv4Addr};
 
 use futures_util::future::join_all;
-use keelring_memnode::{Config, Node};
+use keelring_node::{Config, Node};
 use keelring_rdma::{Device, RdmaFabric, start_node};
 use keelring_verbs::Queue::Control;
-use keelring_verbs::conformance::{KEY, REGION_LEN, Rig, batch_of, load, run};
+use keelring_verbs::conformance::{Fixture, KEY, REGION_LEN, load, run, work_list_of};
 use keelring_verbs::tcp::TcpFabric;
 use keelring_verbs::{ConnectError, Fabric, Key};
 use tempfile::TempDir;
 
-struct RdmaRig {
+struct RdmaFixture {
     node: Option<Node>,
     config: Config,
     _directory: TempDir,
 }
 
-impl Rig for RdmaRig {
+impl Fixture for RdmaFixture {
     /// The node listens on `$NODE_IP`, which also chooses both ends' devices.
     fn start(keep_alive: bool) -> Self {
         let ip = std::env::var("NODE_IP").map(|ip| ip.parse::<IpAddr>().unwrap());
@@ -30,9 +30,9 @@ impl Rig for RdmaRig {
             keep_alive,
             ..Config::new(directory.path().join("region"), REGION_LEN, KEY)
         };
-        let mut rig = Self { node: None, config, _directory: directory };
-        rig.resume();
-        rig
+        let mut fixture = Self { node: None, config, _directory: directory };
+        fixture.resume();
+        fixture
     }
 
     fn fabric(&self, key: Key) -> Box<dyn Fabric> {
@@ -52,13 +52,13 @@ impl Rig for RdmaRig {
 }
 
 mod conformance {
-    keelring_verbs::conformance_tests!(super::RdmaRig);
+    keelring_verbs::conformance_tests!(super::RdmaFixture);
 }
 
 #[test]
 fn an_unsuitable_client_is_told_the_remedy() {
-    let rig = RdmaRig::start(true);
-    let address = rig.config.listen.to_string();
+    let fixture = RdmaFixture::start(true);
+    let address = fixture.config.listen.to_string();
     let with = |device| Box::new(RdmaFabric::new(address.clone(), KEY, device));
     let cases: [(Box<dyn Fabric>, _); 4] = [
         (with(Device { name: Some("absent".into()), ..Device::default() }), "choose from"),
@@ -77,13 +77,13 @@ fn an_unsuitable_client_is_told_the_remedy() {
 /// Each tries until it gets in, as clients do after a node's restart.
 #[test]
 fn a_crowd_connects_at_once() {
-    let rig = RdmaRig::start(false);
+    let fixture = RdmaFixture::start(false);
     run(async {
         let clients = (0..64).map(async |_| {
-            let fabric = rig.fabric(KEY);
+            let fabric = fixture.fabric(KEY);
             for _ in 0..5 {
                 if let Ok(session) = fabric.connect().await {
-                    session.post(Control, batch_of(|batch| batch.faa(0, 1))).await.unwrap();
+                    session.post(Control, work_list_of(|work| work.faa(0, 1))).await.unwrap();
                     return session;
                 }
             }

@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use keelring_rdma::{Device, RdmaFabric};
 use keelring_verbs::Queue::{Control, Data};
-use keelring_verbs::conformance::{KEY, Rig, load, run, store};
+use keelring_verbs::conformance::{Fixture, KEY, load, run, store};
 use keelring_verbs::{ConnectError, Fabric, KEEP_ALIVE};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use tokio::time::sleep;
 
-use super::RdmaRig;
+use super::RdmaFixture;
 
 /// A node in a copy of this program.
 struct NodeProcess {
@@ -23,8 +23,8 @@ struct NodeProcess {
 #[ignore = "the body of a NodeProcess"]
 fn node() {
     let Ok(keep_alive) = std::env::var("NODE_KEEP_ALIVE") else { return };
-    let rig = RdmaRig::start(keep_alive.parse().unwrap());
-    eprintln!("{}", rig.config.listen);
+    let fixture = RdmaFixture::start(keep_alive.parse().unwrap());
+    eprintln!("{}", fixture.config.listen);
     std::io::stdin().read_to_end(&mut Vec::new()).unwrap();
 }
 
@@ -82,21 +82,21 @@ fn without_the_keep_alive_only_new_sessions_need_the_node() {
 }
 
 /// The node cannot end the session of a client that froze, so no other client may get as far as
-/// adopting that one's seat. That would be a second after the session fell due, at the earliest.
+/// reclaiming that one's seat. That would be a second after the session fell due, at the earliest.
 #[test]
 fn with_the_keep_alive_nobody_gets_past_an_overdue_session() {
     let node = NodeProcess::start(true);
     run(async {
         let frozen = node.fabric().connect().await.unwrap();
         let due = Instant::now() + KEEP_ALIVE;
-        let adopter = node.fabric().connect().await.unwrap();
+        let reclaimer = node.fabric().connect().await.unwrap();
         while Instant::now() + Duration::from_millis(300) < due {
-            load(&*adopter, Control, 0).await.unwrap();
+            load(&*reclaimer, Control, 0).await.unwrap();
             sleep(Duration::from_millis(50)).await;
         }
         node.stop();
         sleep(due + Duration::from_millis(500) - Instant::now()).await;
-        assert!(adopter.post(Control, store(0, 1)).await.is_err());
+        assert!(reclaimer.post(Control, store(0, 1)).await.is_err());
 
         node.resume();
         let later = node.fabric().connect().await.unwrap();

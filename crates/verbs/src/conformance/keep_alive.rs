@@ -4,73 +4,73 @@ use std::time::{Duration, Instant};
 
 use tokio::time::{sleep, sleep_until};
 
-use super::{KEY, Rig, batch_of, connect, load, store};
+use super::{Fixture, KEY, connect, load, store, work_list_of};
 use crate::Queue::{Control, Data};
-use crate::{Challenge, KEEP_ALIVE, Session};
+use crate::{KEEP_ALIVE, KeepAliveToken, Session};
 
 const BEAT: Duration = Duration::from_millis(100);
 
-/// An echo on the control queue covers the idle data queue as well.
-pub async fn echoes_keep_both_queues_alive<R: Rig>() {
-    let rig = R::start(true);
-    let session = connect(&rig).await;
-    assert!(session.greeting().keep_alive);
+/// An ack on the control queue covers the idle data queue as well.
+pub async fn acks_keep_both_queues_alive<R: Fixture>() {
+    let fixture = R::start(true);
+    let session = connect(&fixture).await;
+    assert!(session.server_hello().keep_alive);
     session.post(Data, store(0, 1)).await.unwrap();
-    let (start, first) = (Instant::now(), session.challenge());
+    let (start, first) = (Instant::now(), session.token());
     while start.elapsed() < KEEP_ALIVE + 10 * BEAT {
         load(&*session, Control, 0).await.unwrap();
         sleep(BEAT).await;
     }
-    assert!(session.challenge() > first);
+    assert!(session.token() > first);
     session.post(Data, store(0, 2)).await.unwrap();
 }
 
-/// Nor does an echo that comes too late revive the session.
-pub async fn traffic_without_echoes_keeps_nothing_alive<R: Rig>() {
-    let rig = R::start(true);
-    let session = connect(&rig).await;
-    dies_by(Instant::now() + KEEP_ALIVE, &rig, &*session).await;
+/// Nor does an ack that comes too late revive the session.
+pub async fn traffic_without_acks_keeps_nothing_alive<R: Fixture>() {
+    let fixture = R::start(true);
+    let session = connect(&fixture).await;
+    dies_by(Instant::now() + KEEP_ALIVE, &fixture, &*session).await;
 }
 
-/// Not from when it arrived: a client that slept on a challenge gains nothing.
-pub async fn an_echo_counts_from_when_it_was_issued<R: Rig>() {
-    let rig = R::start(true);
-    let session = connect(&rig).await;
+/// Not from when it arrived: a client that slept on a token gains nothing.
+pub async fn an_ack_counts_from_when_it_was_issued<R: Fixture>() {
+    let fixture = R::start(true);
+    let session = connect(&fixture).await;
     session.post(Control, store(8, 1)).await.unwrap();
-    let (received, challenge) = (Instant::now(), session.challenge());
+    let (received, token) = (Instant::now(), session.token());
     sleep(KEEP_ALIVE / 2).await;
-    session.echo(challenge);
-    dies_by(received + KEEP_ALIVE, &rig, &*session).await;
+    session.ack(token);
+    dies_by(received + KEEP_ALIVE, &fixture, &*session).await;
 }
 
 /// A client cannot buy itself an endless life.
-pub async fn a_challenge_that_was_never_issued_counts_for_nothing<R: Rig>() {
-    let rig = R::start(true);
-    let session = connect(&rig).await;
+pub async fn a_token_that_was_never_issued_counts_for_nothing<R: Fixture>() {
+    let fixture = R::start(true);
+    let session = connect(&fixture).await;
     let greeted = Instant::now();
-    session.echo(Challenge(u64::MAX - 1));
-    dies_by(greeted + KEEP_ALIVE, &rig, &*session).await;
+    session.ack(KeepAliveToken(u64::MAX - 1));
+    dies_by(greeted + KEEP_ALIVE, &fixture, &*session).await;
 }
 
 /// Keeps a session busy until shortly before `deadline`, and checks that nothing runs after it.
-async fn dies_by(deadline: Instant, rig: &impl Rig, session: &dyn Session) {
+async fn dies_by(deadline: Instant, fixture: &impl Fixture, session: &dyn Session) {
     while Instant::now() + 2 * BEAT < deadline {
         let _ = session.post(Data, store(8, 1)).await;
         sleep(BEAT).await;
     }
     sleep_until(deadline.into()).await;
-    session.echo(session.challenge());
+    session.ack(session.token());
     let late = [session.post(Data, store(0, 1)), session.post(Control, store(0, 1))];
     for result in late {
         assert!(result.await.is_err());
     }
-    assert_eq!(load(&*connect(rig).await, Control, 0).await, Ok(0));
+    assert_eq!(load(&*connect(fixture).await, Control, 0).await, Ok(0));
 }
 
 /// Other fabrics' sessions go on.
-pub async fn a_new_session_ends_its_predecessor<R: Rig>() {
-    let rig = R::start(true);
-    let (fabric, bystander) = (rig.fabric(KEY), connect(&rig).await);
+pub async fn a_new_session_ends_its_predecessor<R: Fixture>() {
+    let fixture = R::start(true);
+    let (fabric, bystander) = (fixture.fabric(KEY), connect(&fixture).await);
     for queue in [Control, Data] {
         let earlier = fabric.connect().await.unwrap();
         assert_eq!(load(&*earlier, queue, 0).await, Ok(0));
@@ -81,13 +81,13 @@ pub async fn a_new_session_ends_its_predecessor<R: Rig>() {
     }
 }
 
-/// Whatever it had in flight has run by the time of the greeting, or never will.
-pub async fn a_predecessor_has_nothing_left_to_run<R: Rig>() {
-    let rig = R::start(true);
-    let fabric = rig.fabric(KEY);
+/// Whatever it had in flight has run by the time of the server hello, or never will.
+pub async fn a_predecessor_has_nothing_left_to_run<R: Fixture>() {
+    let fixture = R::start(true);
+    let fabric = fixture.fabric(KEY);
     let earlier = fabric.connect().await.unwrap();
     load(&*earlier, Data, 0).await.unwrap();
-    let count = batch_of(|batch| (0..1000).map(|_| batch.faa(0, 1)).last());
+    let count = work_list_of(|work| (0..1000).map(|_| work.faa(0, 1)).last());
     for _ in 0..300 {
         drop(earlier.post(Data, count.clone()));
     }
@@ -98,11 +98,11 @@ pub async fn a_predecessor_has_nothing_left_to_run<R: Rig>() {
 }
 
 /// Neither time nor a successor ends them.
-pub async fn sessions_live_on_without_the_keep_alive<R: Rig>() {
-    let rig = R::start(false);
-    let fabric = rig.fabric(KEY);
+pub async fn sessions_live_on_without_the_keep_alive<R: Fixture>() {
+    let fixture = R::start(false);
+    let fabric = fixture.fabric(KEY);
     let earlier = fabric.connect().await.unwrap();
-    assert!(!earlier.greeting().keep_alive);
+    assert!(!earlier.server_hello().keep_alive);
     let later = fabric.connect().await.unwrap();
     sleep(KEEP_ALIVE + 5 * BEAT).await;
     earlier.post(Data, store(0, 1)).await.unwrap();

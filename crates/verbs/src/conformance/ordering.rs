@@ -2,29 +2,29 @@
 
 use futures_util::future::{join, join_all, try_join_all};
 
-use super::{REGION_LEN, Rig, batch_of, connect, load, store};
+use super::{Fixture, REGION_LEN, connect, load, store, work_list_of};
 use crate::Queue::{Control, Data};
-use crate::{BATCH_BYTES_MAX, BATCH_VERBS_MAX, Batch};
+use crate::{WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList};
 
 /// A WRITE changes its own bytes and no others, up to the region's last.
-pub async fn bytes_come_back_at_any_alignment<R: Rig>() {
-    let rig = R::start(true);
-    let session = connect(&rig).await;
-    assert_eq!(session.greeting().region_len, REGION_LEN);
+pub async fn bytes_come_back_at_any_alignment<R: Fixture>() {
+    let fixture = R::start(true);
+    let session = connect(&fixture).await;
+    assert_eq!(session.server_hello().region_len, REGION_LEN);
     let base = REGION_LEN - 32;
     let mut model = [0; 32];
     for start in 0..=16 {
-        let mut batch = Batch::new();
+        let mut work = WorkList::new();
         let mut expected = Vec::new();
         for len in 0..=32 - start {
             let bytes: Vec<u8> = (0..len).map(|at| (start * 31 + len * 7 + at) as u8).collect();
             model[start..start + len].copy_from_slice(&bytes);
-            batch.fence();
-            batch.write(base + start as u64, &bytes);
-            expected.push((batch.read(base + start as u64, len), bytes));
-            expected.push((batch.read(base, 32), model.to_vec()));
+            work.fence();
+            work.write(base + start as u64, &bytes);
+            expected.push((work.read(base + start as u64, len), bytes));
+            expected.push((work.read(base, 32), model.to_vec()));
         }
-        let replies = session.post(Control, batch).await.unwrap();
+        let replies = session.post(Control, work).await.unwrap();
         for (read, bytes) in expected {
             assert_eq!(replies.bytes(read), bytes);
         }
@@ -32,49 +32,49 @@ pub async fn bytes_come_back_at_any_alignment<R: Rig>() {
 }
 
 /// Words are little-endian, and an FAA wraps.
-pub async fn atomics_fetch_the_old_word<R: Rig>() {
-    let rig = R::start(true);
-    let mut batch = Batch::new();
-    batch.write(8, &[1, 2, 0, 0, 0, 0, 0, 0]);
-    let won = batch.cas(8, 0x0201, u64::MAX);
-    batch.fence();
-    let added = batch.faa(8, 0x0403);
-    let left = batch.read(8, 8);
-    let replies = connect(&rig).await.post(Control, batch).await.unwrap();
+pub async fn atomics_fetch_the_old_word<R: Fixture>() {
+    let fixture = R::start(true);
+    let mut work = WorkList::new();
+    work.write(8, &[1, 2, 0, 0, 0, 0, 0, 0]);
+    let won = work.cas(8, 0x0201, u64::MAX);
+    work.fence();
+    let added = work.faa(8, 0x0403);
+    let left = work.read(8, 8);
+    let replies = connect(&fixture).await.post(Control, work).await.unwrap();
     assert_eq!((replies.word(won), replies.word(added)), (0x0201, u64::MAX));
     assert_eq!(replies.bytes(left), [2, 4, 0, 0, 0, 0, 0, 0]);
 }
 
 /// A lost CAS changes nothing and stops nothing.
-pub async fn a_verb_runs_after_a_lost_cas<R: Rig>() {
-    let rig = R::start(true);
-    let mut batch = store(0, 5);
-    let lost = batch.cas(0, 6, 7);
-    batch.fence();
-    batch.write(8, &[9]);
-    let words = batch.read(0, 16);
-    let replies = connect(&rig).await.post(Control, batch).await.unwrap();
+pub async fn a_verb_runs_after_a_lost_cas<R: Fixture>() {
+    let fixture = R::start(true);
+    let mut work = store(0, 5);
+    let lost = work.cas(0, 6, 7);
+    work.fence();
+    work.write(8, &[9]);
+    let words = work.read(0, 16);
+    let replies = connect(&fixture).await.post(Control, work).await.unwrap();
     assert_eq!(replies.word(lost), 5);
     assert_eq!(replies.words(words).collect::<Vec<_>>(), [5, 9]);
 }
 
 /// Whoever sees the atomic that follows a WRITE also sees all of that WRITE.
-pub async fn nothing_overtakes_a_write<R: Rig>() {
-    let rig = R::start(false);
-    let (writer, reader) = (connect(&rig).await, connect(&rig).await);
+pub async fn nothing_overtakes_a_write<R: Fixture>() {
+    let fixture = R::start(false);
+    let (writer, reader) = (connect(&fixture).await, connect(&fixture).await);
     let write = async {
         for round in 1..=200 {
-            let mut batch = batch_of(|batch| batch.write(4096, &[round; 16 << 10]));
-            batch.faa(0, 1);
-            writer.post(Control, batch).await.unwrap();
+            let mut work = work_list_of(|work| work.write(4096, &[round; 16 << 10]));
+            work.faa(0, 1);
+            writer.post(Control, work).await.unwrap();
         }
     };
     let read = async {
         let mut published = 0;
         while published < 200 {
-            let mut batch = Batch::new();
-            let (count, body) = (batch.read_word(0), batch.read(4096, 16 << 10));
-            let replies = reader.post(Data, batch).await.unwrap();
+            let mut work = WorkList::new();
+            let (count, body) = (work.read_word(0), work.read(4096, 16 << 10));
+            let replies = reader.post(Data, work).await.unwrap();
             published = replies.word(count) as u8;
             assert!(replies.bytes(body).iter().all(|round| *round >= published));
         }
@@ -83,74 +83,75 @@ pub async fn nothing_overtakes_a_write<R: Rig>() {
 }
 
 /// A fenced WRITE disturbs neither a long READ nor an atomic before it.
-pub async fn a_fence_waits_for_reads_and_atomics<R: Rig>() {
+pub async fn a_fence_waits_for_reads_and_atomics<R: Fixture>() {
     const LEN: u64 = 256 << 10;
-    let rig = R::start(false);
-    let session = connect(&rig).await;
+    let fixture = R::start(false);
+    let session = connect(&fixture).await;
     for round in 0..20 {
-        let mut batch = Batch::new();
-        let (read, counted) = (batch.read(0, LEN as usize), batch.faa(LEN, 1000));
-        batch.fence();
-        batch.write(LEN - 8, [round + 1; 2].map(u64::to_le_bytes).as_flattened());
-        let replies = session.post(Control, batch).await.unwrap();
+        let mut work = WorkList::new();
+        let (read, counted) = (work.read(0, LEN as usize), work.faa(LEN, 1000));
+        work.fence();
+        work.write(LEN - 8, [round + 1; 2].map(u64::to_le_bytes).as_flattened());
+        let replies = session.post(Control, work).await.unwrap();
         assert_eq!((replies.words(read).last(), replies.word(counted)), (Some(round), round));
     }
 }
 
 /// Posting fixes the order, whichever result is awaited first.
-pub async fn batches_run_in_the_order_of_posting<R: Rig>() {
-    let rig = R::start(false);
-    let session = connect(&rig).await;
+pub async fn work_lists_run_in_the_order_of_posting<R: Fixture>() {
+    let fixture = R::start(false);
+    let session = connect(&fixture).await;
     for (queue, address) in [(Control, 0), (Data, 8)] {
-        let mut batch = Batch::new();
-        batch.fence();
-        let ticket = batch.faa(address, 1);
-        let posted: Vec<_> = (0..3000).map(|_| session.post(queue, batch.clone())).collect();
+        let mut work = WorkList::new();
+        work.fence();
+        let ticket = work.faa(address, 1);
+        let posted: Vec<_> = (0..3000).map(|_| session.post(queue, work.clone())).collect();
         for (position, result) in posted.into_iter().enumerate().rev() {
             assert_eq!(result.await.unwrap().word(ticket), position as u64);
         }
     }
 }
 
-/// Its reply is not mistaken for the next batch's either.
-pub async fn a_dropped_result_recalls_nothing<R: Rig>() {
-    let rig = R::start(true);
-    let session = connect(&rig).await;
-    drop(session.post(Control, batch_of(|batch| batch.faa(0, 41))));
-    assert!(session.post(Control, Batch::new()).await.unwrap().0.is_empty());
+/// Its reply is not mistaken for the next work list's either.
+pub async fn a_dropped_result_recalls_nothing<R: Fixture>() {
+    let fixture = R::start(true);
+    let session = connect(&fixture).await;
+    drop(session.post(Control, work_list_of(|work| work.faa(0, 41))));
+    assert!(session.post(Control, WorkList::new()).await.unwrap().0.is_empty());
     assert_eq!(load(&*session, Control, 0).await, Ok(41));
 }
 
 /// Several of them at once, far more than any buffer on the way holds.
-pub async fn the_largest_batches_fit<R: Rig>() {
-    let rig = R::start(false);
-    let session = connect(&rig).await;
-    let piece = BATCH_BYTES_MAX / (BATCH_VERBS_MAX / 2);
+pub async fn the_largest_work_lists_fit<R: Fixture>() {
+    let fixture = R::start(false);
+    let session = connect(&fixture).await;
+    let piece = WORK_LIST_BYTES_MAX / (WORK_LIST_VERBS_MAX / 2);
     let rounds = (0..8).map(|round| {
-        let bytes: Vec<u8> = (0..BATCH_BYTES_MAX).map(|at| ((at + round) % 251) as u8).collect();
-        let mut batch = Batch::new();
-        batch.fence();
+        let bytes: Vec<u8> =
+            (0..WORK_LIST_BYTES_MAX).map(|at| ((at + round) % 251) as u8).collect();
+        let mut work = WorkList::new();
+        work.fence();
         for (index, bytes) in bytes.chunks(piece).enumerate() {
-            batch.write((index * piece) as u64, bytes);
-            batch.read((index * piece) as u64, piece);
+            work.write((index * piece) as u64, bytes);
+            work.read((index * piece) as u64, piece);
         }
-        (bytes, batch)
+        (bytes, work)
     });
-    let (expected, batches): (Vec<_>, Vec<_>) = rounds.unzip();
-    let replies = try_join_all(batches.into_iter().map(|batch| session.post(Data, batch))).await;
+    let (expected, lists): (Vec<_>, Vec<_>) = rounds.unzip();
+    let replies = try_join_all(lists.into_iter().map(|work| session.post(Data, work))).await;
     assert!(replies.unwrap().into_iter().map(|replies| replies.0).eq(expected));
 }
 
 /// Every ticket is drawn exactly once.
-pub async fn atomics_of_many_sessions_are_atomic<R: Rig>() {
-    let rig = R::start(false);
+pub async fn atomics_of_many_sessions_are_atomic<R: Fixture>() {
+    let fixture = R::start(false);
     let clients = (0..4).map(async |_| {
-        let session = connect(&rig).await;
+        let session = connect(&fixture).await;
         let mut drawn = Vec::new();
         for _ in 0..10 {
-            let mut batch = Batch::new();
-            let tickets: Vec<_> = (0..500).map(|_| batch.faa(0, 1)).collect();
-            let replies = session.post(Control, batch).await.unwrap();
+            let mut work = WorkList::new();
+            let tickets: Vec<_> = (0..500).map(|_| work.faa(0, 1)).collect();
+            let replies = session.post(Control, work).await.unwrap();
             drawn.extend(tickets.into_iter().map(|ticket| replies.word(ticket)));
         }
         drawn
@@ -161,10 +162,10 @@ pub async fn atomics_of_many_sessions_are_atomic<R: Rig>() {
 }
 
 /// A READ of a word sees one WRITE or another, never a part of each.
-pub async fn an_aligned_word_never_tears<R: Rig>() {
-    let rig = R::start(false);
-    let (writer, reader) = (connect(&rig).await, connect(&rig).await);
-    let (mut writes, mut reads) = (Batch::new(), Batch::new());
+pub async fn an_aligned_word_never_tears<R: Fixture>() {
+    let fixture = R::start(false);
+    let (writer, reader) = (connect(&fixture).await, connect(&fixture).await);
+    let (mut writes, mut reads) = (WorkList::new(), WorkList::new());
     let words: Vec<_> = (0..1000)
         .map(|round| {
             writes.write(64, &[round as u8; 8]);

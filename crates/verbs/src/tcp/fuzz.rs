@@ -4,47 +4,47 @@ use std::cell::Cell;
 
 use super::pipeline::Pipeline;
 use super::wire::{self, Request};
-use crate::{Batch, Challenge, Op, Verb};
+use crate::{KeepAliveToken, Op, Verb, WorkList};
 
 const REGION_LEN: u64 = 1 << 22;
 
 /// A node accepts only what a client could have sent, within the region. Says whether it did.
 pub fn request(bytes: &[u8]) -> bool {
     let Ok(Some(request)) = Request::parse(bytes, REGION_LEN) else { return false };
-    let (mut batch, mut payload) = (Batch::new(), request.payload);
+    let (mut work, mut payload) = (WorkList::new(), request.payload);
     for Verb { address, op, fenced } in request.verbs() {
         if fenced {
-            batch.fence();
+            work.fence();
         }
         let mut len = op.reply_len();
         match op {
-            Op::Read { .. } => _ = batch.read(address, len),
+            Op::Read { .. } => _ = work.read(address, len),
             Op::Write { len: stored } => {
                 len = stored as usize;
-                batch.write(address, payload.split_off(..len).unwrap());
+                work.write(address, payload.split_off(..len).unwrap());
             }
-            Op::Cas { expect, swap } => _ = batch.cas(address, expect, swap),
-            Op::Faa { add } => _ = batch.faa(address, add),
+            Op::Cas { expect, swap } => _ = work.cas(address, expect, swap),
+            Op::Faa { add } => _ = work.faa(address, add),
         }
         assert!(u128::from(address) + len as u128 <= REGION_LEN.into());
         assert!(!op.is_atomic() || address % 8 == 0);
     }
-    let head = wire::request_head(&batch, request.echo).unwrap();
-    assert_eq!([&head, batch.payload()].concat(), bytes[..request.wire_len()]);
-    assert_eq!(request.reply_len, batch.reply_len());
+    let head = wire::request_head(&work, request.ack).unwrap();
+    assert_eq!([&head, work.payload()].concat(), bytes[..request.wire_len()]);
+    assert_eq!(request.reply_len, work.reply_len());
     assert!(matches!(Request::parse(&bytes[..request.wire_len() - 1], REGION_LEN), Ok(None)));
     true
 }
 
 /// A client hands over only replies of the right length, and the same ones however the bytes are
-/// cut up. Says how many of its three batches were answered.
+/// cut up. Says how many of its three work lists were answered.
 pub fn replies(bytes: &[u8]) -> usize {
     let answers = |piece_len: usize| {
-        let (mut pipeline, newest) = (Pipeline::default(), Cell::new(Challenge(0)));
+        let (mut pipeline, newest) = (Pipeline::default(), Cell::new(KeepAliveToken(0)));
         let posted = [8, 0, 20].map(|len| {
-            let mut batch = Batch::new();
-            batch.read(0, len);
-            (len, pipeline.post(vec![0], batch))
+            let mut work = WorkList::new();
+            work.read(0, len);
+            (len, pipeline.post(vec![0], work))
         });
         pipeline.mark_sent(posted.len());
         let outcome =
@@ -80,18 +80,18 @@ mod tests {
         let mut accepted = 0;
         for seed in 0..100_000 {
             let mut rng = Rng::with_seed(seed);
-            let mut batch = Batch::new();
+            let mut work = WorkList::new();
             for _ in 0..rng.usize(..6) {
                 let address = REGION_LEN - 8 * rng.u64(2..100);
                 match rng.u8(..4) {
-                    0 => _ = batch.read(address, rng.usize(..=16)),
-                    1 => batch.write(address, &vec![rng.u8(..); rng.usize(..=16)]),
-                    2 => _ = batch.cas(address, rng.u64(..), rng.u64(..)),
-                    _ => _ = batch.faa(address, rng.u64(..)),
+                    0 => _ = work.read(address, rng.usize(..=16)),
+                    1 => work.write(address, &vec![rng.u8(..); rng.usize(..=16)]),
+                    2 => _ = work.cas(address, rng.u64(..), rng.u64(..)),
+                    _ => _ = work.faa(address, rng.u64(..)),
                 }
             }
-            let mut bytes = wire::request_head(&batch, Challenge(seed)).unwrap();
-            bytes.extend(batch.payload());
+            let mut bytes = wire::request_head(&work, KeepAliveToken(seed)).unwrap();
+            bytes.extend(work.payload());
             assert!(request(&bytes), "seed {seed}");
             (0..rng.u8(1..4)).for_each(|_| damage(&mut rng, &mut bytes));
             accepted += usize::from(request(&bytes));
@@ -101,7 +101,8 @@ mod tests {
 
     #[test]
     fn damaged_replies() {
-        let reply = |len| [&wire::reply_header(Challenge(1), Ok(len))[..], &vec![9; len]].concat();
+        let reply =
+            |len| [&wire::reply_header(KeepAliveToken(1), Ok(len))[..], &vec![9; len]].concat();
         let whole = [8, 0, 20].map(reply).concat();
         assert_eq!(replies(&whole), 3);
         for seed in 0..20_000 {

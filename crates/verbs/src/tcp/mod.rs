@@ -1,7 +1,7 @@
 //! The verbs over TCP, for machines without an RDMA NIC. This is the client's end.
 //!
 //! Each queue of a session has a socket, and a task that moves its bytes. Posting only queues a
-//! batch and wakes that task, so all batches of one executor turn leave in one system call.
+//! work list and wakes that task, so all work lists of one executor turn leave in one system call.
 
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
@@ -18,8 +18,8 @@ use tokio::task::{AbortHandle, spawn_local};
 
 use crate::handshake::{Purpose, SessionId};
 use crate::{
-    Batch, Challenge, ConnectError, Dialer, Fabric, Greeting, InDoubt, Key, Pending, Queue,
-    Replies, Session,
+    ConnectError, Dialer, Fabric, InDoubt, KeepAliveToken, Key, Pending, Queue, Replies,
+    ServerHello, Session, WorkList,
 };
 use pipeline::Pipeline;
 
@@ -38,12 +38,12 @@ impl Fabric for TcpFabric {
     fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
         Box::pin(async {
             let id = self.0.next_session();
-            let (stream, greeting, challenge) = self.0.dial(Purpose::TcpControl, id).await?;
-            let shared = Rc::new(Shared { challenge: Cell::new(challenge), ..Shared::default() });
+            let (stream, server_hello, token) = self.0.dial(Purpose::TcpControl, id).await?;
+            let shared = Rc::new(Shared { token: Cell::new(token), ..Shared::default() });
             shared.spawn_pump(Queue::Control, async { Ok(stream) });
-            let (echo, has_data_socket) = Default::default();
+            let (ack, has_data_socket) = Default::default();
             let dialer = self.0.clone();
-            Ok(Rc::new(TcpSession { dialer, id, greeting, echo, has_data_socket, shared }) as _)
+            Ok(Rc::new(TcpSession { dialer, id, server_hello, ack, has_data_socket, shared }) as _)
         })
     }
 }
@@ -51,8 +51,8 @@ impl Fabric for TcpFabric {
 struct TcpSession {
     dialer: Rc<Dialer>,
     id: SessionId,
-    greeting: Greeting,
-    echo: Cell<Challenge>,
+    server_hello: ServerHello,
+    ack: Cell<KeepAliveToken>,
     /// Many clients never touch a page's contents, so that socket is opened on first use.
     has_data_socket: Cell<bool>,
     shared: Rc<Shared>,
@@ -62,7 +62,7 @@ struct TcpSession {
 #[derive(Default)]
 struct Shared {
     pipelines: [RefCell<Pipeline>; 2],
-    challenge: Cell<Challenge>,
+    token: Cell<KeepAliveToken>,
     pumps: RefCell<Vec<AbortHandle>>,
     ended: RefCell<Option<InDoubt>>,
 }
@@ -77,7 +77,7 @@ impl Shared {
         let task = spawn_local(async move {
             let why = match stream.await {
                 Ok(stream) => {
-                    pump::run(stream, &shared.pipelines[queue as usize], &shared.challenge).await
+                    pump::run(stream, &shared.pipelines[queue as usize], &shared.token).await
                 }
                 Err(error) => InDoubt(error.to_string()),
             };
@@ -96,13 +96,13 @@ impl Shared {
 }
 
 impl Session for TcpSession {
-    fn greeting(&self) -> Greeting {
-        self.greeting
+    fn server_hello(&self) -> ServerHello {
+        self.server_hello
     }
 
-    fn post(&self, queue: Queue, batch: Batch) -> Pending<'_, Result<Replies, InDoubt>> {
+    fn post(&self, queue: Queue, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
         let shared = &*self.shared;
-        let head = wire::request_head(&batch, self.echo.get())
+        let head = wire::request_head(&work, self.ack.get())
             .inspect_err(|fault| shared.end(InDoubt(format!("the client posted {fault}"))));
         let replies = head.ok().filter(|_| shared.ended.borrow().is_none()).map(|head| {
             if queue == Queue::Data && !self.has_data_socket.replace(true) {
@@ -110,7 +110,7 @@ impl Session for TcpSession {
                 let stream = async move { Ok(dialer.dial(Purpose::TcpData, id).await?.0) };
                 self.shared.spawn_pump(queue, stream);
             }
-            shared.pipelines[queue as usize].borrow_mut().post(head, batch)
+            shared.pipelines[queue as usize].borrow_mut().post(head, work)
         });
         Box::pin(async move {
             if let Some(replies) = replies
@@ -122,12 +122,12 @@ impl Session for TcpSession {
         })
     }
 
-    fn challenge(&self) -> Challenge {
-        self.shared.challenge.get()
+    fn token(&self) -> KeepAliveToken {
+        self.shared.token.get()
     }
 
-    fn echo(&self, challenge: Challenge) {
-        self.echo.set(self.echo.get().max(challenge));
+    fn ack(&self, token: KeepAliveToken) {
+        self.ack.set(self.ack.get().max(token));
     }
 
     fn end(&self) {

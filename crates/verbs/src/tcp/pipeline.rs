@@ -1,4 +1,4 @@
-//! One queue's outstanding batches: which bytes go out next, and whose bytes come in. No I/O.
+//! One queue's outstanding work lists: which bytes go out next, and whose bytes come in. No I/O.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -7,12 +7,12 @@ use std::task::Waker;
 use tokio::sync::oneshot;
 
 use super::wire::{self, HEADER_LEN};
-use crate::{Batch, Challenge, InDoubt, Replies};
+use crate::{InDoubt, KeepAliveToken, Replies, WorkList};
 
 #[derive(Default)]
 pub(super) struct Pipeline {
-    /// Heads and their batches, which hold the payloads. These are the last of `awaited`.
-    unsent: VecDeque<(Vec<u8>, Batch)>,
+    /// Heads and their work lists, which hold the payloads. These are the last of `awaited`.
+    unsent: VecDeque<(Vec<u8>, WorkList)>,
     /// How much of the first unsent request has left.
     sent: usize,
     awaited: VecDeque<(usize, oneshot::Sender<Replies>)>,
@@ -24,10 +24,10 @@ pub(super) struct Pipeline {
 }
 
 impl Pipeline {
-    pub(super) fn post(&mut self, head: Vec<u8>, batch: Batch) -> oneshot::Receiver<Replies> {
+    pub(super) fn post(&mut self, head: Vec<u8>, work: WorkList) -> oneshot::Receiver<Replies> {
         let (sender, receiver) = oneshot::channel();
-        self.awaited.push_back((batch.reply_len(), sender));
-        self.unsent.push_back((head, batch));
+        self.awaited.push_back((work.reply_len(), sender));
+        self.unsent.push_back((head, work));
         if let Some(pump) = self.pump.take() {
             pump.wake();
         }
@@ -50,7 +50,7 @@ impl Pipeline {
     /// The bytes that are to leave, in order and in pieces that are not empty.
     pub(super) fn unsent(&self) -> impl Iterator<Item = &[u8]> {
         let mut gone = self.sent;
-        let pieces = self.unsent.iter().flat_map(|(head, batch)| [head, batch.payload()]);
+        let pieces = self.unsent.iter().flat_map(|(head, work)| [head, work.payload()]);
         pieces.filter_map(move |piece| {
             let skip = gone.min(piece.len());
             gone -= skip;
@@ -60,29 +60,29 @@ impl Pipeline {
 
     pub(super) fn mark_sent(&mut self, len: usize) {
         self.sent += len;
-        while let Some((head, batch)) = self.unsent.front()
-            && let Some(beyond) = self.sent.checked_sub(head.len() + batch.payload().len())
+        while let Some((head, work)) = self.unsent.front()
+            && let Some(beyond) = self.sent.checked_sub(head.len() + work.payload().len())
         {
             self.sent = beyond;
             self.unsent.pop_front();
         }
     }
 
-    /// Takes in bytes from the node, and completes the batches that they answer.
+    /// Takes in bytes from the node, and completes the work lists that they answer.
     pub(super) fn receive(
         &mut self,
         mut bytes: &[u8],
-        newest: &Cell<Challenge>,
+        newest: &Cell<KeepAliveToken>,
     ) -> Result<(), InDoubt> {
         while !bytes.is_empty() {
             fill(&mut self.header, HEADER_LEN, &mut bytes);
             let Some(header) = self.header.first_chunk() else { break };
-            let (challenge, len) = wire::parse_reply_header(header)
+            let (token, len) = wire::parse_reply_header(header)
                 .map_err(|fault| InDoubt(format!("the memory node refused {fault}")))?;
             if !self.is_owed_a_reply() || len != self.awaited[0].0 {
                 return Err(InDoubt("the memory node sent a reply that fits no request".into()));
             }
-            newest.set(newest.get().max(challenge));
+            newest.set(newest.get().max(token));
             fill(&mut self.body, len, &mut bytes);
             if self.body.len() == len
                 && let Some((_, sender)) = self.awaited.pop_front()

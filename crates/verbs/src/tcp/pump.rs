@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 
 use super::pipeline::Pipeline;
 use super::silence::Silence;
-use crate::{Challenge, InDoubt, SILENCE_MAX};
+use crate::{InDoubt, KeepAliveToken, SILENCE_MAX};
 
 /// A queue moves this much each way before the thread's other tasks get a turn.
 const TURN_BYTES: usize = 128 << 10;
@@ -27,9 +27,9 @@ thread_local! {
 pub(super) async fn run(
     stream: TcpStream,
     pipeline: &RefCell<Pipeline>,
-    challenge: &Cell<Challenge>,
+    token: &Cell<KeepAliveToken>,
 ) -> InDoubt {
-    let mut pump = Pump { stream, challenge, silence: Silence::new() };
+    let mut pump = Pump { stream, token, silence: Silence::new() };
     loop {
         if let Err(why) = poll_fn(|cx| pump.turn(&mut pipeline.borrow_mut(), cx)).await {
             return why;
@@ -40,7 +40,7 @@ pub(super) async fn run(
 
 struct Pump<'a> {
     stream: TcpStream,
-    challenge: &'a Cell<Challenge>,
+    token: &'a Cell<KeepAliveToken>,
     silence: Silence,
 }
 
@@ -103,7 +103,7 @@ impl Pump<'_> {
                 return Err(InDoubt("the memory node hung up".into()));
             }
             self.silence.broken();
-            pipeline.receive(buffer.filled(), self.challenge)?;
+            pipeline.receive(buffer.filled(), self.token)?;
             total += buffer.filled().len();
         }
         Ok(total)

@@ -23,7 +23,7 @@ impl Silence {
         Self { since, timer: Box::pin(sleep_until(since + STEP)) }
     }
 
-    /// Starts the count afresh. The timer is replaced a few times a second, not for each batch,
+    /// Starts the count afresh. The timer is replaced a few times a second, not for each work list,
     /// and before it is due, so that on a healthy link it never wakes the thread.
     pub(super) fn broken(&mut self) {
         self.since = Instant::now();

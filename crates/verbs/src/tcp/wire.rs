@@ -1,17 +1,17 @@
 //! The bytes on a queue's socket after the handshake. Numbers are little-endian.
 //!
 //! ```text
-//! request   echo: u64, verbs_len: u32, payload_len: u32, verbs, payload
+//! request   ack: u64, verbs_len: u32, payload_len: u32, verbs, payload
 //! verb      0 READ   address: u64, len: u32
 //!           1 WRITE  address: u64, len: u32
 //!           2 CAS    address: u64, expect: u64, swap: u64
 //!           3 FAA    address: u64, add: u64
-//! reply     challenge: u64, len: u32, fault: u32, what the verbs fetched
+//! reply     token: u64, len: u32, fault: u32, what the verbs fetched
 //! ```
 //!
 //! A fenced verb has 128 added to its tag. Replies come in the order of their requests.
 
-use crate::{BATCH_BYTES_MAX, BATCH_VERBS_MAX, Batch, Challenge, Op, Verb};
+use crate::{KeepAliveToken, Op, Verb, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList};
 
 /// The length of a request's header, and of a reply's.
 pub const HEADER_LEN: usize = 16;
@@ -25,7 +25,7 @@ pub enum Fault {
     /// The bytes are not a request.
     #[error("a malformed frame")]
     Malformed = 1,
-    /// The batch is beyond [`BATCH_VERBS_MAX`] or [`BATCH_BYTES_MAX`].
+    /// The work list is beyond [`WORK_LIST_VERBS_MAX`] or [`WORK_LIST_BYTES_MAX`].
     #[error("a batch that is too large")]
     TooLarge = 2,
     /// A verb reaches past the region.
@@ -39,18 +39,18 @@ pub enum Fault {
     Dead = 5,
 }
 
-/// What a node would say to this batch, for a transport whose node sees only single verbs.
-pub fn check(batch: &Batch, region_len: u64) -> Result<(), Fault> {
-    check_size(batch)?;
-    batch.verbs().iter().try_for_each(|verb| check_address(verb.address, verb.op, region_len))
+/// What a node would say to this work list, for a transport whose node sees only single verbs.
+pub fn check(work: &WorkList, region_len: u64) -> Result<(), Fault> {
+    check_size(work)?;
+    work.verbs().iter().try_for_each(|verb| check_address(verb.address, verb.op, region_len))
 }
 
-/// A request without its payload, which the sender takes straight from the batch.
-pub fn request_head(batch: &Batch, echo: Challenge) -> Result<Vec<u8>, Fault> {
-    check_size(batch)?;
-    let mut head = Vec::with_capacity(HEADER_LEN + batch.verbs().len() * VERB_LEN_MAX);
+/// A request without its payload, which the sender takes straight from the work list.
+pub fn request_head(work: &WorkList, ack: KeepAliveToken) -> Result<Vec<u8>, Fault> {
+    check_size(work)?;
+    let mut head = Vec::with_capacity(HEADER_LEN + work.verbs().len() * VERB_LEN_MAX);
     head.resize(HEADER_LEN, 0);
-    for verb in batch.verbs() {
+    for verb in work.verbs() {
         let mut put = |tag: u8, operand: &[u8]| {
             head.push(if verb.fenced { tag | FENCED } else { tag });
             head.extend(verb.address.to_le_bytes());
@@ -63,7 +63,7 @@ pub fn request_head(batch: &Batch, echo: Challenge) -> Result<Vec<u8>, Fault> {
             Op::Faa { add } => put(3, &add.to_le_bytes()),
         }
     }
-    let header = pack(echo, (head.len() - HEADER_LEN) as u32, batch.payload().len() as u32);
+    let header = pack(ack, (head.len() - HEADER_LEN) as u32, work.payload().len() as u32);
     head[..HEADER_LEN].copy_from_slice(&header);
     Ok(head)
 }
@@ -71,8 +71,8 @@ pub fn request_head(batch: &Batch, echo: Challenge) -> Result<Vec<u8>, Fault> {
 /// A whole request, every verb of which is fit to execute.
 #[derive(Clone, Copy, Debug)]
 pub struct Request<'a> {
-    /// The newest challenge that the client has echoed.
-    pub echo: Challenge,
+    /// The newest token that the client has acked.
+    pub ack: KeepAliveToken,
     /// How many of the verbs are atomics.
     pub atomics: u64,
     /// How many bytes the verbs fetch.
@@ -86,9 +86,9 @@ impl<'a> Request<'a> {
     /// Checks the request at the start of `bytes`. `None` means that more of it is to come.
     pub fn parse(bytes: &'a [u8], region_len: u64) -> Result<Option<Self>, Fault> {
         let Some((header, body)) = bytes.split_first_chunk() else { return Ok(None) };
-        let (echo, verbs_len, payload_len) = unpack(header);
+        let (ack, verbs_len, payload_len) = unpack(header);
         let (verbs_len, payload_len) = (verbs_len as usize, payload_len as usize);
-        if verbs_len > BATCH_VERBS_MAX * VERB_LEN_MAX || payload_len > BATCH_BYTES_MAX {
+        if verbs_len > WORK_LIST_VERBS_MAX * VERB_LEN_MAX || payload_len > WORK_LIST_BYTES_MAX {
             return Err(Fault::TooLarge);
         }
         let Some(body) = body.get(..verbs_len + payload_len) else { return Ok(None) };
@@ -106,13 +106,13 @@ impl<'a> Request<'a> {
                 stored += u64::from(len);
             }
         }
-        if count > BATCH_VERBS_MAX || fetched > BATCH_BYTES_MAX as u64 {
+        if count > WORK_LIST_VERBS_MAX || fetched > WORK_LIST_BYTES_MAX as u64 {
             return Err(Fault::TooLarge);
         }
         if stored != payload_len as u64 {
             return Err(Fault::Malformed);
         }
-        Ok(Some(Self { echo, atomics, reply_len: fetched as usize, payload, verbs }))
+        Ok(Some(Self { ack, atomics, reply_len: fetched as usize, payload, verbs }))
     }
 
     /// How many bytes the request took.
@@ -128,17 +128,17 @@ impl<'a> Request<'a> {
 }
 
 /// The start of a reply that is followed by so many bytes, or of the last reply of a session.
-pub fn reply_header(challenge: Challenge, outcome: Result<usize, Fault>) -> [u8; HEADER_LEN] {
+pub fn reply_header(token: KeepAliveToken, outcome: Result<usize, Fault>) -> [u8; HEADER_LEN] {
     match outcome {
-        Ok(len) => pack(challenge, len as u32, 0),
-        Err(fault) => pack(challenge, 0, fault as u32),
+        Ok(len) => pack(token, len as u32, 0),
+        Err(fault) => pack(token, 0, fault as u32),
     }
 }
 
 /// The inverse of [`reply_header`].
-pub fn parse_reply_header(header: &[u8; HEADER_LEN]) -> Result<(Challenge, usize), Fault> {
+pub fn parse_reply_header(header: &[u8; HEADER_LEN]) -> Result<(KeepAliveToken, usize), Fault> {
     match unpack(header) {
-        (challenge, len, 0) => Ok((challenge, len as usize)),
+        (token, len, 0) => Ok((token, len as usize)),
         (_, _, 2) => Err(Fault::TooLarge),
         (_, _, 3) => Err(Fault::OutOfRange),
         (_, _, 4) => Err(Fault::Misaligned),
@@ -147,9 +147,9 @@ pub fn parse_reply_header(header: &[u8; HEADER_LEN]) -> Result<(Challenge, usize
     }
 }
 
-fn check_size(batch: &Batch) -> Result<(), Fault> {
-    let bytes = batch.payload().len().max(batch.reply_len());
-    if batch.verbs().len() > BATCH_VERBS_MAX || bytes > BATCH_BYTES_MAX {
+fn check_size(work: &WorkList) -> Result<(), Fault> {
+    let bytes = work.payload().len().max(work.reply_len());
+    if work.verbs().len() > WORK_LIST_VERBS_MAX || bytes > WORK_LIST_BYTES_MAX {
         return Err(Fault::TooLarge);
     }
     Ok(())
@@ -189,11 +189,11 @@ fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
     Some(*taken)
 }
 
-fn pack(time: Challenge, first: u32, second: u32) -> [u8; HEADER_LEN] {
+fn pack(time: KeepAliveToken, first: u32, second: u32) -> [u8; HEADER_LEN] {
     (u128::from(time.0) | u128::from(first) << 64 | u128::from(second) << 96).to_le_bytes()
 }
 
-fn unpack(header: &[u8; HEADER_LEN]) -> (Challenge, u32, u32) {
+fn unpack(header: &[u8; HEADER_LEN]) -> (KeepAliveToken, u32, u32) {
     let bits = u128::from_le_bytes(*header);
-    (Challenge(bits as u64), (bits >> 64) as u32, (bits >> 96) as u32)
+    (KeepAliveToken(bits as u64), (bits >> 64) as u32, (bits >> 96) as u32)
 }

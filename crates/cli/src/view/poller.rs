@@ -1,0 +1,109 @@
+//! Watches one server. Rates and silence are differences between its looks.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use keelring::admin::{Observer, SeatSnapshot, SeatState, Snapshot};
+use keelring::{Error, Pool};
+
+use super::{ClientView, Lease, ServerView, Usage};
+use crate::common::problem;
+
+/// The time between two looks. A running client renews its lease several times in it.
+pub(super) const PERIOD: Duration = Duration::from_millis(700);
+
+pub(super) struct Poller<'a> {
+    pool: &'a Pool,
+    server: usize,
+    observer: Option<Observer>,
+    last: Option<Look>,
+}
+
+struct Look {
+    at: Instant,
+    /// Each seat, and for how long it had been silent.
+    seats: HashMap<u16, (SeatSnapshot, f64)>,
+}
+
+impl<'a> Poller<'a> {
+    pub fn new(pool: &'a Pool, server: usize) -> Self {
+        Poller { pool, server, observer: None, last: None }
+    }
+
+    pub fn look_twice(&mut self) -> ServerView {
+        let first = self.look();
+        if first.usage.as_ref().is_none_or(|usage| usage.clients.is_empty()) {
+            return first;
+        }
+        std::thread::sleep(PERIOD);
+        self.look()
+    }
+
+    pub fn look(&mut self) -> ServerView {
+        let (server, last) = (self.server, self.last.take());
+        let usage = self.snapshot().map(|snapshot| self.digest(snapshot, last));
+        ServerView {
+            server,
+            address: self.pool.servers[server].clone(),
+            reachable: !matches!(usage, Err(Error::NoAnswer { .. })),
+            problem: usage.as_ref().err().map(problem),
+            usage: usage.ok(),
+        }
+    }
+
+    fn snapshot(&mut self) -> keelring::Result<Snapshot> {
+        let observer = self.observer.take();
+        let mut observer =
+            observer.map_or_else(|| Observer::connect(self.pool, self.server), Ok)?;
+        observer.snapshot().inspect(|_| self.observer = Some(observer))
+    }
+
+    fn digest(&mut self, snapshot: Snapshot, last: Option<Look>) -> Usage {
+        let mut usage = Usage {
+            pages: snapshot.geometry.pages.into(),
+            free: snapshot.free,
+            seats: snapshot.geometry.seats.into(),
+            seats_used: snapshot.seats.len() as u64,
+            slots_quarantined: snapshot.slots_quarantined.into(),
+            ledger_segments: snapshot.segments.into(),
+            ledger_segments_used: snapshot.segments_used.into(),
+            ..Usage::default()
+        };
+        let mut look = Look { at: Instant::now(), seats: HashMap::new() };
+        for seat in snapshot.seats.into_iter().filter(|seat| seat.state != SeatState::Quarantined) {
+            let client = self.client(&seat, last.as_ref());
+            *if client.lease < Lease::Expired { &mut usage.held } else { &mut usage.set_aside } +=
+                client.pages;
+            usage.taken_per_s += client.taken_per_s;
+            usage.given_per_s += client.given_per_s;
+            look.seats.insert(seat.seat, (seat, client.silent_s));
+            usage.clients.push(client);
+        }
+        self.last = Some(look);
+        usage
+    }
+
+    fn client(&self, seat: &SeatSnapshot, last: Option<&Look>) -> ClientView {
+        let (mut silent_s, mut taken_per_s, mut given_per_s) = (0.0, 0.0, 0.0);
+        if let Some(last) = last
+            && let Some((before, silent_before_s)) = last.seats.get(&seat.seat)
+            && before.name == seat.name
+        {
+            let elapsed_s = last.at.elapsed().as_secs_f64();
+            if before == seat {
+                silent_s = silent_before_s + elapsed_s;
+            }
+            taken_per_s = (seat.took.saturating_sub(before.took) as f64 / elapsed_s).round();
+            given_per_s = (seat.gave.saturating_sub(before.gave) as f64 / elapsed_s).round();
+        }
+        let lease = match seat.state {
+            SeatState::Live | SeatState::Resuming if silent_s > 0.0 => Lease::Silent,
+            SeatState::Live => Lease::Live,
+            SeatState::Resuming => Lease::Resuming,
+            SeatState::Corrupt => Lease::Corrupt,
+            _ => Lease::Expired,
+        };
+        let (name, pages, servers) = (seat.name.clone(), seat.held, vec![self.server]);
+        ClientView { name, pages, lease, silent_s, taken_per_s, given_per_s, servers }
+    }
+}

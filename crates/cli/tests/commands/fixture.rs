@@ -1,0 +1,132 @@
+//! A small pool of real processes, and ways to run commands against it.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use keelring::{Client, Options, Page, Policy, Pool};
+use keelring_lab::workload::PoolSpec;
+use keelring_lab::{Cluster, Process};
+use keelring_verbs::conformance::{run, work_list_of};
+use keelring_verbs::{Queue, WorkList};
+use serde_json::Value;
+
+pub const KEELRING: &str = env!("CARGO_BIN_EXE_keelring");
+pub const PAGES: u32 = 4096;
+pub const TIMEOUT: Duration = Duration::from_secs(30);
+
+pub fn spec(servers: usize) -> PoolSpec {
+    PoolSpec { servers, pages_per_server: PAGES, seats: Some(16), ..PoolSpec::default() }
+}
+
+pub fn cluster(spec: &PoolSpec) -> Cluster {
+    Cluster::start(KEELRING.as_ref(), spec, 1).unwrap()
+}
+
+pub fn command(pool_file: &Path, line: &str) -> Command {
+    let mut command = Command::new(KEELRING);
+    command.args(line.split(' ')).env("KEELRING_POOL", pool_file);
+    command
+}
+
+/// Runs a command that must succeed, and returns its output.
+#[track_caller]
+pub fn succeeds(pool_file: &Path, line: &str) -> String {
+    let output = command(pool_file, line).output().unwrap();
+    assert!(output.status.success(), "`{line}` failed: {output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Runs a command that must fail without a panic, and must say `hint`.
+#[track_caller]
+pub fn fails(pool_file: &Path, line: &str, hint: &str) {
+    let output = command(pool_file, line).output().unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(matches!(output.status.code(), Some(1 | 2)), "`{line}`: {}: {said}", output.status);
+    assert!(said.contains(hint) && !said.contains("panicked"), "`{line}` said: {said}");
+}
+
+pub fn json(pool_file: &Path, name: &str) -> Value {
+    let output = command(pool_file, &format!("{name} --json")).output().unwrap();
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+/// Starts a command that goes on running, and waits for its first line.
+pub fn start(mut command: Command) -> (Process, String) {
+    command.stdout(Stdio::piped());
+    let mut process = Process::spawn(command).unwrap();
+    let stdout = BufReader::new(process.child().stdout.take().unwrap());
+    let line = stdout.lines().next().expect("the command ended at once").unwrap();
+    (process, line)
+}
+
+#[track_caller]
+pub fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(result) = attempt() {
+            return result;
+        }
+        assert!(start.elapsed() < TIMEOUT, "it did not happen in time");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Posts one work list behind the allocator's back, and returns what it fetched.
+pub fn tamper<T>(pool: &Pool, server: usize, fill: impl FnOnce(&mut WorkList) -> T) -> Vec<u8> {
+    run(async {
+        let session = pool.fabric(server).connect().await.unwrap();
+        session.post(Queue::Control, work_list_of(fill)).await.unwrap().0
+    })
+}
+
+/// A client that holds so many pages, and whose background thread can be frozen.
+pub struct Holder {
+    pub pages: Vec<Page>,
+    pub client: Client,
+    frozen: Arc<AtomicBool>,
+}
+
+impl Holder {
+    pub fn new(pool: &Pool, name: &str, count: usize) -> Holder {
+        let frozen = Arc::<AtomicBool>::default();
+        let flag = frozen.clone();
+        let intercept = Arc::new(move |_, fabric| {
+            tokio::task::spawn_local(stall_while(flag.clone()));
+            fabric
+        });
+        let (name, policy) = (name.into(), Policy::PLAIN);
+        let options = Options { name, policy, intercept: Some(intercept), ..Options::default() };
+        let (client, mut pages) = (Client::connect(pool, options).unwrap(), Vec::new());
+        client.grab_exact(count, TIMEOUT, &mut pages).unwrap();
+        Holder { pages, client, frozen }
+    }
+
+    /// Its pages, with what is left of its last batches.
+    pub fn answers_for(&self) -> u64 {
+        self.pages.len() as u64 + self.client.stats().reserved
+    }
+
+    pub fn freeze(&self) {
+        self.frozen.store(true, Relaxed);
+    }
+}
+
+impl Drop for Holder {
+    fn drop(&mut self) {
+        self.frozen.store(false, Relaxed);
+    }
+}
+
+async fn stall_while(frozen: Arc<AtomicBool>) {
+    let moment = Duration::from_millis(10);
+    loop {
+        tokio::time::sleep(moment).await;
+        while frozen.load(Relaxed) {
+            std::thread::sleep(moment);
+        }
+    }
+}

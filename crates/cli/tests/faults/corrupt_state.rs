@@ -1,0 +1,98 @@
+//! A batch or a ledger fails its checksum. That is reported, yields no wrong page, and is mended
+//! by `keelring audit --repair`.
+
+use std::time::Duration;
+
+use keelring::admin::{self, Format};
+use keelring::{Error, Unusable};
+use keelring_lab::Cluster;
+use keelring_lab::workload::PoolSpec;
+use keelring_protocol::layout::{SeatState, SlotState};
+
+use crate::commands::{cluster, eventually, fails, succeeds};
+use crate::fixture::*;
+
+/// The one way in which a client can do it: with no keep-alive, by freezing inside a commit for
+/// longer than the quarantine.
+#[test]
+fn a_very_late_commit_corrupts_the_batches_in_its_old_slots() {
+    let spec = PoolSpec { keep_alive: false, ..spec(1) };
+    let cluster = cluster(&spec);
+    let geometry = spec.geometry().with_quarantine(Duration::from_secs(4));
+    admin::format(cluster.pool(), 0, &Format { geometry, shuffle: Some(1), force: true }).unwrap();
+    let (remote_state, (mut sleeper, _)) =
+        (RemoteState::of(&cluster), ScriptedClient::holding(&cluster, BATCH));
+    sleeper.ask(Failpoint::freeze(Moment::Before, "give.commit")).unwrap();
+    sleeper.tell(Order::Drop(BATCH));
+    sleeper.await_freeze();
+    let claimed: Vec<u32> = remote_state.claims().iter().map(|&(slot, _)| slot).collect();
+    assert!(!claimed.is_empty(), "the trap missed");
+
+    // Its slots are quarantined, then freed, and then get other batches.
+    let heir = bystander(cluster.pool());
+    eventually(|| remote_state.claims().is_empty().then_some(()));
+    eventually(|| {
+        drop(gather(&heir, PAGES));
+        patiently(|| heir.flush(RECOVERY)).unwrap();
+        claimed.iter().all(|&slot| remote_state.slot(slot).state == SlotState::Full).then_some(())
+    });
+    heir.close().unwrap();
+    assert_sound(&cluster);
+
+    sleeper.process.resume();
+    sleeper.answer().unwrap();
+    assert_eq!(sleeper.insist(Order::Flush), Err(Refusal::LeaseLost));
+    sleeper.ask(Order::Leave).unwrap();
+    let audit = admin::audit(cluster.pool(), 0).unwrap();
+    assert_eq!(audit.corrupt_slots, claimed);
+    assert!((1..=claimed.len() * BATCH).contains(&audit.missing.len()));
+
+    let client = bystander(cluster.pool());
+    let pages = gather(&client, PAGES - audit.missing.len());
+    assert!(ids(&pages).iter().all(|page| !audit.missing.contains(&page.index)));
+    let refusal = patiently(|| client.grab());
+    assert!(
+        matches!(refusal, Err(Error::Unusable { reason: Unusable::CorruptBatches, .. })),
+        "{refusal:?}"
+    );
+    assert!(client.stats().spoiled > 0);
+    fails(&cluster.pool_file(), "audit --repair", "stop the clients");
+    client.close().unwrap();
+    is_repaired(&cluster, "slots that fail their checksum", audit.missing.len());
+}
+
+#[test]
+fn a_dead_clients_ledger_is_corrupt() {
+    let cluster = cluster(&spec(1));
+    let (remote_state, (mut holder, held)) =
+        (RemoteState::of(&cluster), ScriptedClient::holding_alone(&cluster, 4 * BATCH));
+    holder.process.kill();
+    holder.await_death();
+    let booked = admin::audit(cluster.pool(), 0).unwrap().held as usize;
+    assert!((held.len()..=held.len() + BATCH).contains(&booked), "its ledger has {booked} pages");
+    for segment in remote_state.segments() {
+        let address = remote_state.layout.segment(segment) + 100;
+        remote_state.write(address, &[!remote_state.read(address, 1)[0]]);
+    }
+
+    let client = bystander(cluster.pool());
+    eventually(|| (client.stats().spoiled > 0).then_some(()));
+    assert!(
+        remote_state.lease_words().iter().any(|lease_word| lease_word.state == SeatState::Corrupt)
+    );
+    assert!(ids(&gather(&client, PAGES - booked)).is_disjoint(&held));
+    client.close().unwrap();
+    is_repaired(&cluster, "seats with a damaged ledger: 1", booked);
+}
+
+fn is_repaired(cluster: &Cluster, flaw: &str, missing: usize) {
+    let file = cluster.pool_file();
+    fails(&file, "audit", flaw);
+    let said = succeeds(&file, "audit --repair");
+    assert!(said.contains(&format!("put {missing} pages back")), "{said}");
+    succeeds(&file, "audit");
+    let client = bystander(cluster.pool());
+    let pages = gather(&client, PAGES);
+    assert_eq!(ids(&pages).len(), PAGES);
+    assert!(matches!(patiently(|| client.grab()), Err(Error::Empty)));
+}

@@ -1,0 +1,179 @@
+//! One queue's socket: requests come in, wait until the NIC model says so, and are executed.
+
+use std::collections::VecDeque;
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+
+use keelring_verbs::KeepAliveToken;
+use keelring_verbs::keep_alive::now;
+use keelring_verbs::tcp::wire::{self, Fault, Request};
+
+use crate::barrier::Session;
+use crate::execute::{Reads, execute};
+use crate::node::Machine;
+
+/// A connection moves about this much each way before the worker's other connections get a turn.
+pub(crate) const TURN_BYTES: usize = 128 << 10;
+
+/// We stop reading while this much is waiting its turn, so a client that floods us fills only its
+/// own socket.
+const WAITING_BYTES_MAX: usize = 256 << 10;
+
+/// A drained buffer keeps at most this much memory beyond the worker's next sweep.
+const IDLE_BYTES_MAX: usize = 4 << 10;
+
+/// Why a connection ends.
+pub(crate) enum Close {
+    /// The client hung up, or the socket broke.
+    Gone,
+    /// We refuse to go on, and tell the client why.
+    Refused(Fault),
+}
+
+impl From<Fault> for Close {
+    fn from(fault: Fault) -> Self {
+        Self::Refused(fault)
+    }
+}
+
+pub(crate) struct Connection {
+    pub(crate) socket: TcpStream,
+    session: Arc<Session>,
+    /// The whole requests that are waiting, then the start of the next.
+    inbound: Buffer,
+    /// When each waiting request is due.
+    waiting: VecDeque<u64>,
+    waiting_len: usize,
+    outbound: Buffer,
+    executed: u64,
+}
+
+impl Connection {
+    pub(crate) fn new(socket: TcpStream, session: Arc<Session>) -> Self {
+        let (inbound, waiting, outbound) = Default::default();
+        Self { socket, session, inbound, waiting, waiting_len: 0, outbound, executed: 0 }
+    }
+
+    pub(crate) fn wants_to_read(&self) -> bool {
+        self.waiting_len < WAITING_BYTES_MAX
+    }
+
+    pub(crate) fn wants_to_write(&self) -> bool {
+        !self.outbound.pending().is_empty()
+    }
+
+    /// When to call [`Self::respond`], unless the socket has to take the last replies first.
+    pub(crate) fn due(&self) -> Option<u64> {
+        self.waiting.front().copied().filter(|_| !self.wants_to_write())
+    }
+
+    /// Reads once, and queues the requests that are now whole.
+    pub(crate) fn receive(&mut self, machine: &Machine, scratch: &mut [u8]) -> Result<(), Close> {
+        let Some(len) = transferred(self.socket.read(scratch))? else { return Ok(()) };
+        self.inbound.append().extend_from_slice(&scratch[..len]);
+        let arrival = now();
+        while let Some(request) =
+            Request::parse(&self.inbound.pending()[self.waiting_len..], machine.region.len())?
+        {
+            self.session.session_deadline.ack(request.ack, arrival);
+            self.waiting.push_back(machine.nic.due(arrival, request.atomics));
+            self.waiting_len += request.wire_len();
+        }
+        Ok(())
+    }
+
+    /// Executes a turn's worth of the requests that are due, and writes once.
+    pub(crate) fn respond(&mut self, machine: &Machine, worker: usize) -> Result<(), Close> {
+        let time = now();
+        while self.outbound.pending().len() < TURN_BYTES
+            && self.waiting.front().is_some_and(|due| *due <= time)
+        {
+            let request = Request::parse(self.inbound.pending(), machine.region.len())?
+                .expect("a waiting request is whole");
+            let replies = self.outbound.append();
+            self.executed += 1;
+            let reads = Reads::of_request(self.executed);
+            let reply = || {
+                replies.extend(wire::reply_header(KeepAliveToken(time), Ok(request.reply_len)));
+                execute(&request, reads, &machine.region, replies);
+            };
+            machine.barrier.pass(worker, &self.session, reply).ok_or(Fault::Dead)?;
+            let len = request.wire_len();
+            self.inbound.consume(len);
+            self.waiting_len -= len;
+            self.waiting.pop_front();
+        }
+        let pending = self.outbound.pending();
+        let turn = &pending[..pending.len().min(2 * TURN_BYTES)];
+        if !turn.is_empty()
+            && let Some(len) = transferred(self.socket.write(turn))?
+        {
+            self.outbound.consume(len);
+        }
+        Ok(())
+    }
+
+    /// Housekeeping: notices a dead session that has fallen silent, and frees idle buffers.
+    pub(crate) fn sweep(&mut self, now: u64) -> Result<(), Close> {
+        self.inbound.shrink();
+        self.outbound.shrink();
+        if self.session.session_deadline.is_dead(now) { Err(Fault::Dead.into()) } else { Ok(()) }
+    }
+
+    /// Ends the whole session, since its queues end together.
+    pub(crate) fn close(mut self, why: Close) {
+        self.session.session_deadline.cut();
+        if let Close::Refused(fault) = why {
+            let level = if fault == Fault::Dead { log::Level::Debug } else { log::Level::Warn };
+            if let Ok(peer) = self.socket.peer_addr() {
+                log::log!(level, "refused {fault} from {peer}");
+            }
+            self.outbound
+                .append()
+                .extend(wire::reply_header(KeepAliveToken::default(), Err(fault)));
+            // A courtesy: the client learns of the end from the closed socket in any case.
+            let _ = self.socket.write(self.outbound.pending());
+        }
+    }
+}
+
+/// How many bytes a read or write moved, or `None` if the socket was not ready.
+fn transferred(result: io::Result<usize>) -> Result<Option<usize>, Close> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
+        Ok(0) | Err(_) => Err(Close::Gone),
+        Ok(len) => Ok(Some(len)),
+    }
+}
+
+/// Bytes that are appended at one end and consumed at the other.
+#[derive(Default)]
+struct Buffer {
+    bytes: Vec<u8>,
+    consumed: usize,
+}
+
+impl Buffer {
+    fn pending(&self) -> &[u8] {
+        &self.bytes[self.consumed..]
+    }
+
+    fn append(&mut self) -> &mut Vec<u8> {
+        &mut self.bytes
+    }
+
+    /// Moves the rest to the front only when that copies less than was consumed.
+    fn consume(&mut self, len: usize) {
+        self.consumed += len;
+        if self.consumed >= self.pending().len() {
+            self.bytes.drain(..std::mem::take(&mut self.consumed));
+        }
+    }
+
+    fn shrink(&mut self) {
+        if self.bytes.is_empty() && self.bytes.capacity() > IDLE_BYTES_MAX {
+            self.bytes = Vec::new();
+        }
+    }
+}

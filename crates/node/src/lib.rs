@@ -1,0 +1,113 @@
+//! A memory node executes the four verbs on bytes, and never interprets them.
+//!
+//! It stands in for a NIC in front of a server's memory. One thread keeps the [`Listener`] and
+//! hands each admitted socket to a worker. A worker reads requests, asks the NIC model when each is
+//! due, and executes it on the [`Region`] if the barrier finds its session alive.
+
+mod barrier;
+mod connection;
+mod execute;
+mod identity;
+mod listener;
+mod nic;
+mod node;
+mod region;
+mod worker;
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use keelring_verbs::Key;
+pub use listener::Listener;
+pub use node::Node;
+pub use region::{Origin, Region};
+
+/// What a node offers, and to whom.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The file behind the region, best on a tmpfs. It is made if it is missing.
+    pub region_path: PathBuf,
+    /// The region's size in bytes. Only what is touched takes memory.
+    pub region_len: u64,
+    /// What clients must prove.
+    pub key: Key,
+    /// Where to listen. The default is a free port on loopback.
+    pub listen: SocketAddr,
+    /// Added to every round trip.
+    pub latency: Duration,
+    /// How many atomics the whole node executes in a second. More than that queue; zero is no cap.
+    pub atomics_per_s: u64,
+    /// Whether to end sessions that stop acking, and those that a newer one replaces.
+    pub keep_alive: bool,
+    /// How many threads execute verbs.
+    pub threads: usize,
+}
+
+impl Config {
+    /// The defaults: a NIC of 3 us and 2 M atomics/s, and a thread for every eight cores.
+    pub fn new(region_path: impl Into<PathBuf>, region_len: u64, key: Key) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            region_path: region_path.into(),
+            region_len,
+            key,
+            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            latency: Duration::from_micros(3),
+            atomics_per_s: 2_000_000,
+            keep_alive: true,
+            threads: (cores / 8).clamp(2, 8),
+        }
+    }
+}
+
+/// Why a node did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The file holds something else, and was left as it is.
+    #[error(
+        "{0} is not a memory node's file and was left alone; name another region, or delete it"
+    )]
+    Foreign(PathBuf),
+    /// Another node serves the region.
+    #[error("another memory node is serving {0}; stop it first, or name another region")]
+    InUse(PathBuf),
+    /// The region is intact, but has another size than was asked for.
+    #[error(
+        "{path} holds a region of {len} bytes; ask for that size, or delete the file to start blank"
+    )]
+    Resized {
+        /// The region's file.
+        path: PathBuf,
+        /// The size that it has.
+        len: u64,
+    },
+    /// No region can have this size.
+    #[error("a region cannot have {0} bytes; ask for a multiple of 8, between 8 bytes and 64 TiB")]
+    BadSize(u64),
+    /// The region's files could not be used.
+    #[error("cannot use {0}: {1}; name a file in a directory that this user can write to")]
+    File(PathBuf, io::Error),
+    /// The address could not be bound.
+    #[error("cannot listen on {0}: {1}; choose a free port on an address of this machine")]
+    Listen(SocketAddr, io::Error),
+    /// The system refused a thread or a descriptor.
+    #[error("cannot start the memory node: {0}; check the limits on threads and open files")]
+    Resources(#[from] io::Error),
+}
+
+/// Repeats an attempt for a while, as long as it fails as `taken`. A node that was just killed keeps
+/// its port until it has died, and its lock until the last reader of its `/proc` entry has let go.
+fn retry_while<T>(
+    taken: io::ErrorKind,
+    mut attempt: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    for _ in 0..200 {
+        match attempt() {
+            Err(error) if error.kind() == taken => std::thread::sleep(Duration::from_millis(10)),
+            outcome => return outcome,
+        }
+    }
+    attempt()
+}

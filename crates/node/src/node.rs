@@ -1,0 +1,191 @@
+//! Starts and stops a node's threads, and turns proven connections into sessions.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use futures_util::future::select;
+use keelring_verbs::handshake::{self, Hello, Purpose, Verdict};
+use keelring_verbs::keep_alive::{SessionDeadline, SessionTable, now};
+use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, ServerHello};
+use rustix::process::{getpriority_process, setpriority_process};
+use tokio::net::TcpStream;
+use tokio::runtime::Builder;
+use tokio::sync::oneshot;
+use tokio::task::LocalSet;
+
+use crate::barrier::{ExecutionBarrier, Session};
+use crate::connection::Connection;
+use crate::nic::Nic;
+use crate::worker::Worker;
+use crate::{Config, Error, Listener, Origin, Region};
+
+/// What all workers share.
+pub(crate) struct Machine {
+    pub(crate) region: Region,
+    pub(crate) nic: Nic,
+    pub(crate) barrier: ExecutionBarrier,
+}
+
+/// A running memory node. Dropping it stops it, and leaves the region for the next one.
+#[derive(Debug)]
+pub struct Node {
+    address: SocketAddr,
+    origin: Origin,
+    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Node {
+    /// Opens the region and starts serving it over TCP.
+    pub fn start(config: Config) -> Result<Self, Error> {
+        Self::start_with(|| {
+            let mut acceptor = Acceptor::open(config)?;
+            Ok((
+                acceptor.listener.address(),
+                acceptor.origin,
+                async move { acceptor.serve().await },
+            ))
+        })
+    }
+
+    /// Starts a node of any transport. `open` runs on the node's thread, inside a [`LocalSet`],
+    /// and gives its address, its region's origin, and the future that serves until it is dropped.
+    pub fn start_with<F: Future, E: From<Error> + Send + 'static>(
+        open: impl FnOnce() -> Result<(SocketAddr, Origin, F), E> + Send + 'static,
+    ) -> Result<Self, E> {
+        let runtime = Builder::new_current_thread().enable_all().build().map_err(Error::from)?;
+        let (ready, is_ready) = std::sync::mpsc::channel();
+        let (stop, stopped) = oneshot::channel();
+        let thread = thread::Builder::new().name("memnode-door".into()).spawn(move || {
+            outrank_clients();
+            LocalSet::new().block_on(&runtime, async {
+                match open() {
+                    Ok((address, origin, serving)) => {
+                        let _ = ready.send(Ok((address, origin)));
+                        select(stopped, pin!(serving)).await;
+                    }
+                    Err(error) => drop(ready.send(Err(error))),
+                }
+            })
+        });
+        let thread = thread.map_err(Error::from)?;
+        let (address, origin) =
+            is_ready.recv().map_err(io::Error::other).map_err(Error::from)??;
+        Ok(Self { address, origin, running: Some((stop, thread)) })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Whether it kept the region's contents.
+    pub fn origin(&self) -> Origin {
+        self.origin
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            let _ = thread.join();
+        }
+    }
+}
+
+/// The state of the thread that keeps the listener.
+struct Acceptor {
+    listener: Listener,
+    origin: Origin,
+    workers: Vec<Worker>,
+    admitted: usize,
+    session_table: SessionTable<Arc<Session>>,
+    tidied: Instant,
+    server_hello: ServerHello,
+    started: Instant,
+}
+
+impl Acceptor {
+    fn open(config: Config) -> Result<Self, Error> {
+        let listener = Listener::open(config.listen, config.key)?;
+        let region = Region::open(&config.region_path, config.region_len)?;
+        let origin = region.origin();
+        let server_hello = ServerHello {
+            region_len: region.len(),
+            incarnation: u64::from_le_bytes(handshake::random()),
+            uptime: Duration::ZERO,
+            keep_alive: config.keep_alive,
+        };
+        let threads = config.threads.max(1);
+        let nic = Nic::new(config.latency, config.atomics_per_s);
+        let machine = Arc::new(Machine { region, nic, barrier: ExecutionBarrier::new(threads) });
+        let workers = (0..threads).map(|index| Worker::start(index, machine.clone()));
+        let workers = workers.collect::<io::Result<_>>()?;
+        let (session_table, started) = (SessionTable::new(config.keep_alive), Instant::now());
+        Ok(Self {
+            listener,
+            origin,
+            workers,
+            admitted: 0,
+            session_table,
+            tidied: started,
+            server_hello,
+            started,
+        })
+    }
+
+    async fn serve(&mut self) {
+        loop {
+            let (stream, hello) = self.listener.next().await;
+            if let Err(error) = self.admit(stream, hello).await {
+                log::debug!("lost a client while greeting it: {error}");
+            }
+            if self.tidied.elapsed() > KEEP_ALIVE {
+                self.tidied = Instant::now();
+                // A session that no connection refers to has nothing left to execute.
+                self.session_table.retain(|session| Arc::strong_count(session) > 1);
+            }
+        }
+    }
+
+    /// An answer always fits the empty send buffer, so no client can hold up the next one here.
+    async fn admit(&mut self, mut stream: TcpStream, hello: Hello) -> io::Result<()> {
+        let token = KeepAliveToken(now());
+        let session = match hello.purpose {
+            Purpose::TcpControl => self.begin(hello, token),
+            Purpose::TcpData => self.session_table.get(hello.session).cloned(),
+            Purpose::Rdma => return handshake::answer(&mut stream, Verdict::WrongTransport).await,
+        };
+        let Some(session) = session else {
+            return handshake::answer(&mut stream, Verdict::Stale).await;
+        };
+        let server_hello = ServerHello { uptime: self.started.elapsed(), ..self.server_hello };
+        handshake::answer(&mut stream, Verdict::Welcome(server_hello, token)).await?;
+        self.admitted += 1;
+        let worker = &self.workers[self.admitted % self.workers.len()];
+        worker.hand(Connection::new(stream.into_std()?, session));
+        Ok(())
+    }
+
+    fn begin(&mut self, hello: Hello, token: KeepAliveToken) -> Option<Arc<Session>> {
+        let session =
+            Arc::new(Session::new(SessionDeadline::new(token, self.server_hello.keep_alive)));
+        for replaced in self.session_table.admit(hello.session, session.clone())? {
+            replaced.end();
+        }
+        Some(session)
+    }
+}
+
+/// A NIC does not wait for a core, so this thread and the workers that it starts go ahead of
+/// others, where we are allowed to. The listener must too: after an outage, a client that is let in
+/// seconds later than the others loses its lease to them.
+fn outrank_clients() {
+    const NICE: i32 = -15;
+    let thread = Some(rustix::thread::gettid());
+    _ = getpriority_process(thread).and_then(|nice| setpriority_process(thread, nice.min(NICE)));
+}

@@ -1,0 +1,138 @@
+//! The memory that a node serves: a sparse file, mapped, that outlives the process.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+use std::sync::atomic::{AtomicU64, fence};
+
+use memmap2::MmapRaw;
+
+use crate::Error;
+use crate::identity::{self, IdentityFile, LABEL_LEN};
+
+const LEN_MAX: u64 = 64 << 40;
+
+/// Where a region's contents came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// The file is new, and so the region is blank.
+    Created,
+    /// This is the very memory that a node last served.
+    Kept,
+    /// The file was a copy, or from before a reboot. The region was made blank.
+    Wiped,
+}
+
+/// A node's bytes. All access is by whole atomic words, so an aligned word never tears.
+#[derive(Debug)]
+pub struct Region {
+    map: MmapRaw,
+    identity_file: IdentityFile,
+    origin: Origin,
+    _lock: File,
+}
+
+impl Region {
+    /// Opens or makes the region, and keeps other nodes out of it. A second, tiny file is kept
+    /// beside it, with `.witness` added to the name.
+    pub fn open(path: &Path, len: u64) -> Result<Self, Error> {
+        if !(8..=LEN_MAX).contains(&len) || !len.is_multiple_of(8) {
+            return Err(Error::BadSize(len));
+        }
+        let failed = |error| Error::File(path.into(), error);
+        let (file, label) = identity::open_labelled(path)?;
+        let identity_file = IdentityFile::open(path)?;
+        let file_len = file.metadata().map_err(failed)?.len();
+        let origin = match label {
+            identity::Label::Missing => Origin::Created,
+            identity::Label::Present if identity_file.verifies(&file).map_err(failed)? => {
+                Origin::Kept
+            }
+            identity::Label::Present => Origin::Wiped,
+        };
+        if origin != Origin::Kept {
+            // A crash between any two of these steps leaves a file that is wiped again.
+            identity_file.retract();
+            file.set_len(0).map_err(failed)?;
+            file.write_all_at(&identity::MAGIC, 0).map_err(failed)?;
+            file.set_len(LABEL_LEN + len).map_err(failed)?;
+        } else if file_len != LABEL_LEN + len {
+            return Err(Error::Resized { path: path.into(), len: file_len - LABEL_LEN });
+        }
+        let map = MmapRaw::map_raw(&file).map_err(failed)?;
+        identity_file.attest(&file, identity::words(&map)).map_err(failed)?;
+        Ok(Self { map, identity_file, origin, _lock: file })
+    }
+
+    /// Whether the contents were kept.
+    pub fn origin(&self) -> Origin {
+        self.origin
+    }
+
+    /// The size in bytes.
+    #[expect(clippy::len_without_is_empty, reason = "a region is never empty")]
+    pub fn len(&self) -> u64 {
+        self.map.len() as u64 - LABEL_LEN
+    }
+
+    /// The first byte, on a page boundary, for registering the region with a NIC.
+    pub fn as_ptr(&self) -> *mut u8 {
+        self.words().as_ptr().cast_mut().cast()
+    }
+
+    /// Makes every copy that has been taken so far recognisably stale. Call it before changing
+    /// the region, or often if a NIC does the changing.
+    pub fn note_change(&self) {
+        self.identity_file.note_change(identity::words(&self.map));
+    }
+
+    /// The aligned word at this address.
+    pub(crate) fn word(&self, address: u64) -> &AtomicU64 {
+        &self.words()[address as usize / 8]
+    }
+
+    pub(crate) fn read(&self, address: u64, into: &mut [u8]) {
+        let (head, rest) = into.split_at_mut(unaligned_len(address, into.len()));
+        let (body, tail) = rest.as_chunks_mut::<8>();
+        let body_at = address + head.len() as u64;
+        for (bytes, word) in body.iter_mut().zip(&self.words()[body_at as usize / 8..]) {
+            *bytes = word.load(Acquire).to_le_bytes();
+        }
+        for (at, part) in [(address, head), (body_at + 8 * body.len() as u64, tail)] {
+            if !part.is_empty() {
+                let word = self.word(at).load(Acquire).to_le_bytes();
+                part.copy_from_slice(&word[at as usize % 8..][..part.len()]);
+            }
+        }
+    }
+
+    pub(crate) fn write(&self, address: u64, from: &[u8]) {
+        let (head, rest) = from.split_at(unaligned_len(address, from.len()));
+        let (body, tail) = rest.as_chunks::<8>();
+        let body_at = address + head.len() as u64;
+        for (bytes, word) in body.iter().zip(&self.words()[body_at as usize / 8..]) {
+            word.store(u64::from_le_bytes(*bytes), Release);
+        }
+        for (at, part) in [(address, head), (body_at + 8 * body.len() as u64, tail)] {
+            if !part.is_empty() {
+                let _ = self.word(at).fetch_update(SeqCst, SeqCst, |old| {
+                    let mut word = old.to_le_bytes();
+                    word[at as usize % 8..][..part.len()].copy_from_slice(part);
+                    Some(u64::from_le_bytes(word))
+                });
+            }
+        }
+        // A later READ must not overtake this WRITE, as a load may overtake a store.
+        fence(SeqCst);
+    }
+
+    fn words(&self) -> &[AtomicU64] {
+        &identity::words(&self.map)[LABEL_LEN as usize / 8..]
+    }
+}
+
+/// How many of `len` bytes at `address` come before the first word boundary.
+fn unaligned_len(address: u64, len: usize) -> usize {
+    len.min((address.wrapping_neg() % 8) as usize)
+}

@@ -1,0 +1,228 @@
+//! A thread that serves some of the node's connections from one level-triggered epoll.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::mpsc::{self, TryRecvError};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use keelring_verbs::keep_alive::now;
+use rustix::buffer::spare_capacity;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::event::{EventfdFlags, Timespec, eventfd};
+use rustix::io::Errno;
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
+};
+use slab::Slab;
+
+use crate::connection::{Close, Connection, TURN_BYTES};
+use crate::node::Machine;
+
+/// Sleeping and waking costs more than a wait this short, and would overshoot it.
+const SPIN_NS_MAX: u64 = 10_000;
+const SWEEP_NS: u64 = 1_000_000_000;
+
+/// Few enough that the first request of a round does not wait long for the last one to be read.
+const EVENTS_MAX: usize = 32;
+const BELL: u64 = u64::MAX;
+const TIMER: u64 = u64::MAX - 1;
+
+/// The listener's handle on a worker. Dropping it closes the worker's connections.
+pub(crate) struct Worker {
+    bell: Arc<OwnedFd>,
+    running: Option<(mpsc::Sender<Connection>, JoinHandle<()>)>,
+}
+
+impl Worker {
+    pub(crate) fn start(index: usize, machine: Arc<Machine>) -> io::Result<Self> {
+        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        let bell = Arc::new(eventfd(0, EventfdFlags::CLOEXEC)?);
+        let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
+        // Edge-triggered, so that neither has to be read.
+        epoll::add(&epoll, &bell, EventData::new_u64(BELL), EventFlags::IN | EventFlags::ET)?;
+        epoll::add(&epoll, &timer, EventData::new_u64(TIMER), EventFlags::IN | EventFlags::ET)?;
+        let (sender, arrivals) = mpsc::channel();
+        let (watched, agenda, scratch) = (Slab::new(), BinaryHeap::new(), vec![0; TURN_BYTES]);
+        let state = Loop { index, machine, epoll, timer, alarm: 0, watched, agenda, scratch };
+        let thread = thread::Builder::new().name(format!("memnode-{index}")).spawn(move || {
+            state.run(&arrivals).expect("epoll and timerfd accept valid arguments");
+        })?;
+        Ok(Self { bell, running: Some((sender, thread)) })
+    }
+
+    pub(crate) fn hand(&self, connection: Connection) {
+        if let Some((sender, _)) = &self.running {
+            let _ = sender.send(connection);
+            self.ring();
+        }
+    }
+
+    fn ring(&self) {
+        let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        if let Some((sender, thread)) = self.running.take() {
+            drop(sender);
+            self.ring();
+            let _ = thread.join();
+        }
+    }
+}
+
+struct Watched {
+    connection: Connection,
+    interest: EventFlags,
+    /// The time under which it is on the agenda.
+    booked: Option<u64>,
+}
+
+struct Loop {
+    index: usize,
+    machine: Arc<Machine>,
+    epoll: OwnedFd,
+    timer: OwnedFd,
+    /// When the timer fires.
+    alarm: u64,
+    watched: Slab<Watched>,
+    /// When which connection has a request due. An entry may have outlived its connection.
+    agenda: BinaryHeap<Reverse<(u64, usize)>>,
+    scratch: Vec<u8>,
+}
+
+impl Loop {
+    fn run(mut self, arrivals: &mpsc::Receiver<Connection>) -> io::Result<()> {
+        let mut events = Vec::with_capacity(EVENTS_MAX);
+        let mut sweep_at = now() + SWEEP_NS;
+        loop {
+            self.wait(&mut events, sweep_at)?;
+            for event in events.drain(..) {
+                match event.data.u64() {
+                    BELL => loop {
+                        match arrivals.try_recv() {
+                            Ok(connection) => self.watch(connection),
+                            Err(TryRecvError::Empty) => break,
+                            Err(TryRecvError::Disconnected) => return Ok(()),
+                        }
+                    },
+                    TIMER => {}
+                    token => self.on_ready(token as usize, event.flags),
+                }
+            }
+            let time = self.respond_to_due();
+            if time >= sweep_at {
+                sweep_at = time + SWEEP_NS;
+                for token in 0..self.watched.capacity() {
+                    self.step(token, |connection, _, _| connection.sweep(time));
+                }
+            }
+        }
+    }
+
+    /// Waits for sockets, but not beyond the next due request or sweep.
+    fn wait(&mut self, events: &mut Vec<epoll::Event>, sweep_at: u64) -> io::Result<()> {
+        let (time, wake_at) = (now(), self.next_due().min(sweep_at));
+        let is_soon = wake_at <= time + SPIN_NS_MAX;
+        if !is_soon && !self.watched.is_empty() && !(time + 1..=wake_at).contains(&self.alarm) {
+            self.alarm = wake_at;
+            let it_value = Duration::from_nanos(wake_at).try_into().map_err(io::Error::other)?;
+            let once = Itimerspec { it_interval: Timespec::default(), it_value };
+            timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)?;
+        }
+        let timeout = is_soon.then(Timespec::default);
+        match epoll::wait(&self.epoll, spare_capacity(events), timeout.as_ref()) {
+            Ok(_) | Err(Errno::INTR) => Ok(()),
+            Err(errno) => Err(errno.into()),
+        }
+    }
+
+    fn next_due(&self) -> u64 {
+        self.agenda.peek().map_or(u64::MAX, |Reverse((due, _))| *due)
+    }
+
+    /// Gives a turn to each connection that is due, or will be in a moment. Returns the time.
+    fn respond_to_due(&mut self) -> u64 {
+        let (mut time, worker) = (now(), self.index);
+        let horizon = time + SPIN_NS_MAX;
+        for _ in 0..self.agenda.len() {
+            let Some(&Reverse((due, token))) = self.agenda.peek() else { break };
+            if due > horizon {
+                break;
+            }
+            self.agenda.pop();
+            while time < due {
+                std::hint::spin_loop();
+                time = now();
+            }
+            if let Some(watched) = self.watched.get_mut(token)
+                && watched.booked.take_if(|booked| *booked == due).is_some()
+            {
+                self.step(token, |connection, machine, _| connection.respond(machine, worker));
+            }
+        }
+        time
+    }
+
+    fn watch(&mut self, connection: Connection) {
+        let (entry, interest) = (self.watched.vacant_entry(), EventFlags::IN);
+        let token = EventData::new_u64(entry.key() as u64);
+        match epoll::add(&self.epoll, &connection.socket, token, interest) {
+            Ok(()) => drop(entry.insert(Watched { connection, interest, booked: None })),
+            Err(errno) => log::warn!("cannot watch a connection: {errno}"),
+        }
+    }
+
+    fn on_ready(&mut self, token: usize, ready: EventFlags) {
+        let worker = self.index;
+        self.step(token, |connection, machine, scratch| {
+            if ready.intersects(EventFlags::ERR | EventFlags::HUP) {
+                return Err(Close::Gone);
+            }
+            if ready.contains(EventFlags::OUT) {
+                connection.respond(machine, worker)?;
+            }
+            if ready.contains(EventFlags::IN) {
+                connection.receive(machine, scratch)?;
+            }
+            Ok(())
+        });
+    }
+
+    /// Lets a connection act, and then arranges for what it needs next.
+    fn step(
+        &mut self,
+        token: usize,
+        act: impl FnOnce(&mut Connection, &Machine, &mut [u8]) -> Result<(), Close>,
+    ) {
+        let Some(Watched { connection, interest, booked }) = self.watched.get_mut(token) else {
+            return;
+        };
+        let outcome = act(connection, &self.machine, &mut self.scratch).and_then(|()| {
+            if let Some(due) = connection.due()
+                && booked.replace(due) != Some(due)
+            {
+                self.agenda.push(Reverse((due, token)));
+            }
+            let mut wanted = EventFlags::empty();
+            wanted.set(EventFlags::IN, connection.wants_to_read());
+            wanted.set(EventFlags::OUT, connection.wants_to_write());
+            if std::mem::replace(interest, wanted) == wanted {
+                return Ok(());
+            }
+            let token = EventData::new_u64(token as u64);
+            epoll::modify(&self.epoll, &connection.socket, token, wanted).map_err(|_| Close::Gone)
+        });
+        if let Err(why) = outcome {
+            let connection = self.watched.remove(token).connection;
+            // Closing alone would not do while a child of our host process shares the socket.
+            let _ = epoll::delete(&self.epoll, &connection.socket);
+            connection.close(why);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! The memory node, through real sockets.
+
+mod nic;
+mod restarts;
+mod strangers;
+
+use keelring_node::{Config, Node};
+use keelring_verbs::conformance::{Fixture, KEY, REGION_LEN};
+use keelring_verbs::tcp::TcpFabric;
+use keelring_verbs::{Fabric, Key};
+use tempfile::TempDir;
+
+struct TcpFixture {
+    node: Option<Node>,
+    config: Config,
+    directory: TempDir,
+}
+
+impl TcpFixture {
+    fn with(adjust: impl FnOnce(&mut Config)) -> Self {
+        let directory = TempDir::new().unwrap();
+        let mut config = Config::new(directory.path().join("region"), REGION_LEN, KEY);
+        // An address of its own, so that no other test can take its port while it is stopped.
+        config.listen =
+            ([127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255)], 0).into();
+        adjust(&mut config);
+        let node = Node::start(config.clone()).unwrap();
+        config.listen = node.address();
+        Self { node: Some(node), config, directory }
+    }
+}
+
+impl Fixture for TcpFixture {
+    fn start(keep_alive: bool) -> Self {
+        Self::with(|config| config.keep_alive = keep_alive)
+    }
+
+    fn fabric(&self, key: Key) -> Box<dyn Fabric> {
+        Box::new(TcpFabric::new(self.config.listen.to_string(), key))
+    }
+
+    fn stop(&mut self) {
+        self.node = None;
+    }
+
+    fn resume(&mut self) {
+        self.node = Some(Node::start(self.config.clone()).unwrap());
+    }
+}
+
+mod conformance {
+    keelring_verbs::conformance_tests!(super::TcpFixture);
+}

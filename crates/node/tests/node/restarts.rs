@@ -1,0 +1,129 @@
+//! Which regions a node vouches for, and which files it leaves alone.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+
+use keelring_node::{Config, Error, Node, Origin};
+use keelring_verbs::Queue::Control;
+use keelring_verbs::conformance::{Fixture, connect, load, run, store};
+
+use crate::TcpFixture;
+
+impl TcpFixture {
+    fn holding(value: u64) -> Self {
+        let fixture = Self::start(true);
+        assert_eq!(fixture.node.as_ref().unwrap().origin(), Origin::Created);
+        fixture.store(value);
+        fixture
+    }
+
+    fn store(&self, value: u64) {
+        run(async { connect(self).await.post(Control, store(0, value)).await.unwrap() });
+    }
+
+    fn resumed(&mut self) -> (Origin, u64) {
+        self.resume();
+        let word = run(async { load(&*connect(self).await, Control, 0).await.unwrap() });
+        (self.node.as_ref().unwrap().origin(), word)
+    }
+}
+
+#[test]
+fn the_same_memory_is_kept_again_and_again() {
+    let mut fixture = TcpFixture::holding(5);
+    for _ in 0..3 {
+        fixture.stop();
+        assert_eq!(fixture.resumed(), (Origin::Kept, 5));
+    }
+}
+
+#[test]
+fn a_copy_comes_up_blank_even_with_a_copy_of_its_identity_file() {
+    let mut fixture = TcpFixture::holding(5);
+    fixture.stop();
+    let at = |name| fixture.directory.path().join(name);
+    fs::copy(at("region"), at("copy")).unwrap();
+    fs::copy(at("region.witness"), at("copy.witness")).unwrap();
+    fixture.config.region_path = at("copy");
+    assert_eq!(fixture.resumed(), (Origin::Wiped, 0));
+}
+
+#[test]
+fn an_old_state_poured_into_the_same_file_comes_up_blank() {
+    let mut fixture = TcpFixture::holding(5);
+    let old = fs::read(&fixture.config.region_path).unwrap();
+    fixture.store(6);
+    for _ in 0..2 {
+        fixture.stop();
+        fs::write(&fixture.config.region_path, &old).unwrap();
+        assert_eq!(fixture.resumed(), (Origin::Wiped, 0));
+    }
+}
+
+#[test]
+fn a_region_from_before_a_reboot_comes_up_blank() {
+    let mut fixture = TcpFixture::holding(5);
+    fixture.stop();
+    let identity_file = fixture.directory.path().join("region.witness");
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
+    let boot = u128::from_str_radix(&boot.trim().replace('-', ""), 16).unwrap().to_le_bytes();
+    let at = fs::read(&identity_file).unwrap().windows(16).position(|bytes| bytes == boot).unwrap();
+    File::options()
+        .write(true)
+        .open(identity_file)
+        .unwrap()
+        .write_all_at(&[1; 16], at as u64)
+        .unwrap();
+    assert_eq!(fixture.resumed(), (Origin::Wiped, 0));
+}
+
+#[test]
+fn a_truncated_region_comes_up_blank() {
+    let mut fixture = TcpFixture::holding(5);
+    fixture.stop();
+    File::options()
+        .write(true)
+        .open(&fixture.config.region_path)
+        .unwrap()
+        .set_len(1 << 20)
+        .unwrap();
+    assert_eq!(fixture.resumed(), (Origin::Wiped, 0));
+}
+
+#[test]
+fn another_size_is_refused_and_loses_nothing() {
+    let mut fixture = TcpFixture::holding(5);
+    fixture.stop();
+    let resized = Node::start(Config { region_len: 4096, ..fixture.config.clone() });
+    assert!(matches!(resized, Err(Error::Resized { len, .. }) if len == fixture.config.region_len));
+    assert_eq!(fixture.resumed(), (Origin::Kept, 5));
+}
+
+#[test]
+fn a_region_has_one_node() {
+    let mut fixture = TcpFixture::holding(5);
+    let second = Config { listen: ([127, 0, 0, 1], 0).into(), ..fixture.config.clone() };
+    assert!(matches!(Node::start(second), Err(Error::InUse(_))));
+    fixture.stop();
+    assert_eq!(fixture.resumed(), (Origin::Kept, 5));
+}
+
+#[test]
+fn somebody_elses_file_is_left_alone() {
+    let mut fixture = TcpFixture::start(true);
+    fixture.stop();
+    let region_path = fixture.directory.path().join("thesis");
+    for contents in [b"chapter one".to_vec(), [vec![0; 1 << 20], vec![1]].concat()] {
+        fs::write(&region_path, &contents).unwrap();
+        let config = Config { region_path: region_path.clone(), ..fixture.config.clone() };
+        assert!(matches!(Node::start(config), Err(Error::Foreign(_))));
+        assert!(fs::read(&region_path).unwrap() == contents);
+    }
+}
+
+#[test]
+fn a_huge_region_takes_only_the_memory_that_is_touched() {
+    let fixture = TcpFixture::with(|config| config.region_len = 256 << 30);
+    run(async { connect(&fixture).await.post(Control, store((256 << 30) - 8, 1)).await.unwrap() });
+    assert!(fs::metadata(&fixture.config.region_path).unwrap().blocks() * 512 < 16 << 20);
+}

@@ -1,0 +1,278 @@
+//! One session with a formatted server.
+
+use std::cell::{Cell, Ref, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_verbs::{
+    Bytes, Fabric, Queue, Replies, Session, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList,
+};
+
+use crate::flow::Flow;
+use crate::layout::{FORMAT_WORD, HEADER_LEN, Header, Layout, LeaseWord};
+use crate::timing::RENEWAL;
+use crate::{Branch, Event, Fault, Instant, Runtime, Unusable};
+
+/// The most bytes that one round trip of a long transfer carries.
+pub(crate) const CHUNK: usize = WORK_LIST_BYTES_MAX / 2;
+
+/// More clients than this are a large fleet.
+const LARGE_FLEET: usize = 64;
+
+/// Contenders get in each other's way when the lanes have fewer batches than this.
+const CONTENDED_BELOW: u64 = 4;
+
+/// A memory server as the pool file describes it, and the means to reach it.
+pub struct Server {
+    /// The pool's name.
+    pub pool: String,
+    /// The server's place in the pool file.
+    pub index: u32,
+    /// The way there.
+    pub fabric: Box<dyn Fabric>,
+    /// Our own machine.
+    pub runtime: Rc<dyn Runtime>,
+}
+
+impl Server {
+    /// Opens a session, if the server is formatted as this member of this pool.
+    pub async fn open(&self) -> Result<Connection, Fault> {
+        let session = self.fabric.connect().await?;
+        let (header, format_word) = read_header(&*session).await?;
+        self.recognise(&header, format_word)?;
+        let conn = Connection::new(session, self.runtime.clone(), &header)?;
+        conn.read_counters().await?;
+        Ok(conn)
+    }
+
+    /// Refuses a region that is not completely formatted, or that is not this member of this pool.
+    pub(crate) fn recognise(&self, header: &Header, format_word: u64) -> Result<(), Unusable> {
+        Header::check_format_word(header.format_id, format_word)?;
+        if (&header.pool, header.server) != (&self.pool, self.index) {
+            return Err(Unusable::Foreign { pool: header.pool.clone(), server: header.server });
+        }
+        Ok(())
+    }
+}
+
+/// Reads a region's header and format word.
+pub(crate) async fn read_header(session: &dyn Session) -> Result<(Header, u64), Fault> {
+    if session.server_hello().region_len < FORMAT_WORD + 8 {
+        return Err(Unusable::Blank.into());
+    }
+    let mut work = WorkList::new();
+    let (header, format_word) = (work.read(0, HEADER_LEN), work.read_word(FORMAT_WORD));
+    let replies = session.post(Queue::Control, work).await?;
+    Ok((Header::decode(replies.bytes(header))?, replies.word(format_word)))
+}
+
+/// A lane's counters, as last seen. They say where to look, and nothing that safety rests on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Lane {
+    pub head: u64,
+    pub tail: u64,
+}
+
+impl Lane {
+    /// About how many batches it has.
+    pub fn depth(self) -> u64 {
+        self.tail.saturating_sub(self.head).min(u32::MAX.into())
+    }
+}
+
+/// A session with a server, its layout, and what was last seen of it.
+pub struct Connection {
+    /// Where everything is.
+    pub layout: Layout,
+    pub(crate) session: Rc<dyn Session>,
+    pub(crate) runtime: Rc<dyn Runtime>,
+    pub(crate) opened_at: Instant,
+    /// The seat whose pages this session may write. While there is one, only that seat's
+    /// renewals keep the session alive; until then, any reply does.
+    pub(crate) own_seat: Cell<Option<u16>>,
+    /// How many clients were last counted.
+    pub(crate) clients: Cell<usize>,
+    lanes: RefCell<Vec<Lane>>,
+    pub(crate) flow: Cell<Flow>,
+}
+
+impl Connection {
+    /// Uses a session with a region that has this header.
+    pub fn new(
+        session: Rc<dyn Session>,
+        runtime: Rc<dyn Runtime>,
+        header: &Header,
+    ) -> Result<Connection, Unusable> {
+        let (offered, needed) = (session.server_hello().region_len, header.geometry.region_len());
+        if offered < needed {
+            return Err(Unusable::TooSmall { offered, needed });
+        }
+        Ok(Connection {
+            layout: Layout::new(header.geometry, header.format_id),
+            session,
+            opened_at: runtime.now(),
+            own_seat: Cell::new(None),
+            clients: Cell::new(0),
+            flow: Cell::default(),
+            lanes: RefCell::new(vec![Lane::default(); header.geometry.lanes as usize]),
+            runtime,
+        })
+    }
+
+    /// One round trip.
+    pub(crate) async fn post(&self, work: WorkList) -> Result<Replies, Fault> {
+        let atomics = work.verbs().iter().filter(|verb| verb.op.is_atomic()).count();
+        self.runtime.report(Event::RoundTrip { atomics });
+        let (token, posted_at) = (self.session.token(), self.now());
+        let replies = self.session.post(Queue::Control, work).await?;
+        self.flow.update(|flow| flow.timed(self.now() - posted_at));
+        if self.own_seat.get().is_none() {
+            self.session.ack(token);
+        }
+        Ok(replies)
+    }
+
+    /// One round trip that ends with a READ of the format word and the lanes' counters.
+    pub(crate) async fn post_and_read_counters(
+        &self,
+        mut work: WorkList,
+    ) -> Result<Replies, Fault> {
+        let read = work.read(FORMAT_WORD, 8 + 16 * self.layout.geometry.lanes as usize);
+        let replies = self.post(work).await?;
+        self.see(&replies, read)?;
+        Ok(replies)
+    }
+
+    /// Refreshes the lanes' counters.
+    pub(crate) async fn read_counters(&self) -> Result<(), Fault> {
+        self.post_and_read_counters(WorkList::new()).await.map(drop)
+    }
+
+    fn see(&self, replies: &Replies, read: Bytes) -> Result<(), Unusable> {
+        let mut words = replies.words(read);
+        let mut next = || words.next().expect("the READ covers the seal and every lane");
+        Header::check_format_word(self.layout.format_id, next())?;
+        self.lanes.borrow_mut().fill_with(|| Lane { head: next(), tail: next() });
+        let heads = self.lanes().iter().fold(0, |sum, lane| lane.head.wrapping_add(sum));
+        self.flow.update(|flow| flow.saw(self.now(), heads));
+        Ok(())
+    }
+
+    pub(crate) fn lanes(&self) -> Ref<'_, Vec<Lane>> {
+        self.lanes.borrow()
+    }
+
+    /// About how many batches the ring has.
+    pub(crate) fn depth(&self) -> u64 {
+        self.lanes().iter().map(|lane| lane.depth()).sum()
+    }
+
+    pub(crate) fn is_large_fleet(&self) -> bool {
+        self.clients.get() > LARGE_FLEET
+    }
+
+    /// In a large fleet, about how many other clients take from the ring in one tick. Otherwise
+    /// zero.
+    pub(crate) fn contenders(&self) -> usize {
+        self.taken_by_contenders_in(RENEWAL).min(self.clients.get() as u64) as usize
+    }
+
+    /// In a large fleet, about how many batches the others take in `span`. Otherwise zero.
+    pub(crate) fn taken_by_contenders_in(&self, span: Duration) -> u64 {
+        if self.is_large_fleet() { self.flow.get().taken_by_others_in(span) } else { 0 }
+    }
+
+    /// Whether many others are after the same few batches.
+    pub(crate) fn is_contended(&self) -> bool {
+        let ready = self.depth().saturating_sub(self.flow.get().unfinished());
+        self.contenders() > LARGE_FLEET / 2 && ready < CONTENDED_BELOW * self.lanes().len() as u64
+    }
+
+    /// Whether the ring is so deep that tickets and owner tags may wait a few renewals: no head
+    /// will reach them meanwhile, and a few batches for each client make little difference to it.
+    pub(crate) fn can_pipeline(&self) -> bool {
+        let depth = self.depth();
+        depth >= 4 * (self.clients.get() + self.lanes().len()) as u64
+            && self.flow.get().taken_in(4 * RENEWAL).is_some_and(|taken| depth > taken)
+    }
+
+    /// Whether a short batch has somewhere to go.
+    pub(crate) fn has_shallow_lane(&self) -> bool {
+        self.lanes().iter().any(|lane| lane.depth() < self.layout.shallow.into())
+    }
+
+    /// Reads an array of words. It is not a snapshot.
+    pub(crate) async fn read_words(
+        &self,
+        step: &'static str,
+        address: u64,
+        count: u32,
+    ) -> Result<Vec<u64>, Fault> {
+        let mut words = Vec::with_capacity(count as usize);
+        while words.len() < count as usize {
+            let mut work = WorkList::new();
+            work.label(step);
+            let len = CHUNK.min(8 * (count as usize - words.len()));
+            let read = work.read(address + 8 * words.len() as u64, len);
+            words.extend(self.post_and_read_counters(work).await?.words(read));
+        }
+        Ok(words)
+    }
+
+    /// Reads every seat's lease word.
+    pub(crate) async fn read_lease_words(
+        &self,
+        step: &'static str,
+    ) -> Result<Vec<LeaseWord>, Fault> {
+        let words =
+            self.read_words(step, self.layout.lease_word(0), self.layout.geometry.seats).await?;
+        Ok(words.into_iter().map(LeaseWord::from_word).collect())
+    }
+
+    /// Posts independent CASes, and says how many won.
+    pub(crate) async fn cas_all(&self, cas_ops: &[CasOp]) -> Result<usize, Fault> {
+        let mut won = 0;
+        for cas_ops in cas_ops.chunks(WORK_LIST_VERBS_MAX) {
+            let mut work = WorkList::new();
+            cas_ops.iter().for_each(|cas_op| cas_op.add_to(&mut work));
+            let replies = self.post(work).await?;
+            let found = replies.0.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
+            won += found.zip(cas_ops).filter(|(found, cas_op)| *found == cas_op.from).count();
+        }
+        Ok(won)
+    }
+
+    pub(crate) fn now(&self) -> Instant {
+        self.runtime.now()
+    }
+
+    pub(crate) async fn sleep(&self, span: Duration) {
+        self.runtime.sleep_until(self.now() + span).await;
+    }
+
+    /// A random index into something of this length.
+    pub(crate) fn pick(&self, len: usize) -> usize {
+        self.runtime.random(len as u64) as usize
+    }
+
+    pub(crate) fn took(&self, branch: Branch) {
+        self.runtime.report(Event::Took(branch));
+    }
+}
+
+/// A CAS that lets go of a claim, closes a hole or makes a repair. Its `from` names one lap or one
+/// generation, so it is harmless to repeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct CasOp {
+    pub step: &'static str,
+    pub address: u64,
+    pub from: u64,
+    pub to: u64,
+}
+
+impl CasOp {
+    pub fn add_to(&self, work: &mut WorkList) {
+        work.label(self.step);
+        work.cas(self.address, self.from, self.to);
+    }
+}

@@ -1,0 +1,139 @@
+//! One client's whole life on one server: connect, join or resume, serve the workers, and after
+//! any fault begin again.
+
+mod data;
+mod desk;
+mod search;
+mod serve;
+
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures_util::future::{Either, select};
+
+pub use data::{DataError, DataPath};
+pub use desk::{Availability, Desk, RefillHint};
+use serve::Service;
+
+use crate::lease::FailureDetector;
+use crate::lease::Seat;
+use crate::timing::{RECONNECT, SCAN_PERIOD, VALIDITY_WINDOW};
+use crate::{Connection, Fault, Planner, Server, Unusable};
+
+/// A client's dealings with one server.
+pub struct Driver {
+    /// The server.
+    pub server: Server,
+    /// What operators see as the client's name.
+    pub name: String,
+    /// Says what to take and give. All of a client's drivers share it.
+    pub planner: Rc<RefCell<Planner>>,
+    /// The workers.
+    pub desk: Rc<dyn Desk>,
+}
+
+impl Driver {
+    /// Serves the desk until it is closing and the seat has been left. Dropping this is a crash.
+    pub async fn run(&self) {
+        let (mut seat, mut detector) = (None, FailureDetector::default());
+        loop {
+            let Err(fault) = self.session(&mut seat, &mut detector).await else { return };
+            self.desk.shut(&fault);
+            // Only silence and a refused session leave our pages as they were.
+            if !matches!(fault, Fault::Unreachable(_) | Fault::Unusable(Unusable::Refused(_))) {
+                self.lose(&mut seat);
+            }
+            if seat.is_none() && self.desk.levels().closing {
+                return;
+            }
+            pause_after(&self.server, &fault).await;
+        }
+    }
+
+    async fn session(
+        &self,
+        seat: &mut Option<Seat>,
+        detector: &mut FailureDetector,
+    ) -> Result<(), Fault> {
+        let conn = self.server.open().await?;
+        if seat.as_ref().is_some_and(|seat| seat.format_id != conn.layout.format_id) {
+            self.lose(seat);
+        }
+        conn.own_seat.set(seat.as_ref().map(|seat| seat.index));
+        let outcome = match select(pin!(self.hold(&conn, seat)), pin!(detector.run(&conn))).await {
+            Either::Left((outcome, _)) => outcome,
+            Either::Right((Err(fault), _)) => Err(fault),
+        };
+        conn.session.end();
+        outcome
+    }
+
+    /// Gets the seat, and serves the desk from it.
+    async fn hold(&self, conn: &Connection, seat: &mut Option<Seat>) -> Result<(), Fault> {
+        let seat = match seat {
+            Some(seat) => seat.resume(conn).await.map(|()| seat)?,
+            None => match self.join(conn).await? {
+                Some(joined) => seat.insert(joined),
+                None => return Ok(()),
+            },
+        };
+        conn.own_seat.set(Some(seat.index));
+
+        // If the node's memory went back in time, the clients that it has forgotten may use their
+        // pages for one more validity window. By then they have stopped, or have poisoned the
+        // server.
+        let wait = (VALIDITY_WINDOW + VALIDITY_WINDOW / 20)
+            .saturating_sub(conn.session.server_hello().uptime);
+        while conn.now() < conn.opened_at + wait {
+            conn.runtime.sleep_until(seat.renewal_at(conn).min(conn.opened_at + wait)).await;
+            seat.renew_or_yield(conn).await?;
+        }
+        Service::new(self, conn, seat).run().await
+    }
+
+    /// Waits for a seat, unless the client closes first. The watch goes on, and may free one.
+    async fn join(&self, conn: &Connection) -> Result<Option<Seat>, Fault> {
+        while !self.desk.levels().closing {
+            match Seat::join(conn, &self.name).await {
+                Err(full @ Fault::Unusable(Unusable::NoSeat(_))) => self.desk.shut(&full),
+                outcome => return outcome.map(Some),
+            }
+            conn.sleep(SCAN_PERIOD).await;
+        }
+        Ok(None)
+    }
+
+    fn lose(&self, seat: &mut Option<Seat>) {
+        if seat.take().is_some() {
+            self.desk.lose_lease();
+        }
+    }
+}
+
+/// Watches a server's seats and reclaims the dead ones, for ever. A warden holds no seat.
+/// `on_change` hears each fault, and `None` each time that a session begins.
+pub async fn run_warden(server: &Server, on_change: impl Fn(Option<&Fault>)) -> Infallible {
+    let mut detector = FailureDetector::default();
+    loop {
+        let fault = match server.open().await {
+            Err(fault) => fault,
+            Ok(conn) => {
+                on_change(None);
+                let Err(fault) = detector.run(&conn).await;
+                conn.session.end();
+                fault
+            }
+        };
+        on_change(Some(&fault));
+        pause_after(server, &fault).await;
+    }
+}
+
+/// Waits before the next session, by a random amount so that a fleet does not come back as one.
+async fn pause_after(server: &Server, fault: &Fault) {
+    let base = if matches!(fault, Fault::Unusable(_)) { 4 * RECONNECT } else { RECONNECT };
+    let pause = base / 64 * (32 + server.runtime.random(64) as u32);
+    server.runtime.sleep_until(server.runtime.now() + pause).await;
+}

@@ -1,0 +1,152 @@
+//! Recovering a dead client's seat. Whoever dies on the way is recovered by the same steps.
+
+use std::collections::BTreeMap;
+
+use super::{Seat, labelled};
+use crate::connection::CasOp;
+use crate::layout::{Layout, LeaseWord, OwnerTag, SeatState, Slot};
+use crate::ledger::{Recovered, Segment, segments_by_seat};
+use crate::ring::SlotRef;
+use crate::{Branch, Connection, Event, Fault};
+
+/// Reclaims a seat whose lease word has stood still at `lease_word` for its whole lease, and gives
+/// its pages back. Says whether it did, or lost the seat to another reclaimer.
+pub(crate) async fn reclaim(
+    conn: &Connection,
+    index: u16,
+    lease_word: LeaseWord,
+) -> Result<bool, Fault> {
+    // Reclaim 1, the fence: the old holder can commit nothing more. A crash from here on leaves a
+    // lease word that stands still, and is reclaimed again after a short lease.
+    let mut seat = Seat::seen(conn, index, lease_word);
+    let fence = lease_word.next_generation(SeatState::Fenced);
+    if seat.try_cas_lease_word(conn, labelled("adopt.fence"), fence).await?.is_err() {
+        conn.took(Branch::ReclaimRaceLost);
+        return Ok(false);
+    }
+    match seat.finish_and_release(conn).await {
+        Err(Fault::Fenced) => {
+            conn.took(Branch::ReclaimerSuperseded);
+            Ok(false)
+        }
+        outcome => outcome.map(|()| true),
+    }
+}
+
+impl Seat {
+    async fn finish_and_release(&mut self, conn: &Connection) -> Result<(), Fault> {
+        // Reclaim 2: read the ledger. Had we been superseded meanwhile, its segments might have
+        // been reused, so it counts only once a renewal has won.
+        let (index, log_tail) = (self.index, self.lease_word.log_tail);
+        let owned = segments_by_seat(conn, "adopt.read", |seat| seat == index).await?;
+        let segments = owned.into_values().next().unwrap_or_default();
+        let read =
+            Recovered::read(conn, log_tail, &segments, async || self.renew_or_yield(conn).await);
+        let recovered = read.await?;
+        self.renew(conn).await?;
+        let Some(Recovered { ledger, moves }) = recovered else {
+            let corrupt = self.lease_word.next_generation(SeatState::Corrupt);
+            self.cas_lease_word(conn, labelled("adopt.close"), corrupt).await?;
+            conn.runtime.report(Event::CorruptLedger { seat: index });
+            return Ok(());
+        };
+
+        // Reclaim 3: finish the committed moves. Each CAS expects the very word of the claim, kind
+        // and all, since one seat can give a slot and take it back under the same stamp.
+        let finishes: Vec<_> = moves.iter().map(|slot_ref| slot_ref.finish(&conn.layout)).collect();
+        if conn.cas_all(&finishes).await? > 0 {
+            conn.took(Branch::MoveFinished);
+        }
+
+        // Reclaim 4: close the older generations. Their remaining claims were never committed, and
+        // anyone may now undo the takes among them.
+        let reclaimed = LeaseWord { state: SeatState::Reclaiming, ..self.lease_word.renewed() };
+        self.cas_lease_word(conn, labelled("adopt.close"), reclaimed).await?;
+
+        // Reclaim 5: give everything back.
+        let pages = ledger.held();
+        (self.ledger, self.client_info.held) = (ledger, pages as u64);
+        self.release(conn).await?;
+        conn.runtime.report(Event::Reclaimed { seat: index, pages });
+        Ok(())
+    }
+
+    /// Removes the owner tags of earlier generations, whose quarantine must be over. That is
+    /// usually left until the seat's quarantine has ended, but they may be what keeps us from
+    /// giving its pages back.
+    pub(super) async fn make_room(&mut self, conn: &Connection) -> Result<(), Fault> {
+        let ours = self.owner_tag();
+        let (slot_refs, mut segments) = tagged(conn, |seat| seat == ours.seat).await?;
+        // Had we been superseded, the owner tags might be those of a later generation.
+        self.renew(conn).await?;
+        segments.retain(|at| !self.ledger.lies_in(*at) && !self.segment_cache.ready.contains(at));
+        let cas_ops = removals(&conn.layout, &slot_refs, &segments, |owner_tag| owner_tag != ours);
+        if conn.cas_all(&cas_ops).await? > 0 {
+            conn.took(Branch::RoomMade);
+        }
+        Ok(())
+    }
+}
+
+/// Ends the quarantine of seats whose lease words have stood still, QUARANTINED, for all of it:
+/// removes every owner tag that they left, and makes them free.
+pub(crate) async fn end_quarantine(
+    conn: &Connection,
+    seats: Vec<(u16, LeaseWord)>,
+) -> Result<(), Fault> {
+    // Raising the heartbeat restarts the other failure detectors' clocks, so that only one of us
+    // does the work. A crash after it costs another quarantine.
+    let mut ours = BTreeMap::new();
+    for (index, lease_word) in seats {
+        let mut seat = Seat::seen(conn, index, lease_word);
+        if seat.try_cas_lease_word(conn, labelled("clean"), lease_word.renewed()).await?.is_ok() {
+            ours.insert(index, seat);
+        }
+    }
+    if ours.is_empty() {
+        return Ok(());
+    }
+
+    let (slot_refs, segments) = tagged(conn, |seat| ours.contains_key(&seat)).await?;
+    // If we were slow, a seat may have a new holder by now, whose owner tags we must not touch.
+    let lease_words = conn.read_lease_words("clean").await?;
+    ours.retain(|&index, seat| lease_words[usize::from(index)] == seat.lease_word);
+    let is_ours = |owner_tag: OwnerTag| ours.contains_key(&owner_tag.seat);
+
+    conn.cas_all(&removals(&conn.layout, &slot_refs, &segments, is_ours)).await?;
+
+    for mut seat in ours.into_values() {
+        let free = seat.lease_word.next_generation(SeatState::Free);
+        if seat.try_cas_lease_word(conn, labelled("clean"), free).await?.is_ok() {
+            conn.took(Branch::QuarantineEnded);
+        }
+    }
+    Ok(())
+}
+
+/// The slots and segments that carry the owner tags of some seats.
+async fn tagged(
+    conn: &Connection,
+    wanted: impl Fn(u16) -> bool,
+) -> Result<(Vec<SlotRef>, Vec<Segment>), Fault> {
+    let words = conn.read_words("clean", conn.layout.slot(0), conn.layout.slots()).await?;
+    let slot_refs =
+        (0..).zip(words).map(|(slot, word)| SlotRef { slot, word: Slot::from_word(word) });
+    let slot_refs = slot_refs
+        .filter(|at| at.word.owner_tag().is_some_and(|owner_tag| wanted(owner_tag.seat)))
+        .collect();
+    let segments = segments_by_seat(conn, "clean", wanted).await?;
+    Ok((slot_refs, segments.into_values().flatten().collect()))
+}
+
+/// The CASes that remove the owner tags that are `over`.
+fn removals(
+    layout: &Layout,
+    slot_refs: &[SlotRef],
+    segments: &[Segment],
+    over: impl Fn(OwnerTag) -> bool,
+) -> Vec<CasOp> {
+    let slot_refs = slot_refs.iter().filter(|at| at.word.owner_tag().is_some_and(&over));
+    let segments = segments.iter().filter(|at| over(at.owner));
+    slot_refs.map(|at| at.undo(layout)).chain(segments.map(|at| at.release(layout))).collect()
+}

@@ -1,0 +1,85 @@
+//! The violations that one call shows, and the final count of pages.
+
+use crate::terms::{HANG, OUTAGE};
+use crate::{Event, FaultKind, History, Seen, Span, Verdict, Violation};
+
+pub(crate) fn check(history: &History, verdict: &mut Verdict) {
+    for &Event { client, span, seen } in &history.events {
+        let at = span.to;
+        match seen {
+            Seen::Served(_) => {
+                verdict.checked(Violation::WrongPage);
+                verdict.checked(Violation::Hung);
+            }
+            Seen::WrongPage => {
+                verdict.found(
+                    Violation::WrongPage,
+                    1,
+                    format_args!("at {at:.3} s, to client {client}"),
+                );
+            }
+            Seen::Overdue { by } if by - paused_s(history, client, span) > HANG => {
+                let finding = format_args!("at {at:.3} s client {client} was {by:.3} s overdue");
+                verdict.found(Violation::Hung, 1, finding);
+            }
+            Seen::Verified(_) => drop(verdict.checked(Violation::Corrupt)),
+            Seen::Corrupt(page) => {
+                let finding = format_args!("at {at:.3} s client {client} read {page:?}");
+                verdict.found(Violation::Corrupt, 1, finding);
+            }
+            _ => {}
+        }
+    }
+    if history.late_writes
+        && history.events.iter().any(|event| matches!(event.seen, Seen::LeaseLost(_)))
+    {
+        // Without the keep-alive nothing is promised about the contents of an evicted client's pages.
+        verdict.violations.insert(Violation::Corrupt, None);
+        verdict.findings.retain(|(kind, _)| *kind != Violation::Corrupt);
+    }
+    check_outages(history, verdict);
+    match history.missing {
+        None => {}
+        Some(0) => drop(verdict.checked(Violation::Lost)),
+        Some(pages) => verdict.found(
+            Violation::Lost,
+            pages,
+            format_args!("the final drain missed {pages} pages"),
+        ),
+    }
+}
+
+/// How much of `span` the client may have spent paused.
+fn paused_s(history: &History, client: u32, span: Span) -> f64 {
+    let pauses = history.faults.iter().filter(|fault| fault.kind == FaultKind::Pause(client));
+    let pauses = Span::union(pauses.map(|fault| fault.possible), 0.0);
+    pauses.iter().map(|pause| pause.intersection(span).seconds().max(0.0)).sum()
+}
+
+fn check_outages(history: &History, verdict: &mut Verdict) {
+    for fault in &history.faults {
+        let (victim, server) = match fault.kind {
+            FaultKind::Cut(client, server) => (Some(client), server),
+            FaultKind::Outage(server) => (None, server),
+            _ => continue,
+        };
+        let Some(outage) = fault.certain.filter(|outage| outage.seconds() > OUTAGE) else {
+            continue;
+        };
+        verdict.checked(Violation::Guessed);
+        let refusing = Span::new(outage.from + OUTAGE, outage.to);
+        for event in history.events.iter().filter(|event| refusing.contains(event.span)) {
+            if let Seen::Served(lease) = event.seen
+                && lease.server == server
+                && victim.is_none_or(|victim| victim == lease.client)
+            {
+                let into = event.span.from - outage.from;
+                let finding = format_args!(
+                    "at {:.3} s, {into:.3} s into an outage, {lease:?} worked",
+                    event.span.to
+                );
+                verdict.found(Violation::Guessed, 1, finding);
+            }
+        }
+    }
+}

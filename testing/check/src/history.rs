@@ -1,0 +1,202 @@
+//! What clients saw, and what was done to them.
+
+use serde::{Deserialize, Serialize};
+
+/// One process. A restarted client has a new id.
+pub type ClientId = u32;
+
+/// A stretch of time, in seconds on the history's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    /// Its beginning.
+    pub from: f64,
+    /// Its end.
+    pub to: f64,
+}
+
+impl Span {
+    /// The time between two moments.
+    pub fn new(from: f64, to: f64) -> Self {
+        Self { from, to }
+    }
+
+    /// A single moment.
+    pub fn at(moment: f64) -> Self {
+        Self::new(moment, moment)
+    }
+
+    /// Its length, which is negative for the intersection of spans that do not meet.
+    pub fn seconds(self) -> f64 {
+        self.to - self.from
+    }
+
+    /// Longer by `margin` at each end, or shorter if that is negative.
+    pub fn widened(self, margin: f64) -> Self {
+        Self::new(self.from - margin, self.to + margin)
+    }
+
+    /// Later by `offset`.
+    pub fn shifted(self, offset: f64) -> Self {
+        Self::new(self.from + offset, self.to + offset)
+    }
+
+    /// The time that is in both.
+    pub fn intersection(self, other: Self) -> Self {
+        Self::new(self.from.max(other.from), self.to.min(other.to))
+    }
+
+    /// Whether some moment is in both.
+    pub fn overlaps(self, other: Self) -> bool {
+        self.intersection(other).seconds() >= 0.0
+    }
+
+    /// Whether all of `other` is in this.
+    pub fn contains(self, other: Self) -> bool {
+        self.from <= other.from && other.to <= self.to
+    }
+
+    /// The spans in order, with those joined that are at most `gap` apart.
+    pub fn union(spans: impl IntoIterator<Item = Self>, gap: f64) -> Vec<Self> {
+        let mut spans: Vec<Self> = spans.into_iter().collect();
+        spans.sort_by(|a, b| a.from.total_cmp(&b.from));
+        spans.dedup_by(|next, joined| {
+            let near = next.from <= joined.to + gap;
+            if near {
+                joined.to = joined.to.max(next.to);
+            }
+            near
+        });
+        spans
+    }
+}
+
+/// A page of the pool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PageId {
+    /// Its server.
+    pub server: u32,
+    /// Its number there.
+    pub index: u32,
+}
+
+/// One client's one lease on one server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lease {
+    /// Whose it is.
+    pub client: ClientId,
+    /// Where it is.
+    pub server: u32,
+    /// The number that the client's library gave it.
+    pub id: u32,
+}
+
+/// Something that one client saw.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    /// Who saw it.
+    pub client: ClientId,
+    /// Unless [`Seen`] says otherwise, a time that includes the whole call.
+    pub span: Span,
+    /// What it saw.
+    pub seen: Seen,
+}
+
+/// The kinds of [`Event`]. Of the frequent ones a client may log any subset: leaving one out can
+/// hide a violation, but never makes one up.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Seen {
+    /// A grab, read or write succeeded under this lease.
+    Served(Lease),
+    /// A call said that this lease is lost. The first for each lease must be logged.
+    LeaseLost(Lease),
+    /// A grab was refused as Empty.
+    Empty,
+    /// Throughout the span the client asked for every page there was, and kept running out.
+    /// The span ends with a refusal.
+    Dry,
+    /// Throughout the span no other client asked for pages, so none had cause to claim one.
+    Alone,
+    /// A grab outlasted its deadline.
+    Overdue {
+        /// By how many seconds, not counting any that the thread spent waiting for a core.
+        by: f64,
+    },
+    /// A grab gave a page that the pool does not have, or the wrong number of pages.
+    WrongPage,
+    /// This many pages were read back and had what their holder last wrote.
+    Verified(u64),
+    /// This page did not.
+    Corrupt(PageId),
+    /// A page of this server was returned at the span's beginning, and the call that next got it
+    /// began at the span's end.
+    Unheld(u32),
+    /// A grab gave pages that were on record as held.
+    Took {
+        /// The lease that got them.
+        by: Lease,
+        /// The lease that had them.
+        from: Lease,
+        /// How many.
+        pages: u64,
+    },
+    /// A grab gave a page of the sample. Every client must log all of these, or none.
+    Grabbed(PageId, Lease),
+    /// A page of the sample is about to be returned. This must be logged before any later event.
+    Released(PageId, Lease),
+}
+
+/// What a [`Fault`] did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FaultKind {
+    /// The client ended at some moment of the span, without closing.
+    Crash(ClientId),
+    /// The client did not run.
+    Pause(ClientId),
+    /// The client could not reach the server, though others could.
+    Cut(ClientId, u32),
+    /// Nobody could reach the server.
+    Outage(u32),
+    /// The server lost its memory, and was formatted again by the span's end.
+    Wipe(u32),
+    /// No client was running, or none whose record we have.
+    Blind,
+}
+
+/// Something that was done to the system.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    /// What.
+    #[serde(rename = "blow")]
+    pub kind: FaultKind,
+    /// It was not in force outside this span. This is what excuses the allocator.
+    pub possible: Span,
+    /// It was in force throughout this span, if one is known. This is what can convict it.
+    pub certain: Option<Span>,
+}
+
+impl Fault {
+    /// A fault whose extent is known.
+    pub fn exact(kind: FaultKind, span: Span) -> Self {
+        Self { kind, possible: span, certain: Some(span) }
+    }
+
+    /// A fault that may have been in force during some of `span`.
+    pub fn suspected(kind: FaultKind, span: Span) -> Self {
+        Self { kind, possible: span, certain: None }
+    }
+}
+
+/// Everything that is known about one run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    /// What clients saw. Each client's events are in the order in which it logged them.
+    pub events: Vec<Event>,
+    /// What was done to them.
+    pub faults: Vec<Fault>,
+    /// The pages that the final drain did not find and no live client held, if there was a drain.
+    pub missing: Option<u64>,
+    /// How far apart two clients' readings of one moment can be, in seconds.
+    pub clock_error: f64,
+    /// Whether the servers ran without the keep-alive, so that nothing stopped a late write.
+    pub late_writes: bool,
+}

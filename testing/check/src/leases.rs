@@ -1,0 +1,150 @@
+//! When each lease was provably live, and so `double_hold` and `evicted`.
+
+use std::collections::{BTreeMap, HashMap};
+
+use crate::terms::{LEASE, OUTAGE, PAUSE};
+use crate::{ClientId, Event, FaultKind, History, Lease, Seen, Span, Verdict, Violation};
+
+/// Pauses closer together than this leave no time to renew, and count as one.
+const BREATH: f64 = 0.5;
+
+/// What one lease's holder saw of it.
+#[derive(Default)]
+struct Life {
+    /// Some call had succeeded by `from`, and some successful call began at `to`.
+    served: Option<Span>,
+    /// Some call that reported the loss began at `from`, and one had ended by `to`.
+    told: Option<Span>,
+}
+
+pub(crate) struct Leases {
+    lives: BTreeMap<Lease, Life>,
+    /// When each client may have lost a lease without blame, and on which server if not on all.
+    excuses: HashMap<ClientId, Vec<(Span, Option<u32>)>>,
+    crashes: HashMap<ClientId, Span>,
+    wipes: Vec<(u32, Span)>,
+}
+
+impl Leases {
+    pub(crate) fn of(history: &History) -> Self {
+        let mut lives = BTreeMap::<Lease, Life>::new();
+        for &Event { span, seen, .. } in &history.events {
+            match seen {
+                Seen::Served(lease) => {
+                    let served = &mut lives.entry(lease).or_default().served;
+                    let old = served.unwrap_or(Span::new(span.to, span.from));
+                    *served = Some(Span::new(old.from.min(span.to), old.to.max(span.from)));
+                }
+                Seen::LeaseLost(lease) => {
+                    let told = &mut lives.entry(lease).or_default().told;
+                    let old = told.unwrap_or(span);
+                    *told = Some(Span::new(old.from.min(span.from), old.to.min(span.to)));
+                }
+                _ => {}
+            }
+        }
+        let mut excuses = HashMap::<ClientId, Vec<_>>::new();
+        let mut pauses = HashMap::<ClientId, Vec<Span>>::new();
+        let (mut crashes, mut wipes) = (HashMap::new(), Vec::new());
+        for fault in &history.faults {
+            match fault.kind {
+                FaultKind::Crash(client) => drop(crashes.insert(client, fault.possible)),
+                FaultKind::Pause(client) => pauses.entry(client).or_default().push(fault.possible),
+                FaultKind::Cut(client, server) => {
+                    excuses.entry(client).or_default().push((fault.possible, Some(server)))
+                }
+                FaultKind::Wipe(server) => wipes.push((server, fault.possible)),
+                FaultKind::Outage(_) | FaultKind::Blind => {}
+            }
+        }
+        for (client, pauses) in pauses {
+            let long =
+                Span::union(pauses, BREATH).into_iter().filter(|pause| pause.seconds() > PAUSE);
+            excuses.entry(client).or_default().extend(long.map(|pause| (pause, None)));
+        }
+        Self { lives, excuses, crashes, wipes }
+    }
+
+    pub(crate) fn check(&self, ownership: &[Event], verdict: &mut Verdict) {
+        if !self.lives.is_empty() {
+            verdict.checked(Violation::DoubleHold);
+            verdict.checked(Violation::Evicted);
+        }
+        for &Event { span, seen, .. } in ownership {
+            if let Seen::Took { by, from, pages: pages @ 1.. } = seen
+                && span.to < self.live_until(by).min(self.live_until(from))
+            {
+                let finding =
+                    format_args!("at {:.3} s {by:?} got {pages} pages of {from:?}", span.to);
+                verdict.found(Violation::DoubleHold, pages, finding);
+            }
+        }
+        for (&lease, life) in &self.lives {
+            self.check_telling(lease, life, verdict);
+            if let Some(told) = life.told
+                && !self.is_excused(lease, told.to)
+            {
+                verdict.found(
+                    Violation::Evicted,
+                    1,
+                    format_args!("at {:.3} s {lease:?} was lost", told.to),
+                );
+            }
+        }
+    }
+
+    /// Whether, after the lease was last seen to work and before `moment`, something happened that
+    /// may cost a lease.
+    pub(crate) fn is_excused(&self, lease: Lease, moment: f64) -> bool {
+        let served = self.lives.get(&lease).and_then(|life| life.served);
+        // A success shows a renewal at most `OUTAGE` earlier.
+        let unproven = Span::new(served.map_or(f64::MIN, |served| served.to - OUTAGE), moment);
+        let own = self.excuses.get(&lease.client).into_iter().flatten();
+        own.filter(|(_, server)| server.is_none_or(|server| server == lease.server))
+            .map(|(span, _)| *span)
+            .chain(self.wipes(lease.server))
+            .any(|span| span.overlaps(unproven))
+    }
+
+    /// The lease had certainly not expired before this.
+    fn live_until(&self, lease: Lease) -> f64 {
+        let Some(&Life { served: Some(served), told }) = self.lives.get(&lease) else {
+            return f64::MIN;
+        };
+        let may_have_ended = told.is_some()
+            || self.crashes.contains_key(&lease.client)
+            || self.is_excused(lease, f64::MAX);
+        let expiry = if may_have_ended { served.to - OUTAGE + LEASE } else { f64::MAX };
+        let wipes = self.wipes(lease.server).filter(|wipe| served.from <= wipe.to);
+        wipes.map(|wipe| wipe.from).fold(expiry, f64::min)
+    }
+
+    /// Nothing succeeds under a lease after its loss was told, or under the next one before.
+    fn check_telling(&self, lease: Lease, life: &Life, verdict: &mut Verdict) {
+        let Some(served) = life.served else { return };
+        if life.told.is_some_and(|told| told.to < served.to) {
+            let finding = format_args!("at {:.3} s {lease:?} worked after it was lost", served.to);
+            verdict.found(Violation::DoubleHold, 1, finding);
+        }
+        let seat = || self.lives.range(Lease { id: 0, ..lease }..=Lease { id: u32::MAX, ..lease });
+        let firsts = seat().filter_map(|(_, other)| other.served).map(|other| other.from);
+        let Some(previous) = firsts.filter(|&first| first < served.from).reduce(f64::max) else {
+            return;
+        };
+        let mut tellings =
+            seat().filter(|(other, _)| **other != lease).filter_map(|(_, other)| other.told);
+        let was_told = tellings.any(|told| told.from <= served.from && previous - LEASE <= told.to);
+        // A thread that was told may not have logged it when the process was killed.
+        let died_then =
+            self.crashes.get(&lease.client).is_some_and(|crash| crash.from < served.from + 1.0);
+        if !was_told && !died_then {
+            let finding =
+                format_args!("at {:.3} s {lease:?} replaced a lease, untold", served.from);
+            verdict.found(Violation::DoubleHold, 1, finding);
+        }
+    }
+
+    fn wipes(&self, server: u32) -> impl Iterator<Item = Span> {
+        self.wipes.iter().filter(move |(wiped, _)| *wiped == server).map(|(_, span)| *span)
+    }
+}

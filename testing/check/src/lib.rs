@@ -1,0 +1,50 @@
+//! Checks what clients saw against the five promises.
+//!
+//! The input is a [`History`]: the answers that clients got, and the faults that struck. Nothing
+//! here knows the protocol or reads the allocator's records. A violation is counted only if the
+//! history proves it, so every uncertainty, in a fault's extent or between clocks, counts in the
+//! allocator's favour. A check that had no chance to fire says `None`, not zero.
+//!
+//! Who held a page when comes from one of two sources. Clients on one machine share an [`Owners`]
+//! table, which covers every page. Clients on many machines log their holds of a sample of pages.
+
+mod calls;
+mod history;
+mod holds;
+mod leases;
+mod owners;
+mod timeliness;
+mod verdict;
+
+pub use history::{ClientId, Event, Fault, FaultKind, History, Lease, PageId, Seen, Span};
+pub use owners::{Before, Holder, Owners};
+pub use verdict::{Verdict, Violation};
+
+/// The numbers in the promises, in seconds.
+pub mod terms {
+    /// A client is live this long after its last renewal.
+    pub const LEASE: f64 = 4.0;
+    /// A crashed client's pages are back this long after its lease expires.
+    pub const RECLAIM: f64 = 5.0;
+    /// A pause this long costs no lease. The promise is 2 s; the rest is for delivering signals.
+    pub const PAUSE: f64 = 2.25;
+    /// A running thread's grab ends this long after its deadline.
+    pub const HANG: f64 = 0.1;
+    /// A returned page is grabbable after this long.
+    pub const RETURN: f64 = 1.0;
+    /// A page that has been free for this long makes Empty a false answer.
+    pub const IDLE: f64 = 1.0;
+    /// A server's pages are refused this long into its outage, and grabbable this long after it.
+    pub const OUTAGE: f64 = 1.0;
+}
+
+/// Checks a history against all ten violations.
+pub fn check(history: &History) -> Verdict {
+    let mut verdict = Verdict::default();
+    let ownership = holds::with_ownership(history);
+    let leases = leases::Leases::of(history);
+    leases.check(&ownership, &mut verdict);
+    timeliness::check(history, &ownership, &leases, &mut verdict);
+    calls::check(history, &mut verdict);
+    verdict
+}

@@ -1,0 +1,126 @@
+//! The table in which the clients of one machine record who holds each page.
+
+use std::collections::HashMap;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU16, AtomicU64};
+
+use crate::{Lease, PageId};
+
+/// An entry with this bit is a [`Holder`]. Without it, it is the tick of the page's return.
+const HELD: u16 = 1 << 15;
+const TICKS_PER_S: f64 = 32.0;
+
+/// The table's short name for a [`Lease`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Holder(u16);
+
+/// What the table said about a page before a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Before {
+    /// It was returned this many ticks ago; see [`Owners::returned_at`].
+    Free(u16),
+    /// It had not been returned.
+    Held(Holder),
+    /// The pool has no such page.
+    Foreign,
+}
+
+/// Two bytes a page, in memory that starts as zeroes and may be shared between processes.
+///
+/// A worker claims a page after its grab and releases it before its return, so two claims with no
+/// release between them overlapped in time. Whether both holders were live is checked later.
+#[derive(Clone, Copy)]
+pub struct Owners<'a> {
+    /// The first word counts the others, each of which is one holder's lease.
+    leases: &'a [AtomicU64],
+    entries: &'a [AtomicU16],
+    pages_per_server: u32,
+}
+
+impl<'a> Owners<'a> {
+    /// How many words [`Owners::new`] wants for the leases.
+    pub const LEASE_WORDS: usize = HELD as usize;
+
+    /// A view of a table with one entry for each page of each server.
+    pub fn new(leases: &'a [AtomicU64], entries: &'a [AtomicU16], pages_per_server: u32) -> Self {
+        assert_eq!(leases.len(), Self::LEASE_WORDS);
+        Self { leases, entries, pages_per_server }
+    }
+
+    /// The table's coarse form of a time. It wraps after 17 minutes, which only shortens ages.
+    pub fn tick(time: f64) -> u16 {
+        (time * TICKS_PER_S).ceil() as i64 as u16 & !HELD
+    }
+
+    /// A time no earlier than the return of a page that a claim at `now` found `age` ticks old.
+    pub fn returned_at(age: u16, now: f64) -> f64 {
+        ((now * TICKS_PER_S).ceil() - f64::from(age)) / TICKS_PER_S
+    }
+
+    /// Names a lease, or returns `None` if the names have run out.
+    pub fn enrol(&self, lease: Lease) -> Option<Holder> {
+        let number = self.leases[0].fetch_add(1, Relaxed) + 1;
+        let word =
+            u64::from(lease.client) << 40 | u64::from(lease.server) << 32 | u64::from(lease.id);
+        self.leases.get(number as usize)?.store(word, Release);
+        Some(Holder(HELD | number as u16))
+    }
+
+    /// The lease that a holder stands for.
+    pub fn lease(&self, holder: Holder) -> Lease {
+        let word = self.leases[usize::from(holder.0 & !HELD)].load(Acquire);
+        Lease {
+            client: (word >> 40) as u32,
+            server: u32::from((word >> 32) as u8),
+            id: word as u32,
+        }
+    }
+
+    /// Starts loading a page's entry. Atomics wait for each other, so without this a run of claims
+    /// takes its cache misses one at a time.
+    #[inline]
+    pub fn prefetch(&self, page: PageId) {
+        if let Some(entry) = self.entry(page) {
+            std::hint::black_box(entry.load(Relaxed));
+        }
+    }
+
+    /// Records that `holder` has been given `page`.
+    #[inline]
+    pub fn claim(&self, page: PageId, holder: Holder, tick: u16) -> Before {
+        match self.entry(page).map(|entry| entry.swap(holder.0, AcqRel)) {
+            None => Before::Foreign,
+            Some(old) if old & HELD != 0 => Before::Held(Holder(old)),
+            Some(returned) => {
+                // A tick from just after the claimer read its clock is not 17 minutes old.
+                let age = tick.wrapping_sub(returned) & !HELD;
+                Before::Free(if age < HELD - HELD / 8 { age } else { 0 })
+            }
+        }
+    }
+
+    /// Records that `holder` is about to return `page`, unless another has claimed it since.
+    #[inline]
+    pub fn release(&self, page: PageId, holder: Holder, tick: u16) {
+        if let Some(entry) = self.entry(page) {
+            let ours_or_free = |old| (old == holder.0 || old & HELD == 0).then_some(tick);
+            let _ = entry.fetch_update(AcqRel, Relaxed, ours_or_free);
+        }
+    }
+
+    /// How many pages each lease holds.
+    pub fn census(&self) -> HashMap<Lease, u64> {
+        let mut counts = vec![0_u64; 1 << 16];
+        for entry in self.entries {
+            counts[usize::from(entry.load(Relaxed))] += 1;
+        }
+        let held = (HELD..=u16::MAX).filter(|&entry| counts[usize::from(entry)] > 0);
+        held.map(|entry| (self.lease(Holder(entry)), counts[usize::from(entry)])).collect()
+    }
+
+    #[inline]
+    fn entry(&self, page: PageId) -> Option<&AtomicU16> {
+        let at = page.server as usize * self.pages_per_server as usize + page.index as usize;
+        self.entries.get(at).filter(|_| page.index < self.pages_per_server)
+    }
+}

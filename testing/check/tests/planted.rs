@@ -1,0 +1,221 @@
+//! Each violation is planted in a history, beside the nearest history that keeps the promise.
+
+use std::sync::atomic::{AtomicU16, AtomicU64};
+
+use keelring_check::Violation::*;
+use keelring_check::{
+    Before, Event, Fault, FaultKind, History, Lease, Owners, PageId, Seen, Span, Violation, check,
+};
+
+const A: Lease = Lease { client: 0, server: 0, id: 1 };
+const A_AGAIN: Lease = Lease { id: 2, ..A };
+const B: Lease = Lease { client: 1, server: 0, id: 1 };
+const PAGE: PageId = PageId { server: 0, index: 7 };
+const B_TOOK_FROM_A: Seen = Seen::Took { by: B, from: A, pages: 3 };
+
+/// A history in which A and B both worked at 0 s and at 10 s.
+struct Timeline(History);
+
+fn timeline() -> Timeline {
+    let timeline = Timeline(History::default());
+    [(A, 0.0), (B, 0.0), (A, 10.0), (B, 10.0)]
+        .into_iter()
+        .fold(timeline, |timeline, (lease, at)| timeline.at(at, Seen::Served(lease)))
+}
+
+impl Timeline {
+    fn during(mut self, from: f64, to: f64, seen: Seen) -> Self {
+        let client = match seen {
+            Seen::Served(lease)
+            | Seen::LeaseLost(lease)
+            | Seen::Grabbed(_, lease)
+            | Seen::Released(_, lease) => lease.client,
+            _ => B.client,
+        };
+        self.0.events.push(Event { client, span: Span::new(from, to), seen });
+        self
+    }
+
+    fn at(self, moment: f64, seen: Seen) -> Self {
+        self.during(moment, moment, seen)
+    }
+
+    fn fault(mut self, from: f64, to: f64, kind: FaultKind) -> Self {
+        self.0.faults.push(Fault::exact(kind, Span::new(from, to)));
+        self
+    }
+
+    fn with(mut self, change: impl FnOnce(&mut History)) -> Self {
+        change(&mut self.0);
+        self
+    }
+
+    #[track_caller]
+    fn shows(self, expected: &[Violation]) {
+        let verdict = check(&self.0);
+        let found = verdict.violations.iter().filter(|(_, count)| count.unwrap_or(0) > 0);
+        assert_eq!(found.map(|(kind, _)| *kind).collect::<Vec<_>>(), expected, "{verdict:#?}");
+        assert_eq!(verdict.is_clean(), expected.is_empty());
+    }
+}
+
+#[test]
+fn what_a_run_could_not_show_is_not_reported_as_zero() {
+    let verdict = check(&timeline().0);
+    let checked =
+        verdict.violations.iter().filter(|(_, count)| count.is_some()).map(|(kind, _)| *kind);
+    assert_eq!(checked.collect::<Vec<_>>(), [DoubleHold, Evicted, WrongPage, Hung]);
+    assert_eq!((verdict.reclaim_s_max, verdict.return_s_max), (None, None));
+}
+
+#[test]
+fn a_page_may_be_taken_only_from_an_expired_lease() {
+    timeline().at(5.0, B_TOOK_FROM_A).shows(&[DoubleHold]);
+    timeline().at(60.0, B_TOOK_FROM_A).shows(&[DoubleHold]);
+    timeline().at(5.0, Seen::Took { by: A, from: A, pages: 1 }).shows(&[DoubleHold]);
+    let crashed = || timeline().fault(10.0, 10.0, FaultKind::Crash(A.client));
+    crashed().at(12.0, B_TOOK_FROM_A).shows(&[DoubleHold]);
+    crashed().at(14.0, B_TOOK_FROM_A).shows(&[]);
+    timeline().fault(10.0, 11.0, FaultKind::Wipe(0)).at(12.0, B_TOOK_FROM_A).shows(&[]);
+}
+
+#[test]
+fn a_frozen_client_that_records_its_grab_late_convicts_nobody() {
+    let frozen = || timeline().fault(10.0, 16.0, FaultKind::Pause(A.client));
+    frozen().during(10.0, 16.0, Seen::Took { by: A, from: B, pages: 1 }).shows(&[]);
+    frozen().at(15.0, B_TOOK_FROM_A).at(16.1, Seen::Served(A)).shows(&[DoubleHold]);
+}
+
+#[test]
+fn a_lost_lease_is_told_before_anything_succeeds() {
+    let frozen = || timeline().fault(10.0, 16.0, FaultKind::Pause(A.client));
+    frozen().at(16.1, Seen::LeaseLost(A)).at(16.2, Seen::Served(A_AGAIN)).shows(&[]);
+    frozen().at(16.2, Seen::Served(A_AGAIN)).shows(&[DoubleHold]);
+    frozen().at(16.2, Seen::Served(A_AGAIN)).at(16.3, Seen::LeaseLost(A)).shows(&[DoubleHold]);
+    frozen().at(16.1, Seen::LeaseLost(A)).at(16.2, Seen::Served(A)).shows(&[DoubleHold]);
+}
+
+#[test]
+fn sampled_holds_convict_only_beyond_the_clock_error() {
+    let holds = |second_from: f64| {
+        let first = timeline().at(1.0, Seen::Grabbed(PAGE, A)).at(3.0, Seen::Released(PAGE, A));
+        let both = first.at(second_from, Seen::Grabbed(PAGE, B)).at(6.0, Seen::Released(PAGE, B));
+        both.with(|history| history.clock_error = 0.1)
+    };
+    holds(3.5).shows(&[]);
+    holds(2.95).shows(&[]);
+    holds(2.5).shows(&[DoubleHold]);
+    let vanished =
+        || timeline().at(1.0, Seen::Grabbed(PAGE, A)).fault(10.0, 12.0, FaultKind::Crash(A.client));
+    vanished().at(9.0, Seen::Grabbed(PAGE, B)).shows(&[DoubleHold]);
+    vanished().at(10.5, Seen::Grabbed(PAGE, B)).at(11.0, Seen::Served(B)).shows(&[]);
+}
+
+#[test]
+fn corruption_is_excused_only_by_an_eviction_without_the_keep_alive() {
+    let corrupt = || timeline().at(20.0, Seen::Corrupt(PAGE));
+    let evicted =
+        || corrupt().fault(10.0, 16.0, FaultKind::Pause(A.client)).at(16.0, Seen::LeaseLost(A));
+    corrupt().with(|history| history.late_writes = true).shows(&[Corrupt]);
+    evicted().shows(&[Corrupt]);
+    evicted().with(|history| history.late_writes = true).shows(&[]);
+}
+
+#[test]
+fn missing_and_wrong_pages_count() {
+    timeline().with(|history| history.missing = Some(0)).shows(&[]);
+    timeline().with(|history| history.missing = Some(1)).shows(&[Lost]);
+    timeline().at(1.0, Seen::WrongPage).shows(&[WrongPage]);
+}
+
+#[test]
+fn only_a_long_pause_or_a_cut_link_may_cost_a_lease() {
+    let lost = || timeline().at(17.0, Seen::LeaseLost(A));
+    lost().shows(&[Evicted]);
+    lost().fault(10.0, 12.0, FaultKind::Pause(A.client)).shows(&[Evicted]);
+    lost().fault(10.0, 16.0, FaultKind::Outage(0)).shows(&[Evicted]);
+    lost().fault(10.0, 16.0, FaultKind::Cut(A.client, 1)).shows(&[Evicted]);
+    lost().fault(1.0, 7.0, FaultKind::Pause(A.client)).shows(&[Evicted]);
+    lost().fault(10.0, 16.0, FaultKind::Cut(A.client, 0)).shows(&[]);
+    lost()
+        .fault(10.0, 12.0, FaultKind::Pause(A.client))
+        .fault(12.1, 14.1, FaultKind::Pause(A.client))
+        .shows(&[]);
+}
+
+#[test]
+fn a_grab_hangs_only_while_its_process_runs() {
+    timeline().during(1.0, 1.1, Seen::Overdue { by: 0.09 }).shows(&[]);
+    let slow = || timeline().during(1.0, 3.0, Seen::Overdue { by: 2.0 });
+    slow().shows(&[Hung]);
+    slow().fault(1.0, 2.0, FaultKind::Pause(B.client)).shows(&[Hung]);
+    slow().fault(1.0, 2.95, FaultKind::Pause(B.client)).shows(&[]);
+}
+
+#[test]
+fn empty_is_false_only_if_a_page_had_long_been_free() {
+    let unheld = || timeline().during(1.0, 6.0, Seen::Unheld(0));
+    unheld().at(2.5, Seen::Empty).at(6.5, Seen::Empty).shows(&[]);
+    unheld().at(4.0, Seen::Empty).shows(&[FalseEmpty]);
+    unheld().at(4.0, Seen::Empty).fault(2.0, 4.0, FaultKind::Pause(A.client)).shows(&[]);
+}
+
+#[test]
+fn a_return_is_late_only_if_somebody_went_without() {
+    timeline().during(1.0, 9.0, Seen::Unheld(0)).shows(&[]);
+    let dry = || timeline().during(0.0, 5.0, Seen::Dry).during(5.0, 10.0, Seen::Dry);
+    dry().during(4.0, 6.5, Seen::Unheld(0)).shows(&[LateReturn]);
+    dry().during(4.0, 6.5, Seen::Unheld(0)).fault(4.0, 6.0, FaultKind::Outage(0)).shows(&[]);
+    let verdict = check(&dry().during(4.0, 4.5, Seen::Unheld(0)).0);
+    assert_eq!((verdict.violations[&LateReturn], verdict.return_s_max), (Some(0), Some(0.5)));
+}
+
+#[test]
+fn a_return_that_nobody_else_can_have_claimed_gets_one_second() {
+    let refused_at =
+        |moment| timeline().during(0.0, moment, Seen::Dry).during(4.0, 5.3, Seen::Unheld(0));
+    refused_at(5.2).during(3.0, 9.0, Seen::Alone).shows(&[LateReturn]);
+    refused_at(5.05).during(3.0, 9.0, Seen::Alone).shows(&[]);
+    refused_at(5.2).during(4.5, 9.0, Seen::Alone).shows(&[]);
+    refused_at(5.2).during(3.0, 9.0, Seen::Alone).fault(4.0, 4.5, FaultKind::Outage(0)).shows(&[]);
+}
+
+#[test]
+fn a_crashed_clients_pages_are_due_nine_seconds_later() {
+    let crashed = || timeline().fault(10.0, 10.0, FaultKind::Crash(A.client));
+    let verdict = check(&crashed().at(15.5, B_TOOK_FROM_A).0);
+    assert_eq!((verdict.violations[&LateReclaim], verdict.reclaim_s_max), (Some(0), Some(1.5)));
+    assert_eq!(check(&crashed().at(25.0, B_TOOK_FROM_A).0).violations[&LateReclaim], None);
+    let dry = || crashed().during(12.0, 30.0, Seen::Dry);
+    dry().at(21.0, B_TOOK_FROM_A).shows(&[LateReclaim]);
+    dry().during(9.5, 21.0, Seen::Unheld(0)).shows(&[LateReclaim]);
+    dry().at(21.0, B_TOOK_FROM_A).fault(12.0, 16.0, FaultKind::Outage(0)).shows(&[]);
+}
+
+#[test]
+fn an_unreachable_server_is_refused_after_a_second() {
+    timeline().fault(9.5, 15.0, FaultKind::Outage(0)).shows(&[]);
+    timeline().fault(8.5, 15.0, FaultKind::Outage(0)).shows(&[Guessed]);
+    timeline().fault(8.5, 15.0, FaultKind::Outage(1)).shows(&[]);
+    timeline().fault(8.5, 15.0, FaultKind::Cut(A.client, 0)).shows(&[Guessed]);
+    timeline().fault(8.5, 15.0, FaultKind::Cut(9, 0)).shows(&[]);
+}
+
+#[test]
+fn the_table_tells_who_had_a_page_or_since_when_nobody() {
+    let leases: Vec<_> = (0..Owners::LEASE_WORDS).map(|_| AtomicU64::new(0)).collect();
+    let entries: Vec<_> = (0..16).map(|_| AtomicU16::new(0)).collect();
+    let owners = Owners::new(&leases, &entries, 8);
+    let (a, b) = (owners.enrol(A).unwrap(), owners.enrol(B).unwrap());
+    assert_eq!(owners.claim(PageId { server: 0, index: 8 }, a, 0), Before::Foreign);
+    assert_eq!(owners.claim(PageId { server: 2, index: 0 }, a, 0), Before::Foreign);
+    assert_eq!(owners.claim(PAGE, a, 0), Before::Free(0));
+    assert_eq!(owners.claim(PAGE, b, 0), Before::Held(a));
+    owners.release(PAGE, a, Owners::tick(1.0));
+    assert_eq!(owners.census(), [(B, 1)].into());
+    owners.release(PAGE, b, Owners::tick(2.0));
+    let Before::Free(age) = owners.claim(PAGE, a, Owners::tick(5.0)) else {
+        panic!("it was released")
+    };
+    assert_eq!(Owners::returned_at(age, 5.0), 2.0);
+}

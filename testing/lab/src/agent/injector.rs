@@ -1,0 +1,217 @@
+//! The faults that only the victim's own process can time or aim: cut links, and kills and pauses
+//! in the middle of a protocol step. They sit between the library and its fabric.
+
+use std::cell::Cell;
+use std::fs::File;
+use std::future::pending;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use anyhow::Result;
+use keelring::Intercept;
+use keelring_check::Span;
+use keelring_verbs::{
+    ConnectError, Fabric, InDoubt, KeepAliveToken, Op, Pending, Queue, Replies, SILENCE_MAX,
+    ServerHello, Session, WorkList,
+};
+use rustix::process::{Signal, getpid, kill_process};
+
+use super::{Agent, Message, Role};
+use crate::workload::{Injection, Kind, Target, Victim};
+
+/// The intercept for this agent, if any of the workload's faults needs one.
+pub(super) fn intercept(agent: &Arc<Agent>) -> Result<Option<Intercept>> {
+    let me = match agent.assignment.role {
+        Role::Load(number) => Some((Target::Client, number)),
+        Role::Warden(number) => Some((Target::Warden, number)),
+        Role::Probe | Role::Drain => None,
+    };
+    let concerns_me = |injection: &Injection| match injection.victim {
+        Victim::At(_) => me.is_some_and(|(target, _)| target == injection.target),
+        Victim::Number(number) => {
+            injection.kind == Kind::Cut
+                && injection.interface.is_none()
+                && (injection.target == Target::Server || me == Some((injection.target, number)))
+        }
+    };
+    let mut injections: Vec<_> =
+        agent.assignment.workload.injections()?.into_iter().enumerate().collect();
+    injections.retain(|(_, injection)| concerns_me(injection));
+    if injections.is_empty() {
+        return Ok(None);
+    }
+    let agent = agent.clone();
+    Ok(Some(Arc::new(move |server, inner| {
+        let on_link = injections.iter().filter(|(_, injection)| {
+            injection.kind != Kind::Cut || injection.server as usize == server
+        });
+        let injections = on_link
+            .map(|(index, injection)| (*index, injection.clone(), Cell::new(false)))
+            .collect();
+        Box::new(FaultyFabric { inner, link: Rc::new(Link { agent: agent.clone(), injections }) })
+    })))
+}
+
+/// The faults on the way to one server.
+struct Link {
+    agent: Arc<Agent>,
+    /// Each with its index among the workload's strikes, and whether it has found its victim.
+    injections: Vec<(usize, Injection, Cell<bool>)>,
+}
+
+#[derive(Clone, Copy)]
+struct Cut {
+    /// When a transport would give up: after its silence, or when the healed link resets it.
+    fails_at: f64,
+    one_way: bool,
+}
+
+impl Link {
+    fn cut(&self) -> Option<Cut> {
+        let (start, now) = (*self.agent.start.get()?, self.agent.clock().now());
+        self.injections.iter().find_map(|(_, injection, _)| {
+            let span = injection.span().shifted(start);
+            let applies = injection.cuts_off(start, self.agent.assignment.born);
+            let cut = Cut {
+                fails_at: span.to.min(now + SILENCE_MAX.as_secs_f64()),
+                one_way: injection.one_way,
+            };
+            (injection.kind == Kind::Cut && applies && span.contains(Span::at(now))).then_some(cut)
+        })
+    }
+
+    /// The aimed strike, if any, for which this batch is the first in the fleet.
+    fn aimed_at(&self, work: &WorkList) -> Option<(usize, Kind)> {
+        let time = self.agent.clock().now() - self.agent.start.get()?;
+        let is_loaded = time < self.agent.assignment.workload.seconds.into();
+        self.injections.iter().find_map(|(index, injection, is_spent)| {
+            let Victim::At(step) = &injection.victim else { return None };
+            let is_due =
+                is_loaded && injection.at_s <= time && work.labels().contains(&step.as_str());
+            // Only one process can create the file.
+            let is_first = || {
+                File::create_new(self.agent.assignment.dir.join(format!("strike-{index}"))).is_ok()
+            };
+            (is_due && !is_spent.replace(true) && is_first()).then_some((*index, injection.kind))
+        })
+    }
+
+    fn hit(&self, injection: usize, signal: Signal) {
+        self.agent.send(&Message::Hit { injection, at: self.agent.clock().now() });
+        let _ = kill_process(getpid(), signal);
+    }
+
+    async fn sleep_until(&self, moment: f64) {
+        tokio::time::sleep(self.agent.clock().until(moment)).await;
+    }
+}
+
+struct FaultyFabric {
+    inner: Box<dyn Fabric>,
+    link: Rc<Link>,
+}
+
+impl Fabric for FaultyFabric {
+    fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
+        Box::pin(async {
+            if let Some(cut) = self.link.cut() {
+                self.link.sleep_until(cut.fails_at).await;
+                return Err(ConnectError::Unreachable("the link is cut".into()));
+            }
+            let (inner, link) = (self.inner.connect().await?, self.link.clone());
+            Ok(Rc::new(FaultySession {
+                inner,
+                link,
+                cut: Cell::new(None),
+                is_dying: Cell::new(false),
+            }) as _)
+        })
+    }
+}
+
+struct FaultySession {
+    inner: Rc<dyn Session>,
+    link: Rc<Link>,
+    /// The cut that this session ran into. It does not recover.
+    cut: Cell<Option<Cut>>,
+    /// Whether part of a batch has been posted, so that nothing may follow.
+    is_dying: Cell<bool>,
+}
+
+impl Session for FaultySession {
+    fn post(&self, queue: Queue, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
+        if self.is_dying.get() {
+            return Box::pin(pending());
+        }
+        if let Some(cut) = self.cut.get().or_else(|| self.link.cut()) {
+            self.cut.set(Some(cut));
+            if cut.one_way {
+                drop(self.inner.post(queue, work));
+            }
+            return Box::pin(async move {
+                self.link.sleep_until(cut.fails_at).await;
+                self.inner.end();
+                Err(InDoubt("the link is cut".into()))
+            });
+        }
+        match self.link.aimed_at(&work) {
+            None => self.inner.post(queue, work),
+            Some((injection, Kind::Kill)) => {
+                self.is_dying.set(true);
+                let posted = self
+                    .inner
+                    .post(queue, prefix(&work, fastrand::usize(1..=work.verbs().len().max(1))));
+                Box::pin(async move {
+                    let _ = posted.await;
+                    self.link.hit(injection, Signal::KILL);
+                    pending().await
+                })
+            }
+            Some((injection, _)) => {
+                let posted = self.inner.post(queue, work);
+                Box::pin(async move {
+                    let replies = posted.await;
+                    self.link.hit(injection, Signal::STOP);
+                    replies
+                })
+            }
+        }
+    }
+
+    fn ack(&self, token: KeepAliveToken) {
+        if self.cut.get().or_else(|| self.link.cut()).is_none_or(|cut| cut.one_way) {
+            self.inner.ack(token);
+        }
+    }
+
+    fn server_hello(&self) -> ServerHello {
+        self.inner.server_hello()
+    }
+
+    fn token(&self) -> KeepAliveToken {
+        self.inner.token()
+    }
+
+    fn end(&self) {
+        self.inner.end();
+    }
+}
+
+/// A batch of the first `count` verbs.
+fn prefix(work: &WorkList, count: usize) -> WorkList {
+    let (mut prefix, mut payload) = (WorkList::new(), work.payload());
+    for verb in work.verbs().iter().take(count) {
+        if verb.fenced {
+            prefix.fence();
+        }
+        match verb.op {
+            Op::Read { len } => _ = prefix.read(verb.address, len as usize),
+            Op::Write { len } => {
+                prefix.write(verb.address, payload.split_off(..len as usize).unwrap_or_default())
+            }
+            Op::Cas { expect, swap } => _ = prefix.cas(verb.address, expect, swap),
+            Op::Faa { add } => _ = prefix.faa(verb.address, add),
+        }
+    }
+    prefix
+}

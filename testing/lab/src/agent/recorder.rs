@@ -1,0 +1,233 @@
+//! Gathers what a process's threads saw, and sends it on once a second.
+//!
+//! A thread keeps its [`Notes`] to itself during a run of grabs, and hands them over afterwards.
+//! So the timed calls share nothing, and a process needs one histogram, not one for each thread.
+
+use std::collections::{HashMap, HashSet};
+use std::mem::take;
+use std::sync::{Mutex, MutexGuard};
+
+use hdrhistogram::Histogram;
+use keelring_check::{Event, Fault, FaultKind, Lease, Seen, Span};
+
+use super::meter::{Meter, rss_bytes};
+use super::{Agent, Counters, Message};
+use crate::record::{Calls, Distribution, Record, Tick};
+
+/// What one thread has seen since it last told the [`Recorder`].
+#[derive(Default)]
+pub(super) struct Notes {
+    pub(super) calls: Calls,
+    pub(super) grab_ns: Vec<u64>,
+    pub(super) late_s: Option<f64>,
+    pub(super) held_change: i64,
+    pub(super) seen: Vec<(Span, Seen)>,
+    /// A time in which the thread should have been running and was not.
+    pub(super) stall: Option<Span>,
+}
+
+pub(super) struct Recorder<'a> {
+    agent: &'a Agent,
+    counters: &'a (dyn Fn() -> Counters + Sync),
+    state: Mutex<State>,
+}
+
+struct State {
+    /// The measured second that is being gathered, if it is one.
+    second: Option<u32>,
+    calls: Calls,
+    grabs: Histogram<u64>,
+    lateness: Histogram<u64>,
+    held: i64,
+    meter: Meter,
+    digest: Digest,
+    /// Leases that have been reported as lost or as taken from.
+    reported: HashSet<Lease>,
+    unsent: Record,
+}
+
+impl<'a> Recorder<'a> {
+    pub(super) fn new(agent: &'a Agent, counters: &'a (dyn Fn() -> Counters + Sync)) -> Self {
+        let histogram =
+            || Histogram::new_with_max(3_600_000_000_000, 1).expect("an hour is a valid bound");
+        let state = State {
+            second: None,
+            calls: Calls::default(),
+            grabs: histogram(),
+            lateness: histogram(),
+            held: 0,
+            meter: Meter::new(),
+            digest: Digest::default(),
+            reported: HashSet::new(),
+            unsent: Record::default(),
+        };
+        Self { agent, counters, state: Mutex::new(state) }
+    }
+
+    /// Takes a thread's notes, and leaves them empty.
+    pub(super) fn add(&self, notes: &mut Notes) {
+        let client = self.agent.assignment.client;
+        let mut state = self.lock();
+        let second = self.second_at(self.agent.clock().now());
+        if second != state.second {
+            self.close_second(&mut state);
+            state.second = second;
+        }
+        state.calls.add(take(&mut notes.calls));
+        state.held += take(&mut notes.held_change);
+        notes.grab_ns.drain(..).for_each(|nanos| state.grabs.saturating_record(nanos));
+        if let Some(late_s) = notes.late_s.take() {
+            state.lateness.saturating_record((late_s * 1e9) as u64);
+        }
+        let mut is_urgent = notes.stall.take().is_some_and(|stall| state.digest.stall(stall));
+        for (span, seen) in notes.seen.drain(..) {
+            is_urgent |= match seen {
+                Seen::LeaseLost(lease) | Seen::Took { from: lease, .. } => {
+                    state.reported.insert(lease)
+                }
+                Seen::Corrupt(_) | Seen::WrongPage | Seen::Overdue { .. } | Seen::Dry => true,
+                _ => false,
+            };
+            state.digest.add(Event { client, span, seen });
+        }
+        if is_urgent {
+            self.send(&mut state);
+        }
+    }
+
+    /// Sends the events that are waiting.
+    pub(super) fn flush(&self) {
+        self.send(&mut self.lock());
+    }
+
+    /// Sleeps, but wakes to close each measured second on time. One thread of a process does this.
+    pub(super) fn tick_until(&self, moment: f64) {
+        let (clock, start) = (self.agent.clock(), *self.agent.start.wait());
+        loop {
+            let boundary = start + ((clock.now() - start).floor() + 1.0).max(0.0) + 1e-4;
+            clock.sleep_until(boundary.min(moment));
+            if moment < boundary {
+                return;
+            }
+            self.add(&mut Notes::default());
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no thread panics while it records")
+    }
+
+    fn second_at(&self, now: f64) -> Option<u32> {
+        let start = *self.agent.start.get()?;
+        (start..self.agent.end()).contains(&now).then_some((now - start) as u32)
+    }
+
+    fn close_second(&self, state: &mut State) {
+        let counters = (self.counters)();
+        let (calls, used) = (take(&mut state.calls), state.meter.read(counters));
+        let (grabs, lateness) = (empty(&mut state.grabs), empty(&mut state.lateness));
+        if let Some(second) = state.second {
+            let (client, held) = (self.agent.assignment.client, state.held.max(0) as u64);
+            let tick = Tick {
+                client,
+                second,
+                calls,
+                used,
+                held,
+                reserved: counters.reserved,
+                rss_bytes: rss_bytes(),
+            };
+            state.unsent = Record {
+                ticks: vec![tick],
+                grabs: [(second, grabs)].into(),
+                lateness,
+                ..Record::default()
+            };
+        }
+        self.send(state);
+    }
+
+    fn send(&self, state: &mut State) {
+        let mut record = take(&mut state.unsent);
+        let pause = |stall| Fault::suspected(FaultKind::Pause(self.agent.assignment.client), stall);
+        record.history.faults.extend(state.digest.stalls.drain(..).map(pause));
+        record.history.events = state.digest.take();
+        self.agent.send(&Message::Seen(Box::new(record)));
+    }
+}
+
+fn empty(histogram: &mut Histogram<u64>) -> Distribution {
+    let buckets = histogram
+        .iter_recorded()
+        .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()));
+    let distribution = Distribution(buckets.collect());
+    histogram.reset();
+    distribution
+}
+
+/// Events, thinned to those that say the most: of each frequent kind, the first and the last.
+#[derive(Default)]
+struct Digest {
+    ends: HashMap<Kind, (Event, Option<Event>)>,
+    whole: Vec<Event>,
+    stalls: Vec<Span>,
+    longest_stall: Option<Span>,
+}
+
+#[derive(PartialEq, Eq, Hash)]
+enum Kind {
+    Served(Lease),
+    LeaseLost(Lease),
+    Took(Lease, Lease),
+    Unheld(u32),
+    Empty,
+    Verified,
+}
+
+impl Digest {
+    fn add(&mut self, event: Event) {
+        let kind = match event.seen {
+            Seen::Served(lease) => Kind::Served(lease),
+            Seen::LeaseLost(lease) => Kind::LeaseLost(lease),
+            Seen::Took { by, from, .. } => Kind::Took(by, from),
+            Seen::Unheld(server) => Kind::Unheld(server),
+            Seen::Empty => Kind::Empty,
+            Seen::Verified(_) => Kind::Verified,
+            _ => return self.whole.push(event),
+        };
+        let Some((first, last)) = self.ends.get_mut(&kind) else {
+            self.ends.insert(kind, (event, None));
+            return;
+        };
+        match (&mut first.seen, event.seen) {
+            (Seen::Verified(total), Seen::Verified(pages)) => *total += pages,
+            (Seen::Unheld(_), _) if event.span.seconds() > first.span.seconds() => *first = event,
+            (Seen::Unheld(_), _) => {}
+            (Seen::Took { pages: total, .. }, _) => {
+                if let Some(Event { seen: Seen::Took { pages, .. }, .. }) = last.replace(event) {
+                    *total += pages;
+                }
+            }
+            // The thread that was told first may not be the first to say so.
+            (Seen::LeaseLost(_), _) if event.span.from < first.span.from => {
+                *last = Some(std::mem::replace(first, event))
+            }
+            _ => *last = Some(event),
+        }
+    }
+
+    /// Notes a stall unless a sibling has reported much the same one, and says whether it did.
+    fn stall(&mut self, stall: Span) -> bool {
+        let is_news = !self.longest_stall.is_some_and(|known| known.widened(0.02).contains(stall));
+        if is_news {
+            self.longest_stall = Some(stall);
+            self.stalls.push(stall);
+        }
+        is_news
+    }
+
+    fn take(&mut self) -> Vec<Event> {
+        let ends = self.ends.drain().flat_map(|(_, (first, last))| [Some(first), last]).flatten();
+        self.whole.drain(..).chain(ends).collect()
+    }
+}

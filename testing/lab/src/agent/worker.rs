@@ -1,0 +1,364 @@
+//! One thread of load.
+//!
+//! Waking a thread costs a hundred times more than a grab, so a thread makes a *run* of grabs each
+//! time that it wakes. It times every call, and does its own bookkeeping only after the last.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use keelring::Error;
+use keelring_check::{Lease, Seen, Span, terms};
+
+use super::contents::Contents;
+use super::meter::core_wait_s;
+use super::ownership::OwnershipTracker;
+use super::pace::{Pace, Step};
+use super::recorder::Notes;
+use super::{Allocator, Site};
+use crate::Workload;
+use crate::clock::Clock;
+
+/// A grab is a miss if it takes longer than this for each 64 pages.
+pub(crate) const MISS_NS: i64 = 12_000;
+/// A grab that cannot begin within this long of its due time is dropped.
+const LATE_S_MAX: f64 = 1.0;
+/// A thread that loses this much time reports it, because the allocator may have lost it too.
+const STALL_S: f64 = 0.4;
+/// A thread's newest pages, from which the short-lived ones are picked, are this many runs' worth.
+const YOUNG_RUNS: usize = 2;
+/// How long a call may take that is not measured.
+const GRAB_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a call that must succeed is tried again.
+const STUCK_S: f64 = 30.0;
+
+pub(super) struct Worker<'a, A: Allocator> {
+    site: Site<'a, A>,
+    workload: &'a Workload,
+    clock: Clock,
+    deadline: Duration,
+    /// Whether this is the thread that closes each second.
+    keeps_time: bool,
+    pace: Pace<'a>,
+    rng: Rng,
+    /// The sizes of grabs, and where this thread is among them.
+    deck: &'a [u16],
+    card: usize,
+    held: Vec<A::Page>,
+    /// Pages that have just been grabbed, or are about to be returned.
+    moving: Vec<A::Page>,
+    ownership: OwnershipTracker<'a>,
+    contents: Contents<'a, A>,
+    notes: Notes,
+    last_loss: u64,
+    /// When [`core_wait_s`] was last read, and what it said.
+    core_wait: (f64, f64),
+}
+
+impl<'a, A: Allocator> Worker<'a, A> {
+    pub(super) fn new(site: Site<'a, A>, deck: &'a [u16], client: u32, thread: u32) -> Self {
+        let workload = &site.agent.assignment.workload;
+        let mut pace = Pace::new(workload, client, thread);
+        let mut rng = pace.fork_rng();
+        Self {
+            site,
+            workload,
+            clock: site.agent.clock(),
+            deadline: workload.clients.options().deadline,
+            keeps_time: thread == 0,
+            deck,
+            card: rng.usize(..deck.len()),
+            held: Vec::with_capacity(pace.holding(0.0) * 3 / 2),
+            moving: Vec::with_capacity(2 * workload.load.run as usize),
+            pace,
+            rng,
+            ownership: OwnershipTracker::new(site.registry),
+            contents: Contents::new(site),
+            notes: Notes::default(),
+            last_loss: 0,
+            core_wait: (f64::MIN, 0.0),
+        }
+    }
+
+    /// Grabs the pages that this thread holds when the load begins.
+    pub(super) fn fill(&mut self) -> Result<()> {
+        let wanted = self.pace.holding(-self.workload.warm_up_s);
+        let mut progressed = self.clock.now();
+        while self.held.len() < wanted {
+            let count = (wanted - self.held.len()).min(self.workload.load.run.max(256) as usize);
+            match self.site.call(&mut self.notes, |allocator| {
+                allocator.grab_up_to(count, GRAB_TIMEOUT, &mut self.moving)
+            }) {
+                Ok((call, _)) => {
+                    progressed = call.to;
+                    self.keep(call.from);
+                }
+                Err(error) => {
+                    let is_stuck = self.clock.now() - progressed > STUCK_S;
+                    ensure!(!is_stuck, "cannot fill up to pool.held_share: {error}");
+                    std::thread::sleep(Duration::from_millis(20));
+                }
+            }
+            self.site.recorder.add(&mut self.notes);
+        }
+        Ok(())
+    }
+
+    /// Follows the schedule to its end.
+    pub(super) fn work(&mut self) {
+        let (start, end) = (*self.site.agent.start.wait(), self.site.agent.end());
+        self.pace.skip_to(self.site.agent.assignment.born - start);
+        if self.workload.load.flat_out {
+            self.sleep_until(start - self.workload.warm_up_s);
+        }
+        loop {
+            let (calls, pages) = self.next_run();
+            let step = match self.workload.load.flat_out {
+                true => Some(self.clock.now())
+                    .filter(|&now| now < end)
+                    .map_or(Step::End, |now| Step::Run(now - start)),
+                false => self.pace.next(pages),
+            };
+            match step {
+                Step::Run(due) => {
+                    self.run(calls, start + due);
+                    if self.workload.load.bursts.is_none() {
+                        // Returns follow the schedule, within bounds that steer the holdings.
+                        self.shed(self.excess(due).clamp(pages / 2, pages * 2));
+                    }
+                }
+                Step::Free(due) => {
+                    self.sleep_until(start + due);
+                    self.shed(self.excess(due));
+                }
+                Step::End => break,
+            }
+            if self.last_loss != self.site.registry.last_loss() {
+                self.forget_lost();
+            }
+            self.site.recorder.add(&mut self.notes);
+        }
+        // Threads that all end at once must not disturb the last second.
+        self.sleep_until(end + 0.01);
+        self.site.recorder.add(&mut self.notes);
+    }
+
+    /// Leaves the record true to what this thread still holds.
+    pub(super) fn settle(&mut self) {
+        let _ = self.site.call(&mut self.notes, |allocator| allocator.flush(GRAB_TIMEOUT));
+        self.forget_lost();
+        self.contents.verify(&self.held, &mut self.notes);
+        self.site.recorder.add(&mut self.notes);
+    }
+
+    /// Leaves the table true to what this thread still holds. `tried` has the leases that its
+    /// siblings have just tried.
+    ///
+    /// An evicted client may not know it yet. If it claimed its pages again, it would take the next
+    /// holders' entries, and could hide a page that was lost or lose one that was not. But all grabs
+    /// are over, so if a lease works now, no other worker has its pages, whatever happens later.
+    pub(super) fn reaffirm(&mut self, tried: &mut Vec<Lease>) -> Result<()> {
+        // No pages are counted in a partial table, and its servers may still be down.
+        if !self.site.agent.assignment.partial_table {
+            for page in &self.held {
+                let lease = self.site.registry.lease::<A>(page);
+                if !tried.contains(&lease) {
+                    try_lease(self.site, page, &mut self.notes)?;
+                    tried.push(lease);
+                }
+            }
+        }
+        self.forget_lost();
+        self.ownership.reaffirm::<A>(&self.held, &mut self.notes);
+        self.site.recorder.add(&mut self.notes);
+        Ok(())
+    }
+
+    /// Drops one page, if this thread has one.
+    pub(super) fn return_one(&mut self) -> bool {
+        self.moving.extend(self.held.pop());
+        let had_one = !self.moving.is_empty();
+        self.give_back(false);
+        self.site.recorder.add(&mut self.notes);
+        had_one
+    }
+
+    pub(super) fn return_all(&mut self) {
+        self.moving = std::mem::take(&mut self.held);
+        self.give_back(false);
+        self.moving = Vec::new();
+        self.site.recorder.add(&mut self.notes);
+    }
+
+    /// How many calls the next run has, and how many pages.
+    fn next_run(&self) -> (usize, usize) {
+        let mut sizes = self.deck[self.card..].iter().chain(self.deck.iter().cycle());
+        let (mut calls, mut pages) = (0, 0);
+        while pages < self.workload.load.run as usize {
+            (calls, pages) =
+                (calls + 1, pages + usize::from(*sizes.next().expect("the deck repeats")));
+        }
+        (calls, pages)
+    }
+
+    fn run(&mut self, calls: usize, due: f64) {
+        self.sleep_until(due);
+        // A long wait for a core before the run must not excuse a grab that hangs in it.
+        if due > self.core_wait.0 + 5.0 || self.clock.now() - due > terms::HANG / 4.0 {
+            self.core_wait = (due, core_wait_s());
+        }
+        let asked = self.clock.now();
+        self.notes.late_s = Some((asked - due).max(0.0));
+        self.grab(calls, ((due + LATE_S_MAX) * 1e9) as i64);
+        self.notes.calls.pages += self.moving.len() as u64;
+        self.keep(asked);
+    }
+
+    /// The timed loop. One reading of the clock ends a call and begins the next, so each time
+    /// includes a reading and a turn of this loop.
+    fn grab(&mut self, calls: usize, drop_at_ns: i64) {
+        let sizes = self.deck[self.card..].iter().chain(self.deck.iter().cycle()).take(calls);
+        self.card = (self.card + calls) % self.deck.len();
+        self.notes.calls.scheduled += calls as u64;
+        self.notes.grab_ns.reserve(calls);
+        let mut before = self.clock.nanos();
+        for size in sizes.map(|&size| usize::from(size)) {
+            if before > drop_at_ns {
+                self.notes.calls.dropped += 1;
+                continue;
+            }
+            let had = self.moving.len();
+            let result = self.site.allocator.grab(size, self.deadline, &mut self.moving);
+            let after = self.clock.nanos();
+            self.notes.grab_ns.push((after - before) as u64);
+            let got = self.moving.len() - had;
+            if result.is_ok() && got == size && after - before <= MISS_NS * size.div_ceil(64) as i64
+            {
+                before = after;
+            } else {
+                let is_wrong = got != if result.is_ok() { size } else { 0 };
+                self.missed(
+                    Span::new(Clock::seconds(before), Clock::seconds(after)),
+                    result,
+                    is_wrong,
+                );
+                before = self.clock.nanos();
+            }
+        }
+    }
+
+    #[cold]
+    fn missed(&mut self, call: Span, result: keelring::Result<()>, is_wrong: bool) {
+        match result {
+            Ok(()) => self.notes.calls.slow += 1,
+            Err(error) => {
+                self.notes.calls.refused += 1;
+                self.site.refused(&mut self.notes, call, &error);
+            }
+        }
+        if is_wrong {
+            self.notes.seen.push((call, Seen::WrongPage));
+        }
+        let overdue_s = call.seconds() - self.deadline.as_secs_f64();
+        if overdue_s > terms::HANG {
+            // All waiting since the last reading is put down to this call, which favours the allocator.
+            let (_, before) = std::mem::replace(&mut self.core_wait, (call.to, core_wait_s()));
+            self.notes
+                .seen
+                .push((call, Seen::Overdue { by: overdue_s - (self.core_wait.1 - before) }));
+        }
+    }
+
+    /// Takes charge of the pages that grabs gave, none of which began before `asked`.
+    fn keep(&mut self, asked: f64) {
+        let data = &self.workload.data;
+        self.ownership.claim::<A>(&self.moving, asked, &mut self.notes);
+        if self.site.agent.start.get().is_some()
+            && !self.moving.is_empty()
+            && self.rng.f64() < data.bulk_share
+        {
+            let count = self.moving.len().min(data.bulk_pages as usize);
+            self.contents.transfer(&mut self.moving[..count], &mut self.notes);
+        }
+        self.contents.mark(&mut self.moving, asked, &mut self.notes);
+        self.held.append(&mut self.moving);
+    }
+
+    /// Lets go of the pages of lost leases.
+    fn forget_lost(&mut self) {
+        self.last_loss = self.site.registry.last_loss();
+        self.moving.extend(self.held.extract_if(.., |page| !A::is_held(page)));
+        self.give_back(false);
+    }
+
+    fn excess(&self, time: f64) -> usize {
+        self.held.len().saturating_sub(self.pace.holding(time))
+    }
+
+    /// Returns pages, picked at random: some from the newest, the others from all.
+    fn shed(&mut self, count: usize) {
+        let load = &self.workload.load;
+        let count = count.min(self.held.len());
+        let short_lived = (count as f64 * load.short_lived_share + self.rng.f64()) as usize;
+        for picked in 0..count {
+            let among =
+                if picked < short_lived { YOUNG_RUNS * load.run as usize } else { usize::MAX };
+            let at = self.rng.usize(self.held.len().saturating_sub(among)..self.held.len());
+            self.moving.push(self.held.swap_remove(at));
+        }
+        let is_confirmed = self.rng.f64() < load.confirmed_share;
+        self.give_back(is_confirmed);
+    }
+
+    fn give_back(&mut self, is_confirmed: bool) {
+        self.contents.retire(&self.moving, &mut self.notes);
+        let released = self.clock.now();
+        self.ownership.release::<A>(&self.moving, released, &mut self.notes);
+        // The table now says that the pages are on their way, which is false for as long as we stall.
+        let pages = self.moving.drain(..);
+        if is_confirmed {
+            let called = self.clock.now();
+            let _ = self
+                .site
+                .call(&mut self.notes, |allocator| allocator.return_confirmed(pages, GRAB_TIMEOUT));
+            self.note_stall(released, called);
+        } else {
+            self.site.allocator.return_deferred(pages);
+            self.note_stall(released, self.clock.now());
+        }
+    }
+
+    fn sleep_until(&mut self, moment: f64) {
+        let asleep = self.clock.now();
+        if moment <= asleep {
+            return;
+        }
+        match self.keeps_time {
+            true => self.site.recorder.tick_until(moment),
+            false => self.clock.sleep_until(moment),
+        }
+        self.note_stall(moment, self.clock.now());
+    }
+
+    fn note_stall(&mut self, from: f64, to: f64) {
+        if to - from > STALL_S {
+            self.notes.stall = Some(Span::new(from, to));
+        }
+    }
+}
+
+/// Reads a page until that succeeds, or until the client is told that its lease is lost.
+fn try_lease<A: Allocator>(site: Site<'_, A>, page: &A::Page, notes: &mut Notes) -> Result<()> {
+    let (clock, lease) = (site.agent.clock(), site.registry.lease::<A>(page));
+    let began = clock.now();
+    loop {
+        match site.call(notes, |allocator| allocator.read(page, &mut [0])) {
+            Ok(_) | Err(Error::LeaseLost { .. }) => return Ok(()),
+            Err(error) => {
+                let is_stuck = clock.now() - began > STUCK_S;
+                ensure!(!is_stuck, "cannot tell whether {lease:?} outlived the load: {error}");
+                std::thread::sleep(Duration::from_millis(20));
+            }
+        }
+    }
+}

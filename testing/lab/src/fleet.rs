@@ -1,0 +1,231 @@
+//! The agents on this machine, seen from the process that starts them.
+
+use std::collections::BTreeMap;
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use keelring_check::{ClientId, Fault, FaultKind, Span};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::agent::{Assignment, Message, Order, Role, SUBCOMMAND};
+use crate::clock::Clock;
+use crate::lines::Lines;
+use crate::process::{Process, Scratch, check_interrupt};
+use crate::table::Table;
+use crate::{Mark, Record, Workload};
+
+/// Each machine numbers its agents from a multiple of this.
+pub(crate) const IDS_PER_MACHINE: ClientId = 1 << 14;
+
+const POLL: Duration = Duration::from_millis(5);
+/// How often every agent is checked for having died by itself.
+const ROLL_CALL_S: f64 = 0.25;
+
+pub(crate) struct Fleet {
+    // The processes are dropped before their files.
+    members: BTreeMap<ClientId, Member>,
+    dying: Vec<Process>,
+    /// What all agents have reported since this was last taken.
+    pub(crate) record: Record,
+    /// Agents that struck themselves, and have not been attended to.
+    pub(crate) hits: Vec<Hit>,
+    pub(crate) clock: Clock,
+    program: PathBuf,
+    /// The next agent's assignment, but for its role.
+    next: Assignment,
+    start: Option<f64>,
+    crashed: Vec<ClientId>,
+    roll_called: f64,
+    lines: Lines,
+    table: Table,
+    _scratch: Scratch,
+}
+
+struct Member {
+    role: Role,
+    born: f64,
+    process: Process,
+    /// How many times it has yet to say `Done`.
+    owes: u32,
+    /// Whether it has been told to exit, or has said that it will.
+    is_leaving: bool,
+}
+
+pub(crate) struct Hit {
+    pub(crate) client: ClientId,
+    pub(crate) injection: usize,
+    pub(crate) at: f64,
+}
+
+impl Fleet {
+    /// A fleet with no agents yet. `machine` is this machine's number, if there are others.
+    pub(crate) fn new(
+        program: &Path,
+        workload: &Workload,
+        pool_file: &Path,
+        clock: Clock,
+        machine: Option<u32>,
+    ) -> Result<Self> {
+        // Each agent costs us a socket.
+        let files = getrlimit(Resource::Nofile);
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+        let (scratch, table) = (Scratch::new(1 << 20)?, Table::create(&workload.pool)?);
+        let next = Assignment {
+            client: machine.unwrap_or(0) * IDS_PER_MACHINE,
+            role: Role::Drain,
+            workload: workload.clone(),
+            pool_file: pool_file.into(),
+            dir: scratch.path().into(),
+            table: table.path(),
+            clock,
+            born: 0.0,
+            replaces: false,
+            partial_table: machine.is_some(),
+        };
+        Ok(Self {
+            members: BTreeMap::new(),
+            dying: Vec::new(),
+            record: Record::default(),
+            hits: Vec::new(),
+            clock,
+            program: program.into(),
+            next,
+            start: None,
+            crashed: Vec::new(),
+            roll_called: clock.now(),
+            lines: Lines::new()?,
+            table,
+            _scratch: scratch,
+        })
+    }
+
+    /// Starts an agent. If the load has begun, it joins in.
+    pub(crate) fn spawn(&mut self, role: Role) -> Result<ClientId> {
+        check_interrupt()?;
+        let mut command = Command::new(&self.program);
+        let client = self.next.client;
+        let line =
+            self.lines.open(client).context("cannot reach another agent; see `ulimit -n`")?;
+        command.arg(SUBCOMMAND).stdin(line).stdout(Stdio::null());
+        // Hundreds of clients that warn of faults which we caused would bury the report.
+        command.env("KEELRING_LOG", std::env::var_os("KEELRING_LOG").unwrap_or("error".into()));
+        let process = Process::spawn(command)?;
+        let start = self.start.filter(|_| role != Role::Drain);
+        let (born, replaces) = (self.clock.now(), start.is_some());
+        self.lines.tell(client, &Assignment { role, born, replaces, ..self.next.clone() });
+        if let Some(start) = start {
+            self.lines.tell(client, &Order::Start(start));
+        }
+        let member =
+            Member { role, born, process, owes: 1 + u32::from(replaces), is_leaving: false };
+        self.members.insert(client, member);
+        self.next.client += 1;
+        Ok(client)
+    }
+
+    /// Gives an order to every agent.
+    pub(crate) fn tell(&mut self, order: Order) {
+        if let Order::Start(start) = order {
+            self.start = Some(start);
+        }
+        // If an agent has died, the next roll call says so.
+        for (&client, member) in &mut self.members {
+            member.is_leaving |= matches!(order, Order::Close);
+            member.owes += 1;
+            self.lines.tell(client, &order);
+        }
+    }
+
+    /// How many agents have not finished what they were told, and how many there are.
+    pub(crate) fn busy(&self) -> (usize, usize) {
+        (self.members.values().filter(|member| member.owes > 0).count(), self.members.len())
+    }
+
+    pub(crate) fn clients(&self) -> impl Iterator<Item = (ClientId, Role)> {
+        self.members.iter().map(|(&client, member)| (client, member.role))
+    }
+
+    /// When an agent was started, as its assignment says.
+    pub(crate) fn born(&self, client: ClientId) -> f64 {
+        self.members[&client].born
+    }
+
+    pub(crate) fn process(&mut self, client: ClientId) -> Option<&mut Process> {
+        self.members.get_mut(&client).map(|member| &mut member.process)
+    }
+
+    /// Kills an agent, which was known to be alive at `since`, and records its crash.
+    pub(crate) fn kill(&mut self, client: ClientId, since: f64, name: String) {
+        let Some(mut member) = self.members.remove(&client) else { return };
+        member.process.kill();
+        self.dying.push(member.process);
+        self.crashed.push(client);
+        let span = Span::new(since, self.clock.now());
+        self.record.history.faults.push(Fault::exact(FaultKind::Crash(client), span));
+        self.record.marks.push(Mark { kind: name, span });
+    }
+
+    /// How many pages the table does not show as held by an agent that has not crashed.
+    pub(crate) fn missing(&self) -> u64 {
+        let census = self.table.owners().census();
+        let held = census.iter().filter(|(lease, _)| !self.crashed.contains(&lease.client));
+        self.next.workload.pool.pages() - held.map(|(_, pages)| pages).sum::<u64>()
+    }
+
+    /// Waits a moment, and takes in what the agents have said.
+    pub(crate) fn poll(&mut self) -> Result<()> {
+        std::thread::sleep(POLL);
+        check_interrupt()?;
+        let (last, now) = (self.roll_called, self.clock.now());
+        let mut ended = Vec::new();
+        if now > last + ROLL_CALL_S {
+            self.roll_called = now;
+            self.dying.retain_mut(|process| process.exited().is_none());
+            ended.extend(
+                self.members
+                    .iter_mut()
+                    .filter_map(|(&client, member)| Some((client, member.process.exited()?))),
+            );
+        }
+        // An agent says why it ends before it does.
+        self.listen()?;
+        for (client, status) in ended {
+            let member = &self.members[&client];
+            if self.hits.iter().any(|hit| hit.client == client)
+                || (member.is_leaving && member.owes == 0)
+            {
+                continue;
+            }
+            // Among many machines, faults come from outside too.
+            if !(self.next.partial_table && status.signal() == Some(libc::SIGKILL)) {
+                bail!("client {client} ({:?}) ended by itself ({status})", member.role);
+            }
+            self.kill(client, last, "client_kill_inferred".into());
+        }
+        Ok(())
+    }
+
+    fn listen(&mut self) -> Result<()> {
+        for (client, message) in self.lines.read().context("cannot hear the agents")? {
+            match message {
+                Message::Done => {
+                    self.members.get_mut(&client).into_iter().for_each(|member| member.owes -= 1)
+                }
+                Message::Seen(record) => self.record.add(*record),
+                Message::Hit { injection, at } => self.hits.push(Hit { client, injection, at }),
+                Message::Failed(reason) => bail!("client {client} failed: {reason}"),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Fleet {
+    /// Kills all before waiting for any.
+    fn drop(&mut self) {
+        self.members.values_mut().for_each(|member| member.process.kill());
+    }
+}

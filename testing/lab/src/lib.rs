@@ -1,0 +1,35 @@
+//! Runs workloads and faults against real processes, and reports what happened.
+//!
+//! A [`Workload`] says what to do. [`run`] starts a [`Cluster`] of memory nodes and a fleet of
+//! [`agent`]s, one process a client, strikes them as the workload's faults say, and drains the
+//! pool. What the agents saw adds up to a [`Record`], and a [`Report`] measures and checks that.
+//! [`machines`] does the same with the clients spread over many machines.
+//!
+//! Clients are driven and checked only through the library's public interface, so that no verdict
+//! trusts the allocator's records.
+
+pub mod agent;
+mod clock;
+mod cluster;
+mod fleet;
+mod lines;
+pub mod machines;
+mod nemesis;
+pub mod plot;
+mod process;
+mod record;
+mod recovery;
+mod redis;
+mod report;
+mod run;
+mod server_cpu;
+mod summary;
+mod table;
+pub mod workload;
+
+pub use cluster::Cluster;
+pub use process::{Process, Scratch, catch_interrupts, check_interrupt};
+pub use record::{Distribution, Mark, Record};
+pub use report::{Percentiles, Report, Second};
+pub use run::{Progress, run};
+pub use workload::Workload;

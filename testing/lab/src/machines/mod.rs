@@ -1,0 +1,165 @@
+//! One workload on many machines, against a pool that is already running.
+//!
+//! Each machine runs its [`share`] of the clients and writes a record. They never talk to each
+//! other, and nothing listens for commands: a start time is all that they have in common. After one
+//! [`drain`], [`merge`] puts the records on one clock and checks them.
+
+mod declared;
+mod merge;
+mod poller;
+mod record_file;
+
+use std::path::Path;
+use std::time::SystemTime;
+
+use anyhow::{Result, ensure};
+use keelring::Pool;
+use keelring::admin::Observer;
+
+pub use declared::Declared;
+pub use merge::merge;
+use poller::Poller;
+use record_file::{Header, Part, Writer};
+
+use crate::agent::{Order, Role};
+use crate::clock::Clock;
+use crate::fleet::Fleet;
+use crate::nemesis::Nemesis;
+use crate::run::{self, await_agents, load_progress, roles};
+use crate::workload::{Kind, Target};
+use crate::{Progress, Workload};
+
+/// The drain's number among the machines. Client ids have room for no more.
+const DRAIN_MACHINE: u32 = 1023;
+/// How much of its record a machine can lose with its power.
+const SYNC_S: f64 = 1.0;
+const START_AHEAD_S_MAX: f64 = 1800.0;
+
+/// One machine's part in a run.
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct Share {
+    /// This machine's number, from zero.
+    pub machine: u32,
+    /// How many there are.
+    pub machines: u32,
+    /// When the measured seconds begin, in seconds since 1970. Filling and warming up come before.
+    pub start_at: f64,
+}
+
+impl Share {
+    fn plays(&self, workload: &Workload, role: Role) -> bool {
+        self.machine
+            == match role {
+                Role::Load(number) => number * self.machines / workload.clients.count,
+                Role::Warden(number) => number % self.machines,
+                Role::Probe | Role::Drain => 0,
+            }
+    }
+}
+
+/// What [`share`] and [`drain`] work with.
+#[derive(Clone, Copy, Debug)]
+pub struct Job<'a> {
+    /// The `keelring` binary.
+    pub program: &'a Path,
+    /// The workload, which must be the same on every machine.
+    pub workload: &'a Workload,
+    /// The pool's file.
+    pub pool_file: &'a Path,
+    /// Where to write the record.
+    pub record_file: &'a Path,
+}
+
+/// Runs this machine's clients, which give everything back at the end.
+pub fn share(job: Job<'_>, share: Share, progress: &mut dyn FnMut(Progress)) -> Result<()> {
+    let workload = job.workload;
+    ensure!(
+        share.machine < share.machines,
+        "machines are numbered from 0 to one less than --machines"
+    );
+    ensure!(share.machines <= DRAIN_MACHINE, "there can be at most {DRAIN_MACHINE} machines");
+    let targets_server = workload.faults.iter().any(|fault| {
+        fault.target == Target::Server && (fault.kind != Kind::Cut || fault.interface.is_some())
+    });
+    ensure!(
+        !targets_server,
+        "a share cannot kill, pause or unplug a server; do that from outside, and declare it when merging"
+    );
+    // This is the only reading of the wall clock, so it may jump later.
+    let ahead_s = share.start_at - SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
+    let clock = Clock::zero_in(ahead_s);
+    ensure!(
+        (0.0..START_AHEAD_S_MAX).contains(&ahead_s),
+        "--start-at is {ahead_s:.0} s from now by this machine's clock; it must be within the next {START_AHEAD_S_MAX} s"
+    );
+    let (mut fleet, mut writer, poller) = begin(job, clock, share)?;
+    for role in roles(workload).filter(|&role| share.plays(workload, role)) {
+        fleet.spawn(role)?;
+    }
+    fleet.tell(Order::Start(0.0));
+    let mut nemesis = Nemesis::new(workload, 0.0)?;
+    let mut synced = clock.now();
+    while fleet.busy().0 > 0 || !nemesis.is_done(clock.now()) {
+        fleet.poll()?;
+        nemesis.act(&mut fleet, None)?;
+        progress(load_progress(workload, clock.now()));
+        if clock.now() > synced + SYNC_S {
+            synced = clock.now();
+            writer.write(&Part::take(&mut fleet, &poller, false))?;
+        }
+    }
+    nemesis.end_blindness(&mut fleet);
+    run::reaffirm(&mut fleet, progress)?;
+    end(fleet, writer, &poller, progress)
+}
+
+/// Takes every page of the pool with a fresh client, and gives them back. Run it once, after all
+/// shares have ended. Returns how many pages did not turn up.
+pub fn drain(job: Job<'_>, progress: &mut dyn FnMut(Progress)) -> Result<u64> {
+    let share = Share { machine: DRAIN_MACHINE, machines: 0, start_at: 0.0 };
+    let (mut fleet, writer, poller) = begin(job, Clock::zero_in(0.0), share)?;
+    let drainer = fleet.spawn(Role::Drain)?;
+    let missing = run::drain(&mut fleet, drainer, progress)?;
+    end(fleet, writer, &poller, progress)?;
+    Ok(missing)
+}
+
+fn begin(job: Job<'_>, clock: Clock, share: Share) -> Result<(Fleet, Writer, Poller)> {
+    let Job { program, workload, pool_file, record_file } = job;
+    workload.validate()?;
+    ensure!(!workload.pool.redis, "pool.redis runs on one machine only; use `keelring bench`");
+    let pool = Pool::load(pool_file)?;
+    let (servers, pages) = (pool.servers.len(), workload.pool.pages_per_server);
+    ensure!(
+        servers == workload.pool.servers,
+        "the pool has {servers} servers; add --set pool.servers={servers}"
+    );
+    for server in 0..servers {
+        // A server that is down now may be part of the experiment.
+        if let Ok(snapshot) =
+            Observer::connect(&pool, server).and_then(|mut observer| observer.snapshot())
+        {
+            let actual = snapshot.geometry.pages;
+            ensure!(
+                actual == pages,
+                "server {server} has {actual} pages; add --set pool.pages_per_server={actual}"
+            );
+        }
+    }
+    let writer = Writer::create(record_file, &Header { workload: workload.clone(), share })?;
+    let fleet = Fleet::new(program, workload, pool_file, clock, Some(share.machine))?;
+    Ok((fleet, writer, Poller::start(&pool, clock)))
+}
+
+fn end(
+    mut fleet: Fleet,
+    mut writer: Writer,
+    poller: &Poller,
+    progress: &mut dyn FnMut(Progress),
+) -> Result<()> {
+    writer.write(&Part::take(&mut fleet, poller, false))?;
+    fleet.tell(Order::Close);
+    await_agents(&mut fleet, "closing", progress)?;
+    writer.write(&Part::take(&mut fleet, poller, true))?;
+    writer.finish()
+}

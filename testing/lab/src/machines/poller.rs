@@ -1,0 +1,131 @@
+//! What a machine can find out about its surroundings without the allocator's help: how its clock
+//! stands to the servers', when it could not reach one, and when it was frozen.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
+use std::thread;
+use std::time::Duration;
+
+use keelring::Pool;
+use keelring_check::Span;
+use serde::{Deserialize, Serialize};
+
+use crate::clock::Clock;
+
+const PING_EVERY: Duration = Duration::from_millis(200);
+/// A server hello that takes longer than this may have waited out a cut.
+const SLOW_S: f64 = 0.3;
+const BEAT_EVERY: Duration = Duration::from_millis(20);
+const FROZEN_S: f64 = 0.3;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Observations {
+    /// For each start of a memory node, by its incarnation: when that was.
+    pub(super) births: BTreeMap<u64, Birth>,
+    /// The attempts to greet a server that failed or were slow.
+    pub(super) silences: Vec<(u32, Span)>,
+    pub(super) freezes: Vec<Span>,
+}
+
+/// When a memory node started, on this machine's clock. That is one moment for all machines.
+///
+/// A server hello tells the node's uptime at some time between our asking and its arrival, which
+/// puts the start between two bounds. If the clocks drift, the bounds of different server hellos
+/// cross.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Birth {
+    not_before: f64,
+    not_after: f64,
+    round_trip_min: f64,
+}
+
+impl Birth {
+    pub(super) fn moment(self) -> f64 {
+        f64::midpoint(self.not_before, self.not_after)
+    }
+
+    /// How far off [`Birth::moment`] can have been at any time of the run.
+    pub(super) fn error(self) -> f64 {
+        (self.not_before - self.not_after).abs() / 2.0 + self.round_trip_min
+    }
+}
+
+impl Observations {
+    pub(super) fn add(&mut self, other: Self) {
+        for (incarnation, new) in other.births {
+            let birth = self.births.entry(incarnation).or_insert(new);
+            birth.not_before = birth.not_before.max(new.not_before);
+            birth.not_after = birth.not_after.min(new.not_after);
+            birth.round_trip_min = birth.round_trip_min.min(new.round_trip_min);
+        }
+        self.silences.extend(other.silences);
+        self.freezes.extend(other.freezes);
+    }
+}
+
+/// Threads that gather [`Observations`] until this is dropped.
+pub(super) struct Poller(Arc<Mutex<Observations>>);
+
+impl Poller {
+    pub(super) fn start(pool: &Pool, clock: Clock) -> Self {
+        let observations = Arc::default();
+        for server in 0..pool.servers.len() {
+            let (pool, observations) = (pool.clone(), Arc::downgrade(&observations));
+            thread::spawn(move || ping(&pool, server, clock, &observations));
+        }
+        let for_beat = Arc::downgrade(&observations);
+        thread::spawn(move || beat(clock, &for_beat));
+        Self(observations)
+    }
+
+    pub(super) fn take(&self) -> Observations {
+        std::mem::take(&mut self.0.lock().expect("adding does not panic"))
+    }
+}
+
+/// Returns whether anybody still wants to know.
+fn report(observations: &Weak<Mutex<Observations>>, new: Observations) -> bool {
+    observations.upgrade().map(|all| all.lock().expect("adding does not panic").add(new)).is_some()
+}
+
+fn ping(pool: &Pool, server: usize, clock: Clock, observations: &Weak<Mutex<Observations>>) {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+        .expect("a runtime starts");
+    tokio::task::LocalSet::new().block_on(&runtime, async {
+        let fabric = pool.fabric(server);
+        loop {
+            let asked = clock.now();
+            let server_hello = fabric.connect().await.map(|session| session.server_hello());
+            let (attempt, mut new) = (Span::new(asked, clock.now()), Observations::default());
+            if server_hello.is_err() || attempt.seconds() > SLOW_S {
+                new.silences.push((server as u32, attempt));
+            }
+            if let Ok(server_hello) = server_hello {
+                let Span { from, to } = attempt.shifted(-server_hello.uptime.as_secs_f64());
+                new.births.insert(
+                    server_hello.incarnation,
+                    Birth { not_before: from, not_after: to, round_trip_min: to - from },
+                );
+            }
+            if !report(observations, new) {
+                return;
+            }
+            tokio::time::sleep(PING_EVERY).await;
+        }
+    });
+}
+
+fn beat(clock: Clock, observations: &Weak<Mutex<Observations>>) {
+    let mut last = clock.now();
+    loop {
+        thread::sleep(BEAT_EVERY);
+        let beat = Span::new(last, clock.now());
+        last = beat.to;
+        let freezes = Vec::from_iter(Some(beat).filter(|beat| beat.seconds() > FROZEN_S));
+        if !report(observations, Observations { freezes, ..Observations::default() }) {
+            return;
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! A whole run on this machine, from formatting the pool to draining it.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use keelring_check::terms::{LEASE, RECLAIM};
+use keelring_check::{ClientId, Event, Seen, Span};
+
+use crate::agent::{Order, Role};
+use crate::clock::Clock;
+use crate::fleet::Fleet;
+use crate::nemesis::Nemesis;
+use crate::recovery::RecoveryTimer;
+use crate::workload::PoolSpec;
+use crate::{Cluster, Report, Workload};
+
+/// How long agents may all stay silent about an order.
+const STUCK_S: f64 = 300.0;
+/// How long the drain goes on without finding a page: longer than any page may take to come back.
+const DRAIN_TIMEOUT_S: f64 = LEASE + RECLAIM + 3.0;
+/// How long it then waits to hear Empty, without which `false_empty` may go unchecked.
+const EMPTY_TIMEOUT_S: f64 = 3.0;
+/// A stream of returns lasts longer than any one of them may take.
+const STREAM_PAGES: u32 = 15;
+const STREAM_GAP_S: f64 = 0.1;
+
+/// How far a run has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    /// What it is doing.
+    pub phase: &'static str,
+    /// How much of that is done, from 0 to 1.
+    pub done: f64,
+}
+
+pub(crate) type Watcher<'a> = &'a mut dyn FnMut(Progress);
+
+/// Runs a workload on a cluster of its own. `program` is the `keelring` binary.
+pub fn run(
+    program: &Path,
+    workload: &Workload,
+    progress: &mut dyn FnMut(Progress),
+) -> Result<Report> {
+    workload.validate()?;
+    progress(Progress { phase: "formatting", done: 0.0 });
+    // So many background threads outweigh the servers at any nice value.
+    let real_time = workload.pool.real_time.or(Some(workload.clients.count >= 1000));
+    let spec = PoolSpec { real_time, ..workload.pool.clone() };
+    let mut cluster = Cluster::start(program, &spec, workload.seed)?;
+    let mut fleet = Fleet::new(program, workload, &cluster.pool_file(), Clock::zero_in(0.0), None)?;
+    for role in roles(workload) {
+        fleet.spawn(role)?;
+    }
+    await_agents(&mut fleet, "filling", progress)?;
+
+    // All threads wake once to learn the time, and must be asleep again by then.
+    let threads = f64::from(workload.clients.count * workload.clients.threads);
+    let start = fleet.clock.now() + 0.1 + threads * 30e-6 + workload.warm_up_s;
+    let end = start + f64::from(workload.seconds);
+    let cores_servers = cluster.cpu.measure(fleet.clock, Span::new(start, end));
+    fleet.tell(Order::Start(start));
+    let mut nemesis = Nemesis::new(workload, start)?;
+    let mut timer =
+        (!workload.pool.redis).then(|| RecoveryTimer::start(cluster.pool(), fleet.clock));
+    while fleet.clock.now() < end || !nemesis.is_done(fleet.clock.now()) {
+        fleet.poll()?;
+        nemesis.act(&mut fleet, Some(&mut cluster))?;
+        timer.iter_mut().for_each(|timer| timer.follow(&fleet.record.history.faults));
+        cluster.check()?;
+        progress(load_progress(workload, fleet.clock.now() - start));
+    }
+    await_agents(&mut fleet, "stopping", progress)?;
+    nemesis.end_blindness(&mut fleet);
+    reaffirm(&mut fleet, progress)?;
+
+    // The clients keep their pages and their seats, so the drain must also get idle reserves.
+    let drainer = fleet.spawn(Role::Drain)?;
+    if drain(&mut fleet, drainer, progress)? == 0 {
+        // The hardest return: a single page, from a client that stays idle.
+        let missing = time_returns(&mut fleet, drainer, 1, progress)?;
+        if missing == 0 && !workload.probes.is_empty() {
+            // A steady stream of late pages looks like stock to a probe, but not to the drainer.
+            time_returns(&mut fleet, drainer, STREAM_PAGES, progress)?;
+        }
+    }
+    cluster.check()?;
+
+    let cores_servers = cores_servers.join().expect("measuring does not panic");
+    fleet.record.shift(-start);
+    let emptied = timer.map(RecoveryTimer::finish).unwrap_or_default();
+    Ok(Report {
+        seats_emptied_s_max: emptied.iter().copied().reduce(f64::max),
+        seats_emptied_measured: emptied.len() as u64,
+        ..Report::new(workload, std::mem::take(&mut fleet.record), cores_servers)
+    })
+}
+
+/// Has every client enter its pages in the table again. All must have stopped grabbing.
+pub(crate) fn reaffirm(fleet: &mut Fleet, progress: Watcher<'_>) -> Result<()> {
+    fleet.tell(Order::Reaffirm);
+    await_agents(fleet, "counting", progress)
+}
+
+/// Has each idle client drop so many pages, one at a time, while only the drainer asks for any.
+/// Returns how many pages are then missing.
+fn time_returns(
+    fleet: &mut Fleet,
+    drainer: ClientId,
+    pages: u32,
+    progress: Watcher<'_>,
+) -> Result<u64> {
+    let began = fleet.clock.now();
+    for page in 0..pages {
+        fleet.clock.sleep_until(began + f64::from(page) * STREAM_GAP_S);
+        fleet.tell(Order::ReturnOne);
+        await_agents(fleet, "draining", progress)?;
+    }
+    let missing = drain(fleet, drainer, progress)?;
+    let span = Span::new(began, fleet.clock.now());
+    fleet.record.history.events.push(Event { client: drainer, span, seen: Seen::Alone });
+    Ok(missing)
+}
+
+/// Every agent that a workload begins with.
+pub(crate) fn roles(workload: &Workload) -> impl Iterator<Item = Role> {
+    let probe = (!workload.probes.is_empty()).then_some(Role::Probe);
+    (0..workload.clients.count)
+        .map(Role::Load)
+        .chain((0..workload.pool.wardens).map(Role::Warden))
+        .chain(probe)
+}
+
+pub(crate) fn load_progress(workload: &Workload, time: f64) -> Progress {
+    match time < 0.0 {
+        true => Progress {
+            phase: "warming up",
+            done: (1.0 + time / workload.warm_up_s).clamp(0.0, 1.0),
+        },
+        false => {
+            Progress { phase: "measuring", done: (time / f64::from(workload.seconds)).min(1.0) }
+        }
+    }
+}
+
+/// Waits until every agent has done what it was told.
+pub(crate) fn await_agents(
+    fleet: &mut Fleet,
+    phase: &'static str,
+    progress: Watcher<'_>,
+) -> Result<()> {
+    let (mut least_busy, mut progressed) = (usize::MAX, 0.0);
+    loop {
+        let ((busy, all), now) = (fleet.busy(), fleet.clock.now());
+        if busy == 0 {
+            return Ok(());
+        }
+        if busy < least_busy {
+            (least_busy, progressed) = (busy, now);
+        }
+        ensure!(now - progressed < STUCK_S, "{busy} clients have been {phase} for {STUCK_S} s");
+        progress(Progress { phase, done: 1.0 - busy as f64 / all as f64 });
+        fleet.poll()?;
+    }
+}
+
+/// Lets the drainer work until every page is accounted for or no more turn up, and the pool has
+/// been dry since. Records how many are missing, and returns that.
+pub(crate) fn drain(fleet: &mut Fleet, drainer: ClientId, progress: Watcher<'_>) -> Result<u64> {
+    let at_first = fleet.missing();
+    let (mut missing, mut progressed) = (at_first, fleet.clock.now());
+    let mut count_at = progressed;
+    loop {
+        fleet.poll()?;
+        let now = fleet.clock.now();
+        // However long the last count took, only a fresh one can show that nothing has turned up.
+        if missing > 0 && now > count_at.min(progressed + DRAIN_TIMEOUT_S) {
+            let before = std::mem::replace(&mut missing, fleet.missing());
+            if missing < before {
+                progressed = fleet.clock.now();
+            }
+            // A count reads the whole table, so it gets at most a third of a core.
+            count_at = now + 0.1 + 3.0 * (fleet.clock.now() - now);
+            progress(Progress { phase: "draining", done: 1.0 - missing as f64 / at_first as f64 });
+        }
+        let has_seen = |seen| {
+            let events = fleet.record.history.events.iter().rev();
+            let mut latest = events.take_while(|event| event.client == drainer);
+            latest.any(|event| event.seen == seen && event.span.to > progressed)
+        };
+        let is_dry =
+            has_seen(Seen::Dry) && (has_seen(Seen::Empty) || now - progressed > EMPTY_TIMEOUT_S);
+        if (missing == 0 && is_dry) || now - progressed > DRAIN_TIMEOUT_S {
+            fleet.record.history.missing = Some(missing);
+            return Ok(missing);
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Workload files. docs/workloads.md describes every key.
+
+mod faults;
+mod load;
+mod setup;
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use toml::{Table, Value};
+
+pub use faults::{FaultSpec, Kind, Probe, Target};
+pub(crate) use faults::{Injection, Victim};
+pub use load::{Bursts, Data, Load, Zipf};
+pub use setup::{Clients, PoolSpec};
+
+/// A pool, its clients, their load, and the faults that strike them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Workload {
+    /// What the report calls it. A file's name is the default.
+    pub name: String,
+    /// How long the load is measured.
+    pub seconds: u32,
+    /// How long it runs before that.
+    pub warm_up_s: f64,
+    /// Decides the order of the ids, the load's schedule and the faults' victims.
+    pub seed: u64,
+    /// The memory servers.
+    pub pool: PoolSpec,
+    /// The client processes.
+    pub clients: Clients,
+    /// What their threads grab and return.
+    pub load: Load,
+    /// What they write and read.
+    pub data: Data,
+    /// What goes wrong.
+    #[serde(rename = "fault")]
+    pub faults: Vec<FaultSpec>,
+    /// When one more client takes every free page, which shows whether others come back in time.
+    #[serde(rename = "probe")]
+    pub probes: Vec<Probe>,
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        Self {
+            name: "unnamed".into(),
+            seconds: 10,
+            warm_up_s: 2.0,
+            seed: 1,
+            pool: PoolSpec::default(),
+            clients: Clients::default(),
+            load: Load::default(),
+            data: Data::default(),
+            faults: Vec::new(),
+            probes: Vec::new(),
+        }
+    }
+}
+
+impl Workload {
+    /// Tidewell's peak, scaled down to this machine's cores.
+    pub fn for_this_machine() -> Self {
+        let cores = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 32) as u32;
+        let mut workload = Self { name: format!("sized for {cores} cores"), ..Self::default() };
+        workload.pool.pages_per_server = cores << 19;
+        workload.clients.count = 2 * cores;
+        workload.clients.threads = 48;
+        workload.load.pages_per_s = f64::from(cores) * 800e3;
+        workload
+    }
+
+    /// Reads a workload file.
+    pub fn load(path: &Path) -> Result<Self> {
+        let context = || format!("cannot use the workload file {}", path.display());
+        let mut workload = Self::parse(&std::fs::read_to_string(path).with_context(context)?)
+            .with_context(context)?;
+        if workload.name == Self::default().name {
+            workload.name = path.file_stem().unwrap_or_default().to_string_lossy().into();
+        }
+        Ok(workload)
+    }
+
+    /// Reads the text of a workload file.
+    pub fn parse(text: &str) -> Result<Self> {
+        let workload: Self = toml::from_str(text)?;
+        workload.validate()?;
+        Ok(workload)
+    }
+
+    /// Applies settings such as `pool.batch=256`, each a line of TOML.
+    pub fn with(&self, settings: &[impl AsRef<str>]) -> Result<Self> {
+        let mut table = Table::try_from(self)?;
+        for setting in settings.iter().map(AsRef::as_ref) {
+            let parsed = setting
+                .parse()
+                .with_context(|| format!("`{setting}` should look like `pool.batch=256`"))?;
+            overlay(&mut table, parsed);
+        }
+        let workload: Self = table.try_into()?;
+        workload.validate()?;
+        Ok(workload)
+    }
+
+    /// Refuses values that make no sense, alone or together.
+    pub fn validate(&self) -> Result<()> {
+        within("seconds", self.seconds, 1.0, 1e6)?;
+        within("warm_up_s", self.warm_up_s, 0.0, 3600.0)?;
+        ensure!(i64::try_from(self.seed).is_ok(), "seed must be below 2^63");
+        self.pool.validate()?;
+        self.clients.validate()?;
+        self.load.validate()?;
+        self.data.validate()?;
+        for probe in &self.probes {
+            within("probe.at_s", probe.at_s, 0.0, 1e6)?;
+            within("probe.for_s", probe.for_s, 0.1, 1e6)?;
+        }
+        self.injections().map(drop)
+    }
+}
+
+fn overlay(base: &mut Table, changes: Table) {
+    for (key, change) in changes {
+        match (base.get_mut(&key), change) {
+            // A mix of sizes is one value, though it is written as a table.
+            (Some(Value::Table(inner)), Value::Table(change)) if key != "sizes" => {
+                overlay(inner, change)
+            }
+            (_, change) => drop(base.insert(key, change)),
+        }
+    }
+}
+
+fn within(key: &str, value: impl Into<f64>, min: f64, max: f64) -> Result<()> {
+    let value = value.into();
+    ensure!((min..=max).contains(&value), "{key} is {value}; it must be from {min} to {max}");
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_shipped_workload_is_valid() {
+        for file in
+            std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap()
+        {
+            let workload = Workload::load(&file.unwrap().path()).unwrap();
+            assert_eq!(workload.with(&[""]).unwrap(), workload);
+        }
+    }
+
+    #[test]
+    fn a_bad_file_is_refused_by_the_name_of_its_key() {
+        for (text, message) in [
+            ("[load]\nrate = 5", "unknown field `rate`"),
+            ("[pool]\nheld_share = 1.5", "pool.held_share is 1.5"),
+            ("[load]\nsizes = { 0 = 1 }", "load.sizes"),
+            ("[[fault]]\nkind = 'pause'\nat_s = 1", "for_s"),
+            ("[[fault]]\nkind = 'kill'\nat_s = 1\ncount = 99", "too few"),
+            ("[[fault]]\nkind = 'kill'\nat_s = 1\nstep = 'take'", "take.claim"),
+        ] {
+            let error = format!("{:#}", Workload::parse(text).unwrap_err());
+            assert!(error.contains(message), "{error}");
+        }
+    }
+
+    #[test]
+    fn a_setting_changes_only_its_key() {
+        let changed =
+            Workload::for_this_machine().with(&["pool.batch=64", "load.sizes={4=1}"]).unwrap();
+        let mut expected = Workload::for_this_machine();
+        expected.pool.batch = Some(64);
+        expected.load.sizes = [("4".into(), 1.0)].into();
+        assert_eq!(changed, expected);
+    }
+}

@@ -1,0 +1,158 @@
+//! The 1 s and 5 s deadlines, and the truth of refusals.
+//!
+//! A deadline runs only while the promises' own conditions hold: the server is reachable, a
+//! returner keeps running, and some client or warden is there to recover a dead one's pages.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_protocol::admin::Holder;
+use keelring_protocol::layout::{Slot, SlotState};
+
+use super::{Checker, Ownership, Page, Stage, Verdict};
+use crate::client::{Client, Refusal};
+use crate::executor::{Time, ms};
+use crate::world::World;
+
+/// A page that is grabbable goes to a client that asks for this long, unless another gets it.
+pub(crate) const REFUSAL_LIMIT: Duration = ms(300);
+
+/// From a return, or from the end of an outage, until the page is grabbable.
+const RETURN: Duration = ms(1_000);
+
+/// From the end of a lease until its pages are back.
+const RECLAIM: Duration = ms(5_000);
+
+/// So many of a seat's reclaimers may be struck in a row within [`RECLAIM`]. Each further one has
+/// to be noticed in its turn, and adds a second.
+const SETBACKS_FREE: usize = 2;
+
+/// When a page must be grabbable, and the promise that says so.
+struct Due {
+    at: Time,
+    promise: &'static str,
+}
+
+impl Checker {
+    /// `None` while a worker holds it, or nobody is there to recover it.
+    fn due(&self, world: &World, page: &Page) -> Option<Due> {
+        let served_since = page.since.max(world.node.troubled_until()).max(self.choked_at);
+        let stopped_at = match &page.ownership {
+            Ownership::Ring => {
+                return Some(Due { at: served_since + RETURN, promise: "late_return" });
+            }
+            Ownership::Orphaned => served_since,
+            Ownership::Claimed(by) => {
+                let running_since = served_since.max(by.troubled_until());
+                match page.hands.iter().find(|hand| Rc::ptr_eq(&hand.client.process, by)) {
+                    None => running_since,
+                    Some(hand) => {
+                        let promise = match hand.stage {
+                            Stage::Held => return None,
+                            Stage::Returned | Stage::Leaving { returned: true } => "late_return",
+                            Stage::Reserved | Stage::Leaving { returned: false } => "false_empty",
+                        };
+                        return Some(Due { at: running_since.max(hand.since) + RETURN, promise });
+                    }
+                }
+            }
+        };
+        let watched_since = world.processes.borrow().iter().map(|at| at.troubled_until()).min()?;
+        let setbacks = self.setbacks.iter().rev().take_while(|&&at| at >= stopped_at).count();
+        let extra = ms(1_000) * setbacks.saturating_sub(SETBACKS_FREE) as u32;
+        let at = stopped_at.max(watched_since) + world.scenario.geometry.lease + RECLAIM + extra;
+        Some(Due { at, promise: "late_reclaim" })
+    }
+
+    /// The pages that were due before `time`.
+    fn overdue<'a>(
+        &'a self,
+        world: &'a World,
+        time: Time,
+    ) -> impl Iterator<Item = (usize, &'a Page, Due)> {
+        let pages = self.pages.iter().enumerate().take_while(|_| self.is_timely());
+        pages.filter_map(move |(id, page)| {
+            Some((id, page, self.due(world, page).filter(|due| due.at < time)?))
+        })
+    }
+
+    /// Looks for pages that are overdue, and are still in a ledger. One that is in a slot counts
+    /// as back if whoever asks can get it.
+    pub fn patrol(&mut self, world: &World) -> Verdict {
+        if self.is_formatted() && is_choked(world) {
+            world.count_fault("ring_choked");
+            self.choked_at = world.now();
+        }
+        let is_stuck = |page: &Page, due: &Due| {
+            matches!(page.holder, Some(Holder::Seat(_))) && due.promise != "false_empty"
+        };
+        match self.overdue(world, world.now()).find(|(_, page, due)| is_stuck(page, due)) {
+            Some((id, page, due)) => Err((due.promise, describe(id, page, &due))),
+            None => Ok(()),
+        }
+    }
+
+    /// Hears that a grab which began at `began` got nothing.
+    pub fn refused(&mut self, client: &Client, refusal: Refusal, began: Time) -> Verdict {
+        let (who, world) = (&client.process, client.world());
+        match refusal {
+            Refusal::Empty => match self.overdue(world, world.now()).next() {
+                Some((id, page, due)) => {
+                    Err(("false_empty", format!("for {who}; {}", describe(id, page, &due))))
+                }
+                None => Ok(()),
+            },
+            Refusal::Corrupt if !self.corruptible => {
+                Err(("unsound", format!("{who} was told of a spoiled batch")))
+            }
+            Refusal::Busy if world.now() >= began + REFUSAL_LIMIT => {
+                let settled_at = who.troubled_until().max(world.node.troubled_until()) + RETURN;
+                let is_seated = client.opened_at.get().is_some_and(|at| at <= began);
+                let mut owed =
+                    self.overdue(world, began).filter(|at| at.2.promise != "false_empty");
+                match owed.next().filter(|_| is_seated && settled_at <= began) {
+                    Some((id, page, due)) => {
+                        let what = describe(id, page, &due);
+                        Err((
+                            due.promise,
+                            format!("{who} asked in vain for {REFUSAL_LIMIT:?}; {what}"),
+                        ))
+                    }
+                    None => Ok(()),
+                }
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Hears that a fault struck a reclaimer at work.
+    pub fn reclaimer_struck(&mut self, now: Time) -> Verdict {
+        self.setbacks.push(now);
+        Ok(())
+    }
+
+    /// Whether the pages of every process that has stopped are back, or in a slot.
+    pub fn is_recovered(&self) -> bool {
+        let is_out = |page: &Page| matches!(page.holder, Some(Holder::Seat(_)));
+        !self.pages.iter().any(|page| is_out(page) && matches!(page.ownership, Ownership::Orphaned))
+    }
+}
+
+/// Whether so many givers were struck within one quarantine that their slots have used up the
+/// ring's slack, and no slot is left. Nothing can be given until the quarantine ends.
+fn is_choked(world: &World) -> bool {
+    let layout = &world.node.layout;
+    let slots = (0..layout.slots()).map(|slot| Slot::from_word(world.node.word(layout.slot(slot))));
+    slots.clone().all(|slot| slot.state != SlotState::Empty)
+        && slots.filter(|slot| slot.is_filling()).count() as u32 > layout.shallow
+}
+
+fn describe(id: usize, page: &Page, due: &Due) -> String {
+    let ownership = match &page.ownership {
+        Ownership::Ring => "free".into(),
+        Ownership::Claimed(by) => format!("claimed by {by}"),
+        Ownership::Orphaned => "orphaned".into(),
+    };
+    let (since, due, holder) = (page.since.as_secs_f64(), due.at.as_secs_f64(), page.holder);
+    format!("page {id}, {ownership} at {since:.3} s, was due at {due:.3} s and is in {holder:?}")
+}

@@ -1,0 +1,259 @@
+//! The promises, checked as the run goes.
+//!
+//! The checker has two sources, and holds each against the other. One is what clients were told:
+//! which pages each has in its hands. The other is the server's memory, which the shipped audit
+//! reads after every step that changes it.
+
+mod deadlines;
+mod remote_state;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_protocol::Connection;
+use keelring_protocol::Event;
+use keelring_protocol::admin::Holder;
+use keelring_protocol::timing::VALIDITY_WINDOW;
+
+pub(crate) use deadlines::REFUSAL_LIMIT;
+
+use crate::client::Client;
+use crate::executor::{Time, ms};
+use crate::process::Process;
+
+/// Nothing, or the name of a broken promise and the story of it.
+pub(crate) type Verdict = Result<(), (&'static str, String)>;
+
+/// The pause that must cost a client nothing.
+const PAUSE_MAX: Duration = ms(2_000);
+
+/// How far a page has got inside a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Reserved,
+    Held,
+    Returned,
+    /// The link has fetched it from the outbox or the reserve, to give it.
+    Leaving {
+        returned: bool,
+    },
+}
+
+/// One client's belief that it has a page. A fenced client's can outlive the truth.
+struct Hand {
+    client: Rc<Client>,
+    stage: Stage,
+    since: Time,
+}
+
+impl Hand {
+    fn is_leaving(&self) -> bool {
+        matches!(self.stage, Stage::Leaving { .. })
+    }
+}
+
+/// Who answers for a page.
+#[derive(Default)]
+enum Ownership {
+    #[default]
+    Ring,
+    /// The one that claimed it from the ring.
+    Claimed(Rc<Process>),
+    /// That one has since died, or lost its lease or its session.
+    Orphaned,
+}
+
+#[derive(Default)]
+struct Page {
+    hands: Vec<Hand>,
+    /// Where the last audit found it.
+    holder: Option<Holder>,
+    ownership: Ownership,
+    since: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Checker {
+    pages: Vec<Page>,
+    /// The way to the server's memory, while it is formatted.
+    remote_state: Option<Connection>,
+    /// When the server last lost its memory, or went back in time.
+    amnesia_at: Option<Time>,
+    /// Whether the server has gone back in time.
+    pub rolled_back: bool,
+    /// Whether a WRITE has outlived the quarantine, or memory is being corrupted on purpose. Only
+    /// that excuses damage.
+    corruptible: bool,
+    /// Whether an audit has found damage.
+    pub corrupt: bool,
+    /// Whether a verb or a pause has outlived the quarantine. Only that excuses a leftover owner
+    /// tag.
+    pub overdue: bool,
+    /// When the ring last had no room at all.
+    choked_at: Time,
+    /// When faults struck reclaimers at work.
+    setbacks: Vec<Time>,
+}
+
+impl Checker {
+    /// Whether the server has forgotten the client, which cannot know that yet.
+    fn is_forgotten(&self, client: &Client) -> bool {
+        self.amnesia_at.is_some_and(|at| client.renewed_at.get() <= at)
+    }
+
+    /// Whether the client's lease has yet to expire. If the server has forgotten it, what remains
+    /// is its validity window, on a clock that may be slow.
+    fn is_live(&self, client: &Client) -> bool {
+        let world = client.world();
+        let valid_until = VALIDITY_WINDOW + VALIDITY_WINDOW / 100;
+        let lease =
+            if self.is_forgotten(client) { valid_until } else { world.scenario.geometry.lease };
+        world.now() < client.renewed_at.get() + lease
+    }
+
+    fn set_stage(&mut self, client: &Rc<Client>, page: u32, stage: Stage) {
+        let hands = &mut self.pages[page as usize].hands;
+        hands.retain(|hand| !Rc::ptr_eq(&hand.client, client));
+        hands.push(Hand { client: client.clone(), stage, since: client.world().now() });
+    }
+
+    /// Hears that pages have entered a client's reserve.
+    pub fn stocked(&mut self, client: &Rc<Client>, pages: &[u32]) -> Verdict {
+        let who = &client.process;
+        for &id in pages.iter().filter(|_| !client.closing.get()) {
+            let hands = &self.pages[id as usize].hands;
+            if hands.iter().any(|hand| Rc::ptr_eq(&hand.client, client) && !hand.is_leaving()) {
+                return Err(("double_hold", format!("{who} got page {id}, which it has already")));
+            }
+            self.set_stage(client, id, Stage::Reserved);
+        }
+        self.check_hands(client.world())
+    }
+
+    /// Hears that a worker has received pages.
+    pub fn grabbed(&mut self, client: &Rc<Client>, pages: &[u32]) -> Verdict {
+        let (who, now) = (&client.process, client.world().now());
+        let outages = [&client.world().node.away, &who.requests_cut, &who.replies_cut];
+        if outages.iter().any(|outage| outage.age(now) > ms(1_000)) {
+            return Err(("guessed", format!("{who} got {pages:?} over 1 s into an outage")));
+        }
+        if !self.is_live(client) {
+            return Err(("double_hold", format!("{who} got {pages:?} after its lease expired")));
+        }
+        for &id in pages {
+            self.set_stage(client, id, Stage::Held);
+            if let Some(rival) = self.rival(who, id) {
+                return Err(("double_hold", format!("{who} got page {id}, which {rival} has")));
+            }
+        }
+        Ok(())
+    }
+
+    /// Another live client that has the page at hand.
+    fn rival(&self, process: &Rc<Process>, page: u32) -> Option<&Process> {
+        let hands = self.pages[page as usize].hands.iter();
+        let mut live = hands.filter(|hand| !hand.is_leaving() && self.is_live(&hand.client));
+        live.find(|hand| !Rc::ptr_eq(&hand.client.process, process)).map(|at| &*at.client.process)
+    }
+
+    /// Hears that a worker has returned pages.
+    pub fn returned(&mut self, client: &Rc<Client>, pages: &[u32]) -> Verdict {
+        pages.iter().for_each(|&id| self.set_stage(client, id, Stage::Returned));
+        Ok(())
+    }
+
+    /// Hears that the link has fetched pages to give them.
+    pub fn collected(&mut self, client: &Rc<Client>, pages: &[u32]) -> Verdict {
+        for &id in pages {
+            let mut hands = self.pages[id as usize].hands.iter_mut();
+            if let Some(hand) = hands.find(|hand| Rc::ptr_eq(&hand.client, client)) {
+                hand.stage = Stage::Leaving { returned: hand.stage == Stage::Returned };
+            }
+        }
+        Ok(())
+    }
+
+    /// Hears that the returns collected so far are confirmed, but for some.
+    pub fn delivered(&mut self, client: &Rc<Client>, except: &[u32]) -> Verdict {
+        // Pages of the reserve may be travelling with the excepted ones.
+        let is_due =
+            |hand: &Hand| except.is_empty() || hand.stage == Stage::Leaving { returned: true };
+        let is_late =
+            |hand: &Hand| Rc::ptr_eq(&hand.client, client) && hand.is_leaving() && is_due(hand);
+        let late = (0..).zip(&self.pages).filter(|(_, page)| page.hands.iter().any(is_late));
+        match late.map(|(id, _)| id).find(|id| !except.contains(id)) {
+            Some(id) if self.is_timely() => {
+                let who = &client.process;
+                Err(("late_return", format!("{who} confirmed page {id}, which is not in the ring")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Hears that a write has landed on a page. Only the keep-alive can stop a late one.
+    pub fn written(&mut self, writer: &Rc<Process>, page: u32) -> Verdict {
+        match self.rival(writer, page) {
+            Some(rival) if writer.world.scenario.keep_alive && !self.rolled_back => {
+                Err(("corrupt", format!("{writer} wrote to page {page}, which {rival} has")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Hears whether a read gave what its holder wrote.
+    pub fn read(&mut self, client: &Client, page: u32, as_written: bool) -> Verdict {
+        if as_written || !client.world().scenario.keep_alive || self.rolled_back {
+            return Ok(());
+        }
+        Err(("corrupt", format!("{} read from page {page} what it never wrote", client.process)))
+    }
+
+    /// Hears that a client's workers have let go of everything.
+    pub fn closing(&mut self, client: &Rc<Client>) -> Verdict {
+        for page in &mut self.pages {
+            if page.hands.extract_if(.., |hand| Rc::ptr_eq(&hand.client, client)).count() > 0 {
+                page.since = client.world().now();
+            }
+        }
+        Ok(())
+    }
+
+    /// Hears that a client was told that its pages are gone.
+    pub fn lost_lease(&mut self, client: &Rc<Client>) -> Verdict {
+        let (process, renewed_at) = (&client.process, client.renewed_at.get());
+        let pauses = process.pauses.borrow();
+        let pauses = pauses.iter().filter(|pause| pause.end >= renewed_at);
+        let excused = pauses.map(|pause| pause.end - pause.start).sum::<Duration>() > PAUSE_MAX
+            || process.link_troubled_until.get().max(process.stalled_until.get()) >= renewed_at
+            || self.is_forgotten(client)
+            || self.rolled_back
+            || client.closing.get();
+        if !excused {
+            let when = renewed_at.as_secs_f64();
+            return Err(("evicted", format!("{process}, which last renewed at {when:.3} s")));
+        }
+        self.ended(process)
+    }
+
+    /// Hears that a process no longer answers for its pages.
+    pub fn ended(&mut self, process: &Rc<Process>) -> Verdict {
+        for page in &mut self.pages {
+            page.hands.retain(|hand| !Rc::ptr_eq(&hand.client.process, process));
+            if matches!(&page.ownership, Ownership::Claimed(by) if Rc::ptr_eq(by, process)) {
+                (page.ownership, page.since) = (Ownership::Orphaned, process.world.now());
+            }
+        }
+        Ok(())
+    }
+
+    /// Hears that a process reported damage.
+    pub fn reported(&mut self, process: &Process, event: Event) -> Verdict {
+        let excused = self.corruptible || self.rolled_back;
+        if excused { Ok(()) } else { Err(("unsound", format!("{process} reported {event:?}"))) }
+    }
+
+    /// Whether a worker has the page.
+    pub fn is_held(&self, page: u32) -> bool {
+        self.pages[page as usize].hands.iter().any(|hand| hand.stage == Stage::Held)
+    }
+}

@@ -1,0 +1,147 @@
+//! Conservation and exclusivity, from the server's memory.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_protocol::admin::{Holder, audit};
+use keelring_protocol::layout::FORMAT_WORD;
+use keelring_verbs::{Op, Verb};
+
+use super::{Checker, Ownership, Page, Stage, Verdict};
+use crate::executor::Time;
+use crate::fabric::{Direct, at_once};
+use crate::process::Process;
+use crate::world::World;
+
+impl Checker {
+    /// Hears that the node has taken a step, for `mover` if that still waits for the replies.
+    pub fn stepped(&mut self, world: &Rc<World>, mover: Option<&Rc<Process>>) -> Verdict {
+        if !world.node.changed.take() {
+            return Ok(());
+        }
+        if self.remote_state.as_ref().is_none_or(|remote_state| {
+            remote_state.layout.format_id != world.node.word(FORMAT_WORD)
+        }) {
+            self.reopen(world);
+        }
+        let Some(remote_state) = &self.remote_state else { return Ok(()) };
+
+        world.counts.borrow_mut().audits += 1;
+        let mut holders = vec![None; self.pages.len()];
+        let mut note = |holder, ids: &[u32]| {
+            ids.iter().for_each(|&id| holders[id as usize] = Some(holder));
+        };
+        let found = at_once(audit(remote_state, &mut note)).expect("the seal was just checked");
+        if !found.doubled.is_empty() {
+            return Err(("double_hold", format!("pages {:?} are in two places", found.doubled)));
+        }
+        let corrupt = !found.corrupt_slots.is_empty() || !found.corrupt_seats.is_empty();
+        self.corrupt |= corrupt && self.corruptible;
+        if !found.orphaned_slots.is_empty() || !found.is_sound() && !self.corrupt {
+            let only_missing = !corrupt && found.orphaned_slots.is_empty();
+            return Err((if only_missing { "lost" } else { "unsound" }, format!("{found:?}")));
+        }
+
+        for (page, holder) in self.pages.iter_mut().zip(holders) {
+            page.moved(world, holder, mover);
+        }
+        self.check_hands(world)
+    }
+
+    /// Starts the remote state afresh, if the server is formatted.
+    fn reopen(&mut self, world: &Rc<World>) {
+        self.remote_state = at_once(Direct(world.clone()).server().open()).ok();
+        self.pages.resize_with(world.scenario.geometry.pages as usize, Page::default);
+        for page in &mut self.pages {
+            (page.holder, page.ownership, page.since) = (None, Ownership::Orphaned, world.now());
+        }
+    }
+
+    /// What a live client has at hand must be in a ledger, or somebody else could take it.
+    pub(super) fn check_hands(&self, world: &World) -> Verdict {
+        for (id, page) in self.pages.iter().enumerate() {
+            if !matches!(page.holder, Some(Holder::Ring | Holder::Moving)) {
+                continue;
+            }
+            for hand in page.hands.iter().filter(|hand| !hand.is_leaving()) {
+                if self.is_live(&hand.client) && !self.is_forgotten(&hand.client) {
+                    let (who, stage, holder) = (&hand.client.process, hand.stage, page.holder);
+                    let age = world.now() - hand.client.renewed_at.get();
+                    let what = format!("page {id} is {stage:?} in {who}, renewed {age:.3?} ago");
+                    return Err(("double_hold", format!("{what}, but the books say {holder:?}")));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Hears that a verb has run long after it was posted.
+    pub fn landed_late(&mut self, world: &World, verb: Verb, delay: Duration) -> Verdict {
+        let overdue = !world.scenario.keep_alive && delay > world.scenario.quarantine_min();
+        self.overdue |= overdue;
+        let is_write = matches!(verb.op, Op::Write { .. });
+        self.corruptible |= overdue && is_write;
+        // Whether it then does harm is a matter of luck, which a run should not need.
+        if is_write && !overdue && self.is_timely() && world.node.is_unclaimed(verb.address) {
+            return Err((
+                "unsound",
+                format!("a WRITE, {delay:.3?} late, hit memory that was freed"),
+            ));
+        }
+        Ok(())
+    }
+
+    /// Hears that memory under checksums will be corrupted.
+    pub fn expect_corruption(&mut self) -> Verdict {
+        self.corruptible = true;
+        Ok(())
+    }
+
+    /// Hears that a process is paused.
+    pub fn paused(&mut self, world: &World, span: Duration) -> Verdict {
+        self.overdue |= !world.scenario.keep_alive && span > world.scenario.quarantine_min();
+        Ok(())
+    }
+
+    /// Hears that the server's memory was replaced.
+    pub fn replaced(&mut self, now: Time, rolled_back: bool) -> Verdict {
+        (self.remote_state, self.amnesia_at) = (None, Some(now));
+        self.rolled_back |= rolled_back;
+        Ok(())
+    }
+
+    /// Whether the server was formatted, and not poisoned, at the last step.
+    pub fn is_formatted(&self) -> bool {
+        self.remote_state.is_some()
+    }
+
+    /// Whether the allocator's records are good enough to hold anybody to a deadline.
+    pub fn is_timely(&self) -> bool {
+        self.is_formatted() && !self.corrupt && !self.rolled_back
+    }
+}
+
+impl Page {
+    fn moved(&mut self, world: &World, holder: Option<Holder>, mover: Option<&Rc<Process>>) {
+        let was_free = std::mem::replace(&mut self.holder, holder) == Some(Holder::Ring);
+        match (was_free, holder == Some(Holder::Ring)) {
+            (false, true) => {
+                // A return's second runs from the call, for as long as its client was running.
+                let left = self.hands.extract_if(.., |hand| hand.is_leaving());
+                let returns = left.filter(|hand| hand.stage == Stage::Leaving { returned: true });
+                let since = returns.map(|hand| {
+                    let troubled_until = hand.client.process.troubled_until();
+                    hand.since.max(troubled_until).max(world.node.troubled_until())
+                });
+                (self.since, self.ownership) =
+                    (since.fold(world.now(), Time::min), Ownership::Ring);
+            }
+            (true, false) => {
+                let mover = mover.filter(|mover| !mover.life.is_dead());
+                self.ownership = mover.cloned().map_or(Ownership::Orphaned, Ownership::Claimed);
+                self.since = world.now();
+            }
+            _ => {}
+        }
+    }
+}

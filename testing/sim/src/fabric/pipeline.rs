@@ -1,0 +1,317 @@
+//! One queue of a session: its verbs on their way out, their execution, and their replies.
+//!
+//! A step of the node usually executes all that has arrived. A disorderly step executes a single
+//! verb, which may overtake earlier READs and atomics, and tears it if it is long. A READ that is
+//! overtaken is also what a device does when it repeats one whose reply was lost.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::ops::Range;
+use std::rc::Rc;
+use std::task::{Poll, Waker};
+
+use keelring_protocol::layout::SlotState;
+use keelring_verbs::{InDoubt, KeepAliveToken, Op, Replies, Verb, WorkList};
+
+use super::connection::{Connection, timestamp};
+use super::node::{len, with_offsets, word};
+use crate::executor::{Signal, Time, extend, ms};
+use crate::trace::{describe, trace};
+
+/// A work list that has been posted.
+struct Posted {
+    work: WorkList,
+    at: Time,
+    ack: KeepAliveToken,
+    replies: RefCell<Vec<u8>>,
+    verbs_left: Cell<usize>,
+    /// When the client has the replies, and the token that it has by then.
+    answer: Cell<Option<(Time, KeepAliveToken)>>,
+    waker: Cell<Option<Waker>>,
+}
+
+/// A verb that has been sent, and not executed.
+struct Sent {
+    posted: Rc<Posted>,
+    verb: Verb,
+    payload_at: usize,
+    reply_at: usize,
+    arrives_at: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Pipeline {
+    sent: RefCell<VecDeque<Sent>>,
+    /// The work lists whose replies the client did not have when it last looked.
+    outstanding: RefCell<VecDeque<Rc<Posted>>>,
+    pub held_until: Cell<Time>,
+    last_arrival: Cell<Time>,
+    last_answer: Cell<Time>,
+    heard_at: Cell<Time>,
+    stirred: Signal,
+}
+
+impl Pipeline {
+    /// Sends a work list. A failpoint may spring between any two of its verbs.
+    pub fn post<'a>(
+        &self,
+        connection: &'a Connection,
+        work: WorkList,
+    ) -> impl Future<Output = Result<Replies, InDoubt>> + use<'a> {
+        let (process, world) = (&connection.process, connection.world());
+        let posted = Rc::new(Posted {
+            at: process.time(),
+            ack: connection.ack.take(),
+            replies: RefCell::new(vec![0; work.reply_len()]),
+            verbs_left: Cell::new(work.verbs().len()),
+            answer: Cell::new(None),
+            waker: Cell::new(None),
+            work,
+        });
+        if connection.is_open() && !process.life.is_dead() {
+            self.silent_since(world.now());
+            self.outstanding.borrow_mut().push_back(posted.clone());
+            let (failpoint, flight) =
+                (world.failpoints.watch(process, &posted.work), world.flight());
+            let mut verbs = with_offsets(posted.work.verbs());
+            if let Some((before, injection)) = failpoint {
+                self.send(connection, &posted, flight, verbs.by_ref().take(before));
+                injection.inject(process);
+            }
+            if !process.life.is_dead() {
+                self.send(connection, &posted, flight, verbs);
+            }
+            self.answer(connection);
+        } else if posted.work.labels().iter().any(|step| step.ends_with(".commit"))
+            && !world.scenario.keep_alive
+        {
+            // The client cannot tell that nothing was sent.
+            process.commit_broke();
+        }
+
+        poll_fn(move |context| match (posted.answer.get(), connection.ended_at.get()) {
+            (Some((at, token)), ended) if at <= ended.unwrap_or(world.now()) => {
+                connection.token.update(|newest| newest.max(token));
+                Poll::Ready(Ok(Replies(posted.replies.take())))
+            }
+            (_, Some(_)) => Poll::Ready(Err(InDoubt("the session ended".into()))),
+            (answer, None) => {
+                if let (None, Some((at, _))) = (posted.waker.take(), answer) {
+                    world.executor.wake_at(at, context.waker().clone());
+                }
+                posted.waker.set(Some(context.waker().clone()));
+                Poll::Pending
+            }
+        })
+    }
+
+    fn send(
+        &self,
+        connection: &Connection,
+        posted: &Rc<Posted>,
+        flight: Time,
+        verbs: impl Iterator<Item = (Verb, usize, usize)>,
+    ) {
+        let process = &connection.process;
+        let held_until = process.requests_cut.until().max(self.held_until.get());
+        extend(&self.last_arrival, process.time().max(held_until) + flight);
+        let arrives_at = self.last_arrival.get();
+        extend(&process.world.node.last_arrival, arrives_at);
+        self.sent.borrow_mut().extend(verbs.map(|(verb, payload_at, reply_at)| Sent {
+            posted: posted.clone(),
+            verb,
+            payload_at,
+            reply_at,
+            arrives_at,
+        }));
+        self.stirred.raise();
+    }
+
+    /// Since when the client has been waiting without news, if it is waiting.
+    pub fn silent_since(&self, now: Time) -> Option<Time> {
+        let mut outstanding = self.outstanding.borrow_mut();
+        while let Some((at, _)) = outstanding.front()?.answer.get().filter(|(at, _)| *at <= now) {
+            self.heard_at.set(at);
+            outstanding.pop_front();
+        }
+        Some(outstanding[0].at.max(self.heard_at.get()))
+    }
+
+    /// Whether the client is waiting for a work list that writes.
+    pub fn has_unanswered_write(&self, now: Time) -> bool {
+        self.silent_since(now).is_some()
+            && self.outstanding.borrow().iter().any(|posted| !posted.work.payload().is_empty())
+    }
+
+    /// Fails the outstanding work lists.
+    pub fn abandon(&self) {
+        self.outstanding.take().iter().filter_map(|at| at.waker.take()).for_each(Waker::wake);
+        self.stirred.raise();
+    }
+
+    /// The node's end: executes verbs as they arrive, until the session is over at both ends.
+    pub async fn run(&self, connection: &Connection) {
+        let world = connection.world();
+        loop {
+            let next = self.sent.borrow().front().map(|sent| sent.arrives_at);
+            match next {
+                None if !connection.is_open() => return,
+                None => self.stirred.wait().await,
+                Some(at) if !admits(connection, at).await => break,
+                // Once the client has stopped resending, any packet may be the last to arrive.
+                Some(_) if !connection.is_open() && world.rng.percent(15) => break,
+                Some(_) if world.rng.percent(world.scenario.disorder) => {
+                    self.disorderly_step(connection).await;
+                }
+                Some(_) => self.orderly_step(connection).await,
+            }
+        }
+        self.sent.take();
+        if connection.is_open() {
+            trace!(world, connection.process, "posts on a session that the node has ended");
+            let cut_until = connection.process.replies_cut.until();
+            world.executor.sleep_until(world.now().max(cut_until) + world.flight()).await;
+            connection.end();
+        }
+    }
+
+    async fn orderly_step(&self, connection: &Connection) {
+        let world = connection.world();
+        let arrived = |sent: &Sent| sent.arrives_at <= world.now();
+        let count = self.sent.borrow().partition_point(arrived);
+        if !world.scenario.atomic_gap.is_zero() {
+            let is_atomic = |sent: &&Sent| sent.verb.op.is_atomic();
+            let atomics = self.sent.borrow().iter().take(count).filter(is_atomic).count() as u32;
+            if atomics > 0 {
+                let free_at = &world.node.atomics_free_at;
+                free_at.update(|at| at.max(world.now()) + world.scenario.atomic_gap * atomics);
+                world.executor.sleep_until(free_at.get() - world.scenario.atomic_gap).await;
+            }
+        }
+        let mut filled = false;
+        for sent in self.sent.borrow_mut().drain(..count) {
+            // The checker must see a batch in the ring, however briefly it is there.
+            match world.node.slot_state(sent.verb) {
+                Some(SlotState::Full) => filled = true,
+                Some(SlotState::Taking(_)) if std::mem::take(&mut filled) => audit(connection),
+                _ => {}
+            }
+            sent.execute(connection, 0..len(sent.verb));
+            sent.complete(connection);
+        }
+        self.answer(connection);
+        audit(connection);
+    }
+
+    async fn disorderly_step(&self, connection: &Connection) {
+        let (world, rng) = (connection.world(), &connection.world().rng);
+        let position = rng.pick(&self.may_go_next(world.now()));
+        let sent = self.sent.borrow_mut().remove(position).expect("it was just seen");
+        if position > 0 {
+            world.count_fault("overtaking_verb");
+        }
+
+        let words = len(sent.verb).div_ceil(8);
+        let mut cuts = [0, rng.within(0..=words), rng.within(0..=words), words];
+        cuts.sort_unstable();
+        let byte = |word: usize| len(sent.verb).min(8 * word);
+        let mut parts: Vec<_> = cuts.windows(2).map(|cut| byte(cut[0])..byte(cut[1])).collect();
+        parts.retain(|part| !part.is_empty());
+        rng.shuffle(&mut parts);
+        if parts.len() > 1 {
+            world.count_fault("torn_verb");
+        }
+        for part in parts {
+            if !admits(connection, world.now()).await {
+                // It goes back, so that `run` too finds the session ended.
+                return self.sent.borrow_mut().push_front(sent);
+            }
+            sent.execute(connection, part);
+            audit(connection);
+            world.sleep(rng.up_to(8 * world.scenario.latency)).await;
+        }
+        sent.complete(connection);
+        self.answer(connection);
+    }
+
+    /// The positions of the verbs that the ordering rules allow to run next.
+    fn may_go_next(&self, now: Time) -> Vec<usize> {
+        let sent = self.sent.borrow();
+        let passes = |&position: &usize| {
+            let (earlier, later) = (&sent[position - 1], &sent[position]);
+            later.arrives_at <= now
+                && !later.verb.fenced
+                && !matches!(earlier.verb.op, Op::Write { .. })
+        };
+        let overtakers = (1..sent.len()).take_while(passes);
+        let overtakers = overtakers.filter(|&at| !matches!(sent[at].verb.op, Op::Read { .. }));
+        std::iter::once(0).chain(overtakers).collect()
+    }
+
+    /// Sends the replies that are complete, in order.
+    fn answer(&self, connection: &Connection) {
+        let world = connection.world();
+        let outstanding = self.outstanding.borrow();
+        let unanswered = outstanding.iter().filter(|posted| posted.answer.get().is_none());
+        for posted in unanswered.take_while(|posted| posted.verbs_left.get() == 0) {
+            let cut_until = connection.process.replies_cut.until();
+            extend(&self.last_answer, world.now().max(cut_until) + world.flight());
+            let age = if world.scenario.rdma { world.rng.up_to(ms(100)) } else { ms(0) };
+            let token = timestamp(world.now().saturating_sub(age));
+            posted.answer.set(Some((self.last_answer.get(), token)));
+            if let Some(waker) = posted.waker.take() {
+                world.executor.wake_at(self.last_answer.get(), waker.clone());
+                posted.waker.set(Some(waker));
+            }
+        }
+    }
+}
+
+impl Sent {
+    fn execute(&self, connection: &Connection, part: Range<usize>) {
+        let (world, Posted { work, replies, at, .. }) = (connection.world(), &*self.posted);
+        let reply = &mut replies.borrow_mut()[self.reply_at..];
+        world.node.execute(self.verb, part.clone(), &work.payload()[self.payload_at..], reply);
+        let (layout, delay) = (&world.node.layout, world.now().saturating_sub(*at));
+        if delay > ms(1_000) {
+            world.checker(|checker| checker.landed_late(world, self.verb, delay));
+        }
+        if let (Op::Write { .. }, Some(page)) = (self.verb.op, world.node.page(self.verb.address)) {
+            world.checker(|checker| checker.written(&connection.process, page));
+        }
+        trace!(
+            world,
+            connection.process,
+            "  [{}] {}{}{}",
+            work.labels().join(" "),
+            describe(layout, self.verb, word(reply)),
+            if part.len() < len(self.verb) { format!(", only {part:?}") } else { String::new() },
+            if delay > ms(100) { format!(" ({delay:.3?} late)") } else { String::new() },
+        );
+    }
+
+    fn complete(&self, connection: &Connection) {
+        connection.world().counts.borrow_mut().verbs += 1;
+        if !connection.is_open() {
+            connection.world().count_fault("verb_after_session");
+        }
+        if self.posted.verbs_left.replace(self.posted.verbs_left.get() - 1) == 1 {
+            connection.hear_ack(self.posted.ack);
+        }
+    }
+}
+
+/// Waits until `time` and until the node runs, and says whether it still serves the session.
+async fn admits(connection: &Connection, time: Time) -> bool {
+    let world = connection.world();
+    while world.now() < time.max(world.node.away.until()) {
+        world.executor.sleep_until(time.max(world.node.away.until())).await;
+    }
+    connection.is_served()
+}
+
+fn audit(connection: &Connection) {
+    let mover = connection.is_open().then_some(&connection.process);
+    connection.world().checker(|checker| checker.stepped(connection.world(), mover));
+}

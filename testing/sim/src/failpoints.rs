@@ -1,0 +1,147 @@
+//! Faults that wait for the moment between two verbs.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use keelring_protocol::layout::{LeaseWord, SeatState};
+use keelring_verbs::{Op, WorkList};
+
+use crate::executor::Signal;
+use crate::faults::Injection;
+use crate::process::Process;
+use crate::world::World;
+
+/// The protocol's steps that change memory, as its work lists are labelled.
+pub const STEPS: [&str; 21] = [
+    "join",
+    "renew",
+    "take.draw",
+    "take.claim",
+    "take.commit",
+    "take.finish",
+    "give.draw",
+    "give.claim",
+    "give.commit",
+    "give.finish",
+    "ledger.claim",
+    "ledger.release",
+    "page.write",
+    "sweep",
+    "undo",
+    "resume.fence",
+    "resume.close",
+    "adopt.fence",
+    "adopt.close",
+    "vacate",
+    "clean",
+];
+
+/// An injection that waits for a certain verb.
+pub(crate) struct Failpoint {
+    /// The step whose next work list chooses the victim, and starts the count.
+    step: Option<&'static str>,
+    /// Whose verbs are counted; everybody's if `None`.
+    victim: Option<Rc<Process>>,
+    /// How many places it lets pass. A work list of n verbs has n + 1, unless it only reads.
+    places: usize,
+    injection: Injection,
+    sprung: Rc<Signal>,
+}
+
+impl Failpoint {
+    pub fn after(places: usize, injection: Injection) -> Failpoint {
+        Failpoint { step: None, victim: None, places, injection, sprung: Rc::default() }
+    }
+
+    pub fn at_step(step: &'static str, places: usize, injection: Injection) -> Failpoint {
+        Failpoint { step: Some(step), ..Failpoint::after(places, injection) }
+    }
+
+    pub fn only_for(self, victim: &Rc<Process>) -> Failpoint {
+        Failpoint { victim: Some(victim.clone()), ..self }
+    }
+
+    /// Sees a work list, and says whether its place is in there.
+    fn springs(&mut self, process: &Rc<Process>, work: &WorkList) -> bool {
+        if self.victim.as_ref().is_some_and(|victim| !Rc::ptr_eq(victim, process)) {
+            return false;
+        }
+        if self.step.take_if(|step| work.labels().contains(step)).is_some() {
+            self.victim = Some(process.clone());
+        }
+        let left = self.places.checked_sub(work.verbs().len() + 1);
+        if self.step.is_none() {
+            self.places = left.unwrap_or(self.places);
+        }
+        self.step.is_none() && left.is_none()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Failpoints {
+    armed: RefCell<Vec<Failpoint>>,
+    retired: Cell<bool>,
+}
+
+impl Failpoints {
+    pub fn arm(&self, failpoint: Failpoint) {
+        self.armed.borrow_mut().extend(Some(failpoint).filter(|_| !self.retired.get()));
+    }
+
+    /// Arms a failpoint, and waits until it has sprung, which may be never.
+    pub async fn spring(&self, failpoint: Failpoint) {
+        let sprung = failpoint.sprung.clone();
+        self.arm(failpoint);
+        sprung.wait().await;
+    }
+
+    pub fn disarm(&self, victim: &Rc<Process>) {
+        let is_for = |failpoint: &Failpoint| {
+            failpoint.victim.as_ref().is_some_and(|at| Rc::ptr_eq(at, victim))
+        };
+        self.armed.borrow_mut().retain(|failpoint| !is_for(failpoint));
+    }
+
+    /// Disarms them all, for good.
+    pub fn retire(&self) {
+        self.retired.set(true);
+        self.armed.take();
+    }
+
+    /// Sees a work list being posted. If a failpoint springs, says after how many of its verbs.
+    pub fn watch(&self, process: &Rc<Process>, work: &WorkList) -> Option<(usize, Injection)> {
+        let world = &process.world;
+        if work.labels().iter().any(|step| step.starts_with("adopt."))
+            || renews_reclaim(world, work)
+        {
+            process.reclaimed_at.set(Some(world.now()));
+        }
+        let mut armed = self.armed.borrow_mut();
+        let only_reads = || work.verbs().iter().all(|verb| matches!(verb.op, Op::Read { .. }));
+        if armed.is_empty() || only_reads() || process.is_operator() {
+            return None;
+        }
+        let index = armed.iter_mut().position(|failpoint| failpoint.springs(process, work))?;
+        let failpoint = armed.remove(index);
+        failpoint.sprung.raise();
+        for step in work.labels() {
+            *world.counts.borrow_mut().steps_struck.entry(step).or_default() += 1;
+        }
+        Some((failpoint.places, failpoint.injection))
+    }
+}
+
+/// Whether a work list renews a dead client's seat that its sender still has. A reclaimer that
+/// wakes from a pause and does so is at work again.
+fn renews_reclaim(world: &World, work: &WorkList) -> bool {
+    let layout = &world.node.layout;
+    let lease_words =
+        layout.lease_word(0)..layout.lease_word(0) + 8 * u64::from(layout.geometry.seats);
+    work.verbs().iter().any(|verb| match verb.op {
+        Op::Cas { expect, swap } if lease_words.contains(&verb.address) => {
+            LeaseWord::from_word(swap).state == SeatState::Reclaiming
+                && world.node.word(verb.address) == expect
+        }
+        _ => false,
+    })
+}

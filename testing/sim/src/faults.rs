@@ -1,0 +1,185 @@
+//! What can befall a process, its link or the server.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_verbs::Queue;
+
+use crate::executor::{extend, ms};
+use crate::failpoints::Failpoint;
+use crate::fleet;
+use crate::process::Process;
+use crate::trace::trace;
+use crate::world::World;
+
+/// How long a lost packet stalls a queue on a real device.
+const RESEND: Duration = ms(134);
+
+/// The kinds of fault. Each lasts for its [`Injection::span`], where that makes sense.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Crash,
+    /// Every process at once.
+    MassCrash,
+    Pause,
+    /// No fault, but it has crash points of its own.
+    Close,
+    CutRequests,
+    CutReplies,
+    CutBoth,
+    /// The session breaks again and again.
+    Flap,
+    /// The session breaks at once, and its verbs stay in the network.
+    Reset,
+    /// The session's verbs stay in the network, while a new session would work.
+    Stall,
+    /// Only the verbs on pages do.
+    StallData,
+    ServerPause,
+    ServerDeaf,
+    ServerRestart,
+    ServerBlank,
+    /// The server's memory is copied now, and later restarts from the copy.
+    ServerRollback,
+}
+
+impl Kind {
+    pub const ALL: [(Kind, &str); 16] = [
+        (Kind::Crash, "crash"),
+        (Kind::MassCrash, "mass_crash"),
+        (Kind::Pause, "pause"),
+        (Kind::Close, "close"),
+        (Kind::CutRequests, "cut_requests"),
+        (Kind::CutReplies, "cut_replies"),
+        (Kind::CutBoth, "cut_both"),
+        (Kind::Flap, "flap"),
+        (Kind::Reset, "reset"),
+        (Kind::Stall, "stall"),
+        (Kind::StallData, "stall_data"),
+        (Kind::ServerPause, "server_pause"),
+        (Kind::ServerDeaf, "server_deaf"),
+        (Kind::ServerRestart, "server_restart"),
+        (Kind::ServerBlank, "server_blank"),
+        (Kind::ServerRollback, "server_rollback"),
+    ];
+}
+
+/// One fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Injection {
+    pub kind: Kind,
+    pub span: Duration,
+}
+
+impl Injection {
+    pub fn inject(self, victim: &Rc<Process>) {
+        let (world, Injection { kind, span }) = (&victim.world, self);
+        trace!(world, victim, "*** {kind:?} for {span:.3?}");
+        world.count_fault(Kind::ALL[kind as usize].1);
+        // What befalls a process does so on every server. A link or a server suffers alone.
+        match kind {
+            Kind::Crash | Kind::Pause | Kind::Close => {
+                victim.facets().iter().for_each(|facet| self.land(facet));
+            }
+            _ => self.land(victim),
+        }
+    }
+
+    fn land(self, victim: &Rc<Process>) {
+        let (world, Injection { kind, span }) = (&victim.world, self);
+        let now = world.now();
+        if victim.reclaimed_at.get().is_some_and(|at| now < at + ms(50)) {
+            world.count_fault(if kind == Kind::Crash { "adopter_death" } else { "adopter_struck" });
+            world.checker(|checker| checker.reclaimer_struck(now));
+        }
+        match kind {
+            Kind::Crash => victim.kill(),
+            Kind::MassCrash => {
+                world.processes.take().iter().flat_map(|at| at.facets()).for_each(|at| at.kill());
+            }
+            Kind::Pause => {
+                victim.pauses.borrow_mut().push(now..now + span);
+                extend(&victim.life.frozen_until, now + span);
+                world.checker(|checker| checker.paused(world, span));
+            }
+            Kind::Close => {
+                victim.client.borrow().upgrade().iter().for_each(|client| client.close())
+            }
+            Kind::CutRequests | Kind::CutReplies | Kind::CutBoth => {
+                let span = span + world.rng.up_to(RESEND);
+                // A cut cannot be extended: what it holds back is already due at its end.
+                if kind != Kind::CutReplies && now >= victim.requests_cut.until() {
+                    victim.requests_cut.begin(now, span);
+                }
+                if kind != Kind::CutRequests && now >= victim.replies_cut.until() {
+                    victim.replies_cut.begin(now, span);
+                }
+                extend(&victim.link_troubled_until, now + span);
+            }
+            Kind::Flap => flap(victim, span),
+            Kind::Reset | Kind::Stall | Kind::StallData => {
+                for connection in victim.connections.borrow().iter().filter_map(|at| at.upgrade()) {
+                    connection.hold(Queue::Data, now + span);
+                    if kind != Kind::StallData {
+                        connection.hold(Queue::Control, now + span);
+                    }
+                    match kind {
+                        Kind::Reset => connection.end(),
+                        _ if connection.is_open() => extend(&victim.stalled_until, now + span),
+                        _ => {}
+                    }
+                }
+                extend(&victim.link_troubled_until, now);
+            }
+            Kind::ServerPause => world.node.away.begin(now, span),
+            Kind::ServerDeaf => world.node.deaf.begin(now, span),
+            Kind::ServerRestart => world.node.restart(now, span),
+            Kind::ServerBlank => restart_blank(world, span),
+            Kind::ServerRollback => roll_back(world, span),
+        }
+    }
+}
+
+fn flap(victim: &Rc<Process>, span: Duration) {
+    let (world, until) = (victim.world.clone(), victim.world.now() + span);
+    extend(&victim.link_troubled_until, until);
+    let victim = victim.clone();
+    world.clone().spawn(async move {
+        while world.now() < until && !victim.life.is_dead() {
+            // One of its next work lists is cut somewhere.
+            let injection = Injection { kind: Kind::Reset, span: world.rng.up_to(ms(300)) };
+            world.failpoints.disarm(&victim);
+            world
+                .failpoints
+                .arm(Failpoint::after(world.rng.within(0..=30), injection).only_for(&victim));
+            world.sleep(world.rng.up_to(ms(200))).await;
+        }
+        world.failpoints.disarm(&victim);
+    });
+}
+
+pub(crate) fn restart_blank(world: &World, downtime: Duration) {
+    world.node.restart(world.now(), downtime);
+    world.node.memory.borrow_mut().fill(0);
+    world.checker(|checker| checker.replaced(world.now(), false));
+}
+
+/// A real node refuses to vouch for a copy. This one is fooled, to try the clients' own defence.
+fn roll_back(world: &Rc<World>, span: Duration) {
+    let (world, copy) = (world.clone(), world.node.memory.borrow().clone());
+    extend(&world.node.last_arrival, world.now() + span);
+    world.clone().spawn(async move {
+        world.sleep(span).await;
+        trace!(world, "server", "*** restarts from the copy");
+        world.node.restart(world.now(), world.rng.up_to(ms(100)));
+        world.node.memory.replace(copy);
+        world.node.changed.set(true);
+        world.checker(|checker| checker.replaced(world.now(), true));
+        world.checker(|checker| checker.stepped(&world, None));
+        // A newcomer has nothing by which to notice.
+        world.executor.sleep_until(world.node.away.until()).await;
+        if world.rng.percent(50) {
+            fleet::start_client(&world);
+        }
+    });
+}

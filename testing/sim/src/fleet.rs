@@ -1,0 +1,48 @@
+//! Starting clients and wardens.
+
+use std::rc::Rc;
+
+use keelring_protocol::timing::LINGER_MAX;
+use keelring_protocol::{Policy, run_warden};
+
+use crate::client::Client;
+use crate::executor::ms;
+use crate::process::Process;
+use crate::worker::{Worker, work};
+use crate::world::World;
+
+/// Starts a process that only watches.
+pub(crate) fn start_warden(world: &Rc<World>) -> Rc<Process> {
+    let process = Process::new(world, "warden");
+    let server = process.server();
+    process.start(async move { match run_warden(&server, |_| {}).await {} });
+    process
+}
+
+/// Starts a client of the whole pool, with some refill policy and one to three workers.
+pub(crate) fn start_client(world: &Rc<World>) -> Rc<Client> {
+    let rng = &world.rng;
+    let odd = Policy {
+        reserve: rng.pick(&[ms(0), ms(5), ms(1_000)]),
+        linger: rng.pick(&[ms(0), ms(30), LINGER_MAX]),
+        reuse: rng.percent(30),
+    };
+    let policy = rng.pick(&[Policy::default(), Policy::default(), Policy::PLAIN, odd]);
+    let desks = Client::start_on(&world.pool(), policy);
+    for _ in 0..rng.within(1..=3) {
+        desks[0].process.spawn(work(desks.iter().map(Worker::new).collect()));
+    }
+    desks[world.index].clone()
+}
+
+/// Starts the clients and wardens that the fleet lacks, each with this chance in percent.
+pub(crate) fn replenish(world: &Rc<World>, chance: u64) {
+    let clients = world.clients().len();
+    let wardens = world.processes.borrow().len() - clients;
+    for _ in (clients..world.scenario.clients).filter(|_| world.rng.percent(chance)) {
+        start_client(world);
+    }
+    for _ in (wardens..world.scenario.wardens).filter(|_| world.rng.percent(chance)) {
+        start_warden(world);
+    }
+}

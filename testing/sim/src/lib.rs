@@ -1,0 +1,50 @@
+//! Virtual time and a hostile fabric around the protocol that ships.
+//!
+//! A run has a memory server or several, a few clients and wardens, and their workers, on one
+//! thread. The clients are the real [`Driver`](keelring_protocol::Driver); only its runtime, its
+//! fabric and its desk are simulated. Every choice comes from one seed, so a failure can be
+//! replayed and read.
+//!
+//! ```
+//! let outcome = keelring_sim::Suite::Storms.run(7, true);
+//! assert_eq!(outcome.violation, None);
+//! assert!(outcome.trace.iter().any(|line| line.contains("take.commit")));
+//! ```
+//!
+//! # The modules, from the bottom up
+//!
+//! | module              | idea |
+//! |---------------------|------|
+//! | `executor`, `rng`  | virtual time, and chance |
+//! | `process`           | a machine with a drifting clock, which can freeze or die |
+//! | `fabric`            | sessions that tear, reorder and delay verbs; the memory node |
+//! | `client`, `worker`  | the driver's desk, and the threads at it |
+//! | `faults`, `failpoints`   | what can go wrong, and aiming it between two verbs |
+//! | `checker`             | the promises, checked after every step |
+//! | `lifecycle`             | how a run ends: healing, a drain, and a search for leaks |
+//! | `suites`            | the kinds of run |
+//! | `cold`              | no faults, but a full-size pool and a stopwatch |
+
+mod checker;
+mod client;
+mod cold;
+mod executor;
+mod fabric;
+mod failpoints;
+mod faults;
+mod fleet;
+mod lifecycle;
+mod process;
+mod report;
+mod rng;
+mod scenario;
+mod suites;
+mod trace;
+mod worker;
+mod world;
+
+pub use cold::{ColdGrabs, Load};
+pub use failpoints::STEPS;
+pub use report::Report;
+pub use suites::{Suite, fuzz};
+pub use world::{Counts, Outcome, Violation};

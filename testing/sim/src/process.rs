@@ -1,0 +1,276 @@
+//! A simulated machine: its clock, its link, and what has befallen it.
+
+use std::cell::{Cell, RefCell};
+use std::fmt;
+use std::ops::Range;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use keelring_protocol::timing::BROKEN_COMMITS_FREE;
+use keelring_protocol::{Event, Instant, Runtime, Server};
+use keelring_verbs::Pending;
+
+use crate::client::Client;
+use crate::executor::{Life, Time, extend};
+use crate::fabric::{Connection, Port};
+use crate::trace::trace;
+use crate::world::World;
+
+/// The pool's name.
+pub(crate) const POOL: &str = "simulated";
+
+const OPERATOR: &str = "operator";
+
+/// The least time that a process takes to wake, so that a busy loop moves the clock.
+const WAKE: Duration = Duration::from_nanos(100);
+
+/// Drift is counted in parts of 2 to this power.
+const DRIFT_BITS: u32 = 20;
+
+/// The most that a clock drifts: 0.4%.
+const DRIFT_MAX: i64 = 1 << 12;
+
+/// A stretch of time in which something cannot be reached. Stretches that overlap are one.
+#[derive(Default)]
+pub(crate) struct Outage {
+    since: Cell<Time>,
+    until: Cell<Time>,
+}
+
+impl Outage {
+    pub fn begin(&self, now: Time, span: Duration) {
+        if now >= self.until() {
+            self.since.set(now);
+        }
+        extend(&self.until, now + span);
+    }
+
+    pub fn until(&self) -> Time {
+        self.until.get()
+    }
+
+    /// For how long it has been going on; zero if it is over.
+    pub fn age(&self, now: Time) -> Duration {
+        if now < self.until() { now - self.since.get() } else { Duration::ZERO }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Clock {
+    drift: i64,
+    /// What it showed when the run began.
+    origin: u64,
+    phase: u64,
+}
+
+/// A process, as one server sees it.
+pub(crate) struct Process {
+    pub world: Rc<World>,
+    /// The same process as each server sees it, this one included.
+    facets: Rc<RefCell<Vec<Weak<Process>>>>,
+    name: String,
+    pub life: Rc<Life>,
+    /// Its workers' side, unless it is a warden or an operator.
+    pub client: RefCell<Weak<Client>>,
+    clock: Clock,
+
+    pub connections: RefCell<Vec<Weak<Connection>>>,
+    pub requests_cut: Outage,
+    pub replies_cut: Outage,
+    /// When the last fault of its link ends.
+    pub link_troubled_until: Cell<Time>,
+    /// Until when its session is stalled. A new session ends that.
+    pub stalled_until: Cell<Time>,
+    /// For each commit whose WRITEs may still land, the end of its quarantine.
+    broken_commits: RefCell<Vec<Time>>,
+    pub pauses: RefCell<Vec<Range<Time>>>,
+    born_at: Time,
+    /// When it last began or advanced a reclaim.
+    pub reclaimed_at: Cell<Option<Time>>,
+}
+
+impl Process {
+    pub fn new(world: &Rc<World>, role: &str) -> Rc<Process> {
+        let number = world.births.replace(world.births.get() + 1);
+        let rng = &world.rng;
+        let drift = if world.scenario.drift { rng.pick(&[-DRIFT_MAX, 0, DRIFT_MAX]) } else { 0 };
+        if drift != 0 {
+            world.count_fault("clock_drift");
+        }
+        // Timers that tick together make for races.
+        let phase = if rng.percent(world.scenario.lockstep) { 0 } else { rng.below(1 << 40) };
+        let clock = Clock {
+            drift,
+            origin: (1 << 40) + phase,
+            phase: if phase == 0 { 0 } else { rng.below(1 << 40) },
+        };
+        Process::create(world, format!("{role} {number}"), clock, Rc::default())
+    }
+
+    /// The same process on another server. It has the same clock, and a link of its own.
+    pub fn facet_in(&self, world: &Rc<World>) -> Rc<Process> {
+        Process::create(world, self.name.clone(), self.clock, self.facets.clone())
+    }
+
+    fn create(
+        world: &Rc<World>,
+        name: String,
+        clock: Clock,
+        facets: Rc<RefCell<Vec<Weak<Process>>>>,
+    ) -> Rc<Process> {
+        let process = Rc::new(Process {
+            world: world.clone(),
+            facets,
+            name,
+            life: Rc::default(),
+            client: RefCell::default(),
+            clock,
+            connections: RefCell::default(),
+            requests_cut: Outage::default(),
+            replies_cut: Outage::default(),
+            link_troubled_until: Cell::default(),
+            stalled_until: Cell::default(),
+            broken_commits: RefCell::default(),
+            pauses: RefCell::default(),
+            born_at: world.now(),
+            reclaimed_at: Cell::new(None),
+        });
+        process.facets.borrow_mut().push(Rc::downgrade(&process));
+        process
+    }
+
+    /// The process as each server sees it.
+    pub fn facets(&self) -> Vec<Rc<Process>> {
+        self.facets.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// A process that runs an operator's command. No fault is aimed at it.
+    pub fn operator(world: &Rc<World>) -> Rc<Process> {
+        Process::new(world, OPERATOR)
+    }
+
+    pub fn is_operator(&self) -> bool {
+        self.name.starts_with(OPERATOR)
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.client.borrow().upgrade().is_some_and(|client| client.closing.get())
+    }
+
+    /// The server, as this process reaches it.
+    pub fn server(self: &Rc<Self>) -> Server {
+        let fabric = Box::new(Port(self.clone()));
+        Server { pool: POOL.into(), index: self.world.index as _, fabric, runtime: self.clone() }
+    }
+
+    /// Runs the process's main task for this server. It ends with the last of those.
+    pub fn start(self: &Rc<Self>, main: impl Future<Output = ()> + 'static) {
+        trace!(self.world, self, "starts");
+        self.world.processes.borrow_mut().push(self.clone());
+        let process = self.clone();
+        self.spawn(async move {
+            main.await;
+            trace!(process.world, process, "ends");
+            process.leave();
+            let facets = process.facets();
+            if !facets.iter().any(Process::is_listed) {
+                facets.iter().for_each(|facet| facet.world.executor.kill(&facet.life));
+            }
+        });
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        self.world.executor.spawn(&self.life, task);
+    }
+
+    pub fn kill(self: &Rc<Self>) {
+        self.world.executor.kill(&self.life);
+        self.leave();
+    }
+
+    fn is_listed(self: &Rc<Self>) -> bool {
+        self.world.processes.borrow().iter().any(|other| Rc::ptr_eq(other, self))
+    }
+
+    fn leave(self: &Rc<Self>) {
+        self.world.processes.borrow_mut().retain(|other| !Rc::ptr_eq(other, self));
+        self.world.checker(|checker| checker.ended(self));
+    }
+
+    /// The true time at which its next instruction runs. A pause can begin in the middle of a
+    /// poll, and the rest of that poll then belongs to the time of the thaw.
+    pub fn time(&self) -> Time {
+        self.world.now().max(self.life.frozen_until.get())
+    }
+
+    /// The true time at which its clock reaches `instant`.
+    pub fn time_of(&self, instant: Instant) -> Time {
+        let rate = 1.0 + self.clock.drift as f64 / f64::from(1 << DRIFT_BITS);
+        let nanos = instant.0.saturating_sub(self.clock.origin) as f64 / rate;
+        Duration::from_nanos((nanos as u64).saturating_add(2))
+    }
+
+    /// From when it runs, and its link works, as far as is known yet.
+    pub fn troubled_until(&self) -> Time {
+        let link = self.link_troubled_until.get().max(self.stalled_until.get());
+        self.born_at.max(self.life.frozen_until.get()).max(link)
+    }
+
+    /// Notes that a session ended with a commit unanswered. Beyond the stated number of those,
+    /// the client is excused until the quarantine ends.
+    pub fn commit_broke(&self) {
+        let (now, mut times) = (self.time(), self.broken_commits.borrow_mut());
+        // The quarantine begins only once the client has resumed.
+        let began = now.max(self.troubled_until()).max(self.world.node.troubled_until());
+        let quiet_at = began + self.world.scenario.geometry.quarantine.mul_f64(1.1);
+        times.retain(|&quiet_at| now < quiet_at);
+        times.push(quiet_at);
+        if times.len() > BROKEN_COMMITS_FREE {
+            extend(&self.link_troubled_until, quiet_at);
+        }
+    }
+}
+
+impl Runtime for Process {
+    fn now(&self) -> Instant {
+        let nanos = self.time().as_nanos() as i64;
+        Instant(self.clock.origin + (nanos + ((nanos * self.clock.drift) >> DRIFT_BITS)) as u64)
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> Pending<'_, ()> {
+        Box::pin(self.world.executor.sleep_until(self.time_of(deadline).max(self.time() + WAKE)))
+    }
+
+    fn yield_now(&self) -> Pending<'_, ()> {
+        self.sleep_until(Instant(0))
+    }
+
+    fn random(&self, bound: u64) -> u64 {
+        self.world.rng.below(bound)
+    }
+
+    fn phase(&self) -> u64 {
+        self.clock.phase
+    }
+
+    fn report(&self, event: Event) {
+        let world = &self.world;
+        match event {
+            Event::RoundTrip { .. } => return,
+            Event::Took(branch) => {
+                *world.counts.borrow_mut().branches.entry(branch).or_default() += 1
+            }
+            Event::CorruptBatch { .. } | Event::CorruptLedger { .. } => {
+                world.checker(|checker| checker.reported(self, event));
+            }
+            _ => {}
+        }
+        trace!(world, self, "{event:?}");
+    }
+}
+
+impl fmt::Display for Process {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}{}", self.name, self.world.suffix())
+    }
+}

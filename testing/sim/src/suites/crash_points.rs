@@ -1,0 +1,114 @@
+//! Every fault between every two verbs of one small script, which takes every step that there is.
+
+use std::rc::Rc;
+
+use keelring_protocol::Policy;
+
+use crate::checker::REFUSAL_LIMIT;
+use crate::client::Client;
+use crate::executor::ms;
+use crate::failpoints::Failpoint;
+use crate::faults::{Injection, Kind};
+use crate::scenario::Scenario;
+use crate::worker::Worker;
+use crate::world::World;
+use crate::{Outcome, fleet, lifecycle};
+
+/// The faults, and whether the keep-alive is on.
+const VARIANTS: [(Kind, u64, bool); 16] = [
+    (Kind::Crash, 0, true),
+    (Kind::Pause, 2_000, true),
+    (Kind::Pause, 5_000, true),
+    (Kind::Pause, 5_000, false),
+    (Kind::Pause, 9_500, false),
+    (Kind::Close, 0, true),
+    (Kind::Reset, 0, true),
+    (Kind::Reset, 300, false),
+    (Kind::Reset, 3_500, false),
+    (Kind::Reset, 9_500, false),
+    (Kind::Stall, 5_000, true),
+    (Kind::CutRequests, 5_000, false),
+    (Kind::CutReplies, 1_500, false),
+    (Kind::ServerPause, 5_000, true),
+    (Kind::ServerRestart, 100, true),
+    (Kind::ServerRollback, 1, true),
+];
+
+const SPRUNG: &str = "crash_point";
+
+/// The number of seeds after which the script has no more places.
+pub(super) fn count() -> u64 {
+    let variants = VARIANTS.len() as u64;
+    let exists = |place: &u64| run(place * variants, false).counts.faults.contains_key(SPRUNG);
+    Vec::from_iter(0..1 << 14).partition_point(exists) as u64 * variants
+}
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let (place, variant) = (seed as usize / VARIANTS.len(), seed as usize % VARIANTS.len());
+    let (kind, span, keep_alive) = VARIANTS[variant];
+    let scenario = Scenario { keep_alive, ..Scenario::calm(1, 52, 2, 1, 5) };
+    World::run(scenario, traced, async move |world| {
+        lifecycle::supervise(world);
+        let stage = world.clone();
+        world.spawn(async move {
+            stage
+                .failpoints
+                .spring(Failpoint::after(place, Injection { kind, span: ms(span) }))
+                .await;
+            stage.count_fault(SPRUNG);
+        });
+        script(world).await;
+        lifecycle::conclude(world).await;
+    })
+}
+
+/// It goes by the clock, so that it goes on whoever is struck.
+async fn script(world: &Rc<World>) {
+    let at = |millis| world.executor.sleep_until(ms(millis));
+    let aim = |client: &Client, step, places, kind| {
+        let failpoint = Failpoint::at_step(step, places, Injection { kind, span: ms(0) });
+        world.failpoints.arm(failpoint.only_for(&client.process));
+    };
+    fleet::start_warden(world);
+    at(600).await;
+    let [survivor, giver, taker] = [(); 3].map(|()| Client::start(world, Policy::PLAIN));
+
+    // One client dies with a give that is committed and not finished.
+    aim(&giver, "give.finish", 0, Kind::Crash);
+    act(&giver, 4, 2);
+    // Another loses its session with a claim in doubt, and dies with a second one not committed.
+    at(620).await;
+    aim(&taker, "take.claim", 1, Kind::Reset);
+    act(&taker, 1, 0);
+    at(640).await;
+    aim(&taker, "take.claim", 1, Kind::Crash);
+    // The third transacts while the ring is deep, with tickets drawn ahead.
+    for round in 0..3 {
+        at(1_000 + 20 * round).await;
+        act(&survivor, 2, 2);
+    }
+    // It loses its session with a ticket drawn, and leaves a hole.
+    at(5_200).await;
+    aim(&survivor, "give.draw", 1, Kind::Reset);
+    act(&survivor, 2, 2);
+    // It sweeps up all that the dead have left, and closes.
+    at(5_400).await;
+    for _ in 0..12 {
+        act(&survivor, 52, 0);
+        world.sleep(REFUSAL_LIMIT / 3).await;
+    }
+    survivor.close();
+    // The quarantine ends.
+    at(9_500).await;
+}
+
+/// Starts a worker that grabs some pages, writes one, and returns some.
+fn act(client: &Rc<Client>, grabs: usize, returns: usize) {
+    let mut worker = Worker::new(client);
+    client.process.spawn(async move {
+        worker.grab(grabs, REFUSAL_LIMIT).await;
+        worker.touch().await;
+        worker.give_back(returns);
+        worker.touch().await;
+    });
+}

@@ -1,0 +1,216 @@
+//! Runs that are too long or too large for a storm. Even seeds have the keep-alive.
+
+use std::rc::Rc;
+
+use keelring_protocol::Policy;
+use keelring_protocol::timing::{QUARANTINE, SCAN_PERIOD};
+
+use super::storms;
+use crate::checker::REFUSAL_LIMIT;
+use crate::client::Client;
+use crate::executor::ms;
+use crate::failpoints::Failpoint;
+use crate::faults::{Injection, Kind};
+use crate::rng::Rng;
+use crate::scenario::Scenario;
+use crate::world::World;
+use crate::{Outcome, fleet, lifecycle};
+
+/// The seeds after which the ordeals repeat, with other details.
+pub(super) const COUNT: u64 = 28;
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let hostile = |pages, batch, lanes, seats| Scenario {
+        keep_alive: seed.is_multiple_of(2),
+        disorder: 5,
+        drift: true,
+        appetite: 4,
+        ..Scenario::calm(seed, pages, batch, lanes, seats)
+    };
+    let fleet = Scenario { clients: 48, heartbeat: ms(500), ..hostile(400, 4, 4, 100) };
+    let bare = Scenario { clients: 0, ..hostile(8, 1, 1, 12) };
+    match seed % COUNT / 2 {
+        0 => ordeal(Scenario { heartbeat: ms(250), ..hostile(32, 2, 2, 20) }, traced, crash_loop),
+        1 => {
+            let mut scenario = Scenario { clients: 4, ..hostile(64, 2, 2, 8) };
+            scenario.geometry.quarantine = QUARANTINE;
+            ordeal(scenario, traced, flapping)
+        }
+        2 => ordeal(fleet, traced, async |world| massacre(world, 24).await),
+        3 => ordeal(fleet, traced, async |world| massacre(world, 48).await),
+        4 => {
+            let mut scenario = Scenario { clients: 0, wardens: 1, ..hostile(8, 1, 1, 5) };
+            scenario.geometry.quarantine = QUARANTINE;
+            ordeal(scenario, traced, choke)
+        }
+        5 => ordeal(Scenario { clients: 5, wardens: 1, ..hostile(64, 4, 2, 8) }, traced, outage),
+        6 => ordeal(Scenario { clients: 0, ..hostile(32, 1, 1, 4) }, traced, stale_taker),
+        10 => ordeal(bare, traced, async |world| last_word(world, "give.commit").await),
+        11 => ordeal(bare, traced, async |world| last_word(world, "renew").await),
+        12 => ordeal(bare, traced, async |world| last_word(world, "resume.fence").await),
+        13 => ordeal(bare, traced, stale_reclaimer),
+        // Storms on a pool whose ledgers span many records, and whose records many segments.
+        _ => {
+            let large = Scenario { clients: 3, appetite: 3_000, ..hostile(12_000, 64, 4, 8) };
+            storms::run_on(Scenario { heartbeat: ms(100), ..large }, &Rng::new(seed), traced)
+        }
+    }
+}
+
+fn ordeal(
+    scenario: Scenario,
+    traced: bool,
+    faults: impl AsyncFnOnce(&Rc<World>) + 'static,
+) -> Outcome {
+    World::run(scenario, traced, async move |world| {
+        lifecycle::supervise(world);
+        fleet::replenish(world, 100);
+        world.sleep(ms(2_000)).await;
+        faults(world).await;
+        lifecycle::conclude(world).await;
+    })
+}
+
+/// A client is started again and again, and always crashes within its first few operations. It must
+/// always find a seat at once, while two others work on and reclaim it.
+async fn crash_loop(world: &Rc<World>) {
+    let crash = Injection { kind: Kind::Crash, span: ms(0) };
+    for _ in 0..10_000 {
+        let client = fleet::start_client(world);
+        let failpoint = Failpoint::after(world.rng.within(0..=60), crash).only_for(&client.process);
+        world.failpoints.arm(failpoint);
+        world.sleep(ms(600)).await;
+        if !client.process.life.is_dead() {
+            if client.opened_at.get().is_none() {
+                world.fail("stuck", format!("{} found no seat", client.process));
+            }
+            world.failpoints.disarm(&client.process);
+            crash.inject(&client.process);
+        }
+    }
+    expect_room(world);
+}
+
+/// Half of the clients' links flap for ten quarantines. The others must not notice.
+async fn flapping(world: &Rc<World>) {
+    let flap = Injection { kind: Kind::Flap, span: 10 * QUARANTINE };
+    world.clients().iter().step_by(2).for_each(|client| flap.inject(&client.process));
+    world.sleep(flap.span).await;
+    expect_room(world);
+}
+
+fn has_choked(world: &World) -> bool {
+    world.counts.borrow().faults.contains_key("ring_choked")
+}
+
+fn expect_room(world: &World) {
+    if has_choked(world) {
+        world.fail("stuck", "slots that were set aside filled the ring".into());
+    }
+}
+
+/// A client dies with the whole pool. Its reclaimer's session breaks in each commit, until the
+/// slots that those leave behind have filled the ring. The pages must still come back in the end,
+/// and not then idle in the reserves of clients that take the ring for well stocked.
+async fn choke(world: &Rc<World>) {
+    let client = Client::start(world, Policy::PLAIN);
+    grab_all(&client).await;
+    Injection { kind: Kind::Crash, span: ms(0) }.inject(&client.process);
+    let stage = world.clone();
+    world.spawn(async move {
+        loop {
+            let reset = Injection { kind: Kind::Reset, span: ms(1_500) };
+            stage.failpoints.spring(Failpoint::at_step("give.commit", 0, reset)).await;
+        }
+    });
+    lifecycle::expect(world, "the ring is full", ms(60_000), || has_choked(world)).await;
+    for _ in 0..3 {
+        fleet::start_client(world);
+    }
+}
+
+/// A taker sees a deep lane, and is paused before its FAA while another client drains that lane.
+/// Its tickets are beyond the tail, and what is given next must still be found.
+async fn stale_taker(world: &Rc<World>) {
+    let [slow, greedy] = [(); 2].map(|()| Client::start(world, Policy::PLAIN));
+    let pause = Injection { kind: Kind::Pause, span: ms(1_000) };
+    world.failpoints.arm(Failpoint::at_step("take.draw", 0, pause).only_for(&slow.process));
+    let waiter = slow.clone();
+    slow.process.spawn(async move { _ = waiter.grab(4, REFUSAL_LIMIT).await });
+    world.sleep(ms(100)).await;
+    let pages = grab_all(&greedy).await;
+    world.sleep(pause.span + REFUSAL_LIMIT).await;
+    greedy.give_back(&pages);
+}
+
+/// A client dies with the whole pool, while a CAS of its lease word is in the network. That lands
+/// at any time up to the reclaim, and then two reclaimers die. The pages are due as if it had never
+/// landed.
+async fn last_word(world: &Rc<World>, step: &'static str) {
+    let crash = Injection { kind: Kind::Crash, span: ms(0) };
+    let reset = |span| Injection { kind: Kind::Reset, span };
+    for delay in (500..5_000).step_by(100) {
+        for _ in world.clients().len()..3 {
+            Client::start(world, Policy::PLAIN);
+        }
+        let client = Client::start(world, Policy::PLAIN);
+        let pages = grab_all(&client).await;
+        world.sleep(ms(1_000) + world.rng.up_to(SCAN_PERIOD)).await;
+        match step {
+            "give.commit" => client.give_back(&pages[..2]),
+            "resume.fence" => reset(ms(0)).inject(&client.process),
+            _ => {}
+        }
+        let held_up = Failpoint::at_step(step, 0, reset(ms(delay)));
+        world.failpoints.spring(held_up.only_for(&client.process)).await;
+        crash.inject(&client.process);
+        for _ in 0..2 {
+            world.failpoints.spring(Failpoint::at_step("adopt.close", 0, crash)).await;
+        }
+        // The checker's rounds hold the recovery to its deadline.
+        world.sleep(ms(5_000)).await;
+    }
+}
+
+/// A reclaimer is paused before it has claimed ledger space, and is superseded. What it posts next
+/// is held up until the seat has been cleaned. Neither delay is a quarantine, so nothing may leak.
+async fn stale_reclaimer(world: &Rc<World>) {
+    let (client, slow) = (Client::start(world, Policy::PLAIN), fleet::start_warden(world));
+    grab_all(&client).await;
+    Injection { kind: Kind::Crash, span: ms(0) }.inject(&client.process);
+    let [pause, stall] = [Kind::Pause, Kind::Stall].map(|kind| Injection { kind, span: ms(3_500) });
+    world.failpoints.spring(Failpoint::at_step("give.claim", 1, pause).only_for(&slow)).await;
+    world.failpoints.arm(Failpoint::at_step("ledger.claim", 0, stall).only_for(&slow));
+    fleet::start_warden(world);
+    world.sleep(pause.span + stall.span).await;
+}
+
+async fn grab_all(client: &Client) -> Vec<u32> {
+    let (count, mut pages) = (client.world().scenario.geometry.pages as usize, Vec::new());
+    while pages.len() < count {
+        pages.extend(client.grab(count - pages.len(), REFUSAL_LIMIT).await.unwrap_or_default());
+    }
+    pages
+}
+
+/// Many clients die at once, in a fleet that is larger than one client's watch. There is no warden.
+/// If none is left, one is started.
+async fn massacre(world: &Rc<World>, deaths: usize) {
+    let mut clients = world.clients();
+    world.rng.shuffle(&mut clients);
+    let crash = Injection { kind: Kind::Crash, span: ms(0) };
+    clients[..deaths].iter().for_each(|client| crash.inject(&client.process));
+    if deaths == clients.len() {
+        fleet::start_client(world);
+    }
+    world.sleep(ms(9_500)).await;
+}
+
+/// The server is away for 30 s, twice. Holders must keep their pages and their contents.
+async fn outage(world: &Rc<World>) {
+    for kind in [Kind::ServerPause, Kind::ServerRestart] {
+        let witness = world.clients()[0].process.clone();
+        Injection { kind, span: ms(30_000) }.inject(&witness);
+        world.sleep(ms(35_000)).await;
+    }
+}

@@ -1,0 +1,29 @@
+//! Storms on clients that share one planner among several unequal servers.
+//!
+//! Each server has its own checker, and each checker hears of every refusal. So a server that is
+//! cut off, paused or dry must not keep a client from the pages of the others.
+
+use keelring_protocol::layout::Geometry;
+
+use super::storms;
+use crate::Outcome;
+use crate::rng::Rng;
+use crate::scenario::Scenario;
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let rng = Rng::new(seed);
+    let (fleet, servers) = (storms::scenario(seed, &rng), rng.pick(&[2, 2, 3, 4]));
+    let appetite = rng.pick(&[fleet.appetite, 16, 200]);
+    let server = |_| {
+        let own = storms::scenario(seed, &rng);
+        let mut geometry = Geometry { seats: fleet.geometry.seats, ..own.geometry };
+        // Batches are dealt ahead of need only from rings that are not low.
+        if rng.percent(40) {
+            geometry.pages = geometry.batch * rng.within(8..=40) as u32;
+        }
+        let Scenario { clients, heartbeat, drift, lockstep, .. } = fleet;
+        Scenario { geometry, appetite, clients, heartbeat, drift, lockstep, ..own }
+    };
+    let scenarios = (0..servers).map(server).collect();
+    storms::run_on_pool(scenarios, rng.within(0..=servers - 1), &rng, traced)
+}

@@ -1,0 +1,121 @@
+//! A worker thread: it grabs, writes, reads and returns pages at random.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use crate::checker::REFUSAL_LIMIT;
+use crate::client::Client;
+use crate::executor::{Time, ms};
+use crate::trace::trace;
+
+/// A page in a worker's hands.
+struct Held {
+    page: u32,
+    /// What it may contain: the last write that succeeded, and those in doubt since. Empty if
+    /// none has succeeded.
+    contents: Vec<u64>,
+}
+
+/// What a worker has of one server.
+pub(crate) struct Worker {
+    client: Rc<Client>,
+    lease: u32,
+    held: Vec<Held>,
+}
+
+/// Works on all of a client's servers until they call for rest, and then keeps what it holds.
+pub(crate) async fn work(mut servers: Vec<Worker>) {
+    let world = servers[0].client.world().clone();
+    let (rng, scenario) = (&world.rng, &world.scenario);
+    let appetite = rng.within(1..=scenario.appetite);
+    let pace = rng.pick(&[1, 1, 3, 20]);
+    loop {
+        // Workers wake together, on a common period, so that their clients race.
+        let heartbeat = world.now().div_duration_f64(scenario.heartbeat) as u32;
+        let next: Time = scenario.heartbeat * (heartbeat + rng.within(1..=pace) as u32);
+        world.executor.sleep_until(next + rng.up_to(4 * scenario.latency)).await;
+        let is_quarantined = servers.iter().all(|at| at.client.world().quarantined.get());
+        if is_quarantined || servers[0].client.closing.get() {
+            return;
+        }
+        servers.iter_mut().for_each(Worker::catch_up);
+        let held: usize = servers.iter().map(|at| at.held.len()).sum();
+        let turn = if servers.len() > 1 { rng.within(0..=servers.len() - 1) } else { 0 };
+        let here = &mut servers[turn];
+        match rng.below(10) {
+            0..6 if held < appetite => {
+                let count = rng.within(1..=appetite - held);
+                let patience = rng.pick(&[ms(5), ms(5), ms(40), REFUSAL_LIMIT]);
+                if let Ok((server, pages)) = here.client.grab_anywhere(count, patience).await {
+                    servers[server].hold(pages);
+                }
+            }
+            _ if here.held.is_empty() => {}
+            0..7 => here.give_back(rng.within(1..=here.held.len())),
+            7 => {
+                here.give_back(rng.within(1..=here.held.len()));
+                here.client.flush().await;
+            }
+            _ => here.touch().await,
+        }
+    }
+}
+
+impl Worker {
+    pub fn new(client: &Rc<Client>) -> Worker {
+        Worker { client: client.clone(), lease: client.lease.get(), held: Vec::new() }
+    }
+
+    /// Forgets the pages of a lease that is lost.
+    fn catch_up(&mut self) {
+        if std::mem::replace(&mut self.lease, self.client.lease.get()) != self.lease {
+            self.held.clear();
+        }
+    }
+
+    pub async fn grab(&mut self, count: usize, patience: Duration) {
+        if let Ok(pages) = self.client.grab(count, patience).await {
+            self.hold(pages);
+        }
+    }
+
+    fn hold(&mut self, pages: Vec<u32>) {
+        self.catch_up();
+        self.held.extend(pages.into_iter().map(|page| Held { page, contents: Vec::new() }));
+    }
+
+    pub fn give_back(&mut self, count: usize) {
+        self.catch_up();
+        let count = if self.client.closing.get() { 0 } else { count.min(self.held.len()) };
+        self.client.world().rng.shuffle(&mut self.held);
+        let pages: Vec<u32> = self.held.drain(..count).map(|held| held.page).collect();
+        self.client.give_back(&pages);
+    }
+
+    /// Writes a page, or reads it back.
+    pub async fn touch(&mut self) {
+        self.catch_up();
+        let (client, world) = (&self.client, self.client.world());
+        let Some(path) =
+            client.path.borrow().clone().filter(|_| !self.held.is_empty() && !client.closing.get())
+        else {
+            return;
+        };
+        let index = world.rng.below(self.held.len() as u64) as usize;
+        let Held { page, contents } = &mut self.held[index];
+        if contents.is_empty() || world.rng.percent(40) {
+            let value = world.rng.below(u64::MAX);
+            let outcome = path.write(&[*page], 0..8, &value.to_le_bytes()).await;
+            trace!(world, client.process, "writes {value:x} to page {page}: {outcome:?}");
+            match outcome {
+                Ok(()) => *contents = vec![value],
+                Err(_) if contents.is_empty() => {}
+                Err(_) => contents.push(value),
+            }
+        } else if let Ok(bytes) = path.read(&[*page], 0..8).await {
+            let value = u64::from_le_bytes(bytes.try_into().expect("one word was asked for"));
+            trace!(world, client.process, "reads {value:x} from page {page}");
+            world.checker(|checker| checker.read(client, *page, contents.contains(&value)));
+        }
+    }
+}
