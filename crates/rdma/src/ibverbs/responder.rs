@@ -1,11 +1,14 @@
 //! The node's side of the device: registered memory, and queue pairs that lead to it.
 
+use std::fs::File;
+use std::io::{self, Write};
 use std::net::IpAddr;
 use std::ptr::NonNull;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use keelring_node::{Config, Region};
+use memmap2::MmapRaw;
+use rustix::fs::{MemfdFlags, memfd_create};
 use sideway::ibverbs::AccessFlags;
 use sideway::ibverbs::completion::BasicCompletionQueue;
 use sideway::ibverbs::memory_region::MemoryRegion;
@@ -26,7 +29,7 @@ pub struct Responder {
     region_registration: Arc<MemoryRegion>,
     probe_registration: Arc<MemoryRegion>,
     pub region: Region,
-    _probe: Arc<AtomicU64>,
+    _probe: (File, MmapRaw),
 }
 
 impl Responder {
@@ -35,7 +38,7 @@ impl Responder {
         let nic = Nic::open(device, address)?;
         nic.gid()?;
         let region = Region::open(&config.region_path, config.region_len)?;
-        let probe = Arc::new(AtomicU64::new(PROBE_START.to_le()));
+        let probe = map_probe().map_err(failed)?;
         let register = |start: *mut u8, len: u64| {
             let start = NonNull::new(start).expect("mapped memory is not at address zero");
             let memory = NonNull::slice_from_raw_parts(start, len as usize);
@@ -43,7 +46,7 @@ impl Responder {
             unsafe { nic.register(memory, AccessFlags::LocalWrite | remote_access()) }
         };
         let region_registration = register(region.as_ptr(), region.len())?;
-        let probe_registration = register(probe.as_ptr().cast(), 8)?;
+        let probe_registration = register(probe.1.as_mut_ptr(), 8)?;
         let completions = nic.context.create_cq_builder().setup_cqe(1).build().map_err(failed)?;
         Ok(Self {
             nic,
@@ -66,6 +69,14 @@ impl Responder {
         };
         Ok((pairs, offer))
     }
+}
+
+/// The probe gets a page of its own, so that registering it pins nothing else.
+fn map_probe() -> io::Result<(File, MmapRaw)> {
+    let mut file = File::from(memfd_create("keelring-probe", MemfdFlags::CLOEXEC)?);
+    file.write_all(&PROBE_START.to_le_bytes())?;
+    let map = MmapRaw::map_raw(&file)?;
+    Ok((file, map))
 }
 
 /// Without relaxed ordering, which would let one WRITE overtake another.
