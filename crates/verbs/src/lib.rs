@@ -20,12 +20,14 @@
 //!
 //! [fenced]: WorkList::fence
 
+pub mod channel;
 #[cfg(feature = "conformance")]
 pub mod conformance;
 mod dial;
 pub mod handshake;
 pub mod keep_alive;
 mod key;
+pub mod memory;
 mod session;
 pub mod tcp;
 mod work_list;

@@ -3,8 +3,10 @@
 use std::future::Future;
 use std::pin::Pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use crate::channel::ChannelOpener;
 use crate::{Replies, WorkList};
 
 /// With the keep-alive on, a node executes nothing from a session this long after it issued the
@@ -46,6 +48,12 @@ pub trait Session {
     /// Dropping the result does not recall the verbs. After one [`InDoubt`] the session has ended,
     /// and every outstanding and later work list fails too.
     fn post(&self, queue: Queue, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>>;
+
+    /// Opens this session's [channels](crate::channel). `None` if it has none, as when the node
+    /// is simulated.
+    fn channels(&self) -> Option<Arc<dyn ChannelOpener>> {
+        None
+    }
 
     /// The newest timestamp that the node has sent. It may be 100 ms older than the newest reply.
     fn token(&self) -> KeepAliveToken;
