@@ -71,7 +71,7 @@ pub fn problem(error: &Error) -> String {
     match error {
         Error::Unusable { reason, .. } => reason.to_string(),
         Error::NoAnswer { detail, .. } => detail.clone(),
-        other => other.to_string(),
+        other => format!("{other:#}"),
     }
 }
 

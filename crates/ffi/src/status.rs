@@ -88,7 +88,7 @@ impl From<Error> for Failure {
             Error::Io { .. } => Status::KEELRING_SYSTEM,
             _ => Status::KEELRING_INTERNAL,
         };
-        status.because(error)
+        status.because(format_args!("{error:#}"))
     }
 }
 

@@ -10,7 +10,7 @@ use keelring_protocol::{Connection, Fault, Server};
 pub use keelring_verbs::ServerHello;
 
 use crate::background::{self, OsRuntime};
-use crate::{Error, Options, Pool, Result};
+use crate::{Error, Invalid, Options, Pool, Result};
 
 /// How often an audit starts again because pages moved under it.
 const AUDIT_ATTEMPTS: usize = 3;
@@ -18,7 +18,7 @@ const AUDIT_ATTEMPTS: usize = 3;
 /// Makes every page of a server free. Unless forced, it refuses a server that is in use or that
 /// holds something else. If it is interrupted, the server is refused until it is formatted again.
 pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
-    format.geometry.check().map_err(Error::Invalid)?;
+    format.geometry.check().map_err(Invalid::Geometry)?;
     // It computes for seconds. On full cores, at a worker's priority, its session would lapse.
     let work = || {
         background::raise_priority(20);
@@ -34,7 +34,7 @@ pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
 
 /// Says whether [`format()`] would refuse, and changes nothing.
 pub fn check_format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
-    format.geometry.check().map_err(Error::Invalid)?;
+    format.geometry.check().map_err(Invalid::Geometry)?;
     BlockingConnection::new(pool, server)?
         .run(async |server| protocol::check_format(server, format).await)
 }
@@ -112,16 +112,15 @@ impl BlockingConnection {
     fn new(pool: &Pool, index: usize) -> Result<BlockingConnection> {
         pool.check()?;
         if index >= pool.servers.len() {
-            let last = pool.servers.len() - 1;
-            return Err(Error::Invalid(format!("there is no server {index}; choose 0 to {last}")));
+            return Err(Invalid::NoSuchServer { server: index, servers: pool.servers.len() }.into());
         }
         let (runtime, options) = (OsRuntime::new()?, Options::default());
         let server = async { background::server(pool, index, &options, 0, Default::default()) };
         Ok(BlockingConnection { pool: pool.clone(), server: runtime.block_on(server), runtime })
     }
 
-    fn run<T>(&self, blocking: impl AsyncFnOnce(&Server) -> Result<T, Fault>) -> Result<T> {
-        let outcome = self.runtime.block_on(blocking(&self.server));
+    fn run<T>(&self, task: impl AsyncFnOnce(&Server) -> Result<T, Fault>) -> Result<T> {
+        let outcome = self.runtime.block_on(task(&self.server));
         outcome.map_err(|fault| self.pool.explain(self.server.index as usize, fault))
     }
 }

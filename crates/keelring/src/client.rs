@@ -11,7 +11,7 @@ use keelring_protocol::{Fault, Unusable};
 use crate::page::Handle;
 use crate::shared::Shared;
 use crate::{
-    Error, LeaseId, Options, PAGE_SIZE, Page, Pool, Result, Stats, background, clock, fork,
+    Error, Invalid, LeaseId, Options, PAGE_SIZE, Page, Pool, Result, Stats, background, clock, fork,
 };
 
 /// A connection to a pool, for all the threads of a process. Dropping it closes it.
@@ -39,7 +39,7 @@ impl Client {
     /// can be used.
     pub fn connect(pool: &Pool, options: Options) -> Result<Client> {
         pool.check()?;
-        options.policy.check().map_err(Error::Invalid)?;
+        options.policy.check().map_err(Invalid::Policy)?;
         let shared = Shared::register(pool)?;
         let (number, deadline) = (shared.lease(0).client(), options.deadline);
         let mut client = Client { number, shared: shared.clone(), deadline, thread: None };
@@ -189,7 +189,7 @@ impl Drop for Client {
             return std::mem::forget(self.thread.take());
         }
         if let Err(error) = self.stop() {
-            log::warn!("closing the client: {error}");
+            log::warn!("closing the client: {error:#}");
         }
         fork::closed(self.number);
         self.shared.unregister();

@@ -1,13 +1,22 @@
 //! What can go wrong, and what to do about it.
 
+use std::path::PathBuf;
+use std::{fmt, io};
+
 use keelring_protocol::Unusable;
 
-use crate::LeaseId;
+use crate::{LeaseId, PAGE_SIZE, ServerSet};
 
 /// The result of a call to Keelring.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Why a call failed.
+///
+/// The message names the remedy. An error that the operating system caused has a
+/// [`source`](std::error::Error::source), and the alternate form, `{:#}`, prints that source too.
+///
+/// The `?` operator turns an `Error` into an [`io::Error`] of a fitting kind, from which
+/// [`io::Error::downcast`] recovers the original.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
@@ -53,40 +62,147 @@ pub enum Error {
         /// What the transport said.
         detail: String,
     },
-    /// An argument or a file is wrong. The text says how to mend it.
-    #[error("{0}")]
-    Invalid(String),
-    /// This machine refused something.
-    #[error("cannot {action}: {error}")]
+    /// An argument or a file is wrong. Nothing was changed.
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
+    /// This machine's operating system refused something.
+    #[error(fmt = describe_io)]
     Io {
         /// What was being done.
         action: String,
         /// What the system said.
-        error: std::io::Error,
+        source: io::Error,
     },
 }
 
 /// Why a call could not finish in time.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+#[non_exhaustive]
 pub enum Busy {
     /// Pages may be free, but are on their way or in other clients' reserves.
     #[error("pages did not arrive in time; try again, or allow a longer deadline")]
     Contention,
     /// These servers have not answered lately.
     #[error("servers {0:?} are unreachable; try again, or run `keelring doctor`")]
-    Unreachable(Vec<usize>),
+    Unreachable(ServerSet),
     /// Some pages are free, but fewer than an all-or-nothing grab asked for.
     #[error("fewer pages are free than were asked for; ask for fewer, or use `grab_up_to`")]
     TooFew,
     /// These servers answer, but a closing client has long been unable to give them any page.
     #[error("servers {0:?} answer, but took no pages back for 30 s; run `keelring doctor`")]
-    Stalled(Vec<usize>),
+    Stalled(ServerSet),
+}
+
+/// What is wrong with an argument or a file.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Invalid {
+    /// A pool file cannot be understood.
+    #[error("bad pool file {}: {detail}", path.display())]
+    PoolFile {
+        /// Where the file is.
+        path: PathBuf,
+        /// What is wrong in the file. The text never quotes the key.
+        detail: String,
+    },
+    /// A [`Pool`](crate::Pool) has a bad name, or a bad list of servers.
+    #[error("{0}")]
+    Pool(String),
+    /// A [`Policy`](crate::Policy) has a value that is out of range.
+    #[error("{0}")]
+    Policy(String),
+    /// A [`Geometry`](crate::admin::Geometry) has a value that is out of range.
+    #[error("{0}")]
+    Geometry(String),
+    /// The pool has no server with this number.
+    #[error("there is no server {server}; choose 0 to {}", servers.saturating_sub(1))]
+    NoSuchServer {
+        /// The number that was asked for.
+        server: usize,
+        /// How many servers the pool has.
+        servers: usize,
+    },
+    /// The process has as many clients open as it can have.
+    #[error("{limit} clients are open; share one between threads")]
+    TooManyClients {
+        /// How many clients a process can have open.
+        limit: usize,
+    },
+    /// The page was grabbed by another client of this process.
+    #[error("a page of another client; use the one that grabbed it")]
+    ForeignPage,
+    /// A range of bytes runs past the end of a page.
+    #[error("{len} bytes at offset {offset} overrun a page; stay within {PAGE_SIZE}")]
+    PageOverrun {
+        /// Where the range starts.
+        offset: usize,
+        /// How many bytes the range has.
+        len: usize,
+    },
+    /// A buffer is not as long as the pages that it is to be copied to or from.
+    #[error("the buffer has {actual} bytes; give {expected}")]
+    BufferLength {
+        /// How many bytes the pages have.
+        expected: usize,
+        /// How many bytes the buffer has.
+        actual: usize,
+    },
+}
+
+fn describe_io(action: &str, source: &io::Error, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+    write!(out, "cannot {action}")?;
+    if out.alternate() { write!(out, ": {source}") } else { Ok(()) }
+}
+
+impl From<Busy> for Error {
+    fn from(why: Busy) -> Error {
+        Error::Busy(why)
+    }
+}
+
+impl From<Error> for io::Error {
+    fn from(error: Error) -> io::Error {
+        use io::ErrorKind as Kind;
+        let kind = match &error {
+            Error::Empty | Error::Busy(Busy::TooFew) => Kind::OutOfMemory,
+            Error::Busy(Busy::Unreachable(_)) | Error::NoAnswer { .. } => Kind::HostUnreachable,
+            Error::Busy(_) => Kind::TimedOut,
+            Error::LeaseLost { .. } => Kind::StaleNetworkFileHandle,
+            Error::Closed | Error::Forked => Kind::NotConnected,
+            Error::Invalid(_) => Kind::InvalidInput,
+            Error::Io { source, .. } => source.kind(),
+            _ => Kind::Other,
+        };
+        io::Error::new(kind, error)
+    }
 }
 
 impl Error {
-    pub(crate) fn io<E: Into<std::io::Error>>(
-        action: impl Into<String>,
-    ) -> impl FnOnce(E) -> Error {
-        |error| Error::Io { action: action.into(), error: error.into() }
+    pub(crate) fn io<E: Into<io::Error>>(action: impl Into<String>) -> impl FnOnce(E) -> Error {
+        |error| Error::Io { action: action.into(), source: error.into() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::error::Error as _;
+
+    use super::*;
+
+    #[test]
+    fn a_system_error_has_a_source_that_only_the_alternate_form_prints() {
+        let error = Error::io("start a thread")(io::Error::other("too many threads"));
+        assert_eq!(error.source().unwrap().to_string(), "too many threads");
+        assert_eq!(format!("{error}"), "cannot start a thread");
+        assert_eq!(format!("{error:#}"), "cannot start a thread: too many threads");
+    }
+
+    #[test]
+    fn an_error_survives_the_conversion_to_an_io_error() {
+        let why = Busy::Unreachable([31, 2].into_iter().collect());
+        let converted = io::Error::from(Error::Busy(why));
+        assert_eq!(converted.kind(), io::ErrorKind::HostUnreachable);
+        assert!(converted.to_string().contains("servers [2, 31] are unreachable"));
+        assert!(matches!(converted.downcast(), Ok(Error::Busy(found)) if found == why));
     }
 }

@@ -27,20 +27,22 @@ pub mod metrics;
 mod options;
 mod page;
 mod pool;
+mod server_set;
 mod shared;
 mod stats;
 mod warden;
 mod worker;
 
 pub use client::Client;
-pub use error::{Busy, Error, Result};
+pub use error::{Busy, Error, Invalid, Result};
 pub use keelring_protocol::layout::PAGE_SIZE;
 pub use keelring_protocol::{Policy, Unusable};
 pub use keelring_rdma::Device as RdmaDevice;
-pub use keelring_verbs::Key;
+pub use keelring_verbs::{ConnectError, Key};
 pub use options::{Intercept, Options};
 pub use page::{LeaseId, Page};
 pub use pool::{Pool, Transport};
+pub use server_set::ServerSet;
 pub use stats::{ServerStats, Stats};
 pub use warden::Warden;
 

@@ -29,9 +29,9 @@ impl Default for Options {
         let path = std::env::current_exe().unwrap_or_default();
         let program = path.file_name().unwrap_or_default().to_string_lossy();
         let machine = rustix::system::uname();
-        let runtime = machine.nodename().to_string_lossy();
+        let host = machine.nodename().to_string_lossy();
         Options {
-            name: format!("{program}[{}]@{runtime}", std::process::id()),
+            name: format!("{program}[{}]@{host}", std::process::id()),
             deadline: Duration::from_millis(5),
             policy: Policy::default(),
             intercept: None,

@@ -10,7 +10,7 @@ use keelring_verbs::Fabric;
 use keelring_verbs::tcp::TcpFabric;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Key, RdmaDevice, Result};
+use crate::{Error, Invalid, Key, RdmaDevice, Result};
 
 /// What a pool file says.
 ///
@@ -28,7 +28,7 @@ pub struct Pool {
     pub key: Key,
     /// How verbs travel.
     pub transport: Transport,
-    /// Each server's `runtime:port`. Their order is part of the pool.
+    /// Each server's `host:port`. Their order is part of the pool.
     pub servers: Vec<String>,
 }
 
@@ -76,8 +76,7 @@ impl Pool {
         let path = path.as_ref();
         let action = format!("read the pool file {} (`keelring up` writes one)", path.display());
         let text = std::fs::read_to_string(path).map_err(Error::io(action))?;
-        Pool::parse(&text)
-            .map_err(|why| Error::Invalid(format!("bad pool file {}: {why}", path.display())))
+        Pool::parse(&text).map_err(|detail| Invalid::PoolFile { path: path.into(), detail }.into())
     }
 
     fn parse(text: &str) -> Result<Pool, String> {
@@ -123,7 +122,7 @@ impl Pool {
     pub fn check(&self) -> Result<()> {
         let has_port = |address: &str| {
             let parts = address.rsplit_once(':');
-            parts.is_some_and(|(runtime, port)| !runtime.is_empty() && port.parse::<u16>().is_ok())
+            parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
         };
         let repeated = |(at, address): &(usize, &String)| self.servers[..*at].contains(address);
         let why = if !(1..=NAME_LEN_MAX).contains(&self.name.len())
@@ -139,7 +138,7 @@ impl Pool {
         } else {
             return Ok(());
         };
-        Err(Error::Invalid(why))
+        Err(Invalid::Pool(why).into())
     }
 
     /// The way to one server. It must be used inside a Tokio `LocalSet`.

@@ -1,7 +1,7 @@
 //! The four one-sided verbs: READ, WRITE, 8-byte CAS and FAA.
 //!
 //! A [`Fabric`] leads to one memory node. It opens [`Session`]s, and a session carries
-//! [`WorkList`]es of verbs. Nothing here knows what the bytes mean.
+//! [`WorkList`]s of verbs. Nothing here knows what the bytes mean.
 //!
 //! # Ordering
 //!

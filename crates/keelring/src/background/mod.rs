@@ -89,7 +89,8 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     let endings = join_all(closings).await;
     let abandoned = |ending| {
         let is_so = |&at: &usize| endings[at] == ending && office.stations[at].is_seated();
-        Some((0..endings.len()).filter(is_so).collect::<Vec<_>>()).filter(|all| !all.is_empty())
+        Some((0..endings.len()).filter(is_so).collect::<crate::ServerSet>())
+            .filter(|all| !all.is_empty())
     };
     let silent = abandoned(Ending::Silent).map(Busy::Unreachable);
     let stalled = abandoned(Ending::Stalled).map(Busy::Stalled);

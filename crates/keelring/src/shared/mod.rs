@@ -112,7 +112,7 @@ impl Shared {
     }
 
     /// The servers that are out of reach, of those that `matter`.
-    pub fn unreachable(&self, now: Instant, matter: impl Fn(usize) -> bool) -> Vec<usize> {
+    pub fn unreachable(&self, now: Instant, matter: impl Fn(usize) -> bool) -> crate::ServerSet {
         (0..self.shelves.len())
             .filter(|&at| matter(at) && !self.shelves[at].in_validity_window(now))
             .collect()

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use arc_swap::{ArcSwapOption, Guard};
 
 use super::Shared;
-use crate::{Error, LeaseId, Pool, Result};
+use crate::{Error, Invalid, LeaseId, Pool, Result};
 
 /// The process's clients, by number. A page finds its client here, so it needs no pointer.
 static CLIENTS: [ArcSwapOption<Shared>; LeaseId::CLIENTS_MAX] =
@@ -55,9 +55,9 @@ impl Shared {
         static NEXT: AtomicUsize = AtomicUsize::new(0);
         let next = NEXT.load(Relaxed);
         let mut numbers = (next..CLIENTS.len()).chain(0..next);
-        let number = numbers.find(|&at| !TAKEN[at].swap(true, Acquire)).ok_or_else(|| {
-            Error::Invalid(format!("{} clients are open; share one between threads", CLIENTS.len()))
-        })?;
+        let number = numbers
+            .find(|&at| !TAKEN[at].swap(true, Acquire))
+            .ok_or(Invalid::TooManyClients { limit: CLIENTS.len() })?;
         NEXT.store(number + 1, Relaxed);
 
         let shared = Shared::new(pool, number, next_serial(number));
@@ -92,9 +92,7 @@ impl Shared {
             return Ok(());
         }
         if lease.client() != self.number {
-            return Err(Error::Invalid(
-                "a page of another client; use the one that grabbed it".into(),
-            ));
+            return Err(Invalid::ForeignPage.into());
         }
         let age = |serial: u32| serial.wrapping_sub(self.first_serial) & LeaseId::SERIAL_MASK;
         let ours = age(lease.0) <= age(SERIALS[self.number].load(Relaxed));

@@ -9,7 +9,7 @@ use keelring_protocol::DataPath;
 
 use crate::handoff::Signal;
 use crate::shared::{Shared, Tray};
-use crate::{Busy, Error, LeaseId, PAGE_SIZE, Page, Result};
+use crate::{Busy, Error, Invalid, LeaseId, PAGE_SIZE, Page, Result, ServerSet};
 
 /// The most pages that one worker has in flight.
 const WINDOW: usize = 256;
@@ -88,13 +88,12 @@ impl Shared {
         buffer_len: usize,
     ) -> Result<Option<Range<usize>>> {
         if offset.saturating_add(len) > PAGE_SIZE {
-            let why =
-                format!("{len} bytes at offset {offset} overrun a page; stay within {PAGE_SIZE}");
-            return Err(Error::Invalid(why));
+            return Err(Invalid::PageOverrun { offset, len }.into());
         }
         if buffer_len != pages.len() * len {
-            let why = format!("the buffer has {buffer_len} bytes; give {}", pages.len() * len);
-            return Err(Error::Invalid(why));
+            return Err(
+                Invalid::BufferLength { expected: pages.len() * len, actual: buffer_len }.into()
+            );
         }
         pages.iter().try_for_each(|page| self.check(page.lease()))?;
         Ok((len > 0).then_some(offset..offset + len))
@@ -130,7 +129,9 @@ impl Shared {
         });
         let error = match done {
             Some(Transfer { failed: None, parts, .. }) => return Ok(parts),
-            Some(Transfer { failed: Some(at), .. }) => Error::Busy(Busy::Unreachable(vec![at])),
+            Some(Transfer { failed: Some(at), .. }) => {
+                Error::Busy(Busy::Unreachable(ServerSet::only(at)))
+            }
             None => Error::Closed,
         };
         // A lost lease or a closed client is the better reason, if there is one.

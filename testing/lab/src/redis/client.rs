@@ -154,7 +154,9 @@ impl Client {
             if !pipe.is_empty() {
                 let got: Vec<T> = pipe
                     .query(&mut *connection.lock().expect("nobody panics with a connection"))
-                    .map_err(|_| Error::Busy(Busy::Unreachable(vec![server])))?;
+                    .map_err(|_| {
+                        Error::Busy(Busy::Unreachable(keelring::ServerSet::only(server)))
+                    })?;
                 here().zip(got).for_each(|(at, reply)| replies[at] = reply);
             }
         }
