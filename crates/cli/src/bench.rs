@@ -55,6 +55,15 @@ struct WorkloadArgs {
     /// A workload file [default: Tidewell's peak, scaled to this machine]
     #[arg(value_name = "WORKLOAD.toml")]
     file: Option<PathBuf>,
+    /// Lay another workload file over the first, as in `step.toml --with crashes.toml`
+    #[arg(long, value_name = "FILE", requires = "file")]
+    with: Vec<PathBuf>,
+    /// Keep the workload's fleet and rate, and let the seed draw its traffic and faults
+    #[arg(long)]
+    random: bool,
+    /// What the workers call [default: the workload's choice, which is usually rust]
+    #[arg(long, value_enum)]
+    via: Option<Via>,
     /// Measure for this long instead
     #[arg(long, value_name = "N")]
     seconds: Option<u32>,
@@ -64,6 +73,30 @@ struct WorkloadArgs {
     /// Change one key of the workload, as in `--set pool.batch=256`
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Via {
+    /// The Rust library
+    Rust,
+    /// libkeelring.so; `--set clients.library='"PATH"'` names another build's
+    C,
+    /// Redis as the allocator
+    Redis,
+    /// An allocator that does nothing, which shows what the machine itself misses
+    Nothing,
+}
+
+impl Via {
+    fn settings(self) -> String {
+        let (interface, is_redis) = match self {
+            Self::Rust => ("rust", false),
+            Self::C => ("c", false),
+            Self::Redis => ("rust", true),
+            Self::Nothing => ("nothing", false),
+        };
+        format!("clients.interface='{interface}'\npool.redis={is_redis}")
+    }
 }
 
 #[derive(clap::Args)]
@@ -117,14 +150,17 @@ pub fn run(args: Args) -> Result<()> {
 
 impl WorkloadArgs {
     fn load(&self) -> Result<Workload> {
-        let workload = self
-            .file
-            .as_deref()
-            .map_or_else(|| Ok(Workload::for_this_machine()), Workload::load)?;
+        let files: Vec<_> = self.file.iter().chain(&self.with).collect();
+        let workload = match files.is_empty() {
+            true => Workload::for_this_machine(),
+            false => Workload::compose(&files)?,
+        };
         let mut settings = self.set.clone();
+        settings.extend(self.via.map(Via::settings));
         settings.extend(self.seconds.map(|seconds| format!("seconds={seconds}")));
         settings.extend(self.seed.map(|seed| format!("seed={seed}")));
-        workload.with(&settings)
+        let workload = workload.with(&settings)?;
+        if self.random { workload.randomised() } else { Ok(workload) }
     }
 }
 

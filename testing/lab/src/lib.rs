@@ -23,6 +23,7 @@ mod redis;
 mod report;
 mod run;
 mod server_cpu;
+mod service;
 mod summary;
 mod table;
 pub mod workload;

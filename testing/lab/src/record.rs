@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 use keelring_check::{ClientId, History, Span};
 use serde::{Deserialize, Serialize};
 
+use crate::service::Service;
+
 /// Measurements, and the history that the checker checks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Record {
@@ -18,6 +20,7 @@ pub struct Record {
     pub(crate) grabs: BTreeMap<u32, Distribution>,
     /// How long after its due time each run of grabs began.
     pub(crate) lateness: Distribution,
+    pub(crate) service: Service,
 }
 
 impl Record {
@@ -31,6 +34,7 @@ impl Record {
             self.grabs.entry(*second).or_default().add(grabs);
         }
         self.lateness.add(&other.lateness);
+        self.service.add(other.service);
     }
 
     /// Moves it to a clock that reads `offset` more.
@@ -77,10 +81,16 @@ pub(crate) struct Calls {
     pub(crate) slow: u64,
     pub(crate) refused: u64,
     pub(crate) dropped: u64,
+    /// The refusals that said Empty.
+    pub(crate) empty: u64,
+    /// Grabs that began too late or never, whatever their outcome.
+    pub(crate) late: u64,
     /// The pages that they received.
     pub(crate) pages: u64,
     /// The pages that they wrote and read back whole.
     pub(crate) bulk_pages: u64,
+    /// The processor time that workers spent inside reads and writes.
+    pub(crate) transfer_cpu_ns: u64,
 }
 
 impl Calls {
@@ -89,12 +99,27 @@ impl Calls {
         self.slow += other.slow;
         self.refused += other.refused;
         self.dropped += other.dropped;
+        self.empty += other.empty;
+        self.late += other.late;
         self.pages += other.pages;
         self.bulk_pages += other.bulk_pages;
+        self.transfer_cpu_ns += other.transfer_cpu_ns;
     }
 
     pub(crate) fn miss_share(self) -> f64 {
-        (self.slow + self.refused + self.dropped) as f64 / self.scheduled.max(1) as f64
+        self.share(self.slow + self.refused + self.dropped)
+    }
+
+    pub(crate) fn late_share(self) -> f64 {
+        self.share(self.late)
+    }
+
+    pub(crate) fn refused_share(self) -> f64 {
+        self.share(self.refused)
+    }
+
+    fn share(self, calls: u64) -> f64 {
+        calls as f64 / self.scheduled.max(1) as f64
     }
 }
 

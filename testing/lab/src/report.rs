@@ -6,7 +6,9 @@ use keelring_check::{ClientId, Fault, FaultKind, History, Verdict, check};
 use serde::{Deserialize, Serialize};
 
 use crate::Workload;
-use crate::record::{Calls, Distribution, Mark, Record, Tick, Usage};
+use crate::record::{Calls, Distribution, Mark, Record, Usage};
+use crate::service::{Tally, Timed, silent_handout_s_max};
+use crate::workload::Interface;
 
 /// The outcome of a run. Rates, shares and times cover the measured seconds; the verdict covers all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +31,14 @@ pub struct Report {
     pub returns_per_s: f64,
     /// The time of every grab call, refused ones included.
     pub grab_us: Percentiles,
+    /// The time of each thread's first grab after it woke, if there was any.
+    pub wake_grab_us: Option<Percentiles>,
+    /// The time of the first grab in a thread's life, if `load.fresh_thread_share` made any.
+    pub first_grab_us: Option<Percentiles>,
+    /// The time of the grabs that were refused, if any was.
+    pub refusal_us: Option<Percentiles>,
+    /// The time of the reads and writes that succeeded, if any did.
+    pub transfer_us: Option<Percentiles>,
     /// How long after its due time each run began.
     pub late_us: Percentiles,
     /// The share of scheduled grabs that were slow, refused or dropped, among unstruck clients.
@@ -37,7 +47,27 @@ pub struct Report {
     pub miss_share_worst_client: f64,
     /// The same for the worst second.
     pub miss_share_worst_second: f64,
-    /// Those clients' grabs: `scheduled`, and of them `slow`, `refused` and `dropped`.
+    /// The share of those clients' grabs that began over 50 ms late, or never.
+    #[serde(default)]
+    pub late_share: f64,
+    /// The same for the worst of those clients.
+    #[serde(default)]
+    pub late_share_worst_client: f64,
+    /// The same for the worst second.
+    #[serde(default)]
+    pub late_share_worst_second: f64,
+    /// The share of those clients' grabs that were refused.
+    #[serde(default)]
+    pub refused_share: f64,
+    /// The same for the worst second.
+    #[serde(default)]
+    pub refused_share_worst_second: f64,
+    /// The longest time for which one page stayed free while grabs kept being refused, if any was.
+    pub dry_wait_s_max: Option<f64>,
+    /// The longest time for which a server's pages were still handed out after an outage began.
+    pub silent_handout_s_max: Option<f64>,
+    /// Those clients' grabs: `scheduled`, and of them `slow`, `refused`, `dropped`, `late`, and the
+    /// refusals that said `empty`.
     pub calls: BTreeMap<String, u64>,
     /// Grabs that found the reserve empty.
     pub cold_grabs: u64,
@@ -51,6 +81,10 @@ pub struct Report {
     pub cores_servers: Option<f64>,
     /// Cores used by the library's background threads.
     pub cores_background: f64,
+    /// Cores used by workers inside reads and writes. One allocator does that work on the calling
+    /// thread and another in the background, so compare the sum with `cores_background`.
+    #[serde(default)]
+    pub cores_transfers: f64,
     /// Cores used by all of these and the workers.
     pub cores_total: f64,
     /// The largest private memory of a client, with the load generator's stacks and page lists.
@@ -77,6 +111,9 @@ pub struct Report {
     pub seats_emptied_measured: u64,
     /// The bound on the error between machines' clocks that the verdict allows for.
     pub clock_error_s: f64,
+    /// How long the `format`, the `fill`, the `load` and the `drain` took, on one machine.
+    #[serde(default)]
+    pub wall_s: BTreeMap<String, f64>,
     /// Each measured second.
     pub series: Vec<Second>,
     /// Each fault, in measured seconds.
@@ -111,13 +148,20 @@ impl From<&Distribution> for Percentiles {
 
 /// One measured second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Second {
     /// Pages that workers received.
     pub grabs: u64,
     /// Workers' pages that arrived in the ring.
     pub returns: u64,
-    /// The share of misses among unstruck clients.
+    /// The share of misses among the unstruck clients' grabs that were due in it.
     pub miss_share: f64,
+    /// The share of those grabs that began over 50 ms late, or never.
+    pub late_share: f64,
+    /// The share of those grabs that were refused.
+    pub refused_share: f64,
+    /// Cores used by the library's background threads.
+    pub cores_background: f64,
     /// The 99th percentile of all grab calls.
     pub grab_us_p99: f64,
     /// The share of the pool that running clients' workers held at its end.
@@ -135,10 +179,15 @@ impl Report {
         record.ticks.sort_by_key(|tick| (tick.client, tick.second));
         let (ticks, seconds) = (&record.ticks, f64::from(workload.seconds));
         let struck = struck(&record, seconds);
-        let spared = || ticks.iter().filter(|tick| !struck.contains(&tick.client));
-        let (all, of_spared) = (sum(ticks), sum(spared()));
+        let spared = || spared(&record, &struck);
+        let all = sum(ticks.iter().map(|tick| tick.calls));
+        let of_spared = sum(spared().map(|tally| tally.calls));
         let mut by_client = HashMap::<ClientId, Calls>::new();
-        spared().for_each(|tick| by_client.entry(tick.client).or_default().add(tick.calls));
+        spared().for_each(|tally| by_client.entry(tally.client).or_default().add(tally.calls));
+        let worst_client =
+            |of: fn(Calls) -> f64| by_client.values().copied().map(of).fold(0.0, f64::max);
+        let times = |kind| record.service.times.get(&kind).map(Percentiles::from);
+        let is_real = workload.clients.interface != Interface::Nothing;
         let used = ticks
             .iter()
             .fold(Usage::default(), |sum, tick| sum.combine(tick.used, u64::saturating_add));
@@ -153,9 +202,15 @@ impl Report {
         let mut marks = record.marks.clone();
 
         marks.sort_by(|a, b| a.span.from.total_cmp(&b.span.from));
-        let Calls { scheduled, slow, refused, dropped, .. } = of_spared;
-        let calls =
-            [("scheduled", scheduled), ("slow", slow), ("refused", refused), ("dropped", dropped)];
+        let Calls { scheduled, slow, refused, dropped, late, empty, .. } = of_spared;
+        let calls = [
+            ("scheduled", scheduled),
+            ("slow", slow),
+            ("refused", refused),
+            ("dropped", dropped),
+            ("late", late),
+            ("empty", empty),
+        ];
         let is_stall =
             |fault: &&Fault| matches!(fault.kind, FaultKind::Pause(_)) && fault.certain.is_none();
         let geometry = workload.pool.geometry();
@@ -169,13 +224,21 @@ impl Report {
             grabs_per_s: all.pages as f64 / seconds,
             returns_per_s: used.returned as f64 / seconds,
             grab_us: (&grabs).into(),
+            wake_grab_us: times(Timed::WakeGrab),
+            first_grab_us: times(Timed::FirstGrab),
+            refusal_us: times(Timed::Refusal),
+            transfer_us: times(Timed::Transfer),
             late_us: (&record.lateness).into(),
             miss_share: of_spared.miss_share(),
-            miss_share_worst_client: by_client
-                .into_values()
-                .map(Calls::miss_share)
-                .fold(0.0, f64::max),
+            miss_share_worst_client: worst_client(Calls::miss_share),
             miss_share_worst_second: worst(|second| second.miss_share),
+            late_share: of_spared.late_share(),
+            late_share_worst_client: worst_client(Calls::late_share),
+            late_share_worst_second: worst(|second| second.late_share),
+            refused_share: of_spared.refused_share(),
+            refused_share_worst_second: worst(|second| second.refused_share),
+            dry_wait_s_max: record.service.dry_wait_s_max(),
+            silent_handout_s_max: silent_handout_s_max(&record.history),
             calls: calls.map(|(outcome, count)| (outcome.into(), count)).into(),
             cold_grabs: used.cold_grabs,
             atomics_per_page: used.atomics as f64 / all.pages.max(1) as f64,
@@ -183,18 +246,20 @@ impl Report {
             bulk_pages_per_s: all.bulk_pages as f64 / seconds,
             cores_servers,
             cores_background: used.background_cpu_us as f64 / 1e6 / seconds,
+            cores_transfers: all.transfer_cpu_ns as f64 / 1e9 / seconds,
             cores_total: used.cpu_us as f64 / 1e6 / seconds + cores_servers.unwrap_or(0.0),
             client_rss_bytes_max: largest.map_or(0, |tick| tick.rss_bytes),
             client_rss_held_pages: largest.map_or(0, |tick| tick.held),
             reserve_share_max: worst(|second| second.reserve_share),
-            metadata_share: (!workload.pool.redis)
+            metadata_share: (is_real && !workload.pool.redis)
                 .then(|| geometry.metadata_len() as f64 / geometry.region_len() as f64),
             faults,
             stalls: record.history.faults.iter().filter(is_stall).count() as u64,
-            verdict: check(&record.history),
+            verdict: if is_real { check(&record.history) } else { Verdict::default() },
             seats_emptied_s_max: None,
             seats_emptied_measured: 0,
             clock_error_s: record.history.clock_error,
+            wall_s: BTreeMap::new(),
             series,
             marks,
             grab_ns_distribution: grabs,
@@ -216,9 +281,16 @@ fn struck(record: &Record, seconds: f64) -> HashSet<ClientId> {
     victims.collect()
 }
 
-fn sum<'a>(ticks: impl IntoIterator<Item = &'a Tick>) -> Calls {
+fn spared<'a>(
+    record: &'a Record,
+    struck: &'a HashSet<ClientId>,
+) -> impl Iterator<Item = &'a Tally> {
+    record.service.tallies.iter().filter(|tally| !struck.contains(&tally.client))
+}
+
+fn sum(calls: impl Iterator<Item = Calls>) -> Calls {
     let mut sum = Calls::default();
-    ticks.into_iter().for_each(|tick| sum.add(tick.calls));
+    calls.for_each(|calls| sum.add(calls));
     sum
 }
 
@@ -226,16 +298,17 @@ fn sum<'a>(ticks: impl IntoIterator<Item = &'a Tick>) -> Calls {
 fn series(workload: &Workload, record: &Record, struck: &HashSet<ClientId>) -> Vec<Second> {
     let pages = workload.pool.pages() as f64;
     let mut series = vec![(Second::default(), Calls::default()); workload.seconds as usize];
+    for tally in spared(record, struck) {
+        series.get_mut(tally.second as usize).into_iter().for_each(|(_, sum)| sum.add(tally.calls));
+    }
     for (at, tick) in record.ticks.iter().enumerate() {
-        let Some((second, spared)) = series.get_mut(tick.second as usize) else { continue };
+        let Some((second, _)) = series.get_mut(tick.second as usize) else { continue };
         second.grabs += tick.calls.pages;
         second.returns += tick.used.returned;
         if tick.calls.scheduled > 0 {
             second.client_rss_bytes_max = second.client_rss_bytes_max.max(tick.rss_bytes);
         }
-        if !struck.contains(&tick.client) {
-            spared.add(tick.calls);
-        }
+        second.cores_background += tick.used.background_cpu_us as f64 / 1e6;
         // A paused client holds its pages through the seconds that it does not report.
         let next = record.ticks.get(at + 1).filter(|next| next.client == tick.client);
         let lasts = next.map_or(1, |next| next.second - tick.second);
@@ -246,6 +319,8 @@ fn series(workload: &Workload, record: &Record, struck: &HashSet<ClientId>) -> V
     }
     let finish = |(number, (second, spared)): (u32, (Second, Calls))| Second {
         miss_share: spared.miss_share(),
+        late_share: spared.late_share(),
+        refused_share: spared.refused_share(),
         grab_us_p99: record.grabs.get(&number).map_or(0.0, |grabs| grabs.quantile_us(0.99)),
         ..second
     };

@@ -11,7 +11,7 @@ use crate::clock::Clock;
 use crate::fleet::Fleet;
 use crate::nemesis::Nemesis;
 use crate::recovery::RecoveryTimer;
-use crate::workload::PoolSpec;
+use crate::workload::{Interface, PoolSpec};
 use crate::{Cluster, Report, Workload};
 
 /// How long agents may all stay silent about an order.
@@ -42,57 +42,84 @@ pub fn run(
     progress: &mut dyn FnMut(Progress),
 ) -> Result<Report> {
     workload.validate()?;
+    let (workload, clock) = (&workload.adapted()?, Clock::zero_in(0.0));
     progress(Progress { phase: "formatting", done: 0.0 });
     // So many background threads outweigh the servers at any nice value.
     let real_time = workload.pool.real_time.or(Some(workload.clients.count >= 1000));
     let spec = PoolSpec { real_time, ..workload.pool.clone() };
-    let mut cluster = Cluster::start(program, &spec, workload.seed)?;
-    let mut fleet = Fleet::new(program, workload, &cluster.pool_file(), Clock::zero_in(0.0), None)?;
+    let has_servers = workload.clients.interface != Interface::Nothing;
+    let mut cluster =
+        has_servers.then(|| Cluster::start(program, &spec, workload.seed)).transpose()?;
+    let formatted = clock.now();
+    let pool_file = cluster.as_ref().map(Cluster::pool_file).unwrap_or_default();
+    let mut fleet = Fleet::new(program, workload, &pool_file, Clock::zero_in(0.0), None)?;
     for role in roles(workload) {
         fleet.spawn(role)?;
     }
     await_agents(&mut fleet, "filling", progress)?;
+    let filled = clock.now();
 
     // All threads wake once to learn the time, and must be asleep again by then.
     let threads = f64::from(workload.clients.count * workload.clients.threads);
-    let start = fleet.clock.now() + 0.1 + threads * 30e-6 + workload.warm_up_s;
+    let start = fleet.clock.now() + 0.1 + threads * 30e-6 + workload.idle_s + workload.warm_up_s;
     let end = start + f64::from(workload.seconds);
-    let cores_servers = cluster.cpu.measure(fleet.clock, Span::new(start, end));
+    let cores_servers =
+        cluster.as_ref().map(|cluster| cluster.cpu.measure(fleet.clock, Span::new(start, end)));
     fleet.tell(Order::Start(start));
     let mut nemesis = Nemesis::new(workload, start)?;
-    let mut timer =
-        (!workload.pool.redis).then(|| RecoveryTimer::start(cluster.pool(), fleet.clock));
+    let keelring = cluster.as_ref().filter(|_| !workload.pool.redis);
+    let mut timer = keelring.map(|cluster| RecoveryTimer::start(cluster.pool(), fleet.clock));
     while fleet.clock.now() < end || !nemesis.is_done(fleet.clock.now()) {
         fleet.poll()?;
-        nemesis.act(&mut fleet, Some(&mut cluster))?;
+        nemesis.act(&mut fleet, cluster.as_mut())?;
         timer.iter_mut().for_each(|timer| timer.follow(&fleet.record.history.faults));
-        cluster.check()?;
+        cluster.iter_mut().try_for_each(Cluster::check)?;
         progress(load_progress(workload, fleet.clock.now() - start));
     }
+    let loaded = clock.now();
     await_agents(&mut fleet, "stopping", progress)?;
     nemesis.end_blindness(&mut fleet);
-    reaffirm(&mut fleet, progress)?;
-
-    // The clients keep their pages and their seats, so the drain must also get idle reserves.
-    let drainer = fleet.spawn(Role::Drain)?;
-    if drain(&mut fleet, drainer, progress)? == 0 {
-        // The hardest return: a single page, from a client that stays idle.
-        let missing = time_returns(&mut fleet, drainer, 1, progress)?;
-        if missing == 0 && !workload.probes.is_empty() {
-            // A steady stream of late pages looks like stock to a probe, but not to the drainer.
-            time_returns(&mut fleet, drainer, STREAM_PAGES, progress)?;
-        }
+    if workload.drain {
+        account_for_every_page(&mut fleet, workload, progress)?;
     }
-    cluster.check()?;
+    cluster.iter_mut().try_for_each(Cluster::check)?;
 
-    let cores_servers = cores_servers.join().expect("measuring does not panic");
+    let cores_servers =
+        cores_servers.and_then(|cores| cores.join().expect("measuring does not panic"));
     fleet.record.shift(-start);
     let emptied = timer.map(RecoveryTimer::finish).unwrap_or_default();
+    let wall_s = [
+        ("format", formatted),
+        ("fill", filled - formatted),
+        ("load", loaded - filled),
+        ("drain", clock.now() - loaded),
+    ];
     Ok(Report {
         seats_emptied_s_max: emptied.iter().copied().reduce(f64::max),
         seats_emptied_measured: emptied.len() as u64,
+        wall_s: wall_s.map(|(phase, seconds)| (phase.into(), seconds)).into(),
         ..Report::new(workload, std::mem::take(&mut fleet.record), cores_servers)
     })
+}
+
+/// Drains the pool after the load, and then times single returns.
+fn account_for_every_page(
+    fleet: &mut Fleet,
+    workload: &Workload,
+    progress: Watcher<'_>,
+) -> Result<()> {
+    reaffirm(fleet, progress)?;
+    // The clients keep their pages and their seats, so the drain must also get idle reserves.
+    let drainer = fleet.spawn(Role::Drain)?;
+    if drain(fleet, drainer, progress)? == 0 {
+        // The hardest return: a single page, from a client that stays idle.
+        let missing = time_returns(fleet, drainer, 1, progress)?;
+        if missing == 0 && !workload.probes.is_empty() {
+            // A steady stream of late pages looks like stock to a probe, but not to the drainer.
+            time_returns(fleet, drainer, STREAM_PAGES, progress)?;
+        }
+    }
+    Ok(())
 }
 
 /// Has every client enter its pages in the table again. All must have stopped grabbing.

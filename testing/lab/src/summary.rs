@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use crate::workload::Interface;
 use crate::{Percentiles, Report};
 
 impl Display for Report {
@@ -21,6 +22,11 @@ impl Report {
             Some(_) => "RDMA",
             None if pool.redis => "Redis",
             None => "RDMA emulated over TCP",
+        };
+        let fabric = match self.workload.clients.interface {
+            Interface::Rust => fabric.into(),
+            Interface::C => format!("{fabric}, through C"),
+            Interface::Nothing => "an allocator that does nothing".into(),
         };
         let Self { clients, threads_per_client: threads, seconds, run_pages, .. } = self;
         writeln!(
@@ -54,6 +60,14 @@ impl Report {
             ),
         )?;
         row(f, "grab time", self.grab_us)?;
+        for (name, times) in [
+            ("after waking", self.wake_grab_us),
+            ("first grab", self.first_grab_us),
+            ("refusal time", self.refusal_us),
+            ("read, write", self.transfer_us),
+        ] {
+            times.map_or(Ok(()), |times| row(f, name, times))?;
+        }
         let [all, client, second] =
             [self.miss_share, self.miss_share_worst_client, self.miss_share_worst_second]
                 .map(percent);
@@ -70,6 +84,21 @@ impl Report {
         )?;
         if !self.workload.load.flat_out {
             row(f, "load late by", self.late_us)?;
+            let [all, client, second] =
+                [self.late_share, self.late_share_worst_client, self.late_share_worst_second]
+                    .map(percent);
+            let shares = format!("{all}; worst client {client}, worst second {second}");
+            row(f, "50 ms late", shares)?;
+        }
+        if let Some(wait_s) = self.dry_wait_s_max {
+            row(
+                f,
+                "dry pool",
+                format_args!("a page stayed free for {wait_s:.1} s among refusals"),
+            )?;
+        }
+        if let Some(time_s) = self.silent_handout_s_max {
+            row(f, "outage", format_args!("its pages were handed out for {time_s:.2} s more"))?;
         }
         row(f, "atomics", format_args!("{:.4} a page", self.atomics_per_page))?;
         if self.bulk_pages_per_s > 0.0 {

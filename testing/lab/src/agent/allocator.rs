@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use keelring::{Client, Page, Result, Stats};
+use keelring::{Client, Error, Page, Result, Stats};
 use keelring_check::PageId;
 
 /// One process's connection to an allocator. The calls mean what [`Client`]'s do.
 pub trait Allocator: Sync {
     /// A page that a worker holds.
     type Page: Send;
+
+    /// Whether its pages exist, so that what workers see of them can be checked.
+    const IS_REAL: bool = true;
 
     /// Which page it is.
     fn id(page: &Self::Page) -> PageId;
@@ -36,6 +39,10 @@ pub trait Allocator: Sync {
     ) -> Result<()>;
     /// Waits until all deferred returns are confirmed.
     fn flush(&self, deadline: Duration) -> Result<()>;
+    /// A lost lease that the calling thread's last call learned of, and that its result did not name.
+    fn next_loss(&self) -> Option<Error> {
+        None
+    }
 
     /// Writes the beginning of a page.
     fn write(&self, page: &mut Self::Page, from: &[u8]) -> Result<()>;

@@ -8,8 +8,10 @@ use std::collections::HashMap;
 use keelring::PAGE_SIZE;
 use keelring_check::{PageId, Seen, Span};
 
+use super::meter::thread_cpu_ns;
 use super::recorder::Notes;
 use super::{Allocator, Site};
+use crate::service::Timed;
 
 pub(super) struct Contents<'a, A> {
     site: Site<'a, A>,
@@ -121,6 +123,11 @@ impl<'a, A: Allocator> Contents<'a, A> {
         notes: &mut Notes,
         call: impl FnOnce(&A) -> keelring::Result<()>,
     ) -> Option<Span> {
-        self.site.call(notes, call).ok().map(|(span, ())| span)
+        let cpu_ns = thread_cpu_ns();
+        let result = self.site.call(notes, call);
+        notes.calls.transfer_cpu_ns += thread_cpu_ns() - cpu_ns;
+        let (span, ()) = result.ok().filter(|_| A::IS_REAL)?;
+        notes.times.push((Timed::Transfer, (span.seconds() * 1e9) as u64));
+        Some(span)
     }
 }

@@ -1,6 +1,9 @@
 //! What the kernel knows about this process.
 
-use std::fs::{read_dir, read_to_string};
+use std::collections::BTreeMap;
+use std::ffi::CStr;
+use std::fs::{metadata, read_dir, read_to_string};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::time::{ClockId, clock_gettime};
@@ -8,36 +11,61 @@ use rustix::time::{ClockId, clock_gettime};
 use super::Counters;
 use crate::record::Usage;
 
+/// The name of the worker threads. All other threads, except the main one, are the allocator's.
+pub(super) const WORKER_NAME: &CStr = c"keelring-worker";
+
+#[derive(Default)]
 pub(super) struct Meter {
-    /// The `schedstat` files of the allocator's threads.
-    background: Vec<PathBuf>,
+    /// The directories of the allocator's threads in /proc, and each thread's nanoseconds so far.
+    background: BTreeMap<PathBuf, u64>,
+    /// The link count of /proc/self/task when it was last listed, which changes with the threads.
+    links: u64,
     last: Usage,
 }
 
 impl Meter {
-    /// Every thread but the main one is taken to be the allocator's, so start no worker before this.
-    pub(super) fn new() -> Self {
-        let main = std::process::id().to_string();
-        let tasks = read_dir("/proc/self/task").into_iter().flatten().flatten();
-        let others = tasks.filter(|task| task.file_name() != *main);
-        Self {
-            background: others.map(|task| task.path().join("schedstat")).collect(),
-            last: Usage::default(),
-        }
-    }
-
     /// What has been used since the last reading.
     pub(super) fn read(
         &mut self,
         Counters { returned, atomics, round_trips, cold_grabs, .. }: Counters,
     ) -> Usage {
-        let cpu = clock_gettime(ClockId::ProcessCPUTime);
-        let cpu_us = (cpu.tv_sec * 1_000_000 + cpu.tv_nsec / 1000) as u64;
-        let background_cpu_us =
-            self.background.iter().map(|path| numbers::<1>(path)[0] / 1000).sum();
+        self.find_new_threads();
+        let cpu_us = nanos(ClockId::ProcessCPUTime) / 1000;
+        for (thread, nanos) in &mut self.background {
+            // A thread that has ended keeps its last reading.
+            *nanos = numbers::<1>(thread.join("schedstat"))[0].max(*nanos);
+        }
+        let background_cpu_us = self.background.values().sum::<u64>() / 1000;
         let total = Usage { returned, atomics, round_trips, cold_grabs, cpu_us, background_cpu_us };
         total.combine(std::mem::replace(&mut self.last, total), u64::saturating_sub)
     }
+
+    /// An allocator is billed for a thread whenever it starts one, not only while it connects.
+    fn find_new_threads(&mut self) {
+        let links = metadata("/proc/self/task").map_or(0, |tasks| tasks.nlink());
+        if std::mem::replace(&mut self.links, links) == links {
+            return;
+        }
+        let main = std::process::id().to_string();
+        for task in read_dir("/proc/self/task").into_iter().flatten().flatten() {
+            let name = read_to_string(task.path().join("comm"));
+            if task.file_name() != *main
+                && name.is_ok_and(|name| name.trim().as_bytes() != WORKER_NAME.to_bytes())
+            {
+                self.background.entry(task.path()).or_default();
+            }
+        }
+    }
+}
+
+/// The processor time of the calling thread.
+pub(super) fn thread_cpu_ns() -> u64 {
+    nanos(ClockId::ThreadCPUTime)
+}
+
+fn nanos(clock: ClockId) -> u64 {
+    let time = clock_gettime(clock);
+    (time.tv_sec * 1_000_000_000 + time.tv_nsec) as u64
 }
 
 /// The process's own resident memory: not its code, and not the ownership table.

@@ -5,13 +5,16 @@
 //! least once a second, so that a SIGKILL loses little of what it saw.
 
 mod allocator;
+mod c_library;
 mod contents;
 mod injector;
 mod meter;
+mod nothing;
 mod ownership;
 mod pace;
 mod probe;
 mod recorder;
+mod service_log;
 mod worker;
 mod worker_pool;
 
@@ -28,12 +31,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use allocator::{Allocator, Counters};
+use c_library::CLibrary;
+use nothing::Nothing;
 use ownership::Registry;
 use recorder::{Notes, Recorder};
 pub(crate) use worker::MISS_NS;
 
 use crate::clock::Clock;
 use crate::table::Table;
+use crate::workload::Interface;
 use crate::{Record, Workload, redis};
 
 /// The subcommand of the `keelring` binary that must call [`main`].
@@ -116,6 +122,12 @@ pub(crate) fn client_name(client: ClientId) -> String {
 
 fn play(agent: &Arc<Agent>) -> Result<()> {
     let Assignment { role, workload, client, .. } = &agent.assignment;
+    if let Role::Load(number) = *role {
+        worker_pool::confine(&workload.clients, number)?;
+    }
+    if workload.clients.interface == Interface::Nothing {
+        return serve(agent, Nothing::new(&workload.pool));
+    }
     let pool = Pool::load(&agent.assignment.pool_file)?;
     if workload.pool.redis {
         return play_redis(agent, pool);
@@ -126,6 +138,10 @@ fn play(agent: &Arc<Agent>) -> Result<()> {
     if let Role::Warden(_) = role {
         let warden = Warden::start(&pool, options)?;
         return watch(agent, &|| warden.stats().into());
+    }
+    if workload.clients.interface == Interface::C {
+        let (library, pool_file) = (workload.clients.library()?, &agent.assignment.pool_file);
+        return serve(agent, CLibrary::connect(&library, pool_file, &options)?);
     }
     serve(agent, Client::connect(&pool, options)?)
 }
@@ -186,7 +202,7 @@ impl<A> Clone for Site<'_, A> {
 
 impl<A> Copy for Site<'_, A> {}
 
-impl<A> Site<'_, A> {
+impl<A: Allocator> Site<'_, A> {
     /// Makes a call that is not timed for the report, and notes what a failure says.
     fn call<T>(
         self,
@@ -201,6 +217,7 @@ impl<A> Site<'_, A> {
 
     /// Notes what a failed call says about the promises.
     fn refused(self, notes: &mut Notes, call: Span, error: &Error) {
+        self.note_losses(notes, call);
         match *error {
             Error::Empty => notes.seen.push((call, Seen::Empty)),
             Error::LeaseLost { server, lease } => {
@@ -215,6 +232,13 @@ impl<A> Site<'_, A> {
                 self.recorder.add(notes);
             }
             _ => {}
+        }
+    }
+
+    /// Notes the lost leases that a call learned of without failing for them.
+    fn note_losses(self, notes: &mut Notes, call: Span) {
+        if let Some(loss) = self.allocator.next_loss() {
+            self.refused(notes, call, &loss);
         }
     }
 }
@@ -233,6 +257,11 @@ fn watch(agent: &Agent, counters: &(dyn Fn() -> Counters + Sync)) -> Result<()> 
 impl Agent {
     fn clock(&self) -> Clock {
         self.assignment.clock
+    }
+
+    /// When the warm-up begins.
+    fn load_begins(&self) -> f64 {
+        self.start.wait() - self.assignment.workload.warm_up_s
     }
 
     /// When the measured seconds end.

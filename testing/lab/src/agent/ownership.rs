@@ -81,6 +81,7 @@ impl<'a> OwnershipTracker<'a> {
             let mut age = 0;
             match owners.claim(id, tenant.holder, tick) {
                 Before::Free(ticks) => age = ticks,
+                Before::Held(_) if !A::IS_REAL => {}
                 Before::Held(holder) => took(&mut surprises, tenant.lease, owners.lease(holder)),
                 Before::Foreign => surprises.push(Seen::WrongPage),
             }

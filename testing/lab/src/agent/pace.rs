@@ -2,7 +2,8 @@
 //!
 //! The schedule depends on the workload and its seed alone, never on how the allocator answers:
 //! that is what makes the load open-loop. Runs arrive as a Poisson process whose rate is constant
-//! between the moments at which a burst begins or ends or the hot clients change.
+//! between the moments at which a part of the load changes it. Each part gives a factor, whose mean
+//! over all threads and a whole period is one, and the factors multiply.
 
 use std::f64::consts::TAU;
 
@@ -72,8 +73,12 @@ impl<'a> Pace<'a> {
         while self.now < end {
             let (zipf, zipf_until) = self.zipf_factor();
             let (burst, burst_until) = self.burst_factor();
-            let rate = self.workload.load.pages_per_s / self.threads() * zipf * burst;
-            let until = zipf_until.min(burst_until).min(end);
+            let (phase, phase_until) = self.workload.load.phase_at(self.now);
+            let ((hot, hot_until), (wave, wave_until)) = (self.hot_factor(), self.wave_factor());
+            let mean = self.workload.load.pages_per_s / self.threads();
+            let rate = mean * zipf * burst * phase.rate * hot * wave;
+            let until = [zipf_until, burst_until, phase_until, hot_until, wave_until];
+            let until = until.into_iter().fold(end, f64::min);
             if to_accrue < rate * (until - self.now) {
                 self.now += to_accrue / rate;
                 return Step::Run(self.now);
@@ -92,8 +97,9 @@ impl<'a> Pace<'a> {
         let Workload { pool, clients, load, .. } = self.workload;
         let phase = time / load.drift_period_s + f64::from(self.client) / f64::from(clients.count);
         let swing = if clients.count > 1 { load.drift * (TAU * phase).sin() } else { 0.0 };
-        let of_client = pool.pages() as f64 * pool.held_share / f64::from(clients.count)
-            * (self.weight + swing);
+        let held_share = load.phase_at(time).0.held_share.unwrap_or(pool.held_share);
+        let of_client =
+            pool.pages() as f64 * held_share / f64::from(clients.count) * (self.weight + swing);
         ((of_client + f64::from(self.thread)) / f64::from(clients.threads)) as usize
     }
 
@@ -104,7 +110,8 @@ impl<'a> Pace<'a> {
     /// This thread's rate against the mean, and until when that holds.
     fn zipf_factor(&self) -> (f64, f64) {
         let Workload { clients, load, seed, .. } = self.workload;
-        let Some(zipf) = load.zipf else { return (self.weight, f64::INFINITY) };
+        let weight = if load.hot.is_some() { 1.0 } else { self.weight };
+        let Some(zipf) = load.zipf else { return (weight, f64::INFINITY) };
         let epoch = ((self.now + NUDGE_S) / zipf.shift_s).floor();
         let share = |number: u32, count: u32, salt: u32, exponent: f64| {
             let turn = mix(*seed, salt, epoch as i64 as u64) % u64::from(count);
@@ -116,17 +123,41 @@ impl<'a> Pace<'a> {
         (of_fleet * of_client * self.threads(), (epoch + 1.0) * zipf.shift_s)
     }
 
+    /// This client's rate against the mean, given that a few are hot, and until when that holds.
+    fn hot_factor(&self) -> (f64, f64) {
+        let Some(hot) = self.workload.load.hot else { return (1.0, f64::INFINITY) };
+        let count = self.workload.clients.count;
+        let epoch = ((self.now + NUDGE_S) / hot.shift_s).floor();
+        let turn = mix(self.workload.seed, u32::MAX - 1, epoch as i64 as u64) % u64::from(count);
+        let share = match (self.client + turn as u32) % count < hot.clients {
+            true => hot.share / f64::from(hot.clients),
+            false => (1.0 - hot.share) / f64::from(count - hot.clients),
+        };
+        (share * f64::from(count), (epoch + 1.0) * hot.shift_s)
+    }
+
+    /// The same for a wave, which reaches the clients in the order of their numbers.
+    fn wave_factor(&self) -> (f64, f64) {
+        let Some(wave) = self.workload.load.wave else { return (1.0, f64::INFINITY) };
+        let place = f64::from(self.client) / f64::from(self.workload.clients.count);
+        self.pulse(place, wave.period_s, wave.share * wave.period_s)
+    }
+
     /// The rate now against the rate over a whole period, and until when that holds.
     fn burst_factor(&self) -> (f64, f64) {
         let Some(bursts) = self.workload.load.bursts else { return (1.0, f64::INFINITY) };
-        let offset =
-            f64::from(self.client / 2 % bursts.groups) / f64::from(bursts.groups) * bursts.period_s;
-        let began =
-            ((self.now + NUDGE_S - offset) / bursts.period_s).floor() * bursts.period_s + offset;
-        if self.now + NUDGE_S < began + bursts.active_s {
-            (bursts.period_s / bursts.active_s, began + bursts.active_s)
+        let place = f64::from(self.client / 2 % bursts.groups) / f64::from(bursts.groups);
+        self.pulse(place, bursts.period_s, bursts.active_s)
+    }
+
+    /// The factor of a load that is on for `active_s` of each period, from `place` periods into it.
+    fn pulse(&self, place: f64, period_s: f64, active_s: f64) -> (f64, f64) {
+        let offset = place * period_s;
+        let began = ((self.now + NUDGE_S - offset) / period_s).floor() * period_s + offset;
+        if self.now + NUDGE_S < began + active_s {
+            (period_s / active_s, began + active_s)
         } else {
-            (0.0, began + bursts.period_s)
+            (0.0, began + period_s)
         }
     }
 }
@@ -151,6 +182,9 @@ mod tests {
             "",
             "load.zipf={clients=1,threads=1,shift_s=0.7}",
             "load.bursts={groups=3,period_s=2,active_s=0.3}",
+            "load.hot={clients=2,share=0.8,shift_s=0.7}",
+            "load.wave={share=0.2,period_s=2.5}",
+            "load.phases=[{at_s=0,rate=0},{at_s=2,rate=3},{at_s=5,rate=0.2}]",
         ] {
             let workload =
                 Workload::default().with(&["clients.count=13", "warm_up_s=0", shape]).unwrap();

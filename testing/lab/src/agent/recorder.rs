@@ -11,14 +11,21 @@ use hdrhistogram::Histogram;
 use keelring_check::{Event, Fault, FaultKind, Lease, Seen, Span};
 
 use super::meter::{Meter, rss_bytes};
+use super::service_log::ServiceLog;
 use super::{Agent, Counters, Message};
 use crate::record::{Calls, Distribution, Record, Tick};
+use crate::service::Timed;
 
 /// What one thread has seen since it last told the [`Recorder`].
 #[derive(Default)]
 pub(super) struct Notes {
     pub(super) calls: Calls,
+    /// The measured second in which those calls were due, if it was one.
+    pub(super) due_second: Option<u32>,
     pub(super) grab_ns: Vec<u64>,
+    pub(super) times: Vec<(Timed, u64)>,
+    /// Whether a scheduled grab was refused for want of pages.
+    pub(super) is_hungry: bool,
     pub(super) late_s: Option<f64>,
     pub(super) held_change: i64,
     pub(super) seen: Vec<(Span, Seen)>,
@@ -38,6 +45,7 @@ struct State {
     calls: Calls,
     grabs: Histogram<u64>,
     lateness: Histogram<u64>,
+    service: ServiceLog,
     held: i64,
     meter: Meter,
     digest: Digest,
@@ -48,15 +56,14 @@ struct State {
 
 impl<'a> Recorder<'a> {
     pub(super) fn new(agent: &'a Agent, counters: &'a (dyn Fn() -> Counters + Sync)) -> Self {
-        let histogram =
-            || Histogram::new_with_max(3_600_000_000_000, 1).expect("an hour is a valid bound");
         let state = State {
             second: None,
             calls: Calls::default(),
             grabs: histogram(),
             lateness: histogram(),
+            service: ServiceLog::default(),
             held: 0,
-            meter: Meter::new(),
+            meter: Meter::default(),
             digest: Digest::default(),
             reported: HashSet::new(),
             unsent: Record::default(),
@@ -68,11 +75,13 @@ impl<'a> Recorder<'a> {
     pub(super) fn add(&self, notes: &mut Notes) {
         let client = self.agent.assignment.client;
         let mut state = self.lock();
-        let second = self.second_at(self.agent.clock().now());
+        let time = self.measured_time(self.agent.clock().now());
+        let second = time.map(|time| time as u32);
         if second != state.second {
             self.close_second(&mut state);
             state.second = second;
         }
+        state.service.add(notes, time);
         state.calls.add(take(&mut notes.calls));
         state.held += take(&mut notes.held_change);
         notes.grab_ns.drain(..).for_each(|nanos| state.grabs.saturating_record(nanos));
@@ -117,9 +126,9 @@ impl<'a> Recorder<'a> {
         self.state.lock().expect("no thread panics while it records")
     }
 
-    fn second_at(&self, now: f64) -> Option<u32> {
+    fn measured_time(&self, now: f64) -> Option<f64> {
         let start = *self.agent.start.get()?;
-        (start..self.agent.end()).contains(&now).then_some((now - start) as u32)
+        (start..self.agent.end()).contains(&now).then_some(now - start)
     }
 
     fn close_second(&self, state: &mut State) {
@@ -152,11 +161,16 @@ impl<'a> Recorder<'a> {
         let pause = |stall| Fault::suspected(FaultKind::Pause(self.agent.assignment.client), stall);
         record.history.faults.extend(state.digest.stalls.drain(..).map(pause));
         record.history.events = state.digest.take();
+        record.service = state.service.take(self.agent.assignment.client);
         self.agent.send(&Message::Seen(Box::new(record)));
     }
 }
 
-fn empty(histogram: &mut Histogram<u64>) -> Distribution {
+pub(super) fn histogram() -> Histogram<u64> {
+    Histogram::new_with_max(3_600_000_000_000, 1).expect("an hour is a valid bound")
+}
+
+pub(super) fn empty(histogram: &mut Histogram<u64>) -> Distribution {
     let buckets = histogram
         .iter_recorded()
         .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()));

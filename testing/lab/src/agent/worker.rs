@@ -3,11 +3,13 @@
 //! Waking a thread costs a hundred times more than a grab, so a thread makes a *run* of grabs each
 //! time that it wakes. It times every call, and does its own bookkeeping only after the last.
 
+use std::mem::MaybeUninit;
+use std::sync::MutexGuard;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use keelring::Error;
+use keelring::{Busy, Error};
 use keelring_check::{Lease, Seen, Span, terms};
 
 use super::contents::Contents;
@@ -15,9 +17,11 @@ use super::meter::core_wait_s;
 use super::ownership::OwnershipTracker;
 use super::pace::{Pace, Step};
 use super::recorder::Notes;
+use super::worker_pool::{self, WorkerPool};
 use super::{Allocator, Site};
 use crate::Workload;
 use crate::clock::Clock;
+use crate::service::{LATE_S, Timed};
 
 /// A grab is a miss if it takes longer than this for each 64 pages.
 pub(crate) const MISS_NS: i64 = 12_000;
@@ -41,10 +45,15 @@ pub(super) struct Worker<'a, A: Allocator> {
     keeps_time: bool,
     pace: Pace<'a>,
     rng: Rng,
-    /// The sizes of grabs, and where this thread is among them.
-    deck: &'a [u16],
+    /// Whether this thread computes, instead of sleeping, until its next run is due.
+    is_busy: bool,
+    worker_pool: &'a WorkerPool<A::Page>,
+    /// Where this thread is in the worker pool's deck of sizes.
     card: usize,
+    /// The first `load.long_lived_share` of these are the long-lived pages.
     held: Vec<A::Page>,
+    /// When it last returned pages, in measured seconds.
+    last_shed: f64,
     /// Pages that have just been grabbed, or are about to be returned.
     moving: Vec<A::Page>,
     ownership: OwnershipTracker<'a>,
@@ -56,9 +65,13 @@ pub(super) struct Worker<'a, A: Allocator> {
 }
 
 impl<'a, A: Allocator> Worker<'a, A> {
-    pub(super) fn new(site: Site<'a, A>, deck: &'a [u16], client: u32, thread: u32) -> Self {
+    pub(super) fn new(
+        site: Site<'a, A>,
+        worker_pool: &'a WorkerPool<A::Page>,
+        thread: u32,
+    ) -> Self {
         let workload = &site.agent.assignment.workload;
-        let mut pace = Pace::new(workload, client, thread);
+        let mut pace = Pace::new(workload, worker_pool.number, thread);
         let mut rng = pace.fork_rng();
         Self {
             site,
@@ -66,8 +79,10 @@ impl<'a, A: Allocator> Worker<'a, A> {
             clock: site.agent.clock(),
             deadline: workload.clients.options().deadline,
             keeps_time: thread == 0,
-            deck,
-            card: rng.usize(..deck.len()),
+            is_busy: workload.clients.busy.is_some_and(|busy| worker_pool.number < busy.clients),
+            worker_pool,
+            card: rng.usize(..worker_pool.deck.len()),
+            last_shed: -workload.warm_up_s,
             held: Vec::with_capacity(pace.holding(0.0) * 3 / 2),
             moving: Vec::with_capacity(2 * workload.load.run as usize),
             pace,
@@ -121,15 +136,17 @@ impl<'a, A: Allocator> Worker<'a, A> {
             };
             match step {
                 Step::Run(due) => {
-                    self.run(calls, start + due);
-                    if self.workload.load.bursts.is_none() {
+                    self.notes.due_second = (due >= 0.0).then_some(due as u32);
+                    self.run(calls, pages, start + due);
+                    let load = &self.workload.load;
+                    if load.bursts.is_none() && load.phase_at(due).0.returns {
                         // Returns follow the schedule, within bounds that steer the holdings.
-                        self.shed(self.excess(due).clamp(pages / 2, pages * 2));
+                        self.shed(self.excess(due).clamp(pages / 2, pages * 2), due);
                     }
                 }
                 Step::Free(due) => {
                     self.sleep_until(start + due);
-                    self.shed(self.excess(due));
+                    self.shed(self.excess(due), due);
                 }
                 Step::End => break,
             }
@@ -145,6 +162,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
 
     /// Leaves the record true to what this thread still holds.
     pub(super) fn settle(&mut self) {
+        self.held.append(&mut self.handed_over());
         let _ = self.site.call(&mut self.notes, |allocator| allocator.flush(GRAB_TIMEOUT));
         self.forget_lost();
         self.contents.verify(&self.held, &mut self.notes);
@@ -192,16 +210,26 @@ impl<'a, A: Allocator> Worker<'a, A> {
 
     /// How many calls the next run has, and how many pages.
     fn next_run(&self) -> (usize, usize) {
-        let mut sizes = self.deck[self.card..].iter().chain(self.deck.iter().cycle());
+        let mut sizes = self.sizes();
         let (mut calls, mut pages) = (0, 0);
         while pages < self.workload.load.run as usize {
-            (calls, pages) =
-                (calls + 1, pages + usize::from(*sizes.next().expect("the deck repeats")));
+            (calls, pages) = (calls + 1, pages + sizes.next().expect("the deck repeats"));
         }
         (calls, pages)
     }
 
-    fn run(&mut self, calls: usize, due: f64) {
+    /// The sizes of this thread's next grabs, without end.
+    fn sizes(&self) -> impl Iterator<Item = usize> + use<'a, A> {
+        let deck = &self.worker_pool.deck;
+        deck[self.card..].iter().chain(deck.iter().cycle()).map(|&size| size.into())
+    }
+
+    fn run(&mut self, calls: usize, pages: usize, due: f64) {
+        if self.moving.capacity() < pages {
+            // The generator's own page faults must not be timed as the allocator's.
+            self.moving.reserve_exact(pages);
+            self.moving.spare_capacity_mut().fill_with(MaybeUninit::zeroed);
+        }
         self.sleep_until(due);
         // A long wait for a core before the run must not excuse a grab that hangs in it.
         if due > self.core_wait.0 + 5.0 || self.clock.now() - due > terms::HANG / 4.0 {
@@ -209,20 +237,36 @@ impl<'a, A: Allocator> Worker<'a, A> {
         }
         let asked = self.clock.now();
         self.notes.late_s = Some((asked - due).max(0.0));
-        self.grab(calls, ((due + LATE_S_MAX) * 1e9) as i64);
+        if self.chance(self.workload.load.fresh_thread_share) {
+            self.grab_on_fresh_thread(calls, due);
+        } else {
+            self.grab(calls, due, Timed::WakeGrab);
+        }
         self.notes.calls.pages += self.moving.len() as u64;
         self.keep(asked);
     }
 
+    #[cold]
+    fn grab_on_fresh_thread(&mut self, calls: usize, due: f64) {
+        let own_wait = std::mem::replace(&mut self.core_wait, (due, 0.0));
+        self.notes.grab_ns.reserve(calls);
+        std::thread::scope(|scope| {
+            worker_pool::spawn(self.site, scope, || self.grab(calls, due, Timed::FirstGrab));
+        });
+        self.core_wait = own_wait;
+    }
+
     /// The timed loop. One reading of the clock ends a call and begins the next, so each time
     /// includes a reading and a turn of this loop.
-    fn grab(&mut self, calls: usize, drop_at_ns: i64) {
-        let sizes = self.deck[self.card..].iter().chain(self.deck.iter().cycle()).take(calls);
-        self.card = (self.card + calls) % self.deck.len();
+    fn grab(&mut self, calls: usize, due: f64, first_call: Timed) {
+        let [late_at_ns, drop_at_ns] = [LATE_S, LATE_S_MAX].map(|s| ((due + s) * 1e9) as i64);
+        let (sizes, first) = (self.sizes().take(calls), self.notes.grab_ns.len());
+        self.card = (self.card + calls) % self.worker_pool.deck.len();
         self.notes.calls.scheduled += calls as u64;
         self.notes.grab_ns.reserve(calls);
         let mut before = self.clock.nanos();
-        for size in sizes.map(|&size| usize::from(size)) {
+        for size in sizes {
+            self.notes.calls.late += u64::from(before > late_at_ns);
             if before > drop_at_ns {
                 self.notes.calls.dropped += 1;
                 continue;
@@ -236,6 +280,9 @@ impl<'a, A: Allocator> Worker<'a, A> {
             {
                 before = after;
             } else {
+                if result.is_err() {
+                    self.notes.times.push((Timed::Refusal, (after - before) as u64));
+                }
                 let is_wrong = got != if result.is_ok() { size } else { 0 };
                 self.missed(
                     Span::new(Clock::seconds(before), Clock::seconds(after)),
@@ -245,6 +292,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
                 before = self.clock.nanos();
             }
         }
+        self.notes.times.extend(self.notes.grab_ns.get(first).map(|&nanos| (first_call, nanos)));
     }
 
     #[cold]
@@ -253,6 +301,9 @@ impl<'a, A: Allocator> Worker<'a, A> {
             Ok(()) => self.notes.calls.slow += 1,
             Err(error) => {
                 self.notes.calls.refused += 1;
+                self.notes.calls.empty += u64::from(matches!(error, Error::Empty));
+                self.notes.is_hungry |=
+                    matches!(error, Error::Empty | Error::Busy(Busy::Contention | Busy::TooFew));
                 self.site.refused(&mut self.notes, call, &error);
             }
         }
@@ -295,23 +346,55 @@ impl<'a, A: Allocator> Worker<'a, A> {
         self.held.len().saturating_sub(self.pace.holding(time))
     }
 
-    /// Returns pages, picked at random: some from the newest, the others from all.
-    fn shed(&mut self, count: usize) {
+    /// Whether something with this probability happens. A part that a workload does not use draws
+    /// no number, so that it leaves the other parts' choices as they were.
+    fn chance(&mut self, probability: f64) -> bool {
+        probability > 0.0 && self.rng.f64() < probability
+    }
+
+    /// Returns pages, picked at random: some from the newest, a few from the long-lived ones, and
+    /// the others from all that are not long-lived.
+    fn shed(&mut self, count: usize, time: f64) {
         let load = &self.workload.load;
         let count = count.min(self.held.len());
         let short_lived = (count as f64 * load.short_lived_share + self.rng.f64()) as usize;
+        let long_lived = ((self.held.len() - count) as f64 * load.long_lived_share) as usize;
+        let aged_s = time - std::mem::replace(&mut self.last_shed, time);
+        let expired = match long_lived {
+            0 => 0,
+            _ => (long_lived as f64 * aged_s / load.long_lived_s + self.rng.f64()) as usize,
+        };
         for picked in 0..count {
             let among =
                 if picked < short_lived { YOUNG_RUNS * load.run as usize } else { usize::MAX };
-            let at = self.rng.usize(self.held.len().saturating_sub(among)..self.held.len());
+            let at = self.rng.usize(match count - picked <= expired {
+                true => 0..long_lived,
+                false => self.held.len().saturating_sub(among).max(long_lived)..self.held.len(),
+            });
             self.moving.push(self.held.swap_remove(at));
         }
         let is_confirmed = self.rng.f64() < load.confirmed_share;
-        self.give_back(is_confirmed);
+        self.contents.retire(&self.moving, &mut self.notes);
+        if self.chance(load.handed_over_share) {
+            // This thread leaves its pages for a sibling, and returns those that a sibling left.
+            let mut handed_over = self.handed_over();
+            let left = handed_over.len();
+            handed_over.append(&mut self.moving);
+            self.moving.extend(handed_over.drain(..left));
+        }
+        self.return_moving(is_confirmed);
+    }
+
+    fn handed_over(&self) -> MutexGuard<'a, Vec<A::Page>> {
+        self.worker_pool.handed_over.lock().expect("nobody panics while handing pages over")
     }
 
     fn give_back(&mut self, is_confirmed: bool) {
         self.contents.retire(&self.moving, &mut self.notes);
+        self.return_moving(is_confirmed);
+    }
+
+    fn return_moving(&mut self, is_confirmed: bool) {
         let released = self.clock.now();
         self.ownership.release::<A>(&self.moving, released, &mut self.notes);
         // The table now says that the pages are on their way, which is false for as long as we stall.
@@ -324,7 +407,9 @@ impl<'a, A: Allocator> Worker<'a, A> {
             self.note_stall(released, called);
         } else {
             self.site.allocator.return_deferred(pages);
-            self.note_stall(released, self.clock.now());
+            let call = Span::new(released, self.clock.now());
+            self.site.note_losses(&mut self.notes, call);
+            self.note_stall(call.from, call.to);
         }
     }
 
@@ -333,11 +418,27 @@ impl<'a, A: Allocator> Worker<'a, A> {
         if moment <= asleep {
             return;
         }
+        let wake_at = if self.is_busy { moment.min(self.site.agent.load_begins()) } else { moment };
         match self.keeps_time {
-            true => self.site.recorder.tick_until(moment),
-            false => self.clock.sleep_until(moment),
+            true => self.site.recorder.tick_until(wake_at),
+            false => self.clock.sleep_until(wake_at),
+        }
+        if self.is_busy {
+            self.compute_until(moment);
         }
         self.note_stall(moment, self.clock.now());
+    }
+
+    /// Keeps a core busy, and closes the seconds that pass meanwhile.
+    fn compute_until(&self, moment: f64) {
+        let (mut rng, mut reported) = (Rng::with_seed(0), self.clock.now());
+        while let Some(now) = Some(self.clock.now()).filter(|&now| now < moment) {
+            std::hint::black_box((0..1000).fold(0, |sum, _| sum ^ rng.u64(..)));
+            if self.keeps_time && now - reported > 0.05 {
+                self.site.recorder.add(&mut Notes::default());
+                reported = now;
+            }
+        }
     }
 
     fn note_stall(&mut self, from: f64, to: f64) {

@@ -21,6 +21,14 @@ pub struct Load {
     pub sizes: BTreeMap<String, f64>,
     /// The share of returns that come from a thread's newest pages, not from all that it holds.
     pub short_lived_share: f64,
+    /// The share of a thread's pages that outlive the others.
+    pub long_lived_share: f64,
+    /// How long those pages live, on average.
+    pub long_lived_s: f64,
+    /// The share of runs whose pages another thread returns.
+    pub handed_over_share: f64,
+    /// The share of runs that a new thread makes, which has never called the allocator.
+    pub fresh_thread_share: f64,
     /// The share of runs whose returns are confirmed, not deferred.
     pub confirmed_share: f64,
     /// Clients' rates and holdings range from `1 - spread` to `1 + spread` times the mean.
@@ -33,6 +41,54 @@ pub struct Load {
     pub zipf: Option<Zipf>,
     /// Load that comes in bursts.
     pub bursts: Option<Bursts>,
+    /// A few clients with much of the load.
+    pub hot: Option<Hot>,
+    /// Load that moves across the fleet.
+    pub wave: Option<Wave>,
+    /// Changes to the whole fleet's load, in order of time.
+    pub phases: Vec<Phase>,
+}
+
+/// A few clients share most of the load equally, and the others share the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hot {
+    /// How many clients are hot.
+    pub clients: u32,
+    /// Their share of all grabs.
+    pub share: f64,
+    /// How often other clients become the hot ones.
+    pub shift_s: f64,
+}
+
+/// Some clients have all the load. One after another, each starts from idle and later goes idle.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Wave {
+    /// The share of the clients that are active at any moment.
+    pub share: f64,
+    /// How long the wave takes to cross the fleet.
+    pub period_s: f64,
+}
+
+/// How the load differs from the workload's other keys, until the next phase begins.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Phase {
+    /// When it begins, in measured seconds.
+    pub at_s: f64,
+    /// The factor on `pages_per_s`.
+    pub rate: f64,
+    /// The share of the pool that the clients want to hold, which may be more than all of it.
+    pub held_share: Option<f64>,
+    /// Whether threads return pages.
+    pub returns: bool,
+}
+
+impl Default for Phase {
+    fn default() -> Self {
+        Self { at_s: 0.0, rate: 1.0, held_share: None, returns: true }
+    }
 }
 
 /// Rates in proportion to `1 / rank ^ exponent`.
@@ -68,12 +124,19 @@ impl Default for Load {
             run: 256,
             sizes: sizes.map(|(size, weight)| (size.into(), weight)).into(),
             short_lived_share: 0.5,
+            long_lived_share: 0.0,
+            long_lived_s: 120.0,
+            handed_over_share: 0.0,
+            fresh_thread_share: 0.0,
             confirmed_share: 0.0,
             spread: 0.5,
             drift: 0.1,
             drift_period_s: 30.0,
             zipf: None,
             bursts: None,
+            hot: None,
+            wave: None,
+            phases: Vec::new(),
         }
     }
 }
@@ -91,7 +154,14 @@ impl Load {
         deck
     }
 
-    pub(super) fn validate(&self) -> Result<()> {
+    /// The phase that is in force at a measured time, and when it ends.
+    pub(crate) fn phase_at(&self, time: f64) -> (Phase, f64) {
+        let (begun, later) = self.phases.split_at(self.phases.partition_point(|p| p.at_s <= time));
+        let until = later.first().map_or(f64::INFINITY, |phase| phase.at_s);
+        (begun.last().copied().unwrap_or_default(), until)
+    }
+
+    pub(super) fn validate(&self, clients: u32) -> Result<()> {
         within("load.pages_per_s", self.pages_per_s, 0.0, 1e10)?;
         within("load.run", self.run, 1.0, 65_536.0)?;
         ensure!(!self.sizes.is_empty(), "load.sizes is empty; try {{ 1 = 0.99, 64 = 0.01 }}");
@@ -101,14 +171,22 @@ impl Load {
             within("a weight in load.sizes", weight, 1e-6, 1e6)?;
         }
         within("load.short_lived_share", self.short_lived_share, 0.0, 1.0)?;
+        within("load.long_lived_share", self.long_lived_share, 0.0, 0.99)?;
+        within("load.long_lived_s", self.long_lived_s, 0.1, 1e9)?;
+        within("load.handed_over_share", self.handed_over_share, 0.0, 1.0)?;
+        within("load.fresh_thread_share", self.fresh_thread_share, 0.0, 1.0)?;
         within("load.confirmed_share", self.confirmed_share, 0.0, 1.0)?;
         within("load.spread", self.spread, 0.0, 0.99)?;
         within("load.drift", self.drift, 0.0, 1.0 - self.spread)?;
         within("load.drift_period_s", self.drift_period_s, 0.1, 1e6)?;
-        let is_shaped = self.zipf.is_some() || self.bursts.is_some();
+        let is_shaped = self.zipf.is_some()
+            || self.bursts.is_some()
+            || self.hot.is_some()
+            || self.wave.is_some()
+            || !self.phases.is_empty();
         ensure!(
             !(self.flat_out && is_shaped),
-            "load.flat_out has no schedule; remove load.zipf and load.bursts"
+            "load.flat_out has no schedule; remove load.zipf, bursts, hot, wave and phases"
         );
         if let Some(zipf) = self.zipf {
             within("load.zipf.clients", zipf.clients, 0.0, 4.0)?;
@@ -119,6 +197,23 @@ impl Load {
             within("load.bursts.groups", bursts.groups, 1.0, 8000.0)?;
             within("load.bursts.period_s", bursts.period_s, 0.02, 1e6)?;
             within("load.bursts.active_s", bursts.active_s, 0.01, bursts.period_s - 0.01)?;
+        }
+        if let Some(hot) = self.hot {
+            ensure!(self.zipf.is_none(), "load.hot and load.zipf both rank the clients; keep one");
+            within("load.hot.clients", hot.clients, 1.0, f64::from(clients) - 1.0)?;
+            within("load.hot.share", hot.share, 0.0, 1.0)?;
+            within("load.hot.shift_s", hot.shift_s, 0.01, 1e6)?;
+        }
+        if let Some(wave) = self.wave {
+            within("load.wave.share", wave.share, 0.001, 1.0)?;
+            within("load.wave.period_s", wave.period_s, 0.02, 1e6)?;
+        }
+        let mut earliest_s = 0.0;
+        for phase in &self.phases {
+            within("at_s in load.phases", phase.at_s, earliest_s, 1e6)?;
+            within("rate in load.phases", phase.rate, 0.0, 1e3)?;
+            within("held_share in load.phases", phase.held_share.unwrap_or(0.0), 0.0, 10.0)?;
+            earliest_s = phase.at_s;
         }
         Ok(())
     }

@@ -1,7 +1,9 @@
 //! Workload files. docs/workloads.md describes every key.
 
 mod faults;
+mod include;
 mod load;
+mod random;
 mod setup;
 
 use std::path::Path;
@@ -12,8 +14,8 @@ use toml::{Table, Value};
 
 pub use faults::{FaultSpec, Kind, Probe, Target};
 pub(crate) use faults::{Injection, Victim};
-pub use load::{Bursts, Data, Load, Zipf};
-pub use setup::{Clients, PoolSpec};
+pub use load::{Bursts, Data, Hot, Load, Phase, Wave, Zipf};
+pub use setup::{BusyClients, Clients, Interface, PoolSpec};
 
 /// A pool, its clients, their load, and the faults that strike them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +27,10 @@ pub struct Workload {
     pub seconds: u32,
     /// How long it runs before that.
     pub warm_up_s: f64,
+    /// How long the filled clients stay idle before the warm-up.
+    pub idle_s: f64,
+    /// Whether every page is accounted for afterwards. Without that, `lost` is not checked.
+    pub drain: bool,
     /// Decides the order of the ids, the load's schedule and the faults' victims.
     pub seed: u64,
     /// The memory servers.
@@ -49,6 +55,8 @@ impl Default for Workload {
             name: "unnamed".into(),
             seconds: 10,
             warm_up_s: 2.0,
+            idle_s: 0.0,
+            drain: true,
             seed: 1,
             pool: PoolSpec::default(),
             clients: Clients::default(),
@@ -74,11 +82,57 @@ impl Workload {
 
     /// Reads a workload file.
     pub fn load(path: &Path) -> Result<Self> {
-        let context = || format!("cannot use the workload file {}", path.display());
-        let mut workload = Self::parse(&std::fs::read_to_string(path).with_context(context)?)
-            .with_context(context)?;
-        if workload.name == Self::default().name {
-            workload.name = path.file_stem().unwrap_or_default().to_string_lossy().into();
+        Self::compose(&[path])
+    }
+
+    /// Reads several workload files, each laid over those before it.
+    ///
+    /// # Errors
+    ///
+    /// If a file cannot be read, or the keys make no sense together.
+    pub fn compose(paths: &[impl AsRef<Path>]) -> Result<Self> {
+        let mut composition = include::Composition::default();
+        paths.iter().try_for_each(|path| composition.add(path.as_ref()))?;
+        let stem = |path: &Path| path.file_stem().unwrap_or_default().display().to_string();
+        let name = paths.iter().map(|path| stem(path.as_ref())).collect::<Vec<_>>().join("+");
+        let context = || format!("cannot use the workload {name}");
+        composition.table.entry("name").or_insert(name.clone().into());
+        let workload: Self = composition.table.try_into().with_context(context)?;
+        workload.validate().with_context(context)?;
+        Ok(workload)
+    }
+
+    /// What can be done of this workload through its interface.
+    ///
+    /// An allocator that does nothing has no servers, links or wardens to strike, and no pool to
+    /// drain. The C library offers no way to cut a link, so a server is paused instead of cut off.
+    pub(crate) fn adapted(&self) -> Result<Self> {
+        let mut workload = self.clone();
+        let needs_link = |fault: &FaultSpec| {
+            fault.step.is_some() || fault.kind == Kind::Cut && fault.interface.is_none()
+        };
+        match self.clients.interface {
+            Interface::Rust => {}
+            Interface::Nothing => {
+                (workload.pool.wardens, workload.drain) = (0, false);
+                workload.probes.clear();
+                workload
+                    .faults
+                    .retain(|fault| fault.target == Target::Client && !needs_link(fault));
+            }
+            Interface::C => {
+                for fault in workload.faults.iter_mut().filter(|fault| needs_link(fault)) {
+                    ensure!(
+                        fault.target == Target::Warden
+                            || fault.target == Target::Server && !fault.one_way,
+                        "a client's cut, a one-way cut or a fault with a step needs the Rust \
+                         interface; remove the fault, or run without `--via c`"
+                    );
+                    if fault.target == Target::Server {
+                        fault.kind = Kind::Pause;
+                    }
+                }
+            }
         }
         Ok(workload)
     }
@@ -108,10 +162,15 @@ impl Workload {
     pub fn validate(&self) -> Result<()> {
         within("seconds", self.seconds, 1.0, 1e6)?;
         within("warm_up_s", self.warm_up_s, 0.0, 3600.0)?;
+        within("idle_s", self.idle_s, 0.0, 3600.0)?;
+        ensure!(
+            !self.pool.redis || self.clients.interface == Interface::Rust,
+            "pool.redis has an interface of its own; remove clients.interface"
+        );
         ensure!(i64::try_from(self.seed).is_ok(), "seed must be below 2^63");
         self.pool.validate()?;
         self.clients.validate()?;
-        self.load.validate()?;
+        self.load.validate(self.clients.count)?;
         self.data.validate()?;
         for probe in &self.probes {
             within("probe.at_s", probe.at_s, 0.0, 1e6)?;
@@ -151,6 +210,20 @@ mod tests {
             let workload = Workload::load(&file.unwrap().path()).unwrap();
             assert_eq!(workload.with(&[""]).unwrap(), workload);
         }
+    }
+
+    #[test]
+    fn parts_add_up_and_a_shared_base_counts_once() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = |name: &str, text: &str| {
+            std::fs::write(dir.path().join(name), text).unwrap();
+            dir.path().join(name)
+        };
+        let kill = "include = ['base.toml']\nfault = [{ kind = 'kill', at_s = 1 }]";
+        file("base.toml", "seconds = 7\nload = { run = 5, spread = 0.3 }");
+        let parts = [file("a.toml", &format!("{kill}\nload.run = 9")), file("b.toml", kill)];
+        let Workload { name, seconds, load, faults, .. } = Workload::compose(&parts).unwrap();
+        assert_eq!((&*name, seconds, load.run, load.spread, faults.len()), ("a+b", 7, 9, 0.3, 2));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The `[pool]` and `[clients]` tables.
 
 use std::net::IpAddr;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Error, Result, ensure};
@@ -119,6 +120,12 @@ pub struct Clients {
     pub count: u32,
     /// Worker threads in each.
     pub threads: u32,
+    /// What the threads call.
+    pub interface: Interface,
+    /// The C library, if it is not the one that Cargo built beside this program.
+    pub library: Option<PathBuf>,
+    /// Clients whose threads compute and never sleep.
+    pub busy: Option<BusyClients>,
     /// Whether to start from the plain policy, in which every grab and return goes to the ring.
     pub plain: bool,
     /// How much recent demand the reserve covers.
@@ -129,8 +136,31 @@ pub struct Clients {
     pub reuse: Option<bool>,
     /// A grab's deadline.
     pub deadline_ms: Option<f64>,
-    /// How far the workers lower their own priority; see [`Clients::nice`].
-    pub nice: Option<u8>,
+    /// How far the workers lower their own priority.
+    pub nice: u8,
+}
+
+/// What the workers call to grab and return pages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Interface {
+    /// The Rust library, or the Redis peer if the pool is Redis.
+    #[default]
+    Rust,
+    /// `libkeelring.so`, through the functions of its header alone.
+    C,
+    /// An allocator that does nothing and has no servers. It shows what the machine itself misses.
+    Nothing,
+}
+
+/// The first few clients each get a few cores, which their threads keep full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BusyClients {
+    /// How many clients are busy.
+    pub clients: u32,
+    /// The cores that each is confined to, with its background thread.
+    pub cores: u32,
 }
 
 impl Default for Clients {
@@ -138,21 +168,26 @@ impl Default for Clients {
         Self {
             count: 8,
             threads: 4,
+            interface: Interface::Rust,
+            library: None,
+            busy: None,
             plain: false,
             reserve_ms: None,
             linger_ms: None,
             reuse: None,
             deadline_ms: None,
-            nice: None,
+            nice: 0,
         }
     }
 }
 
 impl Clients {
-    /// The workers' nice value. A fleet's workers would never share cores with another machine's
-    /// background thread, or with a NIC. So when thousands share one machine, they give way.
-    pub fn nice(&self) -> u8 {
-        self.nice.unwrap_or(if self.count * self.threads >= 1000 { 19 } else { 0 })
+    /// Where the C library is.
+    pub(crate) fn library(&self) -> Result<PathBuf> {
+        match &self.library {
+            Some(library) => Ok(std::path::absolute(library)?),
+            None => Ok(std::env::current_exe()?.with_file_name("libkeelring_ffi.so")),
+        }
     }
 
     /// What each connects with.
@@ -170,9 +205,17 @@ impl Clients {
     }
 
     pub(super) fn validate(&self) -> Result<()> {
-        within("clients.count", self.count, 1.0, 8000.0)?;
+        within("clients.count", self.count, 1.0, 16_000.0)?;
         within("clients.threads", self.threads, 1.0, 1024.0)?;
-        within("clients.nice", self.nice(), 0.0, 19.0)?;
+        within("clients.nice", self.nice, 0.0, 19.0)?;
+        if let Some(busy) = self.busy {
+            within("clients.busy.clients", busy.clients, 0.0, self.count.into())?;
+            within("clients.busy.cores", busy.cores, 1.0, 1024.0)?;
+        }
+        ensure!(
+            self.interface != Interface::C || self.reuse.is_none(),
+            "the C library has no option for clients.reuse; remove that key"
+        );
         within("clients.reserve_ms", self.reserve_ms.unwrap_or(0.0), 0.0, 60e3)?;
         within("clients.linger_ms", self.linger_ms.unwrap_or(0.0), 0.0, 60e3)?;
         within("clients.deadline_ms", self.deadline_ms.unwrap_or(0.0), 0.0, 60e3)?;
