@@ -1,11 +1,12 @@
 //! What several commands need.
 
+use std::collections::HashMap;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
-use keelring::{Error, Pool};
+use anyhow::{Result, bail, ensure};
+use keelring::{Error, Pool, admin};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -64,6 +65,23 @@ pub fn at_once<I: Send, T: Send>(
         let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| task(item))).collect();
         threads.into_iter().map(|thread| thread.join().expect("a task panicked")).collect()
     })
+}
+
+/// Fails if two of the pool's addresses lead to one memory node. A node draws a random number at
+/// each start, which tells it from every other. Servers that do not answer are passed over.
+pub fn check_distinct_nodes(pool: &Pool) -> Result<()> {
+    let greet = |server| Some((server, admin::greet(pool, server).ok()?.incarnation));
+    let mut seen = HashMap::new();
+    for (server, node) in at_once(0..pool.servers.len(), greet).into_iter().flatten() {
+        if let Some(first) = seen.insert(node, server) {
+            bail!(
+                "servers {first} ({}) and {server} ({}) are one memory node; list each node once",
+                pool.servers[first],
+                pool.servers[server]
+            );
+        }
+    }
+    Ok(())
 }
 
 /// What is wrong with a server, for places that have named the server already.

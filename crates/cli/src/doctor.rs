@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use keelring::admin::{self, Speed};
+use keelring::admin::{self, NodeReport, Speed};
 use keelring::{Options, Pool, Transport};
 use rustix::process::{Resource, getrlimit};
 
-use crate::common::{PoolFile, at_once, grouped, problem, say};
+use crate::common::{PoolFile, at_once, check_distinct_nodes, grouped, problem, say};
 use crate::view::{Lease, PoolView, Usage};
 
 /// The round trips that a grab waits for when the reserve is empty.
@@ -37,6 +37,12 @@ pub fn run(args: Args) -> Result<()> {
         }
         report
     }));
+    let mut whole = Report::new("the pool".into());
+    match check_distinct_nodes(&pool) {
+        Ok(()) => whole.check(true, "no memory node is listed twice".into(), ""),
+        Err(error) => whole.fail(error.to_string()),
+    }
+    reports.push(whole);
     reports.iter().for_each(|report| say(&report.text));
     let failures: usize = reports.iter().map(|report| report.failures).sum();
     ensure!(failures == 0, "{failures} of the checks failed");
@@ -111,9 +117,33 @@ impl Report {
             ),
             "a frozen client could write to a page that it has lost; drop --no-keep-alive",
         );
+        self.judge_storage(server_hello.region_len, &admin::node_report(pool, server)?);
         self.check_speed(admin::measure(pool, server)?);
         usage.iter().for_each(|usage| self.check_usage(usage));
         Ok(())
+    }
+
+    fn judge_storage(&mut self, region_len: u64, node: &NodeReport) {
+        let unallocated = region_len.saturating_sub(node.allocated);
+        if unallocated == 0 {
+            return self.check(true, "all of its region has memory behind it".into(), "");
+        }
+        let room = match node.available {
+            u64::MAX => "no limit".into(),
+            bytes => format!("room for {} more", ByteSize(bytes)),
+        };
+        let finding = format!(
+            "its region is sparse: {} have no memory yet, and its file system has {room}",
+            ByteSize(unallocated)
+        );
+        let advice = format!(
+            "writes will fail when that is full; enlarge it by {}",
+            ByteSize(unallocated.saturating_sub(node.available))
+        );
+        match node.available {
+            0 => self.fail(format!("{finding}: {advice}")),
+            room => self.check(room >= unallocated, finding, &advice),
+        }
     }
 
     fn check_speed(&mut self, Speed { round_trip, atomics_per_s }: Speed) {

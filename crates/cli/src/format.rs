@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use keelring::admin::{self, Format, Geometry};
 use keelring::{Error, PAGE_SIZE, Pool, Unusable};
 
-use crate::common::{Servers, at_once, grouped, say};
+use crate::common::{Servers, at_once, check_distinct_nodes, grouped, say};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -47,6 +47,7 @@ pub fn run(args: Args) -> Result<()> {
     args.geometry(args.pages.unwrap_or(1)).check().map_err(|why| anyhow!(why))?;
 
     // No server is touched unless all are fit to be.
+    check_distinct_nodes(&pool).map_err(|error| anyhow!("nothing was formatted: {error}"))?;
     let plans = at_once(servers, |server| Ok((server, args.plan(&pool, server)?)));
     let plans = all(plans, "nothing was formatted")?;
     let outcomes = at_once(plans, |(server, format)| {

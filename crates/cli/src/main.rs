@@ -5,7 +5,9 @@ mod bench;
 mod common;
 mod doctor;
 mod format;
+mod http;
 mod init;
+mod logger;
 mod memnode;
 mod metrics;
 mod plot;
@@ -53,7 +55,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    env_logger::init_from_env(env_logger::Env::new().filter_or("KEELRING_LOG", "warn"));
+    logger::install();
     let outcome = match Command::parse() {
         Command::Up(args) => up::run(args),
         Command::Init(args) => init::run(args),

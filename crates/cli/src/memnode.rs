@@ -114,10 +114,10 @@ pub fn run(args: Args) -> Result<()> {
 fn warn_if_cramped(region: &Path, size: ByteSize) {
     if let Ok(system) = rustix::fs::statvfs(region)
         && let room = ByteSize(system.f_blocks * system.f_frsize)
-        && room < size
+        && (ByteSize(1)..size).contains(&room)
     {
         log::warn!(
-            "{} is on a file system of {room}, and this node dies if that fills up; \
+            "{} is on a file system of {room}, and writes will fail when that is full; \
              enlarge it to {size}, or lower --size",
             region.display()
         );

@@ -4,44 +4,61 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
-use keelring::metrics::Exposition;
 use keelring::{Pool, Stats, Warden};
-use tiny_http::{Header, Response, Server};
+use prometheus::{GaugeVec, IntCounter, Opts, Registry, TextEncoder};
 
+use crate::http;
 use crate::view::{ClientView, LiveView, PoolView, Usage};
-
-const CONTENT_TYPE: &str = "Content-Type: text/plain; version=0.0.4; charset=utf-8";
 
 /// Serves `/metrics` for as long as the process lives, and says where. A scrape reads the latest
 /// view, so it neither waits for a silent server nor adds to the servers' load.
 pub fn serve(address: SocketAddr, pool: &Pool, warden: Arc<Warden>) -> Result<String> {
-    let server = Server::http(address).map_err(|error| {
+    let live = LiveView::start(pool);
+    let page = move || render(&live.now(), &warden.stats());
+    let address = http::serve_metrics(address, page).map_err(|error| {
         anyhow!("cannot listen on {address}: {error}; choose another --metrics")
     })?;
-    let url = format!("http://{}/metrics", server.server_addr());
-    let live = LiveView::start(pool);
-    let content_type: Header = CONTENT_TYPE.parse().expect("it is a header");
-    std::thread::spawn(move || {
-        for request in server.incoming_requests() {
-            let response = match request.url().split('?').next() {
-                Some("/metrics") => Response::from_string(render(&live.now(), &warden.stats())),
-                _ => Response::from_string("see /metrics\n").with_status_code(404),
-            };
-            // A scraper that has gone away is no concern of ours.
-            let _ = request.respond(response.with_header(content_type.clone()));
-        }
-    });
-    Ok(url)
+    Ok(format!("http://{address}/metrics"))
+}
+
+/// The metrics of one scrape. They are made afresh, so that a client that has gone leaves no series.
+struct Scrape<'a> {
+    registry: Registry,
+    pool: &'a str,
+}
+
+impl Scrape<'_> {
+    fn opts(&self, name: &str, help: &str) -> Opts {
+        Opts::new(name, help).namespace("keelring").const_label("pool", self.pool)
+    }
+
+    fn gauges(
+        &self,
+        name: &str,
+        help: &str,
+        label: &str,
+        samples: impl Iterator<Item = (impl ToString, f64)>,
+    ) {
+        let gauges = GaugeVec::new(self.opts(name, help), &[label]).expect("the names are valid");
+        samples.for_each(|(key, value)| gauges.with_label_values(&[key.to_string()]).set(value));
+        self.registry.register(Box::new(gauges)).expect("the name is new");
+    }
+
+    fn counter(&self, name: &str, help: &str, value: u64) {
+        let counter = IntCounter::with_opts(self.opts(name, help)).expect("the name is valid");
+        counter.inc_by(value);
+        self.registry.register(Box::new(counter)).expect("the name is new");
+    }
 }
 
 fn render(view: &PoolView, warden: &Stats) -> String {
-    let mut page = Exposition::new("pool", &view.pool);
-    let up = view.servers.iter().map(|view| (view.server, u8::from(view.usage.is_some())));
-    page.each("keelring_server_up", "Whether the server answers and can be used.", "server", up);
+    let page = Scrape { registry: Registry::new(), pool: &view.pool };
+    let up = view.servers.iter().map(|view| (view.server, view.usage.is_some().into()));
+    page.gauges("server_up", "Whether the server answers and can be used.", "server", up);
 
-    let mut servers = |name: &str, help, figure: fn(&Usage) -> u64| {
-        let samples = view.usages().map(|(server, usage)| (server, figure(usage)));
-        page.each(&format!("keelring_server_{name}"), help, "server", samples);
+    let servers = |name: &str, help, figure: fn(&Usage) -> u64| {
+        let samples = view.usages().map(|(server, usage)| (server, figure(usage) as f64));
+        page.gauges(&format!("server_{name}"), help, "server", samples);
     };
     servers("pages", "Pages that the server lends.", |usage| usage.pages);
     servers("free_pages", "Pages in the ring.", |usage| usage.free);
@@ -55,9 +72,9 @@ fn render(view: &PoolView, warden: &Stats) -> String {
     servers("ledger_segments", "Room for ledgers.", |usage| usage.ledger_segments);
     servers("used_ledger_segments", "Room that ledgers take.", |usage| usage.ledger_segments_used);
 
-    let mut leases = |name: &str, help, figure: fn(&ClientView) -> f64| {
+    let leases = |name: &str, help, figure: fn(&ClientView) -> f64| {
         let samples = view.clients.iter().map(|client| (&client.name, figure(client)));
-        page.each(&format!("keelring_lease_{name}"), help, "client", samples);
+        page.gauges(&format!("lease_{name}"), help, "client", samples);
     };
     leases("pages", "Pages that a client answers for.", |client| client.pages as f64);
     leases("silent_seconds", "For how long it has not renewed.", |client| client.silent_s);
@@ -67,7 +84,8 @@ fn render(view: &PoolView, warden: &Stats) -> String {
         ("reclaimed_pages_total", "The pages that it found there.", warden.pages_reclaimed),
         ("spoiled_total", "Batches and ledgers that failed a checksum.", warden.spoiled),
     ] {
-        page.one(&format!("keelring_warden_{name}"), help, value);
+        page.counter(&format!("warden_{name}"), help, value);
     }
-    page.finish()
+    let text = TextEncoder::new().encode_to_string(&page.registry.gather());
+    text.expect("every family has a name and a sample")
 }

@@ -7,7 +7,8 @@ use keelring_protocol::admin as protocol;
 pub use keelring_protocol::admin::{Audit, Format, SeatSnapshot, Snapshot, Speed};
 pub use keelring_protocol::layout::{Geometry, SeatState};
 use keelring_protocol::{Connection, Fault, Server};
-pub use keelring_verbs::ServerHello;
+use keelring_verbs::Dialer;
+pub use keelring_verbs::{NodeReport, ServerHello};
 
 use crate::background::{self, OsRuntime};
 use crate::{Error, Invalid, Options, Pool, Result};
@@ -43,6 +44,17 @@ pub fn check_format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
 pub fn greet(pool: &Pool, server: usize) -> Result<ServerHello> {
     BlockingConnection::new(pool, server)?
         .run(async |server| Ok(server.fabric.connect().await?.server_hello()))
+}
+
+/// What a server's memory node says about its storage and its keys. It need not be formatted.
+///
+/// # Errors
+///
+/// Fails if the node does not answer, or has none of the pool's keys.
+pub fn node_report(pool: &Pool, server: usize) -> Result<NodeReport> {
+    BlockingConnection::new(pool, server)?.run(async |_| {
+        Ok(Dialer::new(pool.servers[server].clone(), pool.key.clone()).report().await?)
+    })
 }
 
 /// Times a server's round trips and atomics. It changes nothing, but for some tens of milliseconds

@@ -23,6 +23,7 @@ mod clock;
 mod error;
 mod fork;
 mod handoff;
+#[cfg(feature = "prometheus")]
 pub mod metrics;
 mod options;
 mod page;

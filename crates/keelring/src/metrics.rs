@@ -1,4 +1,4 @@
-//! Figures in Prometheus's text format.
+//! A client's figures for Prometheus, with the `prometheus` feature.
 //!
 //! The library opens no port. Serve a client's figures from your own `/metrics`, or write them
 //! where the node exporter's textfile collector looks:
@@ -12,65 +12,29 @@
 //! # }
 //! ```
 
-use std::fmt::Display;
+use prometheus::proto::MetricFamily;
+use prometheus::{IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry, TextEncoder};
 
 use crate::Stats;
 
-/// A page of metrics that is being written.
-#[derive(Debug)]
-pub struct Exposition {
-    text: String,
-    /// On every sample.
-    label: String,
-}
-
-impl Exposition {
-    /// An empty page, all of whose samples will have this label.
-    pub fn new(label: &str, value: &str) -> Exposition {
-        Exposition { text: String::new(), label: pair(label, value) }
-    }
-
-    /// Adds a metric with one sample. It is a counter if its name ends in `_total`, else a gauge.
-    pub fn one(&mut self, name: &str, help: &str, value: impl Display) {
-        self.describe(name, help);
-        self.text += &format!("{name}{{{}}} {value}\n", self.label);
-    }
-
-    /// Adds a metric with a sample for each value of `label`.
-    pub fn each(
-        &mut self,
-        name: &str,
-        help: &str,
-        label: &str,
-        samples: impl IntoIterator<Item = (impl Display, impl Display)>,
-    ) {
-        self.describe(name, help);
-        for (which, value) in samples {
-            let which = pair(label, &which.to_string());
-            self.text += &format!("{name}{{{},{which}}} {value}\n", self.label);
-        }
-    }
-
-    /// The page.
-    pub fn finish(self) -> String {
-        self.text
-    }
-
-    fn describe(&mut self, name: &str, help: &str) {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        self.text += &format!("# HELP {name} {help}\n# TYPE {name} {kind}\n");
-    }
-}
-
-fn pair(label: &str, value: &str) -> String {
-    let value = value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
-    format!("{label}=\"{value}\"")
-}
-
 impl Stats {
-    /// These figures as metrics named `keelring_client_*`, labelled with the client's name.
+    /// These figures in Prometheus's text format.
     pub fn to_prometheus(&self, client: &str) -> String {
-        let mut page = Exposition::new("client", client);
+        let text = TextEncoder::new().encode_to_string(&self.to_metric_families(client));
+        text.expect("every family has a name and a sample")
+    }
+
+    /// These figures as metrics named `keelring_client_*`, labelled with the client's name, for a
+    /// [`prometheus::core::Collector`] of your own.
+    pub fn to_metric_families(&self, client: &str) -> Vec<MetricFamily> {
+        self.registry(client).expect("the metrics' names are valid and distinct").gather()
+    }
+
+    fn registry(&self, client: &str) -> prometheus::Result<Registry> {
+        let registry = Registry::new();
+        let opts = |name: &str, help: &str| {
+            Opts::new(name, help).namespace("keelring_client").const_label("client", client)
+        };
         for (name, help, value) in [
             ("grabbed_pages_total", "Pages that workers received.", self.grabbed),
             ("returned_pages_total", "Returned pages that reached the ring.", self.returned),
@@ -86,17 +50,31 @@ impl Stats {
             ("reclaimed_pages_total", "Pages taken back from the dead.", self.pages_reclaimed),
             ("spoiled_total", "Batches and ledgers that failed a checksum.", self.spoiled),
         ] {
-            page.one(&format!("keelring_client_{name}"), help, value);
+            if name.ends_with("_total") {
+                let counter = IntCounter::with_opts(opts(name, help))?;
+                counter.inc_by(value);
+                registry.register(Box::new(counter))?;
+            } else {
+                let gauge = IntGauge::with_opts(opts(name, help))?;
+                gauge.set(value as i64);
+                registry.register(Box::new(gauge))?;
+            }
         }
-        let refusals = [
+        let refusals = IntCounterVec::new(opts("refusals_total", "Grabs refused."), &["cause"])?;
+        for (cause, count) in [
             ("empty", self.refused_empty),
             ("contention", self.refused_contention),
             ("unreachable", self.refused_unreachable),
             ("too_few", self.refused_too_few),
-        ];
-        page.each("keelring_client_refusals_total", "Grabs refused.", "cause", refusals);
-        let reachable = self.servers.iter().map(|server| u8::from(server.reachable)).enumerate();
-        page.each("keelring_client_server_up", "Whether a server is in use.", "server", reachable);
-        page.finish()
+        ] {
+            refusals.with_label_values(&[cause]).inc_by(count);
+        }
+        registry.register(Box::new(refusals))?;
+        let up = IntGaugeVec::new(opts("server_up", "Whether a server is in use."), &["server"])?;
+        for (number, server) in self.servers.iter().enumerate() {
+            up.with_label_values(&[number.to_string()]).set(server.reachable.into());
+        }
+        registry.register(Box::new(up))?;
+        Ok(registry)
     }
 }

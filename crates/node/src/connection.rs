@@ -5,12 +5,13 @@ use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 
-use keelring_verbs::KeepAliveToken;
 use keelring_verbs::keep_alive::now;
 use keelring_verbs::tcp::wire::{self, Fault, Request};
+use keelring_verbs::{KeepAliveToken, Queue};
 
+use crate::Credential;
 use crate::barrier::Session;
-use crate::execute::{Reads, execute};
+use crate::execute::{Reads, allocate, execute};
 use crate::node::Machine;
 
 /// A connection moves about this much each way before the worker's other connections get a turn.
@@ -40,6 +41,8 @@ impl From<Fault> for Close {
 pub(crate) struct Connection {
     pub(crate) socket: TcpStream,
     session: Arc<Session>,
+    queue: Queue,
+    credential: Credential,
     /// The whole requests that are waiting, then the start of the next.
     inbound: Buffer,
     /// When each waiting request is due.
@@ -50,9 +53,24 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub(crate) fn new(socket: TcpStream, session: Arc<Session>) -> Self {
+    pub(crate) fn new(
+        socket: TcpStream,
+        session: Arc<Session>,
+        queue: Queue,
+        credential: Credential,
+    ) -> Self {
         let (inbound, waiting, outbound) = Default::default();
-        Self { socket, session, inbound, waiting, waiting_len: 0, outbound, executed: 0 }
+        Self {
+            socket,
+            session,
+            queue,
+            credential,
+            inbound,
+            waiting,
+            waiting_len: 0,
+            outbound,
+            executed: 0,
+        }
     }
 
     pub(crate) fn wants_to_read(&self) -> bool {
@@ -91,6 +109,7 @@ impl Connection {
         {
             let request = Request::parse(self.inbound.pending(), machine.region.len())?
                 .expect("a waiting request is whole");
+            allocate(&request, self.queue, &machine.region).map_err(|_| Fault::NoSpace)?;
             let replies = self.outbound.append();
             self.executed += 1;
             let reads = Reads::of_request(self.executed);
@@ -118,7 +137,8 @@ impl Connection {
     pub(crate) fn sweep(&mut self, now: u64) -> Result<(), Close> {
         self.inbound.shrink();
         self.outbound.shrink();
-        if self.session.session_deadline.is_dead(now) { Err(Fault::Dead.into()) } else { Ok(()) }
+        let is_over = self.session.session_deadline.is_dead(now) || self.credential.is_revoked();
+        if is_over { Err(Fault::Dead.into()) } else { Ok(()) }
     }
 
     /// Ends the whole session, since its queues end together.

@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 
 use keelring_verbs::tcp::wire::Request;
-use keelring_verbs::{Op, Verb};
+use keelring_verbs::{Op, Queue, Verb};
 
-use crate::Region;
+use crate::{NoSpace, Region};
 
 /// When a request's READs look at the memory.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -22,6 +22,19 @@ impl Reads {
     pub(crate) fn of_request(number: u64) -> Self {
         if number.is_multiple_of(7) { Self::Late } else { Self::InTurn }
     }
+}
+
+/// Gets memory for all that a request may change, so that it runs either whole or not at all.
+pub(crate) fn allocate(
+    request: &Request<'_>,
+    queue: Queue,
+    region: &Region,
+) -> Result<(), NoSpace> {
+    request.verbs().try_for_each(|Verb { address, op, .. }| match op {
+        Op::Read { .. } => Ok(()),
+        Op::Write { len } => region.allocate(address, len as usize, queue),
+        Op::Cas { .. } | Op::Faa { .. } => region.allocate(address, 8, queue),
+    })
 }
 
 /// Runs a request's verbs, and appends what they fetch to `replies`.

@@ -4,9 +4,14 @@
 //! file beside it, the identity file, records the boot and the file's identity, which exposes a
 //! reboot and a copy under any name. Both files also count changes, which exposes an old copy that
 //! was poured back into the original file.
+//!
+//! The region records its own identity too. So the very memory that a node served is recognised
+//! even after a rename, or through a hard link, where its identity file is not found. That region
+//! can be neither served nor wiped, and the node refuses to start.
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
@@ -19,12 +24,16 @@ use rustix::io::Errno;
 
 use crate::{Error, retry_while};
 
-/// Both files begin with a label: the magic, the count of changes and, in the identity file, the
+/// Both files begin with a label: the magic, the count of changes and the region's
 /// identity. Its length keeps the region on a page boundary for pages of up to 64 KiB.
 pub(crate) const LABEL_LEN: u64 = 64 << 10;
 pub(crate) const MAGIC: [u8; 16] = *b"keelring region\n";
 const CHANGES: usize = 2;
 const IDENTITY: usize = 3;
+const IDENTITY_LEN: usize = 6;
+
+/// The words of an identity that name the file.
+const FILE: Range<usize> = 2..5;
 
 pub(crate) enum Label {
     Present,
@@ -92,9 +101,14 @@ impl IdentityFile {
         Ok(u64::from_ne_bytes(changes) >= seen[CHANGES].load(SeqCst))
     }
 
-    /// Stops vouching for anything.
-    pub(crate) fn retract(&self) {
-        words(&self.0)[IDENTITY].store(0, SeqCst);
+    /// Whether a node has served this very file since the boot, beside another identity file.
+    pub(crate) fn belongs_elsewhere(&self, region: &File) -> io::Result<bool> {
+        let actual = identity(region)?;
+        let mut own = [[0; 8]; IDENTITY_LEN];
+        region.read_at(own.as_flattened_mut(), 8 * IDENTITY as u64)?;
+        let seen = &words(&self.0)[IDENTITY..];
+        let is_seen = FILE.into_iter().all(|at| seen[at].load(SeqCst) == actual[at]);
+        Ok(own.map(u64::from_ne_bytes) == actual && !is_seen)
     }
 
     /// Vouches for this file from now on. `label` is its start.
@@ -103,8 +117,13 @@ impl IdentityFile {
         // The count goes on across a wipe, so that a copy from before the wipe stays stale.
         label[CHANGES].fetch_max(seen[CHANGES].load(SeqCst), SeqCst);
         self.note_change(label);
-        for (actual, word) in identity(region)?.into_iter().zip(&seen[IDENTITY..]) {
-            word.store(actual, SeqCst);
+        // The identity file comes first, or a crash could leave a region that seems to have
+        // another.
+        let actual = identity(region)?;
+        for record in [seen, label] {
+            for (actual, word) in actual.into_iter().zip(&record[IDENTITY..]) {
+                word.store(actual, SeqCst);
+            }
         }
         Ok(())
     }
@@ -117,7 +136,7 @@ impl IdentityFile {
 }
 
 /// The boot, and the file. Inode numbers are reused, so its time of birth counts where it is known.
-fn identity(file: &File) -> io::Result<[u64; 6]> {
+fn identity(file: &File) -> io::Result<[u64; IDENTITY_LEN]> {
     let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     let boot = u128::from_str_radix(&boot.trim().replace('-', ""), 16).map_err(io::Error::other)?;
     let meta = file.metadata()?;

@@ -6,12 +6,15 @@
 
 mod barrier;
 mod connection;
+mod credentials;
 mod execute;
 mod identity;
 mod listener;
 mod nic;
 mod node;
+mod pending;
 mod region;
+mod space;
 mod worker;
 
 use std::io;
@@ -19,10 +22,12 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use keelring_verbs::Key;
-pub use listener::Listener;
+pub use credentials::Credential;
+use keelring_verbs::Keyring;
+pub use listener::{Admitted, Listener};
 pub use node::Node;
 pub use region::{Origin, Region};
+pub use space::NoSpace;
 
 /// What a node offers, and to whom.
 #[derive(Clone, Debug)]
@@ -31,8 +36,8 @@ pub struct Config {
     pub region_path: PathBuf,
     /// The region's size in bytes. Only what is touched takes memory.
     pub region_len: u64,
-    /// What clients must prove.
-    pub key: Key,
+    /// Clients must prove one of these keys. A session ends when its key is taken off the ring.
+    pub keyring: Keyring,
     /// Where to listen. The default is a free port on loopback.
     pub listen: SocketAddr,
     /// Added to every round trip.
@@ -47,12 +52,16 @@ pub struct Config {
 
 impl Config {
     /// The defaults: a NIC of 3 us and 2 M atomics/s, and a thread for every eight cores.
-    pub fn new(region_path: impl Into<PathBuf>, region_len: u64, key: Key) -> Self {
+    pub fn new(
+        region_path: impl Into<PathBuf>,
+        region_len: u64,
+        keyring: impl Into<Keyring>,
+    ) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             region_path: region_path.into(),
             region_len,
-            key,
+            keyring: keyring.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             latency: Duration::from_micros(3),
             atomics_per_s: 2_000_000,
@@ -83,6 +92,12 @@ pub enum Error {
         /// The size that it has.
         len: u64,
     },
+    /// The file is a region that a node has served under another name, and was left as it is.
+    #[error(
+        "{0} is a region that was served under another name, or whose .witness file is gone, and \
+         was left alone; start the node on the name that it had, or delete it to start blank"
+    )]
+    Renamed(PathBuf),
     /// No region can have this size.
     #[error("a region cannot have {0} bytes; ask for a multiple of 8, between 8 bytes and 64 TiB")]
     BadSize(u64),

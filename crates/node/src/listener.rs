@@ -1,38 +1,69 @@
-//! Accepts connections, and lets through those that prove the key.
+//! Accepts connections, and lets through those that prove a key.
+//!
+//! A peer without the key must not keep a client out, however fast it connects. A client's first
+//! packet shows that it has the key, and moves its handshake to a table that such a peer cannot
+//! enter. Until that packet comes, the connection waits in a table in which a flood displaces its
+//! own connections first. Together the two tables hold at most a quarter of the node's files.
 
-use std::collections::VecDeque;
+use std::cell::RefCell;
+use std::collections::HashSet;
 use std::io;
 use std::net::SocketAddr;
+use std::rc::Rc;
 use std::time::Duration;
 
-use keelring_verbs::handshake::{self, Hello};
-use keelring_verbs::{Key, SILENCE_MAX};
+use keelring_verbs::handshake::{Hello, Opening, Proof, Purpose};
+use keelring_verbs::{Keyring, NodeReport, SILENCE_MAX};
 use rustix::net::sockopt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::mpsc;
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 
-use crate::{Error, retry_while};
+use crate::credentials::Credentials;
+use crate::pending::{Pending, Source};
+use crate::{Credential, Error, Region, retry_while};
 
 /// A whole fleet may connect at once. The kernel cuts this down to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
-const STRANGERS_MAX: u64 = 4096;
-const HANDSHAKE_MAX: Duration = SILENCE_MAX.saturating_mul(3);
 
-/// A listening socket. Peers without the key can hold at most a quarter of the process's
-/// descriptors, for a few seconds, and the oldest makes way for a newcomer.
+/// The most handshakes in each of the two tables.
+const PENDING_MAX: u64 = 4096;
+
+/// How long a peer may take over each of its two messages.
+const MESSAGE_TIME_MAX: Duration = SILENCE_MAX.saturating_mul(5);
+
+/// A listening socket.
 #[derive(Debug)]
 pub struct Listener {
     address: SocketAddr,
-    proven: mpsc::UnboundedReceiver<(TcpStream, Hello)>,
+    keyring: Keyring,
+    credentials: Credentials,
+    proven: mpsc::UnboundedReceiver<(TcpStream, SocketAddr, Proof)>,
     acceptor: AbortHandle,
 }
 
+/// A client that has proved a key, and is waiting for [`keelring_verbs::handshake::answer`].
+#[derive(Debug)]
+pub struct Admitted {
+    /// Its connection.
+    pub stream: TcpStream,
+    /// What it asks for.
+    pub hello: Hello,
+    /// Its session must keep this, and end when it is revoked.
+    pub credential: Credential,
+}
+
 impl Listener {
-    /// Listens, inside a tokio runtime, and raises the limit on open files as far as is allowed.
-    pub fn open(address: SocketAddr, key: Key) -> Result<Self, Error> {
+    /// Listens, inside a [`tokio::task::LocalSet`], and raises the limit on open files as far as
+    /// is allowed.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the address cannot be bound.
+    pub fn open(address: SocketAddr, keyring: Keyring) -> Result<Self, Error> {
         let listen = || {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             socket.set_reuseaddr(true)?;
@@ -44,10 +75,18 @@ impl Listener {
         let limit = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })
             .map_err(io::Error::from)?;
-        let strangers_max = limit.map_or(STRANGERS_MAX, |files| STRANGERS_MAX.min(files / 4));
+        let capacity = limit.map_or(PENDING_MAX, |files| PENDING_MAX.min(files / 8)) as usize;
         let (sender, proven) = mpsc::unbounded_channel();
-        let acceptor = tokio::spawn(accept(listener, key, strangers_max as usize, sender));
-        Ok(Self { address, proven, acceptor: acceptor.abort_handle() })
+        let handshakes = Rc::new(Handshakes {
+            keyring: keyring.clone(),
+            anonymous: RefCell::new(Pending::new(capacity)),
+            tagged: RefCell::new(Pending::new(capacity)),
+            known: RefCell::default(),
+            proven: sender,
+        });
+        let acceptor = spawn_local(handshakes.accept(listener)).abort_handle();
+        let credentials = Credentials::new(keyring.clone());
+        Ok(Self { address, keyring, credentials, proven, acceptor })
     }
 
     /// Where it listens.
@@ -55,9 +94,33 @@ impl Listener {
         self.address
     }
 
-    /// The next client that has proved the key. It is waiting for [`handshake::answer`].
-    pub async fn next(&mut self) -> (TcpStream, Hello) {
-        self.proven.recv().await.expect("the acceptor lives as long as the door")
+    /// The next client that wants a session. Requests for a report are answered meanwhile.
+    pub async fn next(&mut self, region: &Region) -> Admitted {
+        loop {
+            let proven = self.proven.recv().await;
+            let (mut stream, peer, proof) = proven.expect("the acceptor lives as long as we do");
+            let credential = self.credentials.record(&proof, peer.ip());
+            if proof.hello.purpose != Purpose::Report {
+                return Admitted { stream, hello: proof.hello, credential };
+            }
+            drop(credential);
+            // A report fits the empty send buffer, so its reader cannot hold up the next client.
+            _ = stream.write_all(&self.report(&proof, region).encode()).await;
+        }
+    }
+
+    fn report(&self, asker: &Proof, region: &Region) -> NodeReport {
+        let keys = self.keyring.keys();
+        let (allocated, available) = region.usage().unwrap_or_default();
+        let old_key_peers = self.credentials.lacking(&keys.newest);
+        NodeReport {
+            allocated,
+            available,
+            has_old_key: keys.old.is_some(),
+            shares_newest_key: asker.key == keys.newest,
+            old_key_users: old_key_peers.len() as u64,
+            old_key_peers,
+        }
     }
 }
 
@@ -67,44 +130,81 @@ impl Drop for Listener {
     }
 }
 
-async fn accept(
-    listener: TcpListener,
-    key: Key,
-    strangers_max: usize,
-    proven: mpsc::UnboundedSender<(TcpStream, Hello)>,
-) {
-    let mut strangers = VecDeque::<AbortHandle>::new();
-    loop {
-        let (mut stream, peer) = match listener.accept().await {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                log::warn!("cannot accept a connection: {error}");
-                sleep(Duration::from_millis(100)).await;
-                continue;
-            }
-        };
-        if strangers.len() >= strangers_max {
-            strangers.retain(|stranger| !stranger.is_finished());
-        }
-        if strangers.len() >= strangers_max
-            && let Some(oldest) = strangers.pop_front()
-        {
-            oldest.abort();
-            // Its socket closes only when its task next runs.
-            tokio::task::yield_now().await;
-        }
-        let (key, proven) = (key.clone(), proven.clone());
-        let examination = tokio::spawn(async move {
-            let examine = async {
-                tune(&stream)?;
-                timeout(HANDSHAKE_MAX, handshake::examine(&mut stream, &key)).await?
+/// The handshakes that are under way, each in a task of its own.
+struct Handshakes {
+    keyring: Keyring,
+    /// Those whose first message has not come.
+    anonymous: RefCell<Pending<AbortHandle>>,
+    /// Those whose first message was made with a key.
+    tagged: RefCell<Pending<AbortHandle>>,
+    /// The sources from which somebody has proved a key.
+    known: RefCell<HashSet<Source>>,
+    proven: mpsc::UnboundedSender<(TcpStream, SocketAddr, Proof)>,
+}
+
+impl Handshakes {
+    async fn accept(self: Rc<Self>, listener: TcpListener) {
+        for serial in 0.. {
+            let (stream, peer) = match listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    log::warn!("cannot accept a connection: {error}");
+                    sleep(Duration::from_millis(100)).await;
+                    continue;
+                }
             };
-            match examine.await {
-                Ok(hello) => drop(proven.send((stream, hello))),
-                Err(error) => log::debug!("turned {peer} away: {error}"),
+            let task = spawn_local(self.clone().shake_hands(stream, peer, serial));
+            if self.enter(&self.anonymous, peer, serial, task.abort_handle()) {
+                // The displaced socket closes, and first messages are read, only when we yield.
+                yield_now().await;
             }
-        });
-        strangers.push_back(examination.abort_handle());
+        }
+    }
+
+    /// Adds a handshake to a table, and says whether another had to give way.
+    fn enter(
+        &self,
+        table: &RefCell<Pending<AbortHandle>>,
+        peer: SocketAddr,
+        serial: u64,
+        task: AbortHandle,
+    ) -> bool {
+        let source = peer.ip().into();
+        let is_known = self.known.borrow().contains(&source);
+        let Some(displaced) = table.borrow_mut().insert(source, is_known, serial, task) else {
+            return false;
+        };
+        log::warn!("too many unfinished handshakes, the latest from {peer}; dropping the excess");
+        displaced.abort();
+        true
+    }
+
+    async fn shake_hands(self: Rc<Self>, mut stream: TcpStream, peer: SocketAddr, serial: u64) {
+        let source = peer.ip().into();
+        let proof = async {
+            let keys = self.keyring.keys();
+            let opening = timeout(MESSAGE_TIME_MAX, Opening::receive(&mut stream, &keys)).await??;
+            let task = self.anonymous.borrow_mut().remove(source, serial);
+            self.enter(&self.tagged, peer, serial, task.expect("a displaced task does not run"));
+            tune(&stream)?;
+            timeout(MESSAGE_TIME_MAX, opening.verify(&mut stream)).await?
+        };
+        match proof.await {
+            Ok(proof) => {
+                self.known.borrow_mut().insert(source);
+                _ = self.proven.send((stream, peer, proof));
+            }
+            // A client that dials twice over a slow link hangs up on the loser.
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                log::debug!("{peer} hung up during the handshake");
+            }
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                log::warn!("refused {peer}: it did not finish the handshake in time");
+            }
+            Err(error) => log::warn!("refused {peer}: {error}"),
+        }
+        self.anonymous.borrow_mut().remove(source, serial);
+        self.tagged.borrow_mut().remove(source, serial);
     }
 }
 

@@ -10,9 +10,8 @@ use std::time::{Duration, Instant};
 use futures_util::future::select;
 use keelring_verbs::handshake::{self, Hello, Purpose, Verdict};
 use keelring_verbs::keep_alive::{SessionDeadline, SessionTable, now};
-use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, ServerHello};
+use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, Queue, ServerHello};
 use rustix::process::{getpriority_process, setpriority_process};
-use tokio::net::TcpStream;
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 use tokio::task::LocalSet;
@@ -21,7 +20,7 @@ use crate::barrier::{ExecutionBarrier, Session};
 use crate::connection::Connection;
 use crate::nic::Nic;
 use crate::worker::Worker;
-use crate::{Config, Error, Listener, Origin, Region};
+use crate::{Admitted, Config, Error, Listener, Origin, Region};
 
 /// What all workers share.
 pub(crate) struct Machine {
@@ -101,6 +100,7 @@ impl Drop for Node {
 struct Acceptor {
     listener: Listener,
     origin: Origin,
+    machine: Arc<Machine>,
     workers: Vec<Worker>,
     admitted: usize,
     session_table: SessionTable<Arc<Session>>,
@@ -111,7 +111,7 @@ struct Acceptor {
 
 impl Acceptor {
     fn open(config: Config) -> Result<Self, Error> {
-        let listener = Listener::open(config.listen, config.key)?;
+        let listener = Listener::open(config.listen, config.keyring)?;
         let region = Region::open(&config.region_path, config.region_len)?;
         let origin = region.origin();
         let server_hello = ServerHello {
@@ -129,6 +129,7 @@ impl Acceptor {
         Ok(Self {
             listener,
             origin,
+            machine,
             workers,
             admitted: 0,
             session_table,
@@ -140,8 +141,8 @@ impl Acceptor {
 
     async fn serve(&mut self) {
         loop {
-            let (stream, hello) = self.listener.next().await;
-            if let Err(error) = self.admit(stream, hello).await {
+            let client = self.listener.next(&self.machine.region).await;
+            if let Err(error) = self.admit(client).await {
                 log::debug!("lost a client while greeting it: {error}");
             }
             if self.tidied.elapsed() > KEEP_ALIVE {
@@ -153,12 +154,13 @@ impl Acceptor {
     }
 
     /// An answer always fits the empty send buffer, so no client can hold up the next one here.
-    async fn admit(&mut self, mut stream: TcpStream, hello: Hello) -> io::Result<()> {
+    async fn admit(&mut self, client: Admitted) -> io::Result<()> {
+        let Admitted { mut stream, hello, credential } = client;
         let token = KeepAliveToken(now());
-        let session = match hello.purpose {
-            Purpose::TcpControl => self.begin(hello, token),
-            Purpose::TcpData => self.session_table.get(hello.session).cloned(),
-            Purpose::Rdma => return handshake::answer(&mut stream, Verdict::WrongTransport).await,
+        let (session, queue) = match hello.purpose {
+            Purpose::TcpControl => (self.begin(hello, token), Queue::Control),
+            Purpose::TcpData => (self.session_table.get(hello.session).cloned(), Queue::Data),
+            _ => return handshake::answer(&mut stream, Verdict::WrongTransport).await,
         };
         let Some(session) = session else {
             return handshake::answer(&mut stream, Verdict::Stale).await;
@@ -167,7 +169,7 @@ impl Acceptor {
         handshake::answer(&mut stream, Verdict::Welcome(server_hello, token)).await?;
         self.admitted += 1;
         let worker = &self.workers[self.admitted % self.workers.len()];
-        worker.hand(Connection::new(stream.into_std()?, session));
+        worker.hand(Connection::new(stream.into_std()?, session, queue, credential));
         Ok(())
     }
 

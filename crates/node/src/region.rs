@@ -1,15 +1,16 @@
 //! The memory that a node serves: a sparse file, mapped, that outlives the process.
 
-use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 use std::sync::atomic::{AtomicU64, fence};
 
+use keelring_verbs::Queue;
 use memmap2::MmapRaw;
 
-use crate::Error;
 use crate::identity::{self, IdentityFile, LABEL_LEN};
+use crate::space::Space;
+use crate::{Error, NoSpace};
 
 const LEN_MAX: u64 = 64 << 40;
 
@@ -30,19 +31,24 @@ pub struct Region {
     map: MmapRaw,
     identity_file: IdentityFile,
     origin: Origin,
-    _lock: File,
+    space: Space,
 }
 
 impl Region {
     /// Opens or makes the region, and keeps other nodes out of it. A second, tiny file is kept
-    /// beside it, with `.witness` added to the name.
+    /// beside it, with `.witness` added to the name. Symbolic links are followed first, so that
+    /// every path to the region leads to the same `.witness` file.
     pub fn open(path: &Path, len: u64) -> Result<Self, Error> {
         if !(8..=LEN_MAX).contains(&len) || !len.is_multiple_of(8) {
             return Err(Error::BadSize(len));
         }
         let failed = |error| Error::File(path.into(), error);
         let (file, label) = identity::open_labelled(path)?;
-        let identity_file = IdentityFile::open(path)?;
+        let real_path = path.canonicalize().map_err(failed)?;
+        let identity_file = IdentityFile::open(&real_path)?;
+        if identity_file.belongs_elsewhere(&file).map_err(failed)? {
+            return Err(Error::Renamed(path.into()));
+        }
         let file_len = file.metadata().map_err(failed)?.len();
         let origin = match label {
             identity::Label::Missing => Origin::Created,
@@ -53,7 +59,6 @@ impl Region {
         };
         if origin != Origin::Kept {
             // A crash between any two of these steps leaves a file that is wiped again.
-            identity_file.retract();
             file.set_len(0).map_err(failed)?;
             file.write_all_at(&identity::MAGIC, 0).map_err(failed)?;
             file.set_len(LABEL_LEN + len).map_err(failed)?;
@@ -62,7 +67,8 @@ impl Region {
         }
         let map = MmapRaw::map_raw(&file).map_err(failed)?;
         identity_file.attest(&file, identity::words(&map)).map_err(failed)?;
-        Ok(Self { map, identity_file, origin, _lock: file })
+        let space = Space::new(file, &real_path, map.len()).map_err(failed)?;
+        Ok(Self { map, identity_file, origin, space })
     }
 
     /// Whether the contents were kept.
@@ -87,12 +93,49 @@ impl Region {
         self.identity_file.note_change(identity::words(&self.map));
     }
 
+    /// Makes the file system provide memory for a range. Touching a page of a sparse file raises
+    /// SIGBUS if the file system is full, so this comes before every change to the region.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file system is full. The control queue can still draw on some space that was
+    /// put by, so that clients keep their leases and can return pages.
+    pub fn allocate(&self, address: u64, len: usize, queue: Queue) -> Result<(), NoSpace> {
+        let start = (LABEL_LEN + address) as usize;
+        self.space.allocate(&self.map, start..start + len, queue)
+    }
+
+    /// How many bytes of the region have memory, and how many more its file system can provide.
+    pub(crate) fn usage(&self) -> std::io::Result<(u64, u64)> {
+        let (allocated, available) = self.space.usage()?;
+        Ok((allocated.min(self.len()), available))
+    }
+
     /// The aligned word at this address.
     pub(crate) fn word(&self, address: u64) -> &AtomicU64 {
         &self.words()[address as usize / 8]
     }
 
-    pub(crate) fn read(&self, address: u64, into: &mut [u8]) {
+    /// On a tmpfs, even reading a page that was never written takes memory. A page for which
+    /// there is none was never written, and so reads as zeros.
+    pub(crate) fn read(&self, mut address: u64, mut into: &mut [u8]) {
+        if self.allocate(address, into.len(), Queue::Data).is_ok() {
+            return self.read_allocated(address, into);
+        }
+        let page_len = self.space.page_len();
+        while !into.is_empty() {
+            let part;
+            (part, into) =
+                into.split_at_mut(into.len().min(page_len - address as usize % page_len));
+            match self.allocate(address, part.len(), Queue::Data) {
+                Ok(()) => self.read_allocated(address, part),
+                Err(NoSpace) => part.fill(0),
+            }
+            address += part.len() as u64;
+        }
+    }
+
+    fn read_allocated(&self, address: u64, into: &mut [u8]) {
         let (head, rest) = into.split_at_mut(unaligned_len(address, into.len()));
         let (body, tail) = rest.as_chunks_mut::<8>();
         let body_at = address + head.len() as u64;

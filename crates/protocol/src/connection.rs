@@ -47,11 +47,10 @@ impl Server {
 
     /// Refuses a region that is not completely formatted, or that is not this member of this pool.
     pub(crate) fn recognise(&self, header: &Header, format_word: u64) -> Result<(), Unusable> {
-        Header::check_format_word(header.format_id, format_word)?;
         if (&header.pool, header.server) != (&self.pool, self.index) {
             return Err(Unusable::Foreign { pool: header.pool.clone(), server: header.server });
         }
-        Ok(())
+        Header::check_format_word(header.format_id, format_word)
     }
 }
 

@@ -16,6 +16,22 @@ pub enum Fault {
     Unusable(#[from] Unusable),
 }
 
+impl Fault {
+    /// Whether this proves that the pages which we held on the server are no longer ours.
+    pub(crate) fn ends_lease(&self) -> bool {
+        let is_outage =
+            matches!(self, Fault::Unreachable(_) | Fault::Unusable(Unusable::Refused(_)));
+        !is_outage && !self.is_other_memory()
+    }
+
+    /// Whether the node serves memory that was never this server's. That says nothing of the
+    /// memory that we knew, which may be served again.
+    pub(crate) fn is_other_memory(&self) -> bool {
+        use Unusable::{Blank, Foreign, NotKeelring, Version};
+        matches!(self, Fault::Unusable(Blank | NotKeelring | Version(_) | Foreign { .. }))
+    }
+}
+
 /// Why a server that answers is refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
@@ -24,7 +40,7 @@ pub enum Unusable {
     #[error(transparent)]
     Refused(ConnectError),
     /// It was never formatted, or it lost its memory.
-    #[error("its region is blank; run `keelring format`")]
+    #[error("its region is blank; run `keelring format`, unless the node has the wrong --region")]
     Blank,
     /// A format began and has not ended.
     #[error("its format is unfinished; wait for it, or run `keelring format` again")]

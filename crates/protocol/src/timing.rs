@@ -43,6 +43,11 @@ pub const LINGER_MAX: Duration = ms(460);
 /// How long the finding that a server has no free page may be passed on to workers.
 pub const EMPTY_AGE_MAX: Duration = ms(300);
 
+/// For how many leases a client keeps its seat while a server answers with blank or foreign memory.
+/// The node may only have been started on the wrong region. But the memory may also be gone, and
+/// then its holders must not be left waiting for it. Time in which the node is down does not count.
+pub const MISPLACED_LEASES: u32 = 4;
+
 /// How long a client waits before it connects again.
 pub const RECONNECT: Duration = ms(50);
 

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::rc::Rc;
 
 use keelring_node::{Config, Node};
-use keelring_verbs::{ConnectError, Fabric, Key, Pending, Session};
+use keelring_verbs::{ConnectError, Fabric, Keyring, Pending, Session};
 
 use crate::{Device, Error};
 
@@ -14,7 +14,7 @@ pub struct RdmaFabric(());
 
 impl RdmaFabric {
     /// A fabric that refuses to connect.
-    pub fn new(_address: String, _key: Key, _device: Device) -> Self {
+    pub fn new(_address: String, _keyring: impl Into<Keyring>, _device: Device) -> Self {
         Self(())
     }
 }

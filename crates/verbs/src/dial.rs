@@ -12,7 +12,7 @@ use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::handshake::{self, Hello, Purpose, SessionId};
-use crate::{ConnectError, KeepAliveToken, Key, SILENCE_MAX, ServerHello};
+use crate::{ConnectError, KeepAliveToken, Keyring, NodeReport, SILENCE_MAX, ServerHello};
 
 /// The kernel repeats a lost SYN only after a second, which is all the time that a server gets to
 /// come back into use. So we send our own, on a fresh socket, this often.
@@ -25,7 +25,7 @@ type Lookup = oneshot::Receiver<io::Result<Vec<SocketAddr>>>;
 #[derive(Debug)]
 pub struct Dialer {
     address: String,
-    key: Key,
+    keyring: Keyring,
     newest: Cell<SessionId>,
     /// A lookup that outlasts one attempt serves the next, so a dead resolver costs one thread.
     lookup: Mutex<Option<Lookup>>,
@@ -33,9 +33,14 @@ pub struct Dialer {
 
 impl Dialer {
     /// A new identity, for the node at `host:port`.
-    pub fn new(address: String, key: Key) -> Self {
+    pub fn new(address: String, keyring: impl Into<Keyring>) -> Self {
         let newest = SessionId { fabric: u128::from_le_bytes(handshake::random()), attempt: 0 };
-        Self { address, key, newest: Cell::new(newest), lookup: Mutex::default() }
+        Self {
+            address,
+            keyring: keyring.into(),
+            newest: Cell::new(newest),
+            lookup: Mutex::default(),
+        }
     }
 
     /// The name of a session that is newer than all before it.
@@ -51,12 +56,33 @@ impl Dialer {
         purpose: Purpose,
         session: SessionId,
     ) -> Result<(TcpStream, ServerHello, KeepAliveToken), ConnectError> {
-        let mut stream = patiently(async { reach(&self.resolve().await?).await }).await??;
-        stream.set_nodelay(true)?;
+        let mut stream = self.connect().await?;
         let hello = Hello { purpose, session };
         let (server_hello, token) =
-            patiently(handshake::introduce(&mut stream, &self.key, hello)).await??;
+            patiently(handshake::introduce(&mut stream, &self.keyring, hello)).await??;
         Ok((stream, server_hello, token))
+    }
+
+    /// Asks the node about itself, without beginning a session. This also shows the node the
+    /// keyring's newest key, on behalf of all of the keyring's sessions.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`dial`](Self::dial) does.
+    pub async fn report(&self) -> Result<NodeReport, ConnectError> {
+        let mut stream = self.connect().await?;
+        let hello = Hello { purpose: Purpose::Report, session: self.newest.get() };
+        patiently(async {
+            handshake::prove(&mut stream, &self.keyring, hello).await?;
+            Ok(NodeReport::receive(&mut stream).await?)
+        })
+        .await?
+    }
+
+    async fn connect(&self) -> Result<TcpStream, ConnectError> {
+        let stream = patiently(async { reach(&self.resolve().await?).await }).await??;
+        stream.set_nodelay(true)?;
+        Ok(stream)
     }
 
     async fn resolve(&self) -> io::Result<Vec<SocketAddr>> {

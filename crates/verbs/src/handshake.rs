@@ -2,11 +2,15 @@
 //!
 //! ```text
 //! client                                     node
-//!   preamble, hello, nonce          ->
-//!                                   <-       preamble, nonce, proof
+//!   preamble, hello, nonce, tags    ->
+//!                                   <-       preamble, which key, nonce, proof
 //!   proof                           ->
 //!                                   <-       verdict, server_hello, token
 //! ```
+//!
+//! A tag is an HMAC of the hello under one of the client's keys. It lets the node tell a client
+//! from a stranger by the first packet, without waiting for a round trip, and it lets the two ends
+//! find a key in common while the pool's key is being changed.
 //!
 //! A proof is an HMAC of the hello and both nonces, so each end shows that it has the key without
 //! sending it, and a recording opens no second session. What follows is neither encrypted nor
@@ -19,10 +23,16 @@ use hmac::{Hmac, Mac};
 use sha2::Sha256;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::{ConnectError, KeepAliveToken, Key, ServerHello};
+use crate::{ConnectError, KeepAliveToken, Key, Keyring, KeyringId, Keys, ServerHello};
 
 const MAGIC: [u8; 8] = *b"KEELWIRE";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+
+/// The purpose, the session's name, the keyring's name and the client's nonce.
+const OPENING_LEN: usize = 1 + 24 + 16 + 16;
+
+/// The node's choice when it has none of the client's keys.
+const NO_KEY: u8 = u8::MAX;
 
 /// Why a client connects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +43,8 @@ pub enum Purpose {
     TcpData = 1,
     /// To begin an RDMA session, whose queue pairs are then set up over this stream.
     Rdma = 2,
+    /// To get a [`NodeReport`](crate::NodeReport), which comes in place of a verdict.
+    Report = 3,
 }
 
 /// Names a session. Those of one fabric sort together, oldest first.
@@ -71,20 +83,29 @@ pub fn random<const N: usize>() -> [u8; N] {
     bytes
 }
 
-/// The client's side of the whole handshake. The caller bounds its time.
-pub async fn introduce(
+/// The client's side, up to its proof of the key. Returns the key that the node chose. The caller
+/// bounds its time.
+///
+/// # Errors
+///
+/// Fails if the peer is not a memory node of this release, or has none of the keys.
+pub async fn prove(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    key: &Key,
+    keyring: &Keyring,
     hello: Hello,
-) -> Result<(ServerHello, KeepAliveToken), ConnectError> {
+) -> Result<Key, ConnectError> {
     let opening = [
         &[hello.purpose as u8][..],
         &hello.session.fabric.to_le_bytes(),
         &hello.session.attempt.to_le_bytes(),
+        &keyring.id().0.to_le_bytes(),
         &random::<16>(),
     ]
     .concat();
-    stream.write_all(&[&MAGIC[..], &[VERSION], &opening].concat()).await?;
+    let keys = keyring.keys();
+    let offered = [&keys.newest, keys.old.as_ref().unwrap_or(&keys.newest)];
+    let tags = offered.map(|key| proof(key, b"tag", &opening, &[]).finalize().into_bytes());
+    stream.write_all(&[&MAGIC[..], &[VERSION], &opening, &tags[0], &tags[1]].concat()).await?;
 
     if receive(stream).await? != MAGIC {
         return Err(ConnectError::Unsuitable(
@@ -98,13 +119,27 @@ pub async fn introduce(
              run the same release on both"
         )));
     }
+    let key = *offered.get(usize::from(stream.read_u8().await?)).ok_or(ConnectError::WrongKey)?;
     let nonce: [u8; 16] = receive(stream).await?;
     let theirs: [u8; 32] = receive(stream).await?;
     proof(key, b"node", &opening, &nonce)
         .verify_slice(&theirs)
         .map_err(|_| ConnectError::WrongKey)?;
     stream.write_all(&proof(key, b"client", &opening, &nonce).finalize().into_bytes()).await?;
+    Ok(key.clone())
+}
 
+/// The client's side of the whole handshake. The caller bounds its time.
+///
+/// # Errors
+///
+/// Fails as [`prove`] does, or if the node declines the session.
+pub async fn introduce(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    keyring: &Keyring,
+    hello: Hello,
+) -> Result<(ServerHello, KeepAliveToken), ConnectError> {
+    prove(stream, keyring, hello).await?;
     let verdict: [u8; 48] = receive(stream).await?;
     let word = |index: usize| u64::from_le_bytes(verdict.as_chunks().0[index]);
     match word(0) {
@@ -125,40 +160,92 @@ pub async fn introduce(
     }
 }
 
-/// The node's side, up to the client's proof of the key. The caller bounds its time, and goes on
-/// with [`answer`].
-pub async fn examine(
-    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    key: &Key,
-) -> io::Result<Hello> {
-    let refusal = |why: &str| io::Error::new(io::ErrorKind::InvalidData, why);
-    if receive(stream).await? != MAGIC {
-        return Err(refusal("not a client"));
-    }
-    if stream.read_u8().await? != VERSION {
-        stream.write_all(&[&MAGIC[..], &[VERSION]].concat()).await?;
-        return Err(refusal("another wire version"));
-    }
-    let opening: [u8; 41] = receive(stream).await?;
-    let nonce = random::<16>();
-    let ours = proof(key, b"node", &opening, &nonce).finalize().into_bytes();
-    stream.write_all(&[&MAGIC[..], &[VERSION], &nonce, &ours].concat()).await?;
+/// A client's first message, which a holder of one of the node's keys has made. It could still be
+/// a recording, so the node goes on with [`Opening::verify`].
+#[derive(Debug)]
+pub struct Opening {
+    bytes: [u8; OPENING_LEN],
+    key: Key,
+    /// The place of that key among the client's.
+    choice: u8,
+}
 
-    let theirs: [u8; 32] = receive(stream).await?;
-    proof(key, b"client", &opening, &nonce)
-        .verify_slice(&theirs)
-        .map_err(|_| refusal("another key"))?;
+/// A client that has proved a key.
+#[derive(Debug)]
+pub struct Proof {
+    /// What it asks for.
+    pub hello: Hello,
+    /// The name of its keyring.
+    pub keyring: KeyringId,
+    /// The newest of the node's keys that it has.
+    pub key: Key,
+}
 
-    let mut fields = &opening[..];
-    let purpose = match fields.read_u8().await? {
-        0 => Purpose::TcpControl,
-        1 => Purpose::TcpData,
-        2 => Purpose::Rdma,
-        _ => return Err(refusal("an unknown purpose")),
-    };
-    let session =
-        SessionId { fabric: fields.read_u128_le().await?, attempt: fields.read_u64_le().await? };
-    Ok(Hello { purpose, session })
+impl Opening {
+    /// The node's side of the first message. The caller bounds its time.
+    ///
+    /// # Errors
+    ///
+    /// Says why the peer is refused.
+    pub async fn receive(
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        keys: &Keys,
+    ) -> io::Result<Opening> {
+        if receive(stream).await? != MAGIC {
+            return Err(refusal("it is not a Keelring client"));
+        }
+        if stream.read_u8().await? != VERSION {
+            stream.write_all(&[&MAGIC[..], &[VERSION]].concat()).await?;
+            return Err(refusal("it speaks another wire version"));
+        }
+        let bytes: [u8; OPENING_LEN] = receive(stream).await?;
+        let tags: [u8; 64] = receive(stream).await?;
+        for key in keys.iter() {
+            let expected = proof(key, b"tag", &bytes, &[]);
+            let is_match = |tag| expected.clone().verify_slice(tag).is_ok();
+            if let Some(choice) = tags.chunks(32).position(is_match) {
+                return Ok(Opening { bytes, key: key.clone(), choice: choice as u8 });
+            }
+        }
+        stream.write_all(&[&MAGIC[..], &[VERSION, NO_KEY]].concat()).await?;
+        Err(refusal("it has another key"))
+    }
+
+    /// Exchanges the proofs. The caller bounds its time, and goes on with [`answer`].
+    ///
+    /// # Errors
+    ///
+    /// Says why the peer is refused.
+    pub async fn verify(
+        self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ) -> io::Result<Proof> {
+        let Opening { bytes, key, choice } = self;
+        let nonce = random::<16>();
+        let ours = proof(&key, b"node", &bytes, &nonce).finalize().into_bytes();
+        stream.write_all(&[&MAGIC[..], &[VERSION, choice], &nonce, &ours].concat()).await?;
+
+        let theirs: [u8; 32] = receive(stream).await?;
+        proof(&key, b"client", &bytes, &nonce)
+            .verify_slice(&theirs)
+            .map_err(|_| refusal("it replayed another client's first message"))?;
+
+        let mut fields = &bytes[..];
+        let purpose = match fields.read_u8().await? {
+            0 => Purpose::TcpControl,
+            1 => Purpose::TcpData,
+            2 => Purpose::Rdma,
+            3 => Purpose::Report,
+            _ => return Err(refusal("it asks for something unknown")),
+        };
+        let (fabric, attempt) = (fields.read_u128_le().await?, fields.read_u64_le().await?);
+        let hello = Hello { purpose, session: SessionId { fabric, attempt } };
+        Ok(Proof { hello, keyring: KeyringId(fields.read_u128_le().await?), key })
+    }
+}
+
+fn refusal(why: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why)
 }
 
 /// The node's last word. Before a welcome, the sessions that this one replaces must have ended.

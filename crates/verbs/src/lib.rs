@@ -28,12 +28,14 @@ pub mod handshake;
 pub mod keep_alive;
 mod key;
 pub mod memory;
+mod report;
 mod session;
 pub mod tcp;
 mod work_list;
 
 pub use dial::{Dialer, patiently};
-pub use key::Key;
+pub use key::{Key, Keyring, KeyringId, Keys};
+pub use report::NodeReport;
 pub use session::{
     ConnectError, Fabric, InDoubt, KEEP_ALIVE, KeepAliveToken, Pending, Queue, SILENCE_MAX,
     ServerHello, Session,

@@ -41,10 +41,12 @@ pub(crate) enum Kind {
     ServerBlank,
     /// The server's memory is copied now, and later restarts from the copy.
     ServerRollback,
+    /// The node is started on a blank region by mistake, and then on its own again.
+    ServerMisplaced,
 }
 
 impl Kind {
-    pub const ALL: [(Kind, &str); 16] = [
+    pub const ALL: [(Kind, &str); 17] = [
         (Kind::Crash, "crash"),
         (Kind::MassCrash, "mass_crash"),
         (Kind::Pause, "pause"),
@@ -61,6 +63,7 @@ impl Kind {
         (Kind::ServerRestart, "server_restart"),
         (Kind::ServerBlank, "server_blank"),
         (Kind::ServerRollback, "server_rollback"),
+        (Kind::ServerMisplaced, "server_misplaced"),
     ];
 }
 
@@ -136,6 +139,12 @@ impl Injection {
             Kind::ServerRestart => world.node.restart(now, span),
             Kind::ServerBlank => restart_blank(world, span),
             Kind::ServerRollback => roll_back(world, span),
+            // A second mistake could add up to more than a client waits for.
+            Kind::ServerMisplaced if !world.node.misplaced.until().is_zero() => {}
+            Kind::ServerMisplaced => {
+                world.node.restart(now, span);
+                world.node.misplaced.begin(now, span);
+            }
         }
     }
 }

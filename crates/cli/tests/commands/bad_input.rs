@@ -55,6 +55,20 @@ fn another_pools_servers_or_ours_in_another_order() {
 }
 
 #[test]
+fn one_node_under_two_names() {
+    let cluster = cluster(&spec(1));
+    let file = another_file(&cluster, |pool| {
+        let (host, port) = pool.servers[0].split_once(':').unwrap();
+        pool.servers.push(format!("[::ffff:{host}]:{port}"));
+    });
+    let holder = Holder::new(cluster.pool(), "holder", 1);
+    for line in ["format --seats 16 --force", "format --seats 16 --server 1 --force", "doctor"] {
+        fails(&file, line, "are one memory node");
+    }
+    assert!(holder.pages[0].is_held());
+}
+
+#[test]
 fn a_region_that_came_up_blank() {
     let mut cluster = cluster(&spec(1));
     let holder = Holder::new(cluster.pool(), "holder", 1);

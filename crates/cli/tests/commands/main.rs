@@ -1,6 +1,7 @@
 //! The commands, run as an operator would run them.
 
 mod bad_input;
+mod exhaustion;
 mod fixture;
 mod memnode;
 mod setting_up;

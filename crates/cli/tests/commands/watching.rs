@@ -75,7 +75,7 @@ fn a_client_exports_its_own_counters() {
     eventually(|| matches!(holder.client.grab(), Err(keelring::Error::Empty)).then_some(()));
     let page = holder.client.stats().to_prometheus("sorter");
     assert!(page.contains("keelring_client_grabbed_pages_total{client=\"sorter\"} 4096\n"));
-    assert!(page.contains("keelring_client_refusals_total{client=\"sorter\",cause=\"empty\"} 1\n"));
+    assert!(page.contains("keelring_client_refusals_total{cause=\"empty\",client=\"sorter\"} 1\n"));
     assert_promtool_accepts(&page);
 }
 

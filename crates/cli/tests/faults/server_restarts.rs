@@ -7,7 +7,7 @@ use keelring::{Client, Error, Unusable};
 use keelring_check::PageId;
 use keelring_lab::Cluster;
 
-use crate::commands::{cluster, eventually, fails};
+use crate::commands::{cluster, command, eventually, fails, start};
 use crate::fixture::*;
 
 const HELD: usize = 4 * BATCH;
@@ -43,6 +43,30 @@ fn blank_it_is_refused_until_it_is_formatted() {
     fs::remove_file(cluster.region(0)).unwrap();
     cluster.restart(0).unwrap();
     is_refused_until_formatted(&cluster, holder, &held, Unusable::Blank);
+}
+
+/// The wrong region is first a blank one, and then that of another server.
+#[test]
+fn on_the_wrong_region_for_a_while_it_costs_no_lease() {
+    let mut cluster = cluster(&spec(2));
+    let (mut holder, held) = ScriptedClient::holding(&cluster, HELD);
+    let (file, size) = (cluster.pool_file(), spec(2).geometry().region_len());
+    cluster.kill(0);
+    cluster.kill(1);
+    let mistakes = [
+        (cluster.region(0).with_extension("typo"), "blank"),
+        (cluster.region(1), "it is server 1"),
+    ];
+    for (region, complaint) in mistakes {
+        let line = format!("memnode --server 0 --size {size} --region {}", region.display());
+        let _node = start(command(&file, &line));
+        fails(&file, "status", complaint);
+        std::thread::sleep(std::time::Duration::from_secs(1));
+    }
+    cluster.restart(0).unwrap();
+    cluster.restart(1).unwrap();
+    assert_eq!(holder.insist(Order::Verify).as_ref(), Ok(&held));
+    assert_sound(&cluster);
 }
 
 /// The copy says that the holder's pages are free.

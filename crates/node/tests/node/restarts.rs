@@ -38,6 +38,35 @@ fn the_same_memory_is_kept_again_and_again() {
 }
 
 #[test]
+fn a_symbolic_link_leads_to_the_same_memory() {
+    let mut fixture = TcpFixture::holding(5);
+    let (region, link) =
+        (fixture.config.region_path.clone(), fixture.directory.path().join("link"));
+    std::os::unix::fs::symlink("region", &link).unwrap();
+    for (value, path) in [(5, link), (6, region)] {
+        fixture.stop();
+        fixture.config.region_path = path;
+        assert_eq!(fixture.resumed(), (Origin::Kept, value));
+        fixture.store(value + 1);
+    }
+}
+
+#[test]
+fn a_hard_link_or_a_rename_is_refused_and_loses_nothing() {
+    let mut fixture = TcpFixture::holding(5);
+    let (region, other) =
+        (fixture.config.region_path.clone(), fixture.directory.path().join("other"));
+    let elsewhere = Config { region_path: other.clone(), ..fixture.config.clone() };
+    fixture.stop();
+    fs::hard_link(&region, &other).unwrap();
+    assert!(matches!(Node::start(elsewhere.clone()), Err(Error::Renamed(_))));
+    fs::remove_file(&region).unwrap();
+    assert!(matches!(Node::start(elsewhere), Err(Error::Renamed(_))));
+    fs::rename(other, region).unwrap();
+    assert_eq!(fixture.resumed(), (Origin::Kept, 5));
+}
+
+#[test]
 fn a_copy_comes_up_blank_even_with_a_copy_of_its_identity_file() {
     let mut fixture = TcpFixture::holding(5);
     fixture.stop();

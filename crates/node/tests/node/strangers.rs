@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join;
 use keelring_verbs::Queue::Control;
 use keelring_verbs::conformance::{Fixture, KEY, connect, load, run, store, work_list_of};
-use keelring_verbs::handshake::Purpose;
+use keelring_verbs::handshake::{self, Hello, Purpose, SessionId};
 use keelring_verbs::tcp::{TcpFabric, wire};
 use keelring_verbs::{ConnectError, Dialer, Fabric, KeepAliveToken, SILENCE_MAX};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -40,15 +40,27 @@ fn a_write_request() -> Vec<u8> {
     [&wire::request_head(&work, KeepAliveToken(0)).unwrap(), work.payload()].concat()
 }
 
+/// A first message that was made with the key, as somebody on the path could record it.
+async fn recorded_opening() -> Vec<u8> {
+    let (mut ours, mut tap) = tokio::io::duplex(1024);
+    let hello =
+        Hello { purpose: Purpose::TcpControl, session: SessionId { fabric: 1, attempt: 1 } };
+    _ = timeout(Duration::ZERO, handshake::prove(&mut ours, &KEY.into(), hello)).await;
+    drop(ours);
+    let mut opening = Vec::new();
+    tap.read_to_end(&mut opening).await.unwrap();
+    opening
+}
+
 #[test]
 fn verbs_behind_a_forged_proof_do_not_run() {
     let fixture = TcpFixture::start(true);
     run(async {
         let mut stream = TcpStream::connect(fixture.config.listen).await.unwrap();
-        stream.write_all(&[&b"KEELWIRE\x01"[..], &[0; 41]].concat()).await.unwrap();
-        let mut answer = [0; 9 + 16 + 32];
+        stream.write_all(&recorded_opening().await).await.unwrap();
+        let mut answer = [0; 10 + 16 + 32];
         stream.read_exact(&mut answer).await.unwrap();
-        let the_nodes_own_proof = &answer[9 + 16..];
+        let the_nodes_own_proof = &answer[10 + 16..];
         stream.write_all(&[the_nodes_own_proof, &a_write_request()].concat()).await.unwrap();
         assert!(matches!(stream.read(&mut answer).await, Ok(0) | Err(_)));
         fixture.assert_unharmed().await;

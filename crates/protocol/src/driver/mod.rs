@@ -10,6 +10,7 @@ use std::cell::RefCell;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::future::{Either, select};
 
@@ -19,7 +20,7 @@ use serve::Service;
 
 use crate::lease::FailureDetector;
 use crate::lease::Seat;
-use crate::timing::{RECONNECT, SCAN_PERIOD, VALIDITY_WINDOW};
+use crate::timing::{MISPLACED_LEASES, RECONNECT, SCAN_PERIOD, VALIDITY_WINDOW};
 use crate::{Connection, Fault, Planner, Server, Unusable};
 
 /// A client's dealings with one server.
@@ -38,26 +39,41 @@ impl Driver {
     /// Serves the desk until it is closing and the seat has been left. Dropping this is a crash.
     pub async fn run(&self) {
         let (mut seat, mut detector) = (None, FailureDetector::default());
+        // For how long other memory has answered since we last met our own.
+        let mut misplaced = Duration::ZERO;
         loop {
-            let Err(fault) = self.session(&mut seat, &mut detector).await else { return };
+            let began = self.server.runtime.now();
+            let fault = match self.server.open().await {
+                Err(fault) => fault,
+                Ok(conn) => {
+                    misplaced = Duration::ZERO;
+                    let outcome = self.session(conn, &mut seat, &mut detector).await;
+                    let Err(fault) = outcome else { return };
+                    fault
+                }
+            };
             self.desk.shut(&fault);
-            // Only silence and a refused session leave our pages as they were.
-            if !matches!(fault, Fault::Unreachable(_) | Fault::Unusable(Unusable::Refused(_))) {
+            let patience = seat.as_ref().map(|seat| MISPLACED_LEASES * seat.lease);
+            if fault.ends_lease() || patience.is_some_and(|patience| misplaced >= patience) {
                 self.lose(&mut seat);
             }
             if seat.is_none() && self.desk.levels().closing {
                 return;
             }
             pause_after(&self.server, &fault).await;
+            if fault.is_other_memory() {
+                // A pause of our own says nothing about the server.
+                misplaced += (self.server.runtime.now() - began).min(VALIDITY_WINDOW);
+            }
         }
     }
 
     async fn session(
         &self,
+        conn: Connection,
         seat: &mut Option<Seat>,
         detector: &mut FailureDetector,
     ) -> Result<(), Fault> {
-        let conn = self.server.open().await?;
         if seat.as_ref().is_some_and(|seat| seat.format_id != conn.layout.format_id) {
             self.lose(seat);
         }

@@ -31,6 +31,8 @@ pub(crate) struct Seat {
     pub index: u16,
     /// The format that the seat belongs to.
     pub format_id: u64,
+    /// The length of a lease under that format.
+    pub lease: Duration,
     /// The node's incarnation when the lease word was last confirmed.
     incarnation: u64,
     /// The lease word as last confirmed.
@@ -75,6 +77,7 @@ impl Seat {
         Seat {
             index,
             format_id: conn.layout.format_id,
+            lease: conn.layout.geometry.lease,
             incarnation: conn.session.server_hello().incarnation,
             lease_word,
             proposals: Vec::new(),

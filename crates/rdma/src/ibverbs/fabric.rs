@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use keelring_verbs::handshake::Purpose;
 use keelring_verbs::{
-    ConnectError, Dialer, Fabric, Key, Pending, Queue, Session, WorkList, patiently,
+    ConnectError, Dialer, Fabric, Keyring, Pending, Queue, Session, WorkList, patiently,
 };
 use tokio::io::AsyncWriteExt;
 use zerocopy::IntoBytes;
@@ -28,8 +28,8 @@ pub struct RdmaFabric {
 
 impl RdmaFabric {
     /// For the node that listens at `host:port`. Nothing is opened yet.
-    pub fn new(address: String, key: Key, device: Device) -> Self {
-        Self { dialer: Dialer::new(address, key), device, nic: RefCell::default() }
+    pub fn new(address: String, keyring: impl Into<Keyring>, device: Device) -> Self {
+        Self { dialer: Dialer::new(address, keyring), device, nic: RefCell::default() }
     }
 
     async fn open(&self) -> Result<RdmaSession, ConnectError> {

@@ -10,8 +10,8 @@ use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use keelring_node::{Config, Listener, Node};
-use keelring_verbs::handshake::{self, Hello, Purpose, Verdict};
+use keelring_node::{Admitted, Config, Credential, Listener, Node};
+use keelring_verbs::handshake::{self, Purpose, Verdict};
 use keelring_verbs::keep_alive::{SessionDeadline, SessionTable, now};
 use keelring_verbs::{KeepAliveToken, ServerHello};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -35,7 +35,7 @@ pub fn start_node(config: Config, device: Device, address: IpAddr) -> Result<Nod
     Node::start_with(move || {
         // Pinning a large region takes a while. Until then clients are refused, not kept waiting.
         let responder = Responder::open(&config, &device, address)?;
-        let listener = Listener::open(config.listen, config.key)?;
+        let listener = Listener::open(config.listen, config.keyring)?;
         let (address, origin) = (listener.address(), responder.region.origin());
         Ok((address, origin, Acceptor::new(responder, config.keep_alive).serve(listener)))
     })
@@ -53,6 +53,7 @@ struct Acceptor {
 
 struct Session {
     session_deadline: SessionDeadline,
+    credential: Credential,
     pairs: RefCell<Option<Pairs>>,
     ended: Notify,
 }
@@ -88,10 +89,10 @@ impl Acceptor {
     async fn serve(self: Rc<Self>, mut listener: Listener) {
         spawn_local(self.clone().do_rounds());
         loop {
-            let (stream, hello) = listener.next().await;
+            let client = listener.next(&self.responder.region).await;
             let acceptor = self.clone();
             spawn_local(async move {
-                if let Err(error) = acceptor.attend(stream, hello).await {
+                if let Err(error) = acceptor.attend(client).await {
                     log::debug!("a session ended: {error}");
                 }
             });
@@ -111,7 +112,7 @@ impl Acceptor {
     fn end_overdue(&self) {
         let horizon = now() + 2 * ROUND.as_nanos() as u64;
         self.session_table.borrow_mut().retain(|session| {
-            let dead = session.session_deadline.is_dead(horizon);
+            let dead = session.session_deadline.is_dead(horizon) || session.credential.is_revoked();
             if dead {
                 session.end();
             }
@@ -121,14 +122,19 @@ impl Acceptor {
     }
 
     /// One session, from its server hello to its end.
-    async fn attend(&self, mut stream: TcpStream, hello: Hello) -> io::Result<()> {
+    async fn attend(&self, client: Admitted) -> io::Result<()> {
+        let Admitted { mut stream, hello, credential } = client;
         if hello.purpose != Purpose::Rdma {
             return handshake::answer(&mut stream, Verdict::WrongTransport).await;
         }
         let token = KeepAliveToken(now());
         let session_deadline = SessionDeadline::new(token, self.server_hello.keep_alive);
-        let session =
-            Rc::new(Session { session_deadline, pairs: RefCell::default(), ended: Notify::new() });
+        let session = Rc::new(Session {
+            session_deadline,
+            credential,
+            pairs: RefCell::default(),
+            ended: Notify::new(),
+        });
         let Some(replaced) = self.session_table.borrow_mut().admit(hello.session, session.clone())
         else {
             return handshake::answer(&mut stream, Verdict::Stale).await;

@@ -18,7 +18,7 @@ use tokio::task::{AbortHandle, spawn_local};
 
 use crate::handshake::{Purpose, SessionId};
 use crate::{
-    ConnectError, Dialer, Fabric, InDoubt, KeepAliveToken, Key, Pending, Queue, Replies,
+    ConnectError, Dialer, Fabric, InDoubt, KeepAliveToken, Keyring, Pending, Queue, Replies,
     ServerHello, Session, WorkList,
 };
 use pipeline::Pipeline;
@@ -29,8 +29,8 @@ pub struct TcpFabric(Rc<Dialer>);
 
 impl TcpFabric {
     /// For the node at `host:port`. Nothing is sent yet.
-    pub fn new(address: String, key: Key) -> Self {
-        Self(Rc::new(Dialer::new(address, key)))
+    pub fn new(address: String, keyring: impl Into<Keyring>) -> Self {
+        Self(Rc::new(Dialer::new(address, keyring)))
     }
 }
 

@@ -37,6 +37,9 @@ pub enum Fault {
     /// The keep-alive ran out, a newer session took over, or the other queue broke.
     #[error("a session that had expired or was replaced")]
     Dead = 5,
+    /// The file system under the region has no room for a page that the work list would change.
+    #[error("a write that the server's file system has no room for; enlarge that file system")]
+    NoSpace = 6,
 }
 
 /// What a node would say to this work list, for a transport whose node sees only single verbs.
@@ -143,6 +146,7 @@ pub fn parse_reply_header(header: &[u8; HEADER_LEN]) -> Result<(KeepAliveToken, 
         (_, _, 3) => Err(Fault::OutOfRange),
         (_, _, 4) => Err(Fault::Misaligned),
         (_, _, 5) => Err(Fault::Dead),
+        (_, _, 6) => Err(Fault::NoSpace),
         _ => Err(Fault::Malformed),
     }
 }

@@ -28,7 +28,10 @@ impl Fabric for Port {
             for _ in 0..DIALS {
                 world.executor.sleep_until(process.time() + world.flight()).await;
                 let cut_until = process.requests_cut.until().max(process.replies_cut.until());
-                if world.now() >= cut_until.max(world.node.troubled_until()) {
+                let is_misplaced = world.now() < world.node.misplaced.until();
+                if world.now() >= cut_until
+                    && (is_misplaced || world.now() >= world.node.troubled_until())
+                {
                     let session = Handle(Connection::open(process));
                     world.sleep(world.flight()).await;
                     return Ok(Rc::new(session) as _);

@@ -25,6 +25,8 @@ pub(crate) struct Node {
     pub away: Outage,
     /// It greets nobody. An RDMA device goes on serving a stopped node's sessions.
     pub deaf: Outage,
+    /// While it is away, a node on a blank region answers at its address.
+    pub misplaced: Outage,
     /// When the NIC can begin another atomic.
     pub atomics_free_at: Cell<Time>,
     /// When the last verb that is on its way will arrive.
@@ -42,6 +44,7 @@ impl Node {
             started_at: Cell::default(),
             away: Outage::default(),
             deaf: Outage::default(),
+            misplaced: Outage::default(),
             atomics_free_at: Cell::default(),
             last_arrival: Cell::default(),
         }
@@ -49,7 +52,10 @@ impl Node {
 
     pub fn server_hello(&self, now: Time, keep_alive: bool) -> ServerHello {
         ServerHello {
-            region_len: self.layout.page(self.layout.geometry.pages),
+            region_len: match now < self.misplaced.until() {
+                true => 8,
+                false => self.layout.page(self.layout.geometry.pages),
+            },
             incarnation: self.incarnation.get(),
             uptime: now.saturating_sub(self.started_at.get()),
             keep_alive,

@@ -1,0 +1,121 @@
+//! Which pages of a sparse region have memory behind them.
+//!
+//! A page fault that the file system cannot serve raises SIGBUS, which would kill the node. So the
+//! node asks the kernel for each page before it first touches that page, and gets an ordinary error
+//! if the file system is full. The request also maps the page, and so takes the place of the fault.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::{PoisonError, RwLock};
+
+use keelring_verbs::Queue;
+use memmap2::{Advice, MmapOptions, MmapRaw};
+use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
+
+use crate::identity::words;
+
+/// The most space that is put by for the control queue.
+const BALLAST_MAX: u64 = 64 << 20;
+
+/// The file system under a region is full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the region's file system is full")]
+pub struct NoSpace;
+
+#[derive(Debug)]
+pub(crate) struct Space {
+    /// The region's file, which stays locked for as long as it is open.
+    file: File,
+    page_shift: u32,
+    /// A bit for each page of the file, set when the page is known to have memory.
+    allocated: MmapRaw,
+    /// An unnamed file that holds some of the file system's space for the control queue. Data
+    /// writes hold the lock for reading, so that they cannot take what the control queue frees.
+    ballast: RwLock<Option<File>>,
+}
+
+impl Space {
+    /// For a file of `len` bytes at `path`.
+    pub(crate) fn new(file: File, path: &Path, len: usize) -> io::Result<Self> {
+        let page_len = rustix::param::page_size();
+        let bitmap_len = 8 * len.div_ceil(page_len).div_ceil(64);
+        let allocated = MmapOptions::new().len(bitmap_len).no_reserve_swap().map_anon()?.into();
+        let available = available(&file)?;
+        let ballast_len = (len as u64 / 64).min(BALLAST_MAX).min(available / 2);
+        // A node that finds its file system full must start all the same.
+        let ballast = path.parent().and_then(|directory| tempfile::tempfile_in(directory).ok());
+        let ballast =
+            ballast.filter(|file| fallocate(file, FallocateFlags::empty(), 0, ballast_len).is_ok());
+        Ok(Self { file, page_shift: page_len.ilog2(), allocated, ballast: RwLock::new(ballast) })
+    }
+
+    pub(crate) fn page_len(&self) -> usize {
+        1 << self.page_shift
+    }
+
+    /// The bytes that the file has, and those that its file system can still provide.
+    pub(crate) fn usage(&self) -> io::Result<(u64, u64)> {
+        Ok((self.file.metadata()?.blocks() * 512, available(&self.file)?))
+    }
+
+    /// Makes sure that touching these bytes of the file's mapping raises no signal.
+    pub(crate) fn allocate(
+        &self,
+        map: &MmapRaw,
+        bytes: Range<usize>,
+        queue: Queue,
+    ) -> Result<(), NoSpace> {
+        let pages = bytes.start >> self.page_shift..bytes.end.div_ceil(self.page_len());
+        let bitmap = words(&self.allocated);
+        let is_allocated = |page: usize| bitmap[page / 64].load(Acquire) >> (page % 64) & 1 == 1;
+        if bytes.is_empty() || pages.clone().all(is_allocated) {
+            return Ok(());
+        }
+        self.provide(map, pages.start << self.page_shift..bytes.end, queue)?;
+        pages.for_each(|page| _ = bitmap[page / 64].fetch_or(1 << (page % 64), Release));
+        Ok(())
+    }
+
+    #[cold]
+    fn provide(&self, map: &MmapRaw, bytes: Range<usize>, queue: Queue) -> Result<(), NoSpace> {
+        let shared = self.ballast.read().unwrap_or_else(PoisonError::into_inner);
+        if self.populate(map, &bytes).is_ok() {
+            return Ok(());
+        }
+        drop(shared);
+        if queue == Queue::Control
+            && let Some(ballast) = &*self.ballast.write().unwrap_or_else(PoisonError::into_inner)
+        {
+            while let Ok(left @ 1..) = ballast.metadata().map(|metadata| metadata.len()) {
+                let freed = bytes.len().next_multiple_of(self.page_len()) as u64;
+                ballast.set_len(left.saturating_sub(freed)).map_err(|_| NoSpace)?;
+                if self.populate(map, &bytes).is_ok() {
+                    return Ok(());
+                }
+            }
+        }
+        log::warn!("the region's file system is full, so pages cannot be written; enlarge it");
+        Err(NoSpace)
+    }
+
+    fn populate(&self, map: &MmapRaw, bytes: &Range<usize>) -> io::Result<()> {
+        match map.advise_range(Advice::PopulateWrite, bytes.start, bytes.len()) {
+            // Linux has had that advice since 5.14.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                let (start, len) = (bytes.start as u64, bytes.len() as u64);
+                Ok(fallocate(&self.file, FallocateFlags::KEEP_SIZE, start, len)?)
+            }
+            outcome => outcome,
+        }
+    }
+}
+
+fn available(file: &File) -> io::Result<u64> {
+    let system = fstatvfs(file)?;
+    // A tmpfs without a size limit reports no blocks at all.
+    Ok(if system.f_blocks == 0 { u64::MAX } else { system.f_bavail * system.f_frsize })
+}
