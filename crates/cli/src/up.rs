@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
-use keelring::{Error, PAGE_SIZE, Pool, admin};
-use keelring_lab::workload::PoolSpec;
-use keelring_lab::{Cluster, Process, catch_interrupts, check_interrupt};
+use keelring::admin::{self, Geometry};
+use keelring::{Error, PAGE_SIZE, Pool};
+use signal_hook::consts::SIGHUP;
 
-use crate::common::{PoolFile, at_once, grouped, say};
+use crate::common::{PoolFile, at_once, grouped, say, stop_signals};
+use crate::launch::LocalPool;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,44 +27,43 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    catch_interrupts()?;
-    let (path, pages_per_server) = (&args.pool.path, args.pages);
+    let mut signals = stop_signals()?;
+    signals.add_signal(SIGHUP)?;
+    let path = &args.pool.path;
     ensure!(
         !path.exists() || is_left_over(path),
         "{} belongs to another pool; choose another file with --pool, or delete it",
         path.display()
     );
-    let servers = args.servers.into();
-    let spec = PoolSpec { servers, pages_per_server, aged: false, ..PoolSpec::default() };
-    spec.geometry().check().map_err(|why| anyhow!(why))?;
-    let mut cluster = Cluster::start(&std::env::current_exe()?, &spec, 0)?;
-    cluster.start_warden()?;
-    cluster.pool().save(path)?;
+    let (servers, geometry) = (args.servers.into(), Geometry::new(args.pages));
+    let pages = u64::from(args.servers) * u64::from(args.pages);
+    geometry.check().map_err(|why| anyhow!(why))?;
+    let mut local = LocalPool::start(servers, geometry)?;
+    local.pool.save(path)?;
     say(format!(
         "{servers} servers with {} pages ({}) and a warden are up. The pool file is {path}.\n\
          Try `keelring top --pool {path}`. Ctrl-C stops the pool and discards its pages.",
-        grouped(spec.pages()),
-        ByteSize(spec.pages() * PAGE_SIZE as u64),
+        grouped(pages),
+        ByteSize(pages * PAGE_SIZE as u64),
         path = path.display(),
     ));
 
-    while check_interrupt().is_ok() {
+    while signals.pending().next().is_none() {
         std::thread::sleep(Duration::from_millis(100));
         // The others go on serving, as they would in a real pool.
         for server in 0..servers {
-            if let Some(status) = cluster.node(server).and_then(Process::exited) {
-                cluster.kill(server);
+            if let Some(status) = local.reap(server) {
                 eprintln!(
                     "Memory node {server} ended ({status}). To bring it back with its pages:\n  \
                      keelring memnode --pool {} --server {server} --region {} --size {}",
                     path.display(),
-                    cluster.region(server).display(),
-                    spec.geometry().region_len()
+                    local.region(server).display(),
+                    geometry.region_len()
                 );
             }
         }
     }
-    if Pool::load(path).is_ok_and(|pool| pool == *cluster.pool()) {
+    if Pool::load(path).is_ok_and(|pool| pool == local.pool) {
         std::fs::remove_file(path)?;
     }
     Ok(())

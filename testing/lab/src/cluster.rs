@@ -1,21 +1,18 @@
 //! A pool on this machine: one memory node process for each server.
 
 use std::io::{BufRead, BufReader};
-use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 use keelring::Pool;
 use keelring::admin::{self, Format};
+use keelring_cli::launch::{PAGE_ROOM, Scratch, free_address};
 
-use crate::process::{Process, Scratch};
+use crate::process::Process;
 use crate::redis;
 use crate::server_cpu::ServerCpu;
 use crate::workload::PoolSpec;
-
-/// Room beyond the allocator's metadata, for the pages that get written.
-const SPARE_BYTES: u64 = 1 << 30;
 
 /// A running, formatted pool. Its processes and files go when this is dropped or we die.
 #[derive(Debug)]
@@ -32,14 +29,16 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts and formats the servers. `program` is the `keelring` binary, and `seed` shuffles the
+    /// Starts and formats the servers. `program` is `keelring` or `keelring-lab`, and `seed` shuffles the
     /// ids of an aged pool. It starts no warden; see [`Cluster::start_warden`].
     pub fn start(program: &Path, spec: &PoolSpec, seed: u64) -> Result<Self> {
         let scratch =
-            Scratch::new(spec.geometry().metadata_len() * spec.servers as u64 + SPARE_BYTES)?;
+            Scratch::new(spec.geometry().metadata_len() * spec.servers as u64 + PAGE_ROOM)?;
         let mut hosts = spec.hosts.iter().copied().cycle();
-        let addresses =
-            (0..spec.servers).map(|_| free_address(hosts.next())).collect::<Result<_>>()?;
+        let addresses = (0..spec.servers)
+            .map(|_| free_address(hosts.next()))
+            .collect::<Result<_>>()
+            .context("check pool.hosts")?;
         let mut pool = Pool::new("local", addresses);
         pool.transport = spec.transport();
         let mut cluster = Self {
@@ -166,15 +165,4 @@ impl Cluster {
         command.arg(name).arg("--pool").arg(self.pool_file()).stdin(Stdio::null());
         command
     }
-}
-
-/// Each server gets a loopback address of its own, so that no other socket takes its port while it
-/// is down, and a large fleet does not run out of ports.
-fn free_address(host: Option<IpAddr>) -> Result<String> {
-    let loopback =
-        || Ipv4Addr::new(127, fastrand::u8(1..255), fastrand::u8(..), fastrand::u8(1..255));
-    let host = host.unwrap_or_else(|| loopback().into());
-    let listener = TcpListener::bind((host, 0))
-        .with_context(|| format!("cannot listen on {host}; set pool.hosts"))?;
-    Ok(listener.local_addr()?.to_string())
 }

@@ -29,7 +29,7 @@ mod table;
 pub mod workload;
 
 pub use cluster::Cluster;
-pub use process::{Process, Scratch, catch_interrupts, check_interrupt};
+pub use process::{Process, catch_interrupts, check_interrupt};
 pub use record::{Distribution, Mark, Record};
 pub use report::{Percentiles, Report, Second};
 pub use run::{Progress, run};

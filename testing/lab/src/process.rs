@@ -1,19 +1,16 @@
-//! Child processes and scratch files that never outlive us, however we end.
+//! Child processes that never outlive us, however we end.
 
 use std::io;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, mpsc};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{
-    Pid, Signal, getpid, getppid, getpriority_process, kill_process,
-    set_parent_process_death_signal, setpriority_process,
-};
+use keelring_cli::launch::die_with_this_thread;
+use rustix::process::{Pid, Signal, getpriority_process, kill_process, setpriority_process};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use tempfile::TempDir;
 
 static INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
@@ -40,13 +37,7 @@ pub struct Process(Child);
 impl Process {
     /// Starts `command` in a process group of its own, where the terminal's Ctrl-C does not go.
     pub fn spawn(mut command: Command) -> Result<Self> {
-        let parent = getpid();
-        let die_with_parent = move || {
-            set_parent_process_death_signal(Some(Signal::KILL))?;
-            if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
-        };
-        // SAFETY: between fork and exec the closure makes two system calls and allocates nothing.
-        unsafe { command.process_group(0).pre_exec(die_with_parent) };
+        die_with_this_thread(&mut command);
         let program = PathBuf::from(command.get_program());
         let child = on_lasting_thread(command).with_context(|| {
             format!(
@@ -155,48 +146,4 @@ pub(crate) fn cpu_s(process: u32) -> f64 {
     let ticks: u64 =
         after_name.split_whitespace().skip(11).take(2).flat_map(str::parse::<u64>).sum();
     ticks as f64 / rustix::param::clock_ticks_per_second() as f64
-}
-
-/// A directory that is removed when this is dropped, or by a janitor process if we are killed.
-#[derive(Debug)]
-pub struct Scratch {
-    dir: TempDir,
-    janitor: Child,
-}
-
-impl Scratch {
-    /// Makes one in /dev/shm if that has room for `bytes`, and otherwise in the temporary directory.
-    pub fn new(bytes: u64) -> Result<Self> {
-        let fits =
-            rustix::fs::statvfs("/dev/shm").is_ok_and(|shm| shm.f_bavail * shm.f_frsize > bytes);
-        let make = |parent: &Path| tempfile::Builder::new().prefix("keelring-").tempdir_in(parent);
-        let dir = match fits.then(|| make(Path::new("/dev/shm"))) {
-            Some(Ok(dir)) => dir,
-            _ => make(&std::env::temp_dir())
-                .context("cannot make a scratch directory; set TMPDIR")?,
-        };
-        // Its input ends when we do.
-        let janitor = Command::new("sh")
-            .args(["-c", r#"trap '' HUP INT TERM; read -r _; rm -rf -- "$0""#])
-            .arg(dir.path())
-            .stdin(Stdio::piped())
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .process_group(0)
-            .spawn()
-            .context("cannot start sh")?;
-        Ok(Self { dir, janitor })
-    }
-
-    /// Where it is.
-    pub fn path(&self) -> &Path {
-        self.dir.path()
-    }
-}
-
-impl Drop for Scratch {
-    fn drop(&mut self) {
-        // Waiting closes the janitor's input first.
-        let _ = self.janitor.wait();
-    }
 }

@@ -35,7 +35,7 @@ pub struct Progress {
 
 pub(crate) type Watcher<'a> = &'a mut dyn FnMut(Progress);
 
-/// Runs a workload on a cluster of its own. `program` is the `keelring` binary.
+/// Runs a workload on a cluster of its own. `program` is the `keelring-lab` binary.
 pub fn run(
     program: &Path,
     workload: &Workload,

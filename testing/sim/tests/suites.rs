@@ -19,7 +19,7 @@ fn passes(name: &str) -> Report {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let report = suite.run_all(0..suite.usual_seeds(), threads, true);
     if let Some((seed, how)) = report.failures.first_key_value() {
-        panic!("a promise was broken: {how}\nsee `keelring sim --suite {name} --trace {seed}`");
+        panic!("a promise was broken: {how}\nsee `keelring-lab sim --suite {name} --trace {seed}`");
     }
     report
 }

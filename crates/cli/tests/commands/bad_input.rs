@@ -119,13 +119,10 @@ fn a_bad_pool_file() {
 }
 
 #[test]
-fn a_bad_workload_file() {
-    let directory = TempDir::new().unwrap();
-    let file = directory.path().join("workload.toml");
-    let bench = format!("bench {}", file.display());
-    fails(&file, &bench, "workload.toml");
-    fs::write(&file, "[pool]\nserverz = 4").unwrap();
-    fails(&file, &bench, "serverz");
+fn the_commands_of_the_lab_say_where_they_went() {
+    for line in ["bench --json --set pool.batch=1", "sim --help", "plot"] {
+        fails("pool.toml".as_ref(), line, &format!("run `keelring-lab {line}`"));
+    }
 }
 
 #[test]

@@ -14,7 +14,8 @@ use keelring_verbs::conformance::{run, work_list_of};
 use keelring_verbs::{Queue, WorkList};
 use serde_json::Value;
 
-pub const KEELRING: &str = env!("CARGO_BIN_EXE_keelring");
+pub use crate::KEELRING;
+
 pub const PAGES: u32 = 4096;
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 

@@ -6,3 +6,6 @@ mod fixture;
 mod memnode;
 mod setting_up;
 mod watching;
+
+/// The program under test.
+pub const KEELRING: &str = env!("CARGO_BIN_EXE_keelring");

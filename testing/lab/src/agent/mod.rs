@@ -307,5 +307,5 @@ impl Agent {
 fn receive<T: DeserializeOwned>() -> Result<T> {
     let line =
         stdin().lines().next().context("the benchmark that started this agent is gone")??;
-    serde_json::from_str(&line).context("only `keelring bench` starts agents")
+    serde_json::from_str(&line).context("only `keelring-lab bench` starts agents")
 }

@@ -67,7 +67,7 @@ fn read_all(record_files: &[PathBuf]) -> Result<(Header, BTreeMap<u32, Part>)> {
             ),
         }
     }
-    Ok((run.context("name at least one record that `keelring bench share` wrote")?, parts))
+    Ok((run.context("name at least one record that `keelring-lab bench share` wrote")?, parts))
 }
 
 /// Moves each machine's times to the clock of the median machine, by the start of a memory node

@@ -127,7 +127,7 @@ pub fn drain(job: Job<'_>, progress: &mut dyn FnMut(Progress)) -> Result<u64> {
 fn begin(job: Job<'_>, clock: Clock, share: Share) -> Result<(Fleet, Writer, Poller)> {
     let Job { program, workload, pool_file, record_file } = job;
     workload.validate()?;
-    ensure!(!workload.pool.redis, "pool.redis runs on one machine only; use `keelring bench`");
+    ensure!(!workload.pool.redis, "pool.redis runs on one machine only; use `keelring-lab bench`");
     let pool = Pool::load(pool_file)?;
     let (servers, pages) = (pool.servers.len(), workload.pool.pages_per_server);
     ensure!(

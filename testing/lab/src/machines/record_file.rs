@@ -86,7 +86,7 @@ pub(super) fn read(path: &Path) -> Result<(Header, Part)> {
     let mut lines = BufReader::new(GzDecoder::new(file)).lines().map_while(Result::ok);
     let header = lines.next().and_then(|line| serde_json::from_str(&line).ok());
     let header = header.with_context(|| {
-        format!("{} is not a record from this version of `keelring bench`", path.display())
+        format!("{} is not a record from this version of `keelring-lab bench`", path.display())
     })?;
     let mut sum = Part { written_at: -super::START_AHEAD_S_MAX, ..Part::default() };
     for part in lines.map_while(|line| serde_json::from_str::<Part>(&line).ok()) {

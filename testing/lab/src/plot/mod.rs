@@ -83,8 +83,9 @@ struct Pool {
 impl Run {
     /// Reads a report's JSON, and labels it after its workload.
     pub fn load(path: &Path) -> Result<Self> {
-        let context =
-            || format!("cannot use {}; `keelring bench --json` prints a report", path.display());
+        let context = || {
+            format!("cannot use {}; `keelring-lab bench --json` prints a report", path.display())
+        };
         let text = std::fs::read(path).with_context(context)?;
         let run: Self = serde_json::from_slice(&text).with_context(context)?;
         let Workload { name, pool, .. } = &run.workload;

@@ -1,4 +1,4 @@
-//! `keelring sim`
+//! `keelring-lab sim`
 
 use std::io::Write;
 use std::num::NonZero;
@@ -71,7 +71,7 @@ pub fn run(args: Args) -> Result<()> {
     eprintln!("The end of seed {seed}:");
     trace[trace.len().saturating_sub(LAST_LINES)..].iter().for_each(|line| eprintln!("{line}"));
     let failed = report.failed_seeds.len();
-    bail!("{failed} seeds broke a promise; see `keelring sim --suite {name} --trace {seed}`")
+    bail!("{failed} seeds broke a promise; see `keelring-lab sim --suite {name} --trace {seed}`")
 }
 
 fn summarise(report: &Report) {

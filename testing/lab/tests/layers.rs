@@ -14,8 +14,8 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("outsider", &["keelring"]),
     ("check", &[]),
     ("sim", &["verbs", "protocol", "check"]),
-    ("lab", &["verbs", "protocol", "keelring", "check"]),
-    ("cli", &["node", "rdma", "keelring", "sim", "lab"]),
+    ("lab", &["verbs", "protocol", "keelring", "check", "sim", "cli"]),
+    ("cli", &["node", "rdma", "keelring"]),
 ];
 
 #[test]

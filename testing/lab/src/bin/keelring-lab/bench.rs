@@ -1,4 +1,4 @@
-//! `keelring bench`: runs a workload, on this machine or as one of many.
+//! `keelring-lab bench`: runs a workload, on this machine or as one of many.
 
 use std::io::Write;
 use std::path::PathBuf;

@@ -6,7 +6,7 @@
 //! records.
 
 #[allow(dead_code)]
-#[path = "../commands/fixture.rs"]
+#[path = "../../../../crates/cli/tests/commands/fixture.rs"]
 mod commands;
 mod fixture;
 
@@ -20,3 +20,6 @@ mod reclaimer_dies;
 mod server_restarts;
 mod stalled_claimer;
 mod whole_fleet;
+
+/// The program that runs the memory nodes and the operator's commands.
+pub const KEELRING: &str = env!("CARGO_BIN_EXE_keelring-lab");

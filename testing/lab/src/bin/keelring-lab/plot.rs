@@ -1,18 +1,17 @@
-//! `keelring plot`
+//! `keelring-lab plot`
 
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use keelring_lab::plot::{Plot, Run};
-
-use crate::common::say;
 
 #[derive(clap::Args)]
 #[command(after_help = "Reports with the same label share a colour. By default, the label is the \
     workload's name. To give one label to many: `new=a.json b.json old=c.json d.json`.")]
 pub struct Args {
     kind: Kind,
-    /// What `keelring bench --json` printed. A label also holds for the reports after it
+    /// What `keelring-lab bench --json` printed. A label also holds for the reports after it
     #[arg(required = true, value_name = "[LABEL=]REPORT.json")]
     reports: Vec<String>,
     /// The SVG file to write [default: standard output]
@@ -52,7 +51,8 @@ pub fn run(args: Args) -> Result<()> {
         Some(out) => {
             std::fs::write(&out, svg).with_context(|| format!("cannot write {}", out.display()))?
         }
-        None => say(svg),
+        // A reader such as `head` may stop early.
+        None => _ = writeln!(io::stdout(), "{svg}"),
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! `keelring bench` itself: its report, its clean-up, and its checking of many machines' records.
+//! `keelring-lab bench` itself: its report, its clean-up, and its checking of many machines' records.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-const KEELRING: &str = env!("CARGO_BIN_EXE_keelring");
+const LAB: &str = env!("CARGO_BIN_EXE_keelring-lab");
 
 const SMALL: &str = "
     seconds = 3
@@ -35,7 +35,7 @@ impl Desk {
     }
 
     fn bench(&self, args: &str) -> Command {
-        let mut command = Command::new(KEELRING);
+        let mut command = Command::new(LAB);
         command.current_dir(self.0.path()).arg("bench").args(args.split_whitespace());
         command
     }
@@ -72,7 +72,7 @@ impl Desk {
 }
 
 fn cluster() -> Cluster {
-    Cluster::start(Path::new(KEELRING), &Workload::parse(SMALL).unwrap().pool, 1).unwrap()
+    Cluster::start(Path::new(LAB), &Workload::parse(SMALL).unwrap().pool, 1).unwrap()
 }
 
 fn finish(mut share: Process) {
@@ -190,7 +190,7 @@ fn a_report_can_be_plotted_three_ways() {
     let desk = Desk::new("fault = [{ kind = 'pause', at_s = 1, for_s = 0.5 }]");
     fs::write(desk.0.path().join("run.json"), desk.report("small.toml").0.to_string()).unwrap();
     let plot = |args: &str| {
-        let mut command = Command::new(KEELRING);
+        let mut command = Command::new(LAB);
         let output =
             command.current_dir(desk.0.path()).arg("plot").args(args.split(' ')).output().unwrap();
         String::from_utf8(if output.status.success() { output.stdout } else { output.stderr })
@@ -203,7 +203,7 @@ fn a_report_can_be_plotted_three_ways() {
         let has = |text: &str| svg.lines().any(|line| line == text);
         assert!(svg.starts_with("<svg") && has(text) && has("small") && has("a&lt;b"), "{svg}");
     }
-    assert!(plot("misses small.toml").contains("`keelring bench --json`"));
+    assert!(plot("misses small.toml").contains("`keelring-lab bench --json`"));
 }
 
 #[test]
@@ -286,7 +286,7 @@ fn a_machine_that_dies_leaves_a_record_and_loses_no_page() {
 fn a_double_hold_between_machines_is_caught() {
     let (desk, cluster) = (Desk::new(""), cluster());
     let geometry = Workload::parse(SMALL).unwrap().pool.geometry();
-    let mut twin = Command::new(KEELRING);
+    let mut twin = Command::new(LAB);
     twin.args([
         "memnode",
         "--server=1",
@@ -310,4 +310,19 @@ fn a_double_hold_between_machines_is_caught() {
     let (report, is_clean) = desk.report("merge 0.gz 1.gz");
     assert!(!is_clean);
     assert!(report["violations"]["double_hold"].as_u64() > Some(0));
+}
+
+#[test]
+fn a_bad_workload_file_or_command_is_explained() {
+    let directory = TempDir::new().unwrap();
+    let fails = |args: &[&str], hint: &str| {
+        let output = Command::new(LAB).current_dir(directory.path()).args(args).output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(1), "{said}");
+        assert!(said.contains(hint) && !said.contains("panicked"), "{said}");
+    };
+    fails(&["bench", "workload.toml"], "workload.toml");
+    fs::write(directory.path().join("workload.toml"), "[pool]\nserverz = 4").unwrap();
+    fails(&["bench", "workload.toml"], "serverz");
+    fails(&["bnech"], "choose bench, sim or plot");
 }

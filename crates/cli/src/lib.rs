@@ -1,0 +1,86 @@
+//! The `keelring` command. Each subcommand has a file of its own.
+//!
+//! This is a library only so that `keelring-lab` can start the same memory nodes and wardens. Its
+//! interface may change in any release.
+
+mod audit;
+mod common;
+mod doctor;
+mod format;
+mod http;
+mod init;
+pub mod launch;
+mod logger;
+mod memnode;
+mod metrics;
+mod moved;
+mod status;
+mod top;
+mod up;
+mod view;
+mod warden;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+
+/// A free-page allocator for a pool of remote memory.
+#[derive(Parser)]
+#[command(name = "keelring", version)]
+pub enum Command {
+    /// Run a whole pool on this machine, until Ctrl-C
+    Up(up::Args),
+    /// Write the pool file for a new pool, with a fresh key
+    Init(init::Args),
+    /// Serve one server's memory
+    Memnode(memnode::Args),
+    /// Make every page of the servers free
+    Format(format::Args),
+    /// Watch the clients' leases, and take back the pages of those that die
+    Warden(warden::Args),
+    /// Show the servers and the clients
+    Status(status::Args),
+    /// Show them live, with rates
+    Top(top::Args),
+    /// Check this machine and every server, and say what to fix
+    Doctor(doctor::Args),
+    /// Account for every page by id
+    Audit(audit::Args),
+    /// Has moved to keelring-lab
+    Bench(moved::Args),
+    /// Has moved to keelring-lab
+    Sim(moved::Args),
+    /// Has moved to keelring-lab
+    Plot(moved::Args),
+}
+
+impl Command {
+    /// Does what the command line asked for.
+    pub fn run(self) -> Result<()> {
+        match self {
+            Command::Up(args) => up::run(args),
+            Command::Init(args) => init::run(args),
+            Command::Memnode(args) => memnode::run(args),
+            Command::Format(args) => format::run(args),
+            Command::Warden(args) => warden::run(args),
+            Command::Status(args) => status::run(args),
+            Command::Top(args) => top::run(args),
+            Command::Doctor(args) => doctor::run(args),
+            Command::Audit(args) => audit::run(args),
+            Command::Bench(args) => moved::run("bench", args),
+            Command::Sim(args) => moved::run("sim", args),
+            Command::Plot(args) => moved::run("plot", args),
+        }
+    }
+}
+
+/// Starts the log, runs a program's body, and turns an error into a message and an exit code.
+pub fn run_program(body: impl FnOnce() -> Result<()>) -> ExitCode {
+    logger::install();
+    if let Err(error) = body() {
+        eprintln!("error: {error:#}");
+        return ExitCode::FAILURE;
+    }
+    ExitCode::SUCCESS
+}

@@ -1,0 +1,46 @@
+//! The `keelring-lab` program, which measures and tests Keelring. Each subcommand has a file.
+
+mod bench;
+mod plot;
+mod sim;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Keelring's benchmark and simulator.
+#[derive(Parser)]
+#[command(name = "keelring-lab", version)]
+enum Command {
+    /// Run a workload on a cluster of its own, and check the promises
+    Bench(Box<bench::Args>),
+    /// Run the protocol in virtual time under faults, and check the promises
+    Sim(sim::Args),
+    /// Draw the benchmark's reports as SVG
+    Plot(plot::Args),
+    #[command(name = keelring_lab::agent::SUBCOMMAND, hide = true)]
+    Agent,
+    /// Any command of the `keelring` program. A benchmark starts its memory nodes and wardens from
+    /// this very file, so the file is all that a machine needs, and versions cannot be mixed.
+    #[command(external_subcommand)]
+    Operator(Vec<String>),
+}
+
+fn main() -> ExitCode {
+    keelring_cli::run_program(|| match Command::parse() {
+        Command::Bench(args) => bench::run(*args),
+        Command::Sim(args) => sim::run(args),
+        Command::Plot(args) => plot::run(args),
+        Command::Agent => keelring_lab::agent::main(),
+        Command::Operator(words) => run_operator_command(words),
+    })
+}
+
+fn run_operator_command(words: Vec<String>) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        <keelring_cli::Command as clap::Subcommand>::has_subcommand(&words[0]),
+        "there is no command `{}`; choose bench, sim or plot",
+        words[0]
+    );
+    keelring_cli::Command::parse_from(["keelring".into()].into_iter().chain(words)).run()
+}
