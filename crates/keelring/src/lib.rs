@@ -24,6 +24,7 @@ mod error;
 mod fork;
 mod handoff;
 #[cfg(feature = "prometheus")]
+mod headroom;
 pub mod metrics;
 mod options;
 mod page;

@@ -22,6 +22,7 @@ use office::Office;
 pub(crate) use runtime::{OsRuntime, outrank_workers, raise_priority, server};
 
 use crate::handoff::Bell;
+use crate::headroom::Headroom;
 use crate::shared::Shared;
 use crate::stats::ServerCounters;
 use crate::{Busy, Error, Options, Result, clock};
@@ -39,6 +40,7 @@ pub(crate) fn start(shared: Arc<Shared>, options: Options) -> Result<JoinHandle<
     let body = move || {
         let _stopped = Stopped(&shared);
         outrank_workers();
+        let _headroom = Headroom::reserve();
         OsRuntime::new()?.block_on(run(shared.clone(), options))
     };
     let builder = std::thread::Builder::new().name("keelring-links".into());
