@@ -23,8 +23,8 @@ mod clock;
 mod error;
 mod fork;
 mod handoff;
-#[cfg(feature = "prometheus")]
 mod headroom;
+#[cfg(feature = "prometheus")]
 pub mod metrics;
 mod options;
 mod page;
