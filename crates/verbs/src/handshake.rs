@@ -23,6 +23,7 @@ use hmac::{Hmac, Mac};
 use sha2::Sha256;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+pub use crate::keep_alive::SessionId;
 use crate::{ConnectError, KeepAliveToken, Key, Keyring, KeyringId, Keys, ServerHello};
 
 const MAGIC: [u8; 8] = *b"KEELWIRE";
@@ -45,15 +46,6 @@ pub enum Purpose {
     Rdma = 2,
     /// To get a [`NodeReport`](crate::NodeReport), which comes in place of a verdict.
     Report = 3,
-}
-
-/// Names a session. Those of one fabric sort together, oldest first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SessionId {
-    /// Drawn at random for each fabric.
-    pub fabric: u128,
-    /// Rises with each of the fabric's calls to connect.
-    pub attempt: u64,
 }
 
 /// What a client asks for.

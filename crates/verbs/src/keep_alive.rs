@@ -8,8 +8,16 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::handshake::SessionId;
 use crate::{KEEP_ALIVE, KeepAliveToken};
+
+/// Names a session. Those of one fabric sort together, oldest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SessionId {
+    /// Drawn at random for each fabric.
+    pub fabric: u128,
+    /// Rises with each of the fabric's calls to connect.
+    pub attempt: u64,
+}
 
 const KEEP_ALIVE_NS: u64 = KEEP_ALIVE.as_nanos() as u64;
 

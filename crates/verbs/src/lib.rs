@@ -23,18 +23,28 @@
 pub mod channel;
 #[cfg(feature = "conformance")]
 pub mod conformance;
+#[cfg(feature = "tcp")]
 mod dial;
+#[cfg(feature = "tcp")]
 pub mod handshake;
 pub mod keep_alive;
+#[cfg(feature = "tcp")]
 mod key;
 pub mod memory;
+#[cfg(feature = "tcp")]
 mod report;
 mod session;
+#[cfg(feature = "tcp")]
 pub mod tcp;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod work_list;
 
+#[cfg(feature = "tcp")]
 pub use dial::{Dialer, patiently};
+#[cfg(feature = "tcp")]
 pub use key::{Key, Keyring, KeyringId, Keys};
+#[cfg(feature = "tcp")]
 pub use report::NodeReport;
 pub use session::{
     ConnectError, Fabric, InDoubt, KEEP_ALIVE, KeepAliveToken, Pending, Queue, SILENCE_MAX,

@@ -1,6 +1,7 @@
 //! Dependencies point down only, and a memory node knows nothing of the allocator.
 
 use std::path::Path;
+use std::process::Command;
 
 /// Each crate's directory, and the crates of ours that it may be built from.
 const LAYERS: &[(&str, &[&str])] = &[
@@ -35,4 +36,21 @@ fn every_crate_keeps_to_its_layer() {
             assert!(allowed.contains(&used), "{name} must not depend on {package}");
         }
     }
+}
+
+/// The names of all the packages that `package` is built from when it is built alone.
+fn built_from(package: &str) -> Vec<String> {
+    let mut tree = Command::new(env!("CARGO"));
+    tree.args(["tree", "--locked", "--edges=normal", "--prefix=none", "--package", package]);
+    let output = tree.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let lines = String::from_utf8(output.stdout).unwrap();
+    lines.lines().filter_map(|line| line.split(' ').next()).map(String::from).collect()
+}
+
+#[test]
+fn the_protocol_is_built_without_tokio() {
+    let has_tokio = |package| built_from(package).iter().any(|name| name == "tokio");
+    assert!(has_tokio("keelring"), "the check must be able to see Tokio");
+    assert!(!has_tokio("keelring-protocol"));
 }

@@ -1,15 +1,12 @@
 //! Links that make a close difficult.
 
 use std::cell::Cell;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keelring::Options;
-use keelring_verbs::{
-    ConnectError, Fabric, InDoubt, KeepAliveToken, Pending, Queue, Replies, ServerHello, Session,
-    WorkList,
-};
+use keelring_verbs::testing::{Interceptor, intercepted};
+use keelring_verbs::{ConnectError, InDoubt, Pending, Queue, Replies, Session, WorkList};
 use tokio::time::sleep;
 
 /// Longer than a closing client waits for a silent server, as a close with many pages is.
@@ -24,33 +21,36 @@ pub enum Trouble {
     Crawl(Duration),
 }
 
-/// Wraps a fabric, and each of its sessions.
-struct BadLink<T> {
-    inner: T,
+struct BadLink {
     trouble: Trouble,
-    has_broken: Rc<Cell<bool>>,
+    has_broken: Cell<bool>,
 }
 
 pub fn options(trouble: Trouble) -> Options {
     let intercept =
-        move |_, inner| Box::new(BadLink { inner, trouble, has_broken: Rc::default() }) as _;
+        move |_, inner| intercepted(inner, BadLink { trouble, has_broken: Cell::default() });
     Options { intercept: Some(Arc::new(intercept)), ..Options::default() }
 }
 
-impl Fabric for BadLink<Box<dyn Fabric>> {
-    fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
+impl Interceptor for BadLink {
+    type SessionState = ();
+
+    fn before_connect(&self) -> Pending<'_, Result<(), ConnectError>> {
         Box::pin(async {
             if self.has_broken.get() {
                 sleep(OUTAGE).await;
             }
-            let (inner, has_broken) = (self.inner.connect().await?, self.has_broken.clone());
-            Ok(Rc::new(BadLink { inner, trouble: self.trouble, has_broken }) as _)
+            Ok(())
         })
     }
-}
 
-impl Session for BadLink<Rc<dyn Session>> {
-    fn post(&self, queue: Queue, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
+    fn post<'a>(
+        &'a self,
+        (): &'a (),
+        inner: &'a dyn Session,
+        queue: Queue,
+        work: WorkList,
+    ) -> Pending<'a, Result<Replies, InDoubt>> {
         let is_at = |step| work.labels().contains(&step);
         match self.trouble {
             Trouble::Hiccup if is_at("vacate") && !self.has_broken.replace(true) => {
@@ -61,25 +61,9 @@ impl Session for BadLink<Rc<dyn Session>> {
             }
             Trouble::Crawl(delay) if is_at("give.commit") => Box::pin(async move {
                 sleep(delay).await;
-                self.inner.post(queue, work).await
+                inner.post(queue, work).await
             }),
-            _ => self.inner.post(queue, work),
+            _ => inner.post(queue, work),
         }
-    }
-
-    fn server_hello(&self) -> ServerHello {
-        self.inner.server_hello()
-    }
-
-    fn token(&self) -> KeepAliveToken {
-        self.inner.token()
-    }
-
-    fn ack(&self, token: KeepAliveToken) {
-        self.inner.ack(token);
-    }
-
-    fn end(&self) {
-        self.inner.end();
     }
 }

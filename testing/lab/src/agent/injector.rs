@@ -4,15 +4,14 @@
 use std::cell::Cell;
 use std::fs::File;
 use std::future::pending;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::Result;
 use keelring::Intercept;
 use keelring_check::Span;
+use keelring_verbs::testing::{Interceptor, intercepted};
 use keelring_verbs::{
-    ConnectError, Fabric, InDoubt, KeepAliveToken, Op, Pending, Queue, Replies, SILENCE_MAX,
-    ServerHello, Session, WorkList,
+    ConnectError, InDoubt, Op, Pending, Queue, Replies, SILENCE_MAX, Session, WorkList,
 };
 use rustix::process::{Signal, getpid, kill_process};
 
@@ -48,7 +47,7 @@ pub(super) fn intercept(agent: &Arc<Agent>) -> Result<Option<Intercept>> {
         let injections = on_link
             .map(|(index, injection)| (*index, injection.clone(), Cell::new(false)))
             .collect();
-        Box::new(FaultyFabric { inner, link: Rc::new(Link { agent: agent.clone(), injections }) })
+        intercepted(inner, Link { agent: agent.clone(), injections })
     })))
 }
 
@@ -80,7 +79,7 @@ impl Link {
         })
     }
 
-    /// The aimed strike, if any, for which this batch is the first in the fleet.
+    /// The aimed strike, if any, for which this work list is the first in the fleet.
     fn aimed_at(&self, work: &WorkList) -> Option<(usize, Kind)> {
         let time = self.agent.clock().now() - self.agent.start.get()?;
         let is_loaded = time < self.agent.assignment.workload.seconds.into();
@@ -106,98 +105,76 @@ impl Link {
     }
 }
 
-struct FaultyFabric {
-    inner: Box<dyn Fabric>,
-    link: Rc<Link>,
-}
-
-impl Fabric for FaultyFabric {
-    fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
-        Box::pin(async {
-            if let Some(cut) = self.link.cut() {
-                self.link.sleep_until(cut.fails_at).await;
-                return Err(ConnectError::Unreachable("the link is cut".into()));
-            }
-            let (inner, link) = (self.inner.connect().await?, self.link.clone());
-            Ok(Rc::new(FaultySession {
-                inner,
-                link,
-                cut: Cell::new(None),
-                is_dying: Cell::new(false),
-            }) as _)
-        })
-    }
-}
-
-struct FaultySession {
-    inner: Rc<dyn Session>,
-    link: Rc<Link>,
+/// What has happened to one session.
+#[derive(Default)]
+struct SessionFaults {
     /// The cut that this session ran into. It does not recover.
     cut: Cell<Option<Cut>>,
-    /// Whether part of a batch has been posted, so that nothing may follow.
+    /// Whether part of a work list has been posted, so that nothing may follow.
     is_dying: Cell<bool>,
 }
 
-impl Session for FaultySession {
-    fn post(&self, queue: Queue, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
-        if self.is_dying.get() {
+impl Interceptor for Link {
+    type SessionState = SessionFaults;
+
+    fn before_connect(&self) -> Pending<'_, Result<(), ConnectError>> {
+        Box::pin(async {
+            let Some(cut) = self.cut() else { return Ok(()) };
+            self.sleep_until(cut.fails_at).await;
+            Err(ConnectError::Unreachable("the link is cut".into()))
+        })
+    }
+
+    fn post<'a>(
+        &'a self,
+        session: &'a SessionFaults,
+        inner: &'a dyn Session,
+        queue: Queue,
+        work: WorkList,
+    ) -> Pending<'a, Result<Replies, InDoubt>> {
+        if session.is_dying.get() {
             return Box::pin(pending());
         }
-        if let Some(cut) = self.cut.get().or_else(|| self.link.cut()) {
-            self.cut.set(Some(cut));
+        if let Some(cut) = session.cut.get().or_else(|| self.cut()) {
+            session.cut.set(Some(cut));
             if cut.one_way {
-                drop(self.inner.post(queue, work));
+                drop(inner.post(queue, work));
             }
             return Box::pin(async move {
-                self.link.sleep_until(cut.fails_at).await;
-                self.inner.end();
+                self.sleep_until(cut.fails_at).await;
+                inner.end();
                 Err(InDoubt("the link is cut".into()))
             });
         }
-        match self.link.aimed_at(&work) {
-            None => self.inner.post(queue, work),
+        match self.aimed_at(&work) {
+            None => inner.post(queue, work),
             Some((injection, Kind::Kill)) => {
-                self.is_dying.set(true);
-                let posted = self
-                    .inner
+                session.is_dying.set(true);
+                let posted = inner
                     .post(queue, prefix(&work, fastrand::usize(1..=work.verbs().len().max(1))));
                 Box::pin(async move {
                     let _ = posted.await;
-                    self.link.hit(injection, Signal::KILL);
+                    self.hit(injection, Signal::KILL);
                     pending().await
                 })
             }
             Some((injection, _)) => {
-                let posted = self.inner.post(queue, work);
+                let posted = inner.post(queue, work);
                 Box::pin(async move {
                     let replies = posted.await;
-                    self.link.hit(injection, Signal::STOP);
+                    self.hit(injection, Signal::STOP);
                     replies
                 })
             }
         }
     }
 
-    fn ack(&self, token: KeepAliveToken) {
-        if self.cut.get().or_else(|| self.link.cut()).is_none_or(|cut| cut.one_way) {
-            self.inner.ack(token);
-        }
-    }
-
-    fn server_hello(&self) -> ServerHello {
-        self.inner.server_hello()
-    }
-
-    fn token(&self) -> KeepAliveToken {
-        self.inner.token()
-    }
-
-    fn end(&self) {
-        self.inner.end();
+    fn passes_ack(&self, session: &SessionFaults) -> bool {
+        session.cut.get().or_else(|| self.cut()).is_none_or(|cut| cut.one_way)
     }
 }
 
-/// A batch of the first `count` verbs.
+/// A work list of the first `count` verbs.
 fn prefix(work: &WorkList, count: usize) -> WorkList {
     let (mut prefix, mut payload) = (WorkList::new(), work.payload());
     for verb in work.verbs().iter().take(count) {
