@@ -9,7 +9,7 @@ use keelring_verbs::{
 };
 
 use crate::flow::Flow;
-use crate::layout::{FORMAT_WORD, HEADER_LEN, Header, Layout, LeaseWord};
+use crate::layout::{FORMAT_WORD, HEADER_LEN, Header, Layout, LeaseWord, SettingsWord};
 use crate::timing::RENEWAL;
 use crate::{Branch, Event, Fault, Instant, Runtime, Unusable};
 
@@ -83,6 +83,9 @@ impl Lane {
 pub struct Connection {
     /// Where everything is.
     pub layout: Layout,
+    /// The server's number in its pool.
+    pub server: usize,
+    settings_word: Cell<SettingsWord>,
     pub(crate) session: Rc<dyn Session>,
     pub(crate) runtime: Rc<dyn Runtime>,
     pub(crate) opened_at: Instant,
@@ -108,6 +111,8 @@ impl Connection {
         }
         Ok(Connection {
             layout: Layout::new(header.geometry, header.format_id),
+            server: header.server as usize,
+            settings_word: Cell::default(),
             session,
             opened_at: runtime.now(),
             own_seat: Cell::new(None),
@@ -131,12 +136,13 @@ impl Connection {
         Ok(replies)
     }
 
-    /// One round trip that ends with a READ of the format word and the lanes' counters.
+    /// One round trip that ends with a READ of the format word, the settings word and the lanes'
+    /// counters.
     pub(crate) async fn post_and_read_counters(
         &self,
         mut work: WorkList,
     ) -> Result<Replies, Fault> {
-        let read = work.read(FORMAT_WORD, 8 + 16 * self.layout.geometry.lanes as usize);
+        let read = work.read(FORMAT_WORD, 16 + 16 * self.layout.geometry.lanes as usize);
         let replies = self.post(work).await?;
         self.see(&replies, read)?;
         Ok(replies)
@@ -151,10 +157,16 @@ impl Connection {
         let mut words = replies.words(read);
         let mut next = || words.next().expect("the READ covers the seal and every lane");
         Header::check_format_word(self.layout.format_id, next())?;
+        self.settings_word.set(SettingsWord::from_word(next()));
         self.lanes.borrow_mut().fill_with(|| Lane { head: next(), tail: next() });
         let heads = self.lanes().iter().fold(0, |sum, lane| lane.head.wrapping_add(sum));
         self.flow.update(|flow| flow.saw(self.now(), heads));
         Ok(())
+    }
+
+    /// The settings word, as last read.
+    pub fn settings_word(&self) -> SettingsWord {
+        self.settings_word.get()
     }
 
     pub(crate) fn lanes(&self) -> Ref<'_, Vec<Lane>> {

@@ -24,6 +24,7 @@
 //! | [`layout`] | what a server's memory holds, and how each word is packed |
 //! | `flow`    | how fast a ring's batches are taken |
 //! | `connection`  | one session with a formatted server |
+//! | [`settings`] | what an operator can change while the pool runs |
 //! | `ring`    | tickets, claims on slots, and the sweep for skipped batches |
 //! | `ledger`  | the log of what a seat holds |
 //! | `lease`    | the lease, and moving batches between the ring and a ledger |
@@ -44,6 +45,7 @@ mod ledger;
 mod refill;
 mod ring;
 mod runtime;
+pub mod settings;
 pub mod timing;
 
 pub use connection::{Connection, Server};

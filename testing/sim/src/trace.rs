@@ -43,7 +43,7 @@ fn locate(layout: &Layout, address: u64) -> (String, Show) {
         ("slot", layout.slot(0), layout.slot(1), slot),
         ("nameplate", layout.client_info(0), layout.client_info(1), plain),
         ("root", layout.lease_word(0), layout.lease_word(1), lease_word),
-        (["head", "tail"][(address / 8 + 1) as usize % 2], layout.head(0), layout.head(1), plain),
+        (["head", "tail"][(address / 8) as usize % 2], layout.head(0), layout.head(1), plain),
     ];
     match parts.into_iter().find(|(_, first, ..)| address >= *first) {
         Some((name, first, second, show)) => {

@@ -6,9 +6,10 @@ use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
 use crate::connection::{CHUNK, read_header};
 use crate::layout::{
-    FORMAT_WORD, FORMAT_WORD_POISONED, Geometry, Header, LeaseWord, SeatState, Slot, SlotState,
-    Stamp,
+    FORMAT_WORD, FORMAT_WORD_POISONED, Geometry, Header, LeaseWord, SETTINGS_WORD, SeatState, Slot,
+    SlotState, Stamp,
 };
+use crate::settings::{self, Settings};
 use crate::{Connection, Fault, Server, Unusable};
 
 /// How to format a server.
@@ -29,6 +30,19 @@ pub async fn check_format(server: &Server, format: &Format) -> Result<(), Fault>
 
 /// Formats a server. If this is interrupted, the region is refused until it is formatted again.
 pub async fn format(server: &Server, format: &Format) -> Result<(), Fault> {
+    format_with_settings(server, format, &Settings::default()).await
+}
+
+/// Formats a server of a pool that has settings. The server has them before any client can use it.
+///
+/// # Errors
+///
+/// Fails if [`check_format`] would, or if the session does.
+pub async fn format_with_settings(
+    server: &Server,
+    format: &Format,
+    settings: &Settings,
+) -> Result<(), Fault> {
     let (conn, header, grace) = prepare(server, format).await?;
 
     // From here until the last step the format word is zero, so every client refuses the region.
@@ -46,6 +60,11 @@ pub async fn format(server: &Server, format: &Format) -> Result<(), Fault> {
     }
     writer.write(0, &header.encode()).await?;
     writer.fill(format.shuffle).await?;
+    let (word, copy) = settings::initial(&conn, settings);
+    if !copy.is_empty() {
+        writer.write(conn.layout.settings(word.current), &copy).await?;
+    }
+    writer.write(SETTINGS_WORD, &word.word().to_le_bytes()).await?;
     writer.write(FORMAT_WORD, &header.format_id.to_le_bytes()).await?;
     writer.flush().await
 }

@@ -2,12 +2,14 @@
 
 mod audit;
 mod format;
+mod remove;
 mod repair;
 mod snapshot;
 mod speed;
 
 pub use audit::{Audit, Holder, Whereabouts, audit};
-pub use format::{Format, check_format, format};
+pub use format::{Format, check_format, format, format_with_settings};
+pub use remove::{Removal, remove};
 pub use repair::repair;
 pub use snapshot::{SeatSnapshot, Snapshot, snapshot};
 pub use speed::{Speed, measure};

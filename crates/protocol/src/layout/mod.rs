@@ -4,6 +4,7 @@
 //! |-------------|-------------------------------------------|------------|
 //! | header      | version, pool, geometry                   | format |
 //! | format word        | the format's format id, while it may be used  | format, last; CAS to poison |
+//! | settings word | one [`SettingsWord`]                    | CAS |
 //! | lanes       | a head and a tail each                    | FAA, CAS |
 //! | lease words       | one [`LeaseWord`] a seat                       | CAS |
 //! | client infos  | a name and figures a seat, for operators  | WRITE; nothing depends on them |
@@ -11,6 +12,7 @@
 //! | owner words | one [`OwnerTag`] a segment, or zero           | CAS |
 //! | slot bodies | a batch of page ids                       | WRITE, by the FILLING claimer |
 //! | segments    | ledgers                                   | WRITE, by the owner |
+//! | settings    | copies of the pool's settings             | WRITE, by the claimer |
 //! | pages       | the users' data                           | WRITE, by the holder |
 //!
 //! After formatting, no word that an atomic touches is the target of a WRITE.
@@ -20,17 +22,22 @@ mod client_info;
 mod codec;
 mod geometry;
 mod header;
+mod settings_word;
 mod words;
 
 pub use client_info::ClientInfo;
 pub(crate) use codec::{Reader, checksum, put_ids};
 pub use geometry::{Geometry, PAGE_SIZE};
 pub use header::{FORMAT_WORD_POISONED, HEADER_LEN, Header, NAME_LEN_MAX};
+pub use settings_word::{ServerState, SettingsWord};
 pub use words::{LeaseWord, OwnerTag, SeatState, Slot, SlotState, Stamp};
 
 /// The address of the format word. The lanes' counters follow it, so one READ fetches them all, and
 /// no two of them share their low 12 address bits, by which a NIC serialises atomics.
 pub const FORMAT_WORD: u64 = HEADER_LEN as u64;
+
+/// The address of the [`SettingsWord`], which the same READ fetches.
+pub const SETTINGS_WORD: u64 = FORMAT_WORD + 8;
 
 /// Ledger fragments start at multiples of this, so that a lease word has room for the address of
 /// one.
@@ -57,6 +64,7 @@ pub struct Layout {
     owner_words: u64,
     bodies: u64,
     ledgers: u64,
+    settings: u64,
     pages: u64,
 }
 
@@ -79,7 +87,8 @@ impl Layout {
         let owner_words = slot_words + 8 * slots;
         let bodies = owner_words + 8 * u64::from(segments);
         let ledgers = (bodies + body::len(batch) as u64 * slots).next_multiple_of(PAGE_SIZE as u64);
-        let end = ledgers + u64::from(segments) * u64::from(segment_len);
+        let settings = ledgers + u64::from(segments) * u64::from(segment_len);
+        let end = settings + u64::from(SettingsWord::BUFFERS) * SettingsWord::BUFFER_LEN as u64;
         Layout {
             geometry,
             format_id,
@@ -91,6 +100,7 @@ impl Layout {
             owner_words,
             bodies,
             ledgers,
+            settings,
             pages: end.next_multiple_of(PAGE_SIZE as u64),
         }
     }
@@ -119,7 +129,7 @@ impl Layout {
 
     /// The address of a lane's head.
     pub fn head(&self, lane: u32) -> u64 {
-        FORMAT_WORD + 8 + 16 * u64::from(lane)
+        SETTINGS_WORD + 8 + 16 * u64::from(lane)
     }
 
     /// The address of a lane's tail.
@@ -155,6 +165,11 @@ impl Layout {
     /// The address of a segment.
     pub fn segment(&self, segment: u32) -> u64 {
         self.ledgers + u64::from(self.geometry.segment_len) * u64::from(segment)
+    }
+
+    /// The address of the buffer for the copy of the settings with this serial number.
+    pub fn settings(&self, serial: u32) -> u64 {
+        self.settings + u64::from(serial % SettingsWord::BUFFERS) * SettingsWord::BUFFER_LEN as u64
     }
 
     /// The address of a page.

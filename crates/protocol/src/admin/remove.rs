@@ -1,0 +1,48 @@
+//! Taking a drained server out of the pool, without losing a page.
+
+use crate::layout::ServerState;
+use crate::settings::{self, Settings};
+use crate::{Connection, Fault};
+
+/// How an attempt to remove a server ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Removal {
+    /// The server's own copy of the settings now says that it is removed. The other servers are
+    /// yet to be given these settings.
+    Done(Settings),
+    /// The server is not draining.
+    NotDraining,
+    /// So many clients still have a seat there.
+    InUse(usize),
+}
+
+/// Marks a draining server as removed, if no client has a seat there. `clock` is as for
+/// [`Settings::next_revision`].
+///
+/// A client reads the settings word after it has taken a seat and before it takes a page, and we
+/// read the seats after the word that says "draining". So either we see that client's seat, or
+/// that client sees the drain and takes nothing.
+///
+/// # Errors
+///
+/// Fails if the session does. Running this again finishes the job.
+pub async fn remove(conn: &Connection, clock: u64) -> Result<Removal, Fault> {
+    loop {
+        conn.read_counters().await?;
+        let settings::Stored { word, mut settings, .. } = settings::load(conn).await?;
+        match word.state() {
+            ServerState::Removed => return Ok(Removal::Done(settings)),
+            ServerState::Active => return Ok(Removal::NotDraining),
+            ServerState::Draining => {}
+        }
+        let seats = conn.read_lease_words("remove").await?;
+        if let in_use @ 1.. = seats.iter().filter(|seat| seat.state.is_leased()).count() {
+            return Ok(Removal::InUse(in_use));
+        }
+        // The CAS expects the very word that we read, so the drain was not undone in between.
+        settings.set_server_state(conn.server, ServerState::Removed, settings.next_revision(clock));
+        if settings::try_store(conn, word, &settings).await? {
+            return Ok(Removal::Done(settings));
+        }
+    }
+}

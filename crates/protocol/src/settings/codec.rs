@@ -1,0 +1,95 @@
+//! The bytes of one copy of the settings: three counted lists, and a checksum.
+
+use super::{
+    ADDRESS_LEN_MAX, ClientId, EVICTIONS_MAX, LIMIT_ENTRIES_MAX, Limit, Revision, SERVERS_MAX,
+    ServerEntry, Settings,
+};
+use crate::layout::{NAME_LEN_MAX, Reader, SettingsWord, checksum};
+
+// The largest settings fit their buffer.
+const _: () = assert!(
+    3 * 2
+        + SERVERS_MAX * (19 + ADDRESS_LEN_MAX)
+        + LIMIT_ENTRIES_MAX * (18 + NAME_LEN_MAX)
+        + EVICTIONS_MAX * 16
+        + 4
+        <= SettingsWord::BUFFER_LEN
+);
+
+impl Settings {
+    /// The checksum covers `context`, which names the format and the copy's serial number.
+    pub(super) fn encode(&self, context: [u64; 2]) -> Vec<u8> {
+        let mut out = Vec::new();
+        out.extend((self.servers.len() as u16).to_le_bytes());
+        for (&server, entry) in &self.servers {
+            out.extend([server, u8::from(entry.is_removed) << 1 | u8::from(entry.is_draining)]);
+            out.extend([entry.added.0, entry.revised.0].map(u64::to_le_bytes).as_flattened());
+            put_text(&mut out, &entry.address);
+        }
+        out.extend((self.limits.len() as u16).to_le_bytes());
+        for (pattern, (revised, limit)) in &self.limits {
+            let (kind, pages) = match limit {
+                None => (0, 0),
+                Some(Limit::Unlimited) => (1, 0),
+                Some(Limit::Pages(pages)) => (2, *pages),
+            };
+            out.push(kind);
+            out.extend([pages, revised.0].map(u64::to_le_bytes).as_flattened());
+            put_text(&mut out, pattern);
+        }
+        out.extend((self.evictions.len() as u16).to_le_bytes());
+        for (revised, client) in &self.evictions {
+            out.extend([revised.0, client.0].map(u64::to_le_bytes).as_flattened());
+        }
+        out.extend(checksum(context, &out).to_le_bytes());
+        out
+    }
+
+    /// `None` if these are not the bytes of that copy.
+    pub(super) fn decode(bytes: &[u8], context: [u64; 2]) -> Option<Settings> {
+        let (bytes, sum) = bytes.split_last_chunk()?;
+        if checksum(context, bytes).to_le_bytes() != *sum {
+            return None;
+        }
+        let (reader, mut settings) = (&mut Reader(bytes), Settings::default());
+        for _ in 0..reader.u16()? {
+            let (server, flags) = (byte(reader)?, byte(reader)?);
+            let entry = ServerEntry {
+                is_removed: flags & 2 != 0,
+                is_draining: flags & 1 != 0,
+                added: Revision(reader.u64()?),
+                revised: Revision(reader.u64()?),
+                address: text(reader, ADDRESS_LEN_MAX)?,
+            };
+            settings.servers.insert((usize::from(server) < SERVERS_MAX).then_some(server)?, entry);
+        }
+        for _ in 0..reader.u16()? {
+            let limit = match (byte(reader)?, reader.u64()?) {
+                (0, _) => None,
+                (1, _) => Some(Limit::Unlimited),
+                (_, pages) => Some(Limit::Pages(pages)),
+            };
+            let revised = Revision(reader.u64()?);
+            settings.limits.insert(text(reader, NAME_LEN_MAX)?, (revised, limit));
+        }
+        for _ in 0..reader.u16()? {
+            settings.evictions.insert((Revision(reader.u64()?), ClientId(reader.u64()?)));
+        }
+        settings.forget_oldest();
+        Some(settings)
+    }
+}
+
+fn put_text(out: &mut Vec<u8>, text: &str) {
+    out.push(text.len() as u8);
+    out.extend(text.bytes());
+}
+
+fn byte(reader: &mut Reader) -> Option<u8> {
+    Some(reader.bytes(1)?[0])
+}
+
+fn text(reader: &mut Reader, len_max: usize) -> Option<String> {
+    let len = Some(usize::from(byte(reader)?)).filter(|len| *len <= len_max)?;
+    str::from_utf8(reader.bytes(len)?).ok().map(Into::into)
+}

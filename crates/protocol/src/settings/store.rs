@@ -1,0 +1,154 @@
+//! Reading and changing the copy of the settings on one server.
+//!
+//! A writer claims a buffer by a CAS on the settings word, fills that buffer, and makes it current
+//! by a second CAS. Readers never wait, and never see half a change.
+
+use std::time::Duration;
+
+use keelring_verbs::WorkList;
+
+use super::{Revision, Settings};
+use crate::layout::{Layout, SETTINGS_WORD, SettingsWord};
+use crate::{Connection, Fault};
+
+/// How often a writer looks whether another writer's claim has ended.
+const CLAIM_POLL: Duration = Duration::from_millis(20);
+
+/// The settings as one server has them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stored {
+    /// The word that names the copy.
+    pub word: SettingsWord,
+    /// The copy, or if that is corrupt, the little that the word itself says.
+    pub settings: Settings,
+    /// Whether the copy fails its checksum. The next write to this server replaces it.
+    pub is_corrupt: bool,
+}
+
+/// Reads the copy that was current when the connection last read its counters, or a later one.
+///
+/// # Errors
+///
+/// Fails if the session does.
+pub async fn load(conn: &Connection) -> Result<Stored, Fault> {
+    loop {
+        let word = conn.settings_word();
+        if word.len == 0 {
+            return Ok(Stored { word, settings: Settings::default(), is_corrupt: false });
+        }
+        let mut work = labelled("settings.read");
+        let len = usize::from(word.len).min(SettingsWord::BUFFER_LEN);
+        let read = work.read(conn.layout.settings(word.current), len);
+        let replies = conn.post(work).await?;
+        let context = context(&conn.layout, word.current);
+        if let Some(settings) = Settings::decode(replies.bytes(read), context) {
+            return Ok(Stored { word, settings, is_corrupt: false });
+        }
+        // The buffer may have been reused for a later copy while we read it.
+        conn.read_counters().await?;
+        if conn.settings_word().current == word.current {
+            let mut settings = Settings::default();
+            settings.set_server_state(conn.server, word.state(), Revision::default());
+            return Ok(Stored { word, settings, is_corrupt: true });
+        }
+    }
+}
+
+/// Changes a server's copy as one atomic step, and returns the result. `edit` runs again if another
+/// writer came between, and stores nothing if it refuses.
+///
+/// # Errors
+///
+/// Fails if the session does. The change may then have been stored or not.
+pub async fn update<E>(
+    conn: &Connection,
+    mut edit: impl FnMut(&mut Settings) -> Result<(), E>,
+) -> Result<Result<Settings, E>, Fault> {
+    loop {
+        conn.read_counters().await?;
+        let stored = load(conn).await?;
+        let mut settings = stored.settings.clone();
+        if let Err(refusal) = edit(&mut settings) {
+            return Ok(Err(refusal));
+        }
+        let is_there = settings == stored.settings && !stored.is_corrupt;
+        if is_there || try_store(conn, stored.word, &settings).await? {
+            return Ok(Ok(settings));
+        }
+    }
+}
+
+/// Merges settings into a server's copy, and returns the result.
+///
+/// # Errors
+///
+/// Fails as [`update`] does.
+pub async fn publish(conn: &Connection, settings: &Settings) -> Result<Settings, Fault> {
+    let merge = |stored: &mut Settings| {
+        stored.merge(settings);
+        Ok::<(), std::convert::Infallible>(())
+    };
+    let Ok(merged) = update(conn, merge).await?;
+    Ok(merged)
+}
+
+/// Stores a copy if the settings word is still `seen`, and says whether it did.
+pub(crate) async fn try_store(
+    conn: &Connection,
+    seen: SettingsWord,
+    settings: &Settings,
+) -> Result<bool, Fault> {
+    // Another writer's claim stands for a lease. By then the keep-alive has ended that writer's
+    // session, so its WRITE cannot land on a later copy.
+    let claim_ends = conn.now() + conn.layout.geometry.lease;
+    while seen.is_claimed() && conn.now() < claim_ends {
+        conn.sleep(CLAIM_POLL).await;
+        conn.read_counters().await?;
+        if conn.settings_word() != seen {
+            return Ok(false);
+        }
+    }
+
+    // Settings 1. A crash from here on leaves a claim, which the next writer waits out.
+    let claim = seen.with_next_claim();
+    let mut work = labelled("settings.claim");
+    let found = work.cas(SETTINGS_WORD, seen.word(), claim.word());
+    if conn.post(work).await?.word(found) != seen.word() {
+        return Ok(false);
+    }
+
+    // Settings 2. The CAS runs after the WRITE, so the word never names an unfinished copy.
+    let (word, bytes) = copy(&conn.layout, conn.server, claim.claimed, settings);
+    let mut work = labelled("settings.commit");
+    work.write(conn.layout.settings(word.current), &bytes);
+    let found = work.cas(SETTINGS_WORD, claim.word(), word.word());
+    Ok(conn.post(work).await?.word(found) == claim.word())
+}
+
+/// The word and the copy with which a format starts a server. The copy may be empty.
+pub(crate) fn initial(conn: &Connection, settings: &Settings) -> (SettingsWord, Vec<u8>) {
+    match *settings == Settings::default() {
+        true => Default::default(),
+        false => copy(&conn.layout, conn.server, 1, settings),
+    }
+}
+
+fn copy(
+    layout: &Layout,
+    server: usize,
+    serial: u32,
+    settings: &Settings,
+) -> (SettingsWord, Vec<u8>) {
+    let bytes = settings.encode(context(layout, serial));
+    (SettingsWord::new(settings.server_state(server), bytes.len() as u16, serial), bytes)
+}
+
+fn context(layout: &Layout, serial: u32) -> [u64; 2] {
+    [layout.format_id, serial.into()]
+}
+
+fn labelled(step: &'static str) -> WorkList {
+    let mut work = WorkList::new();
+    work.label(step);
+    work
+}
