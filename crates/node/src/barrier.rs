@@ -11,19 +11,38 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use keelring_verbs::channel::CHANNELS_MAX;
 use keelring_verbs::keep_alive::{SessionDeadline, now};
+use keelring_verbs::tcp::channel_wire::ChannelId;
 
 const IDLE: u64 = u64::MAX;
 
-/// A session, as its two connections and the listener share it.
+/// A session, as its connection, its channels and the listener share it.
 pub(crate) struct Session {
     pub(crate) session_deadline: SessionDeadline,
     executing: RwLock<()>,
+    /// For each slot of the client's, the id up to which its channels are revoked.
+    revoked: [AtomicU64; CHANNELS_MAX],
 }
 
 impl Session {
     pub(crate) fn new(session_deadline: SessionDeadline) -> Self {
-        Self { session_deadline, executing: RwLock::new(()) }
+        Self {
+            session_deadline,
+            executing: RwLock::new(()),
+            revoked: [const { AtomicU64::new(0) }; _],
+        }
+    }
+
+    /// On return, each byte that the channel was writing has landed or never will.
+    pub(crate) fn revoke(&self, channel: ChannelId) {
+        self.revoked[channel.slot()].fetch_max(channel.0, SeqCst);
+        drop(self.executing.write());
+    }
+
+    /// The answer holds for as long as the caller is inside [`ExecutionBarrier::pass`].
+    pub(crate) fn is_revoked(&self, channel: ChannelId) -> bool {
+        channel.0 <= self.revoked[channel.slot()].load(SeqCst)
     }
 
     /// On return, each of the session's verbs has run or never will.

@@ -12,7 +12,7 @@ use keelring_verbs::{KeepAliveToken, Queue};
 use crate::Credential;
 use crate::barrier::Session;
 use crate::execute::{Reads, allocate, execute};
-use crate::node::Machine;
+use crate::peer::{Close, Peer, Turn};
 
 /// A connection moves about this much each way before the worker's other connections get a turn.
 pub(crate) const TURN_BYTES: usize = 128 << 10;
@@ -24,22 +24,8 @@ const WAITING_BYTES_MAX: usize = 256 << 10;
 /// A drained buffer keeps at most this much memory beyond the worker's next sweep.
 const IDLE_BYTES_MAX: usize = 4 << 10;
 
-/// Why a connection ends.
-pub(crate) enum Close {
-    /// The client hung up, or the socket broke.
-    Gone,
-    /// We refuse to go on, and tell the client why.
-    Refused(Fault),
-}
-
-impl From<Fault> for Close {
-    fn from(fault: Fault) -> Self {
-        Self::Refused(fault)
-    }
-}
-
 pub(crate) struct Connection {
-    pub(crate) socket: TcpStream,
+    socket: TcpStream,
     session: Arc<Session>,
     queue: Queue,
     credential: Credential,
@@ -72,22 +58,28 @@ impl Connection {
             executed: 0,
         }
     }
+}
 
-    pub(crate) fn wants_to_read(&self) -> bool {
+impl Peer for Connection {
+    fn socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
+    fn wants_to_read(&self) -> bool {
         self.waiting_len < WAITING_BYTES_MAX
     }
 
-    pub(crate) fn wants_to_write(&self) -> bool {
+    fn wants_to_write(&self) -> bool {
         !self.outbound.pending().is_empty()
     }
 
     /// When to call [`Self::respond`], unless the socket has to take the last replies first.
-    pub(crate) fn due(&self) -> Option<u64> {
+    fn due(&self) -> Option<u64> {
         self.waiting.front().copied().filter(|_| !self.wants_to_write())
     }
 
     /// Reads once, and queues the requests that are now whole.
-    pub(crate) fn receive(&mut self, machine: &Machine, scratch: &mut [u8]) -> Result<(), Close> {
+    fn receive(&mut self, Turn { machine, scratch, .. }: &mut Turn<'_>) -> Result<(), Close> {
         let Some(len) = transferred(self.socket.read(scratch))? else { return Ok(()) };
         self.inbound.append().extend_from_slice(&scratch[..len]);
         let arrival = now();
@@ -102,13 +94,16 @@ impl Connection {
     }
 
     /// Executes a turn's worth of the requests that are due, and writes once.
-    pub(crate) fn respond(&mut self, machine: &Machine, worker: usize) -> Result<(), Close> {
+    fn respond(&mut self, &mut Turn { machine, worker, .. }: &mut Turn<'_>) -> Result<(), Close> {
         let time = now();
         while self.outbound.pending().len() < TURN_BYTES
             && self.waiting.front().is_some_and(|due| *due <= time)
         {
             let request = Request::parse(self.inbound.pending(), machine.region.len())?
                 .expect("a waiting request is whole");
+            if let Some(channel) = request.revoke {
+                self.session.revoke(channel);
+            }
             allocate(&request, self.queue, &machine.region).map_err(|_| Fault::NoSpace)?;
             let replies = self.outbound.append();
             self.executed += 1;
@@ -134,7 +129,7 @@ impl Connection {
     }
 
     /// Housekeeping: notices a dead session that has fallen silent, and frees idle buffers.
-    pub(crate) fn sweep(&mut self, now: u64) -> Result<(), Close> {
+    fn sweep(&mut self, now: u64) -> Result<(), Close> {
         self.inbound.shrink();
         self.outbound.shrink();
         let is_over = self.session.session_deadline.is_dead(now) || self.credential.is_revoked();
@@ -142,13 +137,10 @@ impl Connection {
     }
 
     /// Ends the whole session, since its queues end together.
-    pub(crate) fn close(mut self, why: Close) {
+    fn close(mut self: Box<Self>, why: Close) {
         self.session.session_deadline.cut();
+        why.log(&self.socket);
         if let Close::Refused(fault) = why {
-            let level = if fault == Fault::Dead { log::Level::Debug } else { log::Level::Warn };
-            if let Ok(peer) = self.socket.peer_addr() {
-                log::log!(level, "refused {fault} from {peer}");
-            }
             self.outbound
                 .append()
                 .extend(wire::reply_header(KeepAliveToken::default(), Err(fault)));

@@ -5,6 +5,7 @@
 //! due, and executes it on the [`Region`] if the barrier finds its session alive.
 
 mod barrier;
+mod channel;
 mod connection;
 mod credentials;
 mod execute;
@@ -12,6 +13,7 @@ mod identity;
 mod listener;
 mod nic;
 mod node;
+mod peer;
 mod pending;
 mod region;
 mod space;
@@ -46,7 +48,7 @@ pub struct Config {
     pub atomics_per_s: u64,
     /// Whether to end sessions that stop acking, and those that a newer one replaces.
     pub keep_alive: bool,
-    /// How many threads execute verbs.
+    /// How many threads execute verbs. As many again serve the channels for bulk transfers.
     pub threads: usize,
 }
 

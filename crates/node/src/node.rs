@@ -11,14 +11,16 @@ use futures_util::future::select;
 use keelring_verbs::handshake::{self, Hello, Purpose, Verdict};
 use keelring_verbs::keep_alive::{SessionDeadline, SessionTable, now};
 use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, Queue, ServerHello};
-use rustix::process::{getpriority_process, setpriority_process};
+use rustix::process::{Resource, getpriority_process, getrlimit, setpriority_process};
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 use tokio::task::LocalSet;
 
 use crate::barrier::{ExecutionBarrier, Session};
+use crate::channel::Channel;
 use crate::connection::Connection;
 use crate::nic::Nic;
+use crate::peer::Peer;
 use crate::worker::Worker;
 use crate::{Admitted, Config, Error, Listener, Origin, Region};
 
@@ -101,8 +103,13 @@ struct Acceptor {
     listener: Listener,
     origin: Origin,
     machine: Arc<Machine>,
+    /// The first half serves sessions and small transfers. The second half serves bulk transfers,
+    /// so that neither a renewal nor a small read ever waits behind one.
     workers: Vec<Worker>,
-    admitted: usize,
+    /// How many connections of each purpose have been handed to a worker.
+    admitted: [usize; 3],
+    /// Each open channel has a clone of this.
+    channel_count: Arc<()>,
     session_table: SessionTable<Arc<Session>>,
     tidied: Instant,
     server_hello: ServerHello,
@@ -120,7 +127,7 @@ impl Acceptor {
             uptime: Duration::ZERO,
             keep_alive: config.keep_alive,
         };
-        let threads = config.threads.max(1);
+        let threads = 2 * config.threads.max(1);
         let nic = Nic::new(config.latency, config.atomics_per_s);
         let machine = Arc::new(Machine { region, nic, barrier: ExecutionBarrier::new(threads) });
         let workers = (0..threads).map(|index| Worker::start(index, machine.clone()));
@@ -131,7 +138,8 @@ impl Acceptor {
             origin,
             machine,
             workers,
-            admitted: 0,
+            admitted: [0; 3],
+            channel_count: Arc::new(()),
             session_table,
             tidied: started,
             server_hello,
@@ -160,6 +168,10 @@ impl Acceptor {
         let (session, queue) = match hello.purpose {
             Purpose::TcpControl => (self.begin(hello, token), Queue::Control),
             Purpose::TcpData => (self.session_table.get(hello.session).cloned(), Queue::Data),
+            Purpose::TcpSmallChannel | Purpose::TcpBulkChannel => {
+                let session = self.session_table.get(hello.session);
+                (session.filter(|session| self.has_room_for_channel(session)).cloned(), Queue::Data)
+            }
             _ => return handshake::answer(&mut stream, Verdict::WrongTransport).await,
         };
         let Some(session) = session else {
@@ -167,10 +179,27 @@ impl Acceptor {
         };
         let server_hello = ServerHello { uptime: self.started.elapsed(), ..self.server_hello };
         handshake::answer(&mut stream, Verdict::Welcome(server_hello, token)).await?;
-        self.admitted += 1;
-        let worker = &self.workers[self.admitted % self.workers.len()];
-        worker.hand(Connection::new(stream.into_std()?, session, queue, credential));
+        let socket = stream.into_std()?;
+        let (ordinary, bulk) = self.workers.split_at(self.workers.len() / 2);
+        let channel =
+            |socket, session| Box::new(Channel::new(socket, session, self.channel_count.clone()));
+        let (kind, workers, peer): (_, _, Box<dyn Peer>) = match hello.purpose {
+            Purpose::TcpSmallChannel => (0, ordinary, channel(socket, session)),
+            Purpose::TcpBulkChannel => (1, bulk, channel(socket, session)),
+            _ => (2, ordinary, Box::new(Connection::new(socket, session, queue, credential))),
+        };
+        self.admitted[kind] += 1;
+        workers[self.admitted[kind] % workers.len()].hand(peer);
         Ok(())
+    }
+
+    /// Channels get at most half of the node's files, so that sessions always fit. Beyond a quarter,
+    /// a session gets no more than two, so that every client can still transfer.
+    fn has_room_for_channel(&self, session: &Arc<Session>) -> bool {
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        // The session table and the session's own connection have the other two references.
+        let share = if Arc::strong_count(session) < 2 + 2 { files / 2 } else { files / 4 };
+        Arc::strong_count(&self.channel_count) as u64 <= share
     }
 
     fn begin(&mut self, hello: Hello, token: KeepAliveToken) -> Option<Arc<Session>> {

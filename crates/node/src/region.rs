@@ -135,6 +135,28 @@ impl Region {
         }
     }
 
+    /// Names the memory from which the kernel can copy a range, in order. As in
+    /// [`read`](Self::read), a page that can get no memory reads as zeros.
+    pub(crate) fn sources(
+        &self,
+        mut address: u64,
+        len: usize,
+        mut each: impl FnMut(*const u8, usize),
+    ) {
+        static ZEROS: [u8; 4096] = [0; _];
+        let inside = |address: u64| self.as_ptr().wrapping_add(address as usize).cast_const();
+        if self.allocate(address, len, Queue::Data).is_ok() {
+            return each(inside(address), len);
+        }
+        let end = address + len as u64;
+        while address < end {
+            let len = ((end - address) as usize).min(ZEROS.len() - address as usize % ZEROS.len());
+            let has_memory = self.allocate(address, len, Queue::Data).is_ok();
+            each(if has_memory { inside(address) } else { ZEROS.as_ptr() }, len);
+            address += len as u64;
+        }
+    }
+
     fn read_allocated(&self, address: u64, into: &mut [u8]) {
         let (head, rest) = into.split_at_mut(unaligned_len(address, into.len()));
         let (body, tail) = rest.as_chunks_mut::<8>();

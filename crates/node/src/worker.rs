@@ -19,11 +19,12 @@ use rustix::time::{
 };
 use slab::Slab;
 
-use crate::connection::{Close, Connection, TURN_BYTES};
+use crate::connection::TURN_BYTES;
 use crate::node::Machine;
+use crate::peer::{Close, Peer, Turn};
 
 /// Sleeping and waking costs more than a wait this short, and would overshoot it.
-const SPIN_NS_MAX: u64 = 10_000;
+pub(crate) const SPIN_NS_MAX: u64 = 10_000;
 const SWEEP_NS: u64 = 1_000_000_000;
 
 /// Few enough that the first request of a round does not wait long for the last one to be read.
@@ -31,10 +32,12 @@ const EVENTS_MAX: usize = 32;
 const BELL: u64 = u64::MAX;
 const TIMER: u64 = u64::MAX - 1;
 
+type Arrivals = mpsc::Sender<Box<dyn Peer>>;
+
 /// The listener's handle on a worker. Dropping it closes the worker's connections.
 pub(crate) struct Worker {
     bell: Arc<OwnedFd>,
-    running: Option<(mpsc::Sender<Connection>, JoinHandle<()>)>,
+    running: Option<(Arrivals, JoinHandle<()>)>,
 }
 
 impl Worker {
@@ -54,7 +57,7 @@ impl Worker {
         Ok(Self { bell, running: Some((sender, thread)) })
     }
 
-    pub(crate) fn hand(&self, connection: Connection) {
+    pub(crate) fn hand(&self, connection: Box<dyn Peer>) {
         if let Some((sender, _)) = &self.running {
             let _ = sender.send(connection);
             self.ring();
@@ -77,7 +80,7 @@ impl Drop for Worker {
 }
 
 struct Watched {
-    connection: Connection,
+    connection: Box<dyn Peer>,
     interest: EventFlags,
     /// The time under which it is on the agenda.
     booked: Option<u64>,
@@ -97,7 +100,7 @@ struct Loop {
 }
 
 impl Loop {
-    fn run(mut self, arrivals: &mpsc::Receiver<Connection>) -> io::Result<()> {
+    fn run(mut self, arrivals: &mpsc::Receiver<Box<dyn Peer>>) -> io::Result<()> {
         let mut events = Vec::with_capacity(EVENTS_MAX);
         let mut sweep_at = now() + SWEEP_NS;
         loop {
@@ -119,7 +122,7 @@ impl Loop {
             if time >= sweep_at {
                 sweep_at = time + SWEEP_NS;
                 for token in 0..self.watched.capacity() {
-                    self.step(token, |connection, _, _| connection.sweep(time));
+                    self.step(token, |connection, _| connection.sweep(time));
                 }
             }
         }
@@ -148,7 +151,7 @@ impl Loop {
 
     /// Gives a turn to each connection that is due, or will be in a moment. Returns the time.
     fn respond_to_due(&mut self) -> u64 {
-        let (mut time, worker) = (now(), self.index);
+        let mut time = now();
         let horizon = time + SPIN_NS_MAX;
         for _ in 0..self.agenda.len() {
             let Some(&Reverse((due, token))) = self.agenda.peek() else { break };
@@ -163,32 +166,31 @@ impl Loop {
             if let Some(watched) = self.watched.get_mut(token)
                 && watched.booked.take_if(|booked| *booked == due).is_some()
             {
-                self.step(token, |connection, machine, _| connection.respond(machine, worker));
+                self.step(token, |connection, turn| connection.respond(turn));
             }
         }
         time
     }
 
-    fn watch(&mut self, connection: Connection) {
+    fn watch(&mut self, connection: Box<dyn Peer>) {
         let (entry, interest) = (self.watched.vacant_entry(), EventFlags::IN);
         let token = EventData::new_u64(entry.key() as u64);
-        match epoll::add(&self.epoll, &connection.socket, token, interest) {
+        match epoll::add(&self.epoll, connection.socket(), token, interest) {
             Ok(()) => drop(entry.insert(Watched { connection, interest, booked: None })),
             Err(errno) => log::warn!("cannot watch a connection: {errno}"),
         }
     }
 
     fn on_ready(&mut self, token: usize, ready: EventFlags) {
-        let worker = self.index;
-        self.step(token, |connection, machine, scratch| {
+        self.step(token, |connection, turn| {
             if ready.intersects(EventFlags::ERR | EventFlags::HUP) {
                 return Err(Close::Gone);
             }
             if ready.contains(EventFlags::OUT) {
-                connection.respond(machine, worker)?;
+                connection.respond(turn)?;
             }
             if ready.contains(EventFlags::IN) {
-                connection.receive(machine, scratch)?;
+                connection.receive(turn)?;
             }
             Ok(())
         });
@@ -198,12 +200,14 @@ impl Loop {
     fn step(
         &mut self,
         token: usize,
-        act: impl FnOnce(&mut Connection, &Machine, &mut [u8]) -> Result<(), Close>,
+        act: impl FnOnce(&mut dyn Peer, &mut Turn<'_>) -> Result<(), Close>,
     ) {
         let Some(Watched { connection, interest, booked }) = self.watched.get_mut(token) else {
             return;
         };
-        let outcome = act(connection, &self.machine, &mut self.scratch).and_then(|()| {
+        let mut turn =
+            Turn { machine: &self.machine, worker: self.index, scratch: &mut self.scratch };
+        let outcome = act(&mut **connection, &mut turn).and_then(|()| {
             if let Some(due) = connection.due()
                 && booked.replace(due) != Some(due)
             {
@@ -216,12 +220,12 @@ impl Loop {
                 return Ok(());
             }
             let token = EventData::new_u64(token as u64);
-            epoll::modify(&self.epoll, &connection.socket, token, wanted).map_err(|_| Close::Gone)
+            epoll::modify(&self.epoll, connection.socket(), token, wanted).map_err(|_| Close::Gone)
         });
         if let Err(why) = outcome {
             let connection = self.watched.remove(token).connection;
             // Closing alone would not do while a child of our host process shares the socket.
-            let _ = epoll::delete(&self.epoll, &connection.socket);
+            let _ = epoll::delete(&self.epoll, connection.socket());
             connection.close(why);
         }
     }

@@ -43,6 +43,11 @@ impl Dialer {
         }
     }
 
+    /// The keys that it proves.
+    pub fn keyring(&self) -> &Keyring {
+        &self.keyring
+    }
+
     /// The name of a session that is newer than all before it.
     pub fn next_session(&self) -> SessionId {
         let last = self.newest.get();

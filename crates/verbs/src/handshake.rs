@@ -46,6 +46,10 @@ pub enum Purpose {
     Rdma = 2,
     /// To get a [`NodeReport`](crate::NodeReport), which comes in place of a verdict.
     Report = 3,
+    /// To add a channel for small transfers to a TCP session.
+    TcpSmallChannel = 4,
+    /// To add a channel for bulk transfers to a TCP session.
+    TcpBulkChannel = 5,
 }
 
 /// What a client asks for.
@@ -228,6 +232,8 @@ impl Opening {
             1 => Purpose::TcpData,
             2 => Purpose::Rdma,
             3 => Purpose::Report,
+            4 => Purpose::TcpSmallChannel,
+            5 => Purpose::TcpBulkChannel,
             _ => return Err(refusal("it asks for something unknown")),
         };
         let (fabric, attempt) = (fields.read_u128_le().await?, fields.read_u64_le().await?);

@@ -3,6 +3,7 @@
 //! Implement [`Fixture`], and let [`conformance_tests!`](crate::conformance_tests) make a `#[test]`
 //! of each case. The test binary needs nothing else, so it can be copied to a machine with a NIC.
 
+pub mod channels;
 pub mod failures;
 pub mod keep_alive;
 pub mod ordering;
@@ -105,4 +106,19 @@ macro_rules! conformance_tests {
             $crate::conformance::run($crate::conformance::$group::$case::<$fixture>());
         }
     )*};
+}
+
+/// Makes a `#[test]` of every case for channels, for the given [`Fixture`].
+#[macro_export]
+macro_rules! channel_conformance_tests {
+    ($fixture:ty) => {
+        $crate::conformance_tests!($fixture, channels:
+            scattered_bytes_come_back
+            a_channel_fails_alone
+            dropping_a_channel_revokes_its_writes
+            a_new_session_fences_the_old_channels
+            acks_keep_a_channel_alive
+            a_busy_channel_keeps_nothing_alive
+        );
+    };
 }

@@ -2,8 +2,10 @@
 
 use std::cell::Cell;
 
+use super::channel_wire::{self, Head};
 use super::pipeline::Pipeline;
 use super::wire::{self, Request};
+use crate::channel::{Extent, LIST_BYTES_MAX};
 use crate::{KeepAliveToken, Op, Verb, WorkList};
 
 const REGION_LEN: u64 = 1 << 22;
@@ -11,6 +13,10 @@ const REGION_LEN: u64 = 1 << 22;
 /// A node accepts only what a client could have sent, within the region. Says whether it did.
 pub fn request(bytes: &[u8]) -> bool {
     let Ok(Some(request)) = Request::parse(bytes, REGION_LEN) else { return false };
+    if let Some(channel) = request.revoke {
+        assert_eq!(wire::revoke_request(channel), bytes[..request.wire_len()]);
+        return true;
+    }
     let (mut work, mut payload) = (WorkList::new(), request.payload);
     for Verb { address, op, fenced } in request.verbs() {
         if fenced {
@@ -33,6 +39,21 @@ pub fn request(bytes: &[u8]) -> bool {
     assert_eq!([&head, work.payload()].concat(), bytes[..request.wire_len()]);
     assert_eq!(request.reply_len, work.reply_len());
     assert!(matches!(Request::parse(&bytes[..request.wire_len() - 1], REGION_LEN), Ok(None)));
+    true
+}
+
+/// The same for the head of a request on a channel.
+pub fn channel_head(bytes: &[u8]) -> bool {
+    let Ok(head) = Head::parse(bytes, REGION_LEN) else { return false };
+    let extent = |(address, len)| Extent { address, local: std::ptr::null_mut(), len };
+    let extents: Vec<_> = head.extents().map(extent).collect();
+    assert!(extents.iter().all(|at| u128::from(at.address) + at.len as u128 <= REGION_LEN.into()));
+    assert_eq!(head.len, extents.iter().map(|extent| extent.len).sum());
+    if let Some(direction) = head.direction {
+        let mut again = Vec::new();
+        channel_wire::put_head(&mut again, direction, head.channel, &extents);
+        assert!(again == bytes && head.len <= LIST_BYTES_MAX);
+    }
     true
 }
 
@@ -95,6 +116,24 @@ mod tests {
             assert!(request(&bytes), "seed {seed}");
             (0..rng.u8(1..4)).for_each(|_| damage(&mut rng, &mut bytes));
             accepted += usize::from(request(&bytes));
+        }
+        assert!((5_000..95_000).contains(&accepted), "both outcomes must occur");
+    }
+
+    #[test]
+    fn damaged_channel_heads() {
+        let mut accepted = 0;
+        for seed in 0..100_000 {
+            let (mut rng, mut bytes, local) =
+                (Rng::with_seed(seed), Vec::new(), std::ptr::null_mut());
+            let (count, channel) = (rng.usize(1..6), channel_wire::ChannelId(seed));
+            let extent =
+                |_| Extent { address: REGION_LEN - rng.u64(16..99), local, len: rng.usize(1..=16) };
+            let extents: Vec<_> = (0..count).map(extent).collect();
+            channel_wire::put_head(&mut bytes, crate::channel::Direction::Write, channel, &extents);
+            assert!(channel_head(&bytes), "seed {seed}");
+            damage(&mut rng, &mut bytes);
+            accepted += usize::from(channel_head(&bytes));
         }
         assert!((5_000..95_000).contains(&accepted), "both outcomes must occur");
     }

@@ -3,24 +3,32 @@
 //! Each queue of a session has a socket, and a task that moves its bytes. Posting only queues a
 //! work list and wakes that task, so all work lists of one executor turn leave in one system call.
 
+mod channel;
+mod channel_dial;
+pub mod channel_wire;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod pipeline;
 mod pump;
+mod revocations;
 mod silence;
+pub mod vectored;
 pub mod wire;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tokio::net::TcpStream;
 use tokio::task::{AbortHandle, spawn_local};
 
+use crate::channel::ChannelOpener;
 use crate::handshake::{Purpose, SessionId};
 use crate::{
     ConnectError, Dialer, Fabric, InDoubt, KeepAliveToken, Keyring, Pending, Queue, Replies,
     ServerHello, Session, WorkList,
 };
+use channel::{Channels, Opener};
 use pipeline::Pipeline;
 
 /// The way to one memory node over TCP. It must be used inside a [`tokio::task::LocalSet`].
@@ -39,11 +47,23 @@ impl Fabric for TcpFabric {
         Box::pin(async {
             let id = self.0.next_session();
             let (stream, server_hello, token) = self.0.dial(Purpose::TcpControl, id).await?;
-            let shared = Rc::new(Shared { token: Cell::new(token), ..Shared::default() });
+            let channels =
+                Arc::new(Channels::new(stream.peer_addr()?, self.0.keyring().clone(), id));
+            let (pipelines, pumps, ended) = Default::default();
+            let shared =
+                Rc::new(Shared { pipelines, token: Cell::new(token), pumps, ended, channels });
             shared.spawn_pump(Queue::Control, async { Ok(stream) });
-            let (ack, has_data_socket) = Default::default();
+            let (ack, has_data_socket, revocations_sent) = Default::default();
             let dialer = self.0.clone();
-            Ok(Rc::new(TcpSession { dialer, id, server_hello, ack, has_data_socket, shared }) as _)
+            Ok(Rc::new(TcpSession {
+                dialer,
+                id,
+                server_hello,
+                ack,
+                has_data_socket,
+                revocations_sent,
+                shared,
+            }) as _)
         })
     }
 }
@@ -55,12 +75,13 @@ struct TcpSession {
     ack: Cell<KeepAliveToken>,
     /// Many clients never touch a page's contents, so that socket is opened on first use.
     has_data_socket: Cell<bool>,
+    revocations_sent: RefCell<[u64; 2]>,
     shared: Rc<Shared>,
 }
 
 /// What a session shares with the tasks of its sockets.
-#[derive(Default)]
 struct Shared {
+    channels: Arc<Channels>,
     pipelines: [RefCell<Pipeline>; 2],
     token: Cell<KeepAliveToken>,
     pumps: RefCell<Vec<AbortHandle>>,
@@ -88,6 +109,7 @@ impl Shared {
 
     fn end(&self, why: InDoubt) {
         self.ended.borrow_mut().get_or_insert(why);
+        self.channels.end();
         self.pumps.take().iter().for_each(AbortHandle::abort);
         for pipeline in &self.pipelines {
             pipeline.take();
@@ -110,7 +132,12 @@ impl Session for TcpSession {
                 let stream = async move { Ok(dialer.dial(Purpose::TcpData, id).await?.0) };
                 self.shared.spawn_pump(queue, stream);
             }
-            shared.pipelines[queue as usize].borrow_mut().post(head, work)
+            let mut pipeline = shared.pipelines[queue as usize].borrow_mut();
+            let sent = &mut self.revocations_sent.borrow_mut()[queue as usize];
+            for channel in shared.channels.revocations.unsent(sent) {
+                drop(pipeline.post(wire::revoke_request(channel), WorkList::new()));
+            }
+            pipeline.post(head, work)
         });
         Box::pin(async move {
             if let Some(replies) = replies
@@ -120,6 +147,10 @@ impl Session for TcpSession {
             }
             Err(shared.ended.borrow().clone().expect("only an ended session drops a batch"))
         })
+    }
+
+    fn channels(&self) -> Option<Arc<dyn ChannelOpener>> {
+        Some(Arc::new(Opener(self.shared.channels.clone())))
     }
 
     fn token(&self) -> KeepAliveToken {

@@ -6,11 +6,13 @@
 //!           1 WRITE  address: u64, len: u32
 //!           2 CAS    address: u64, expect: u64, swap: u64
 //!           3 FAA    address: u64, add: u64
+//! revoke    channel: u64, 0xffffffff: u32, 0: u32
 //! reply     token: u64, len: u32, fault: u32, what the verbs fetched
 //! ```
 //!
 //! A fenced verb has 128 added to its tag. Replies come in the order of their requests.
 
+use super::channel_wire::ChannelId;
 use crate::{KeepAliveToken, Op, Verb, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList};
 
 /// The length of a request's header, and of a reply's.
@@ -18,8 +20,10 @@ pub const HEADER_LEN: usize = 16;
 
 const VERB_LEN_MAX: usize = 25;
 const FENCED: u8 = 128;
+/// In place of `verbs_len`, it marks a request as a REVOKE.
+const REVOKE: u32 = u32::MAX;
 
-/// Why a node ends a session.
+/// Why a node ends a session, or refuses a request on a channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
     /// The bytes are not a request.
@@ -40,6 +44,14 @@ pub enum Fault {
     /// The file system under the region has no room for a page that the work list would change.
     #[error("a write that the server's file system has no room for; enlarge that file system")]
     NoSpace = 6,
+}
+
+impl Fault {
+    pub(super) fn from_code(code: u32) -> Fault {
+        let known =
+            [Fault::TooLarge, Fault::OutOfRange, Fault::Misaligned, Fault::Dead, Fault::NoSpace];
+        known.into_iter().find(|&fault| fault as u32 == code).unwrap_or(Fault::Malformed)
+    }
 }
 
 /// What a node would say to this work list, for a transport whose node sees only single verbs.
@@ -71,11 +83,18 @@ pub fn request_head(work: &WorkList, ack: KeepAliveToken) -> Result<Vec<u8>, Fau
     Ok(head)
 }
 
+/// A request that revokes a channel of the session. Its reply is empty.
+pub fn revoke_request(channel: ChannelId) -> Vec<u8> {
+    pack(KeepAliveToken(channel.0), REVOKE, 0).to_vec()
+}
+
 /// A whole request, every verb of which is fit to execute.
 #[derive(Clone, Copy, Debug)]
 pub struct Request<'a> {
     /// The newest token that the client has acked.
     pub ack: KeepAliveToken,
+    /// The channel to revoke. Such a request has no verbs.
+    pub revoke: Option<ChannelId>,
     /// How many of the verbs are atomics.
     pub atomics: u64,
     /// How many bytes the verbs fetch.
@@ -90,6 +109,17 @@ impl<'a> Request<'a> {
     pub fn parse(bytes: &'a [u8], region_len: u64) -> Result<Option<Self>, Fault> {
         let Some((header, body)) = bytes.split_first_chunk() else { return Ok(None) };
         let (ack, verbs_len, payload_len) = unpack(header);
+        if (verbs_len, payload_len) == (REVOKE, 0) {
+            let (revoke, ack) = (Some(ChannelId(ack.0)), KeepAliveToken::default());
+            return Ok(Some(Self {
+                ack,
+                revoke,
+                atomics: 0,
+                reply_len: 0,
+                payload: &[],
+                verbs: &[],
+            }));
+        }
         let (verbs_len, payload_len) = (verbs_len as usize, payload_len as usize);
         if verbs_len > WORK_LIST_VERBS_MAX * VERB_LEN_MAX || payload_len > WORK_LIST_BYTES_MAX {
             return Err(Fault::TooLarge);
@@ -115,7 +145,7 @@ impl<'a> Request<'a> {
         if stored != payload_len as u64 {
             return Err(Fault::Malformed);
         }
-        Ok(Some(Self { ack, atomics, reply_len: fetched as usize, payload, verbs }))
+        Ok(Some(Self { ack, revoke: None, atomics, reply_len: fetched as usize, payload, verbs }))
     }
 
     /// How many bytes the request took.
@@ -142,12 +172,7 @@ pub fn reply_header(token: KeepAliveToken, outcome: Result<usize, Fault>) -> [u8
 pub fn parse_reply_header(header: &[u8; HEADER_LEN]) -> Result<(KeepAliveToken, usize), Fault> {
     match unpack(header) {
         (token, len, 0) => Ok((token, len as usize)),
-        (_, _, 2) => Err(Fault::TooLarge),
-        (_, _, 3) => Err(Fault::OutOfRange),
-        (_, _, 4) => Err(Fault::Misaligned),
-        (_, _, 5) => Err(Fault::Dead),
-        (_, _, 6) => Err(Fault::NoSpace),
-        _ => Err(Fault::Malformed),
+        (_, _, code) => Err(Fault::from_code(code)),
     }
 }
 

@@ -1,0 +1,263 @@
+//! One channel's socket. The kernel copies the bytes of pages straight between it and the region.
+//!
+//! A channel serves one request at a time, and holds no payload of its own. So a client that is
+//! slow or greedy fills only its socket's buffers.
+
+use std::io;
+use std::net::TcpStream;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+
+use keelring_verbs::Queue;
+use keelring_verbs::channel::Direction;
+use keelring_verbs::keep_alive::now;
+use keelring_verbs::tcp::channel_wire::{self, ChannelId, HEAD_LEN_MIN, Head, REPLY_LEN};
+use keelring_verbs::tcp::vectored::IoVectors;
+use keelring_verbs::tcp::wire::Fault;
+
+use crate::barrier::Session;
+use crate::node::Machine;
+use crate::peer::{Close, Peer, Turn};
+use crate::worker::SPIN_NS_MAX;
+
+/// What a channel is doing with its current request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// It receives the head.
+    Head,
+    /// It receives a WRITE's bytes into the region.
+    Storing,
+    /// It throws away so many more bytes of a WRITE that it refuses.
+    Discarding(usize),
+    /// It waits until the NIC model allows the reply.
+    Waiting,
+    /// It sends the reply, with a READ's bytes from the region.
+    Replying,
+}
+
+pub(crate) struct Channel {
+    socket: TcpStream,
+    session: Arc<Session>,
+    phase: Phase,
+    /// The memory that the current phase fills or sends.
+    vectors: IoVectors,
+    head: Vec<u8>,
+    /// The reply's header, and the word if the request reads just one.
+    reply: Vec<u8>,
+    id: ChannelId,
+    /// How many bytes the request moves.
+    len: usize,
+    due: u64,
+    _counted: Arc<()>,
+}
+
+impl Channel {
+    pub(crate) fn new(socket: TcpStream, session: Arc<Session>, counted: Arc<()>) -> Self {
+        let (vectors, head, reply) = Default::default();
+        let (phase, id) = (Phase::Head, ChannelId(0));
+        let mut channel = Self {
+            socket,
+            session,
+            phase,
+            vectors,
+            head,
+            reply,
+            id,
+            len: 0,
+            due: 0,
+            _counted: counted,
+        };
+        channel.expect_head();
+        channel
+    }
+
+    fn expect_head(&mut self) {
+        self.phase = Phase::Head;
+        self.head.resize(HEAD_LEN_MIN, 0);
+        self.vectors.clear();
+        self.vectors.push(self.head.as_mut_ptr(), HEAD_LEN_MIN);
+    }
+
+    /// Serves the current request as far as the socket allows. The worker's other connections get
+    /// a turn before the next one.
+    fn serve(&mut self, turn: &mut Turn<'_>) -> Result<(), Close> {
+        loop {
+            let goes_on = match self.phase {
+                Phase::Head => self.receive_head(turn.machine)?,
+                Phase::Storing => self.store(turn)?,
+                Phase::Discarding(left) => self.discard(left, turn.scratch)?,
+                Phase::Waiting => self.wait(),
+                Phase::Replying => return self.reply(turn),
+            };
+            if !goes_on {
+                return Ok(());
+            }
+        }
+    }
+
+    fn receive_head(&mut self, machine: &Machine) -> Result<bool, Close> {
+        // SAFETY: the vectors point into `head`.
+        unsafe { self.vectors.receive(self.socket.as_fd()) }?;
+        if !self.vectors.is_done() {
+            return Ok(false);
+        }
+        let (had, len) = (self.head.len(), Head::len_of(self.head.first_chunk().expect("sized"))?);
+        self.vectors.clear();
+        if len > had {
+            self.head.resize(len, 0);
+            self.vectors.push(self.head[had..].as_mut_ptr(), len - had);
+            return Ok(true);
+        }
+        let head = Head::parse(&self.head, machine.region.len())?;
+        let Some(direction) = head.direction else {
+            self.session.revoke(head.channel);
+            self.expect_head();
+            return Ok(true);
+        };
+        (self.id, self.len, self.due) = (head.channel, head.len, machine.nic.due(now(), 0));
+        match direction {
+            Direction::Read => self.begin_read(machine),
+            Direction::Write => self.begin_write(machine),
+        }
+        Ok(true)
+    }
+
+    fn begin_write(&mut self, machine: &Machine) {
+        let (region, head) = (&machine.region, parsed(&self.head));
+        if head.extents().any(|(address, len)| region.allocate(address, len, Queue::Data).is_err())
+        {
+            self.phase = Phase::Discarding(self.len);
+            return;
+        }
+        region.note_change();
+        for (address, len) in head.extents() {
+            self.vectors.push(region.as_ptr().wrapping_add(address as usize), len);
+        }
+        self.phase = Phase::Storing;
+    }
+
+    fn store(&mut self, turn: &Turn<'_>) -> Result<bool, Close> {
+        // SAFETY: the vectors point into the region, which outlives the worker.
+        let moved =
+            self.execute(turn, |vectors, socket| unsafe { vectors.receive(socket.as_fd()) })??;
+        if self.vectors.is_done() {
+            self.begin_reply(Ok(0));
+        }
+        Ok(moved)
+    }
+
+    /// Closing a socket that has unread bytes would reset it, and the refusal would be lost.
+    fn discard(&mut self, left: usize, scratch: &mut [u8]) -> Result<bool, Close> {
+        self.vectors.clear();
+        self.vectors.push(scratch.as_mut_ptr(), left.min(scratch.len()));
+        // SAFETY: the vectors point into `scratch`.
+        let moved = unsafe { self.vectors.receive(self.socket.as_fd()) }?;
+        match left - self.vectors.moved() {
+            0 => self.begin_reply(Err(Fault::NoSpace)),
+            left => self.phase = Phase::Discarding(left),
+        }
+        Ok(moved)
+    }
+
+    fn begin_read(&mut self, machine: &Machine) {
+        self.begin_reply(Ok(self.len));
+        let (region, head) = (&machine.region, parsed(&self.head));
+        if self.len == 8 {
+            // The kernel's copy might tear a word, so that is loaded when the reply is due.
+            return self.vectors.push(self.reply.as_mut_ptr().wrapping_add(REPLY_LEN), 8);
+        }
+        for (address, len) in head.extents() {
+            region.sources(address, len, |first, len| self.vectors.push(first.cast_mut(), len));
+        }
+    }
+
+    fn begin_reply(&mut self, outcome: Result<usize, Fault>) {
+        self.phase = Phase::Waiting;
+        self.reply.clear();
+        self.reply.extend(channel_wire::reply_header(outcome));
+        self.reply.resize(REPLY_LEN + 8, 0);
+        self.vectors.clear();
+        self.vectors.push(self.reply.as_mut_ptr(), REPLY_LEN);
+    }
+
+    fn wait(&mut self) -> bool {
+        if self.due > now() + SPIN_NS_MAX {
+            return false;
+        }
+        while now() < self.due {
+            std::hint::spin_loop();
+        }
+        self.phase = Phase::Replying;
+        true
+    }
+
+    fn reply(&mut self, turn: &Turn<'_>) -> Result<(), Close> {
+        let head = parsed(&self.head);
+        if head.direction == Some(Direction::Read) && head.len == 8 && self.vectors.moved() == 0 {
+            let mut rest = &mut self.reply[REPLY_LEN..];
+            let load = || {
+                for (address, len) in head.extents() {
+                    turn.machine.region.read(address, rest.split_off_mut(..len).expect("8 in all"));
+                }
+            };
+            turn.machine.barrier.pass(turn.worker, &self.session, load).ok_or(Fault::Dead)?;
+        }
+        // SAFETY: the vectors point into `reply` and into the region, which outlives the worker.
+        self.execute(turn, |vectors, socket| unsafe { vectors.send(socket.as_fd()) })??;
+        if self.vectors.is_done() {
+            self.expect_head();
+        }
+        Ok(())
+    }
+
+    /// Makes one system call on the region, unless the session is dead or the channel is revoked.
+    /// Each call is checked afresh, so a WRITE that stalls half-way lands no byte after either.
+    fn execute(
+        &mut self,
+        turn: &Turn<'_>,
+        call: impl FnOnce(&mut IoVectors, &TcpStream) -> io::Result<bool>,
+    ) -> Result<io::Result<bool>, Fault> {
+        let (session, id) = (&*self.session, self.id);
+        let work = || (!session.is_revoked(id)).then(|| call(&mut self.vectors, &self.socket));
+        turn.machine.barrier.pass(turn.worker, session, work).flatten().ok_or(Fault::Dead)
+    }
+}
+
+fn parsed(head: &[u8]) -> Head<'_> {
+    Head::parse(head, u64::MAX).expect("it was checked when it came")
+}
+
+impl Peer for Channel {
+    fn socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
+    fn wants_to_read(&self) -> bool {
+        matches!(self.phase, Phase::Head | Phase::Storing | Phase::Discarding(_))
+    }
+
+    fn wants_to_write(&self) -> bool {
+        self.phase == Phase::Replying
+    }
+
+    fn due(&self) -> Option<u64> {
+        (self.phase == Phase::Waiting).then_some(self.due)
+    }
+
+    fn receive(&mut self, turn: &mut Turn<'_>) -> Result<(), Close> {
+        self.serve(turn)
+    }
+
+    fn respond(&mut self, turn: &mut Turn<'_>) -> Result<(), Close> {
+        self.serve(turn)
+    }
+
+    fn sweep(&mut self, now: u64) -> Result<(), Close> {
+        if self.session.session_deadline.is_dead(now) { Err(Fault::Dead.into()) } else { Ok(()) }
+    }
+
+    /// A channel ends alone, and its session goes on.
+    fn close(self: Box<Self>, why: Close) {
+        why.log(&self.socket);
+    }
+}

@@ -1,0 +1,123 @@
+//! Connects a channel's socket and shakes hands, without blocking and without a runtime.
+
+use std::io::{self, Read};
+use std::net::{SocketAddr, TcpStream};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Waker};
+
+use futures_util::future::BoxFuture;
+use rustix::io::Errno;
+use rustix::net::{self, AddressFamily, SendFlags, SocketFlags, SocketType, sockopt};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::channel::ChannelError;
+use crate::handshake::{self, Hello};
+use crate::{ConnectError, Keyring};
+
+/// A handshake under way. Its owner sleeps on the socket, and calls [`Dial::advance`].
+pub(super) struct Dial {
+    handshake: BoxFuture<'static, Result<(), ConnectError>>,
+    status: Arc<Status>,
+}
+
+/// What the handshake last did with its socket.
+#[derive(Default)]
+struct Status {
+    wants_to_write: AtomicBool,
+    moved: AtomicBool,
+}
+
+impl Dial {
+    /// Sends the SYN.
+    pub fn start(
+        node: SocketAddr,
+        keyring: Keyring,
+        hello: Hello,
+    ) -> Result<(Arc<TcpStream>, Dial), ChannelError> {
+        let socket = new_socket(node).map_err(|errno| ChannelError::Resources(errno.into()))?;
+        match net::connect(&socket, &node) {
+            Ok(()) | Err(Errno::INPROGRESS) => {}
+            Err(errno) => return Err(ChannelError::Broken(errno.to_string())),
+        }
+        let (socket, status) = (Arc::new(socket), Arc::<Status>::default());
+        let mut stream = Unregistered { socket: socket.clone(), status: status.clone() };
+        let handshake =
+            Box::pin(
+                async move { handshake::introduce(&mut stream, &keyring, hello).await.map(drop) },
+            );
+        Ok((socket, Dial { handshake, status }))
+    }
+
+    /// Says whether the handshake has succeeded, and sets `moved` if it got any further.
+    pub fn advance(&mut self, moved: &mut bool) -> Result<bool, ChannelError> {
+        let outcome = self.handshake.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+        *moved |= self.status.moved.swap(false, Relaxed);
+        match outcome {
+            Poll::Pending => Ok(false),
+            Poll::Ready(Ok(())) => Ok(true),
+            Poll::Ready(Err(error)) => Err(ChannelError::Broken(error.to_string())),
+        }
+    }
+
+    /// Whether it waits to write, as it does until the socket has connected.
+    pub fn wants_to_write(&self) -> bool {
+        self.status.wants_to_write.load(Relaxed)
+    }
+}
+
+fn new_socket(node: SocketAddr) -> Result<TcpStream, Errno> {
+    let family = if node.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    let socket = net::socket_with(family, SocketType::STREAM, flags, None)?;
+    sockopt::set_tcp_nodelay(&socket, true)?;
+    Ok(socket.into())
+}
+
+/// A non-blocking socket that no reactor watches, so it wakes nobody.
+struct Unregistered {
+    socket: Arc<TcpStream>,
+    status: Arc<Status>,
+}
+
+impl Unregistered {
+    fn note(&self, is_write: bool, outcome: io::Result<usize>) -> Poll<io::Result<usize>> {
+        self.status.wants_to_write.store(is_write, Relaxed);
+        if outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+            return Poll::Pending;
+        }
+        self.status.moved.store(true, Relaxed);
+        Poll::Ready(outcome)
+    }
+}
+
+impl AsyncRead for Unregistered {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let outcome = (&*self.socket).read(into.initialize_unfilled());
+        self.note(false, outcome).map_ok(|len| into.advance(len))
+    }
+}
+
+impl AsyncWrite for Unregistered {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.note(true, net::send(&*self.socket, bytes, SendFlags::NOSIGNAL).map_err(Into::into))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}
