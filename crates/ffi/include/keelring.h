@@ -189,6 +189,10 @@ enum keelring_status keelring_grab_up_to(const struct keelring_client *client,
                                          size_t count,
                                          size_t *got);
 
+// Why this thread's last failed call failed, and the remedy. It is never null, and is good until
+// the thread's next failure.
+const char *keelring_last_error(void);
+
 // The deferred return. It costs no round trip, and the page is in the ring within a second.
 enum keelring_status keelring_return(struct keelring_page page);
 
@@ -217,10 +221,6 @@ enum keelring_status keelring_get_stats(const struct keelring_client *client,
 enum keelring_status keelring_get_server_stats(const struct keelring_client *client,
                                                uint32_t server,
                                                struct keelring_server_stats *stats);
-
-// Why this thread's last failed call failed, and the remedy. It is never null, and is good until
-// the thread's next failure.
-const char *keelring_last_error(void);
 
 // Says whether a handle is good, without a round trip.
 enum keelring_status keelring_check(struct keelring_page page);

@@ -7,8 +7,8 @@ use std::time::Duration;
 use keelring::Pool;
 
 use crate::args::{self, Versioned};
-use crate::handle;
 use crate::status::{Result, Status, call};
+use crate::{handle, message, table};
 
 /// A connection to a pool, for all the threads of a process. It has one background thread, which
 /// does not survive a fork(). In the child, every call on the client or its pages fails with
@@ -89,6 +89,8 @@ pub unsafe extern "C" fn keelring_connect(
             chosen.policy.reserve = Duration::from_micros(options.reserve_us);
             chosen.policy.linger = Duration::from_micros(options.linger_us);
         }
+        chosen.on_refill = Some(table::prepare);
+        message::prepare();
         let connected = keelring::Client::connect(&Pool::load(pool_file)?, chosen)?;
         client.write(Box::into_raw(Box::new(Client(connected))));
         Ok(())
@@ -105,8 +107,11 @@ pub unsafe extern "C" fn keelring_close(client: *mut Client) -> Status {
     call(|| {
         // SAFETY: the header's rules for pointers.
         let client = unsafe { Box::from_raw(args::not_null(client, "client")?.as_ptr()) };
+        let (number, is_inherited) = (client.0.number(), client.0.is_inherited());
         let outcome = client.0.close();
-        handle::forget_closed();
+        if !is_inherited {
+            handle::forget_client(number);
+        }
         Ok(outcome?)
     })
 }

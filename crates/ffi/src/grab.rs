@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use crate::handle::{self, Handle};
-use crate::status::{Status, call};
+use crate::handle::Handle;
+use crate::status::{Result, Status, call};
 use crate::{Client, args};
 
 /// Grabs a page, within the deadline in the options. It holds whatever its last holder left there.
@@ -15,7 +15,7 @@ pub unsafe extern "C" fn keelring_grab(client: *const Client, page: *mut Handle)
     // SAFETY: the header's rules for pointers.
     call(|| unsafe {
         let (client, page) = (Client::open(client)?, args::not_null(page, "page")?);
-        page.write(Handle::issue(client.grab().map_err(handle::heed)?)?);
+        page.write(Handle::issue(client.grab()?)?);
         Ok(())
     })
 }
@@ -31,7 +31,7 @@ pub unsafe extern "C" fn keelring_grab_within(
     call(|| unsafe {
         let (client, page) = (Client::open(client)?, args::not_null(page, "page")?);
         let grabbed = client.grab_within(Duration::from_micros(deadline_us));
-        page.write(Handle::issue(grabbed.map_err(handle::heed)?)?);
+        page.write(Handle::issue(grabbed?)?);
         Ok(())
     })
 }
@@ -48,8 +48,8 @@ pub unsafe extern "C" fn keelring_grab_exact(
     call(|| unsafe {
         let (client, pages) = (Client::open(client)?, args::array(pages, count, "pages")?);
         let (deadline, mut grabbed) = (Duration::from_micros(deadline_us), Vec::new());
-        client.grab_exact(count, deadline, &mut grabbed).map_err(handle::heed)?;
-        Handle::issue_all(grabbed, pages.as_ptr().cast())
+        client.grab_exact(count, deadline, &mut grabbed)?;
+        issue(grabbed, pages.as_ptr().cast())
     })
 }
 
@@ -68,7 +68,19 @@ pub unsafe extern "C" fn keelring_grab_up_to(
         let (client, pages) = (Client::open(client)?, args::array(pages, count, "pages")?);
         let got = args::not_null(got, "got")?;
         let (deadline, mut grabbed) = (Duration::from_micros(deadline_us), Vec::new());
-        let count = client.grab_up_to(count, deadline, &mut grabbed).map_err(handle::heed)?;
-        Handle::issue_all(grabbed, pages.as_ptr().cast()).map(|()| got.write(count))
+        let count = client.grab_up_to(count, deadline, &mut grabbed)?;
+        issue(grabbed, pages.as_ptr().cast()).map(|()| got.write(count))
     })
+}
+
+/// # Safety
+///
+/// `out` has room for a handle for each page.
+unsafe fn issue(mut pages: Vec<keelring::Page>, out: *mut Handle) -> Result {
+    let count = pages.len();
+    // SAFETY: the caller's promise, and the vector no longer owns the pages.
+    unsafe {
+        pages.set_len(0);
+        Handle::issue_all(pages.as_mut_ptr(), count, out)
+    }
 }

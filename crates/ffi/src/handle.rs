@@ -2,12 +2,13 @@
 
 use std::mem::ManuallyDrop;
 
-use keelring::{Client, Error, LeaseId, Page};
+use keelring::{Client, LeaseId, Page};
 
 use crate::status::Status::{KEELRING_BAD_HANDLE, KEELRING_IN_USE, KEELRING_SYSTEM};
 use crate::status::{Failure, Result};
-use crate::table::{self, Entry, Refusal};
+use crate::table::{self, Refusal, SERIAL_BIT, SLOTS, Slots, State, Table};
 
+const NEVER_GRABBED: &str = "was never grabbed; pass a handle on unchanged";
 const NOT_HELD: &str = "is not held: it was returned before, or never grabbed";
 
 /// A page that this process holds. Copy it freely: once any copy has been returned, all are
@@ -31,61 +32,99 @@ impl Handle {
     /// Records a page as held. On failure it is returned.
     #[inline(always)]
     pub(crate) fn issue(page: Page) -> Result<Handle> {
-        let (server, index, lease) = (page.server() as u32, page.index(), page.lease().0);
-        let raw = page.into_raw();
-        let Some((entry, serial)) = table::insert(raw) else {
-            // SAFETY: it was a page a moment ago, and no copy has been recorded.
-            drop(unsafe { Page::from_raw(raw) });
-            return Err(KEELRING_SYSTEM.because("no memory for another handle; return some pages"));
-        };
-        Ok(Handle { server, index, lease, entry, serial: serial.get() })
+        let table = table_for(page.lease());
+        let Some(run) = table.take(1) else { return Err(no_memory()) };
+        Ok(Handle::new(table, page.into_raw(), run.entry, run.generation))
     }
 
-    /// Records all the pages as held, or returns all.
+    /// Records `count` pages as held and writes their handles to `out`, or returns them all.
     ///
     /// # Safety
     ///
-    /// `out` has room for them.
-    pub(crate) unsafe fn issue_all(pages: Vec<Page>, out: *mut Handle) -> Result {
-        for (done, page) in pages.into_iter().enumerate() {
-            // SAFETY: the caller's promise.
-            unsafe {
-                let undo = |_: &Failure| {
-                    for handle in std::slice::from_raw_parts(out, done) {
-                        _ = redeem(None, &[*handle], drop);
-                    }
+    /// `pages` points to that many pages, which the caller gives up, and `out` has room for as many
+    /// handles. The pages may lie at the start of that room, since this works from back to front.
+    pub(crate) unsafe fn issue_all(pages: *mut Page, count: usize, out: *mut Handle) -> Result {
+        // SAFETY: the caller's promise. Handle `n` covers no page before page `n`, which is read
+        // before that handle is written.
+        unsafe {
+            let lease_at = |at: usize| (*pages.add(at)).lease();
+            let mut left = count;
+            while left > 0 {
+                let lease = lease_at(left - 1);
+                let alike = (0..left).rev().take(SLOTS as usize);
+                let alike = alike.take_while(|&at| lease_at(at) == lease).count();
+                let table = table_for(lease);
+                let Some(run) = table.take(alike) else {
+                    std::ptr::slice_from_raw_parts_mut(pages, left).drop_in_place();
+                    (left..count).for_each(|at| _ = (*out.add(at)).redeem());
+                    return Err(no_memory());
                 };
-                out.add(done).write(Handle::issue(page).inspect_err(undo)?);
+                for slot in 0..run.len {
+                    left -= 1;
+                    let raw = pages.add(left).read().into_raw();
+                    out.add(left).write(Handle::new(table, raw, run.entry + slot, run.generation));
+                }
             }
         }
         Ok(())
     }
 
+    #[inline(always)]
+    fn new(table: &Table, raw: u64, entry: u32, generation: u32) -> Handle {
+        let (lease, index) = ((raw >> 32) as u32, raw as u32);
+        let serial = table.key.serial([lease, index, entry], generation);
+        Handle { server: LeaseId(lease).server() as u32, index, lease, entry, serial }
+    }
+
+    /// Spends the handle, and gives its page.
+    #[inline(always)]
+    pub(crate) fn redeem(&self) -> Result<Page> {
+        let table = self.vet_lease(None)?;
+        self.slot(table)?.claim(State::Vacant).map_err(|refusal| self.refused(refusal))?;
+        // SAFETY: `issue` gave up this page, and only one call can vacate its slot.
+        Ok(unsafe { Page::from_raw(self.raw()) })
+    }
+
     /// What `Page::into_raw` gave.
+    #[inline]
     fn raw(&self) -> u64 {
         u64::from(self.lease) << 32 | u64::from(self.index)
     }
 
-    /// Whether its entry still records this very grab.
-    #[inline]
-    fn is_recorded(&self) -> bool {
-        table::entry(self.entry).and_then(Entry::contents) == Some((self.serial, self.raw()))
+    /// Checks that the handle's lease stands, and is `client`'s if one is given. Gives its table.
+    #[inline(always)]
+    fn vet_lease(&self, client: Option<&Client>) -> Result<&'static Table> {
+        let lease = LeaseId(self.lease);
+        let is_plausible = self.server as usize == lease.server() && self.serial & SERIAL_BIT != 0;
+        let table = Table::of(lease).filter(|_| is_plausible);
+        let table = table.ok_or_else(|| self.bad(NEVER_GRABBED))?;
+        // In this order, a lease that ends meanwhile is not taken for another client's.
+        let is_foreign = client.is_some_and(|client| !client.holds(lease));
+        lease.check()?;
+        if is_foreign {
+            return Err(self.bad("is another client's; use the one that grabbed it"));
+        }
+        Ok(table)
     }
 
-    /// Changes its entry, which `vet` has found before.
-    #[inline]
-    fn claim(&self, how: fn(&Entry, u32) -> std::result::Result<(), Refusal>) -> Result {
-        how(self.vetted(), self.serial).map_err(|refusal| match refusal {
-            Refusal::Gone => self.bad(NOT_HELD),
-            Refusal::InUse => KEELRING_IN_USE.because(format_args!(
+    /// The slot that the handle names. An altered handle yields a generation that the slot does not have.
+    #[inline(always)]
+    fn slot(&self, table: &Table) -> Result<Slots<'static>> {
+        let generation = table.key.generation([self.lease, self.index, self.entry], self.serial);
+        table.slot(self.entry, generation).ok_or_else(|| self.refused(Refusal::Gone))
+    }
+
+    #[cold]
+    fn refused(&self, refusal: Refusal) -> Failure {
+        // The lease may have ended since it was checked, and its table may have been cleared.
+        match (LeaseId(self.lease).check(), refusal) {
+            (Err(ended), _) => ended.into(),
+            (Ok(()), Refusal::Gone) => self.bad(NOT_HELD),
+            (Ok(()), Refusal::InUse) => KEELRING_IN_USE.because(format_args!(
                 "another thread is in a call on page {}:{}; let that end first",
                 self.server, self.index
             )),
-        })
-    }
-
-    fn vetted(&self) -> &'static Entry {
-        table::entry(self.entry).expect("entries stay mapped")
+        }
     }
 
     #[cold]
@@ -94,82 +133,97 @@ impl Handle {
     }
 }
 
-/// A look at a recorded page, without its ownership.
+#[inline]
+fn table_for(lease: LeaseId) -> &'static Table {
+    Table::of(lease).expect("a table is prepared before the first page of its lease is grabbed")
+}
+
+#[cold]
+fn no_memory() -> Failure {
+    KEELRING_SYSTEM.because("no memory for another handle; return some pages")
+}
+
+/// A look at a page, without its ownership.
 fn view(raw: u64) -> ManuallyDrop<Page> {
-    // SAFETY: `issue` gave up this page, and this copy is never dropped.
+    // SAFETY: this copy is never dropped.
     ManuallyDrop::new(unsafe { Page::from_raw(raw) })
 }
 
-/// Checks that handles are good, and of `client` if one is given. Since this comes before any entry
-/// is touched, a bad batch does not disturb other threads even for a moment.
+/// Checks that handles are good, and of `client` if one is given. Since this comes before any slot
+/// is changed, a bad batch does not disturb other threads even for a moment. It also brings the
+/// words into the cache, many at a time.
 #[inline]
 pub(crate) fn vet(client: Option<&Client>, handles: &[Handle]) -> Result {
-    let mut checked = None;
     for handle in handles {
-        let lease = LeaseId(handle.lease);
-        let is_recorded = handle.is_recorded();
-        if handle.server as usize != lease.server()
-            || !is_recorded && !table::may_have_issued(handle.entry, handle.serial)
-        {
-            return Err(handle.bad("was never grabbed; pass a handle on unchanged"));
-        }
-        if checked.replace(lease) != Some(lease) {
-            let is_foreign = client.is_some_and(|client| !client.holds(lease));
-            // The entries of a dead lease are cleared once, by whoever finds them.
-            lease.check().map_err(|error| if is_recorded { heed(error) } else { error.into() })?;
-            if is_foreign {
-                return Err(handle.bad("is another client's; use the one that grabbed it"));
-            }
-        }
-        if !is_recorded {
-            return Err(handle.bad(NOT_HELD));
+        let table = handle.vet_lease(client)?;
+        if !handle.slot(table)?.are_occupied() {
+            return Err(handle.refused(Refusal::Gone));
         }
     }
     Ok(())
 }
 
-/// Spends all the handles and gives their pages to `receive`, or spends none.
+/// Handles that `vet` has passed, in groups that one atomic operation can change: neighbours whose
+/// slots are in one word. Gives each group's place in `handles`, and its slots. A handle that is
+/// listed twice begins a new group.
+fn groups(handles: &[Handle]) -> impl Iterator<Item = (usize, Slots<'static>)> {
+    let mut next = 0;
+    std::iter::from_fn(move || {
+        let (start, first) = (next, handles.get(next)?);
+        let slot = first.slot(table_for(LeaseId(first.lease))).expect("words stay mapped");
+        let mut slots = Slots { mask: 0, ..slot };
+        while let Some(handle) = handles.get(next)
+            && (handle.lease, handle.entry / SLOTS) == (first.lease, first.entry / SLOTS)
+            && slots.mask & 1 << (handle.entry % SLOTS) == 0
+        {
+            slots.mask |= 1 << (handle.entry % SLOTS);
+            next += 1;
+        }
+        Some((start, slots))
+    })
+}
+
+/// Spends all the handles and gives their pages, or spends none. Pages that the caller does not
+/// take from the iterator stay held until their client closes.
 #[inline]
-pub(crate) fn redeem(
+pub(crate) fn redeem_all<'a>(
     client: Option<&Client>,
-    handles: &[Handle],
-    mut receive: impl FnMut(Page),
-) -> Result {
+    handles: &'a [Handle],
+) -> Result<impl ExactSizeIterator<Item = Page> + use<'a>> {
     vet(client, handles)?;
-    for (at, handle) in handles.iter().enumerate() {
-        if let Err(failure) = handle.claim(Entry::seize) {
-            let seized = &handles[..at];
-            seized.iter().for_each(|handle| handle.vetted().restore(handle.serial));
-            let is_repeat = seized.contains(handle);
-            return Err(if is_repeat {
-                handle.bad("is listed twice; list it once")
-            } else {
-                failure
+    for (at, slots) in groups(handles) {
+        if let Err(refusal) = slots.claim(State::Seized) {
+            groups(&handles[..at]).for_each(|(_, slots)| slots.settle(State::Held));
+            let (seized, group) = (&handles[..at], &handles[at..][..slots.mask.count_ones() as _]);
+            return Err(match group.iter().find(|handle| seized.contains(handle)) {
+                Some(repeated) => repeated.bad("is listed twice; list it once"),
+                None => group[0].refused(refusal),
             });
         }
     }
-    for handle in handles {
-        table::remove(handle.entry);
-        // SAFETY: `issue` gave up this page, and only one call can seize its entry.
-        receive(unsafe { Page::from_raw(handle.raw()) });
-    }
-    Ok(())
+    groups(handles).for_each(|(_, slots)| slots.settle(State::Vacant));
+    // SAFETY: `issue` gave up these pages, and only one call can seize a slot.
+    Ok(handles.iter().map(|handle| unsafe { Page::from_raw(handle.raw()) }))
 }
 
 /// Pages that cannot be returned for now, so that a write in flight cannot land on their next
 /// holder.
 pub(crate) struct PinGuard {
-    entries: Vec<&'static Entry>,
+    slots: Vec<(&'static Table, Slots<'static>)>,
     pages: Vec<ManuallyDrop<Page>>,
 }
 
 impl PinGuard {
     pub fn new(client: Option<&Client>, handles: &[Handle]) -> Result<PinGuard> {
         vet(client, handles)?;
-        let mut guard = PinGuard { entries: Vec::new(), pages: Vec::new() };
+        let count = handles.len();
+        let mut guard =
+            PinGuard { slots: Vec::with_capacity(count), pages: Vec::with_capacity(count) };
         for handle in handles {
-            handle.claim(Entry::pin)?;
-            guard.entries.push(handle.vetted());
+            let table = table_for(LeaseId(handle.lease));
+            let slot = handle.slot(table)?;
+            table.pins.pin(slot).map_err(|refusal| handle.refused(refusal))?;
+            guard.slots.push((table, slot));
             guard.pages.push(view(handle.raw()));
         }
         Ok(guard)
@@ -183,21 +237,11 @@ impl PinGuard {
 
 impl Drop for PinGuard {
     fn drop(&mut self) {
-        self.entries.iter().for_each(|entry| entry.unpin());
+        self.slots.iter().for_each(|&(table, slot)| table.pins.unpin(slot));
     }
 }
 
-/// Passes an error on. If it tells of a lost lease, that lease's entries are cleared, since callers
-/// need not return its handles.
-#[cold]
-pub(crate) fn heed(error: Error) -> Failure {
-    if let Error::LeaseLost { lease, .. } = error {
-        table::remove_if(|raw| view(raw).lease() == lease);
-    }
-    error.into()
-}
-
-/// Clears the entries of closed clients.
-pub(crate) fn forget_closed() {
-    table::remove_if(|raw| !view(raw).is_held());
+/// Forgets the handles of a client that has closed.
+pub(crate) fn forget_client(number: usize) {
+    table::release(number, |lease| !view(u64::from(lease.0) << 32).is_held());
 }

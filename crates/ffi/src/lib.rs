@@ -11,6 +11,7 @@ mod args;
 mod client;
 mod grab;
 mod handle;
+mod message;
 mod returns;
 mod stats;
 mod status;
@@ -20,9 +21,10 @@ mod transfer;
 pub use client::*;
 pub use grab::*;
 pub use handle::Handle;
+pub use message::keelring_last_error;
 pub use returns::*;
 pub use stats::*;
-pub use status::{Status, keelring_last_error};
+pub use status::Status;
 pub use transfer::*;
 
 /// The size of a page in bytes.

@@ -9,14 +9,18 @@ use crate::{Client, args};
 /// The deferred return. It costs no round trip, and the page is in the ring within a second.
 #[unsafe(no_mangle)]
 pub extern "C" fn keelring_return(page: Handle) -> Status {
-    call(|| handle::redeem(None, &[page], drop))
+    call(|| page.redeem().map(drop))
 }
 
 /// The deferred return of `count` pages: all of them, or none if any handle is bad or repeated.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn keelring_return_pages(pages: *const Handle, count: usize) -> Status {
-    // SAFETY: the header's rules for pointers.
-    call(|| handle::redeem(None, unsafe { args::array(pages, count, "pages")?.as_ref() }, drop))
+    call(|| {
+        // SAFETY: the header's rules for pointers.
+        let handles = unsafe { args::array(pages, count, "pages")?.as_ref() };
+        handle::redeem_all(None, handles)?.for_each(drop);
+        Ok(())
+    })
 }
 
 /// Returns pages as keelring_return_pages() does, and waits until they are in the ring, where they
@@ -36,9 +40,8 @@ pub unsafe extern "C" fn keelring_return_confirmed(
         // SAFETY: the header's rules for pointers.
         let (client, handles) =
             unsafe { (Client::open(client)?, args::array(pages, count, "pages")?.as_ref()) };
-        let mut pages = Vec::new();
-        handle::redeem(Some(client), handles, |page| pages.push(page))?;
-        client.return_confirmed(pages, Duration::from_micros(deadline_us)).map_err(handle::heed)
+        let pages = handle::redeem_all(Some(client), handles)?;
+        Ok(client.return_confirmed(pages, Duration::from_micros(deadline_us))?)
     })
 }
 
@@ -48,6 +51,6 @@ pub unsafe extern "C" fn keelring_flush(client: *const Client, deadline_us: u64)
     call(|| {
         // SAFETY: the header's rules for pointers.
         let client = unsafe { Client::open(client)? };
-        client.flush(Duration::from_micros(deadline_us)).map_err(handle::heed)
+        Ok(client.flush(Duration::from_micros(deadline_us))?)
     })
 }

@@ -1,13 +1,12 @@
 //! How a call ends: a code, a message, and never a panic.
 
 use std::any::Any;
-use std::cell::Cell;
-use std::ffi::c_char;
 use std::fmt::Display;
-use std::io::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use keelring::{Busy, Error};
+
+use crate::message;
 
 /// How a call ended. Later versions may add codes.
 #[repr(C)]
@@ -52,20 +51,10 @@ pub(crate) type Result<T = ()> = std::result::Result<T, Failure>;
 #[derive(Debug)]
 pub(crate) struct Failure(Status);
 
-const MESSAGE_LEN: usize = 1024;
-
-thread_local! {
-    /// It has no destructor, so it works while the thread exits.
-    static MESSAGE: Cell<[u8; MESSAGE_LEN]> = const { Cell::new([0; _]) };
-}
-
 impl Status {
     #[cold]
     pub(crate) fn because(self, why: impl Display) -> Failure {
-        let mut message = [0; MESSAGE_LEN];
-        // This fails only if it has to cut the message short.
-        _ = write!(&mut message[..MESSAGE_LEN - 1], "{why}");
-        MESSAGE.set(message);
+        message::set(why);
         Failure(self)
     }
 }
@@ -88,7 +77,8 @@ impl From<Error> for Failure {
             Error::Io { .. } => Status::KEELRING_SYSTEM,
             _ => Status::KEELRING_INTERNAL,
         };
-        status.because(format_args!("{error:#}"))
+        message::set_error(&error);
+        Failure(status)
     }
 }
 
@@ -111,13 +101,6 @@ fn bug(panic: Box<dyn Any + Send>) -> Failure {
 #[cfg(panic = "abort")]
 compile_error!("libkeelring turns panics into error codes; build it with panic = \"unwind\"");
 
-/// Why this thread's last failed call failed, and the remedy. It is never null, and is good until
-/// the thread's next failure.
-#[unsafe(no_mangle)]
-pub extern "C" fn keelring_last_error() -> *const c_char {
-    MESSAGE.with(|message| message.as_ptr().cast_const().cast())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -125,7 +108,8 @@ mod tests {
     #[test]
     fn a_panic_becomes_a_code_and_a_long_message_is_cut() {
         assert_eq!(call(|| panic!("{}", "x".repeat(5000))), Status::KEELRING_INTERNAL);
-        let message = MESSAGE.get();
-        assert!(message.starts_with(b"a bug in libkeelring: xx") && message.ends_with(b"x\0"));
+        // SAFETY: the message ends in a zero, and this thread makes no other call meanwhile.
+        let message = unsafe { std::ffi::CStr::from_ptr(crate::keelring_last_error()) }.to_bytes();
+        assert!(message.starts_with(b"a bug in libkeelring: xx") && message.len() < 5000);
     }
 }

@@ -23,7 +23,7 @@ pub unsafe extern "C" fn keelring_read(
     call(|| {
         // SAFETY: the header's rules for pointers.
         let into = unsafe { args::array(into.cast(), len, "into")?.as_mut() };
-        PinGuard::new(None, &[page])?.pages()[0].read(offset, into).map_err(handle::heed)
+        Ok(PinGuard::new(None, &[page])?.pages()[0].read(offset, into)?)
     })
 }
 
@@ -39,7 +39,7 @@ pub unsafe extern "C" fn keelring_write(
     call(|| {
         // SAFETY: the header's rules for pointers.
         let from = unsafe { args::array(from.cast(), len, "from")?.as_ref() };
-        PinGuard::new(None, &[page])?.pages()[0].write(offset, from).map_err(handle::heed)
+        Ok(PinGuard::new(None, &[page])?.pages()[0].write(offset, from)?)
     })
 }
 
@@ -57,7 +57,7 @@ pub unsafe extern "C" fn keelring_read_pages(
         let (client, pages) = (Client::open(client)?, args::array(pages, count, "pages")?);
         let mut into = args::array(into.cast::<[u8; KEELRING_PAGE_SIZE]>(), count, "into")?;
         let mut guard = PinGuard::new(Some(client), pages.as_ref())?;
-        client.read_pages(guard.pages(), into.as_mut().as_flattened_mut()).map_err(handle::heed)
+        Ok(client.read_pages(guard.pages(), into.as_mut().as_flattened_mut())?)
     })
 }
 
@@ -75,6 +75,6 @@ pub unsafe extern "C" fn keelring_write_pages(
         let (client, pages) = (Client::open(client)?, args::array(pages, count, "pages")?);
         let from = args::array(from.cast::<[u8; KEELRING_PAGE_SIZE]>(), count, "from")?;
         let mut guard = PinGuard::new(Some(client), pages.as_ref())?;
-        client.write_pages(guard.pages(), from.as_ref().as_flattened()).map_err(handle::heed)
+        Ok(client.write_pages(guard.pages(), from.as_ref().as_flattened())?)
     })
 }

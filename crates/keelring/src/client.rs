@@ -151,6 +151,12 @@ impl Client {
         !self.is_inherited() && self.shared.holds(lease)
     }
 
+    /// The client's number in this process, which is below [`LeaseId::CLIENTS_MAX`]. A later client
+    /// may get the same number once this client has closed.
+    pub fn number(&self) -> usize {
+        self.number
+    }
+
     /// Whether this process got the client through a `fork`, so that every call on it fails.
     pub fn is_inherited(&self) -> bool {
         fork::is_inherited(self.number)

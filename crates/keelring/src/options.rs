@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keelring_verbs::Fabric;
 
-use crate::Policy;
+use crate::{LeaseId, Policy};
 
 /// Wraps the way to each server. It is called once for each, on the thread that will use it, with
 /// the server's place in the pool file. Tests use it to cut a link, or to stop between two verbs.
@@ -22,6 +22,12 @@ pub struct Options {
     pub policy: Policy,
     /// A hook for tests.
     pub intercept: Option<Intercept>,
+    /// Not for users: the C library grows its record of handles here, off the workers' path.
+    ///
+    /// The background thread calls it before pages enter a server's reserve, and now and then while
+    /// idle. The arguments are that server's lease, and the reserve's length after the refill.
+    #[doc(hidden)]
+    pub on_refill: Option<fn(LeaseId, usize)>,
 }
 
 impl Default for Options {
@@ -35,6 +41,7 @@ impl Default for Options {
             deadline: Duration::from_millis(5),
             policy: Policy::default(),
             intercept: None,
+            on_refill: None,
         }
     }
 }

@@ -15,14 +15,17 @@ use crate::{Error, Pool, Result, fork};
 pub struct LeaseId(pub u32);
 
 impl LeaseId {
-    pub(crate) const CLIENTS_MAX: usize = 1 << 10;
+    /// The most clients that a process can have open.
+    pub const CLIENTS_MAX: usize = 1 << 10;
     pub(crate) const SERIAL_MASK: u32 = (1 << 17) - 1;
 
     pub(crate) fn new(client: usize, server: usize, serial: u32) -> LeaseId {
         LeaseId((client as u32) << 22 | (server as u32) << 17 | serial & LeaseId::SERIAL_MASK)
     }
 
-    pub(crate) fn client(self) -> usize {
+    /// The [number](crate::Client::number) of its client.
+    #[inline]
+    pub fn client(self) -> usize {
         (self.0 >> 22) as usize
     }
 

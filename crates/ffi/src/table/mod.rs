@@ -1,222 +1,181 @@
-//! The process's record of the pages that C holds: 16 bytes for each, and no lock.
+//! The record of the pages that C holds: one table for each client and server.
 //!
-//! A thread takes the first block that is at least half vacant, and fills it from front to back. So
-//! a grab needs no atomic read-modify-write, the table stays within twice its contents while it
-//! grows, and the last blocks drain and are given back when it shrinks. A thread that stalls keeps
-//! one block from the others, who go on to the next.
+//! A grab takes a slot of two bits, and a return vacates it. Sixteen slots share a word and its
+//! generation, so a table is small enough to stay in a cache. Neither call takes a lock, allocates,
+//! or touches memory that is not resident. Whatever may be slow runs on the client's background
+//! thread: growing the table, shrinking it, and clearing it when a lease has ended.
 
-mod block;
-mod entry;
+mod cursor;
+mod free_list;
+mod key;
+mod memory;
+mod pins;
+#[cfg(test)]
+mod tests;
+mod word;
 
-use std::cell::Cell;
-use std::num::NonZeroU32;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use block::{BLOCK_LEN, Block};
-pub(crate) use entry::{Entry, Refusal};
+use keelring::{LeaseId, Pool};
 
-/// `tests/entry.rs` compiles `entry` against a model checker's version of this.
+use cursor::{Cursor, Cursors, Run, UsedUp};
+use free_list::FreeList;
+use key::Key;
+pub(crate) use key::SERIAL_BIT;
+use memory::{BLOCK_LEN, FIRST_BLOCK, Memory};
+use pins::Pins;
+pub(crate) use word::{Refusal, SLOTS, Slots, State};
+
+/// `tests/word.rs` compiles `word` against a model checker's version of this.
 mod sync {
     pub use std::sync::atomic::AtomicU64;
 }
 
-/// Enough for 4 TiB of pages. Only the part in use is ever touched.
-static BLOCKS: [Block; 1 << 18] = [const { Block::new() }; _];
+/// The tables, by client number and server. A table is never freed, so a handle can be checked at
+/// any time. It passes to the next lease, and to the next client with that number.
+static TABLES: [[AtomicPtr<Table>; Pool::SERVERS_MAX]; LeaseId::CLIENTS_MAX] =
+    [const { [const { AtomicPtr::new(std::ptr::null_mut()) }; _] }; _];
 
-/// No block from here on has been taken.
-static EXTENT: AtomicUsize = AtomicUsize::new(0);
+/// Words that are listed beyond the reserve's needs, for grabs that have popped their pages but not
+/// yet taken slots.
+const SPARE_WORDS: usize = BLOCK_LEN as usize;
 
-/// The first blocks keep their memory (4 MiB), so that ordinary bursts cost no page faults.
-const BLOCKS_KEPT: usize = 64;
+/// One round of upkeep looks at this share of a table for memory to give back: one part in 64.
+const TRIM_ROUNDS: u32 = 64;
 
-/// Vacancies are looked for among this many entries at a time.
-const ROW_LEN: usize = u64::BITS as usize;
+/// One round of upkeep gives back at most this many blocks, so that it delays no refill for long.
+const TRIM_BLOCKS_MAX: usize = 256;
 
-/// Records a page. Gives its entry's number and serial number, unless there is no memory for it.
-///
-/// This result comes back in registers. With an `io::Result`, a grab took a tenth longer.
-#[inline(always)]
-pub(crate) fn insert(page: u64) -> Option<(u32, NonZeroU32)> {
-    thread_local!(static CURSOR: Cursor = const { Cursor::new() });
-    CURSOR.try_with(|cursor| cursor.insert(page)).unwrap_or_else(|_| insert_at_exit(page))
+/// The key and the first chunks, which every call reads, share a cache line.
+#[derive(Default)]
+#[repr(C)]
+pub(crate) struct Table {
+    pub key: Key,
+    memory: Memory,
+    cursors: Cursors,
+    free: FreeList,
+    pub pins: Pins,
+    upkeep: Mutex<Upkeep>,
 }
 
-/// A thread that is exiting no longer has a cursor.
-#[cold]
-fn insert_at_exit(page: u64) -> Option<(u32, NonZeroU32)> {
-    Cursor::new().insert(page)
+/// What only the background thread, or a call that closes the client, uses.
+#[derive(Default)]
+struct Upkeep {
+    /// The lease whose pages the table records.
+    lease: Option<LeaseId>,
+    /// Counts the blocks that trimming has looked at.
+    trimmed: u32,
 }
 
-/// The entry with a number, if there is one.
-#[inline]
-pub(crate) fn entry(number: u32) -> Option<&'static Entry> {
-    Some(&BLOCKS.get(number as usize / BLOCK_LEN)?.entries()?[number as usize % BLOCK_LEN])
+/// Readies a lease's table for a reserve of so many pages. The client's background thread calls
+/// this before each refill, and now and then while it is idle.
+pub(crate) fn prepare(lease: LeaseId, reserved: usize) {
+    let table = Table::of(lease).unwrap_or_else(|| {
+        let table: &Table = Box::leak(Box::default());
+        TABLES[lease.client()][lease.server()].store(std::ptr::from_ref(table).cast_mut(), Release);
+        table
+    });
+    table.prepare(lease, reserved);
 }
 
-/// Whether `insert` may ever have given these numbers. It serves only to choose an error code.
-#[cold]
-pub(crate) fn may_have_issued(number: u32, serial: u32) -> bool {
-    let block = BLOCKS.get(number as usize / BLOCK_LEN);
-    block.is_some_and(|block| (1..=block.visits()).contains(&serial))
-}
-
-/// Empties an entry that the caller has seized.
-#[inline]
-pub(crate) fn remove(number: u32) {
-    entry(number).expect("it was seized").vacate();
-    let block = number as usize / BLOCK_LEN;
-    if BLOCKS[block].count_out() {
-        tidy(block);
-    }
-}
-
-/// Empties the entries of dead pages, but for any that are in use at this moment.
-pub(crate) fn remove_if(is_dead: impl Fn(u64) -> bool) {
-    let blocks = BLOCKS[..EXTENT.load(Relaxed)].iter().enumerate();
-    for (at, block) in blocks.filter(|(_, block)| !block.is_empty()) {
-        // Reading on in a block that has just been given back would map it again.
-        let entries = block.entries().into_iter().flatten().take_while(|_| !block.is_empty());
-        for (number, entry) in (at * BLOCK_LEN..).zip(entries) {
-            let dead = entry.contents().filter(|&(_, page)| is_dead(page));
-            if dead.is_some_and(|(serial, _)| entry.seize(serial).is_ok()) {
-                remove(number as u32);
-            }
+/// Gives back the memory of a closed client's tables. A later client may have taken its number
+/// already, and `is_over` tells the leases of the two apart.
+pub(crate) fn release(client: usize, is_over: impl Fn(LeaseId) -> bool) {
+    for table in TABLES[client].iter().filter_map(Table::at) {
+        let mut upkeep = table.upkeep();
+        if upkeep.lease.take_if(|lease| is_over(*lease)).is_some() {
+            table.clear();
+            table
+                .resident_blocks()
+                .filter_map(|block| block.take())
+                .for_each(|it| _ = it.discard());
         }
     }
 }
 
-fn tidy(block: usize) {
-    if block >= BLOCKS_KEPT {
-        BLOCKS[block].discard();
-    }
-}
-
-/// Asks for the first row of `entries` ahead of need.
-fn prefetch(_entries: &[Entry]) {
-    #[cfg(target_arch = "x86_64")]
-    for line in _entries.chunks(4).take(ROW_LEN / 4) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: every x86-64 has SSE.
-        unsafe { _mm_prefetch(line.as_ptr().cast(), _MM_HINT_T0) };
-    }
-}
-
-/// Where one thread is filling in entries.
-struct Cursor {
-    /// The row that it is in, and the number of that row's first entry. Empty if it has no block.
-    row: Cell<&'static [Entry]>,
-    first: Cell<usize>,
-    /// A bit for each entry of the row that is still to be filled.
-    vacant: Cell<u64>,
-    serial: Cell<NonZeroU32>,
-    /// The vacancies that it has found in this block.
-    found: Cell<u32>,
-}
-
-impl Cursor {
-    const fn new() -> Cursor {
-        Cursor {
-            row: Cell::new(&[]),
-            first: Cell::new(0),
-            vacant: Cell::new(0),
-            serial: Cell::new(NonZeroU32::MIN),
-            found: Cell::new(0),
-        }
+impl Table {
+    /// The table for a lease's client number and server, if there has ever been one.
+    #[inline]
+    pub fn of(lease: LeaseId) -> Option<&'static Table> {
+        Table::at(&TABLES[lease.client()][lease.server()])
     }
 
+    #[inline]
+    fn at(place: &AtomicPtr<Table>) -> Option<&'static Table> {
+        // SAFETY: it is null, or a table that is never freed.
+        unsafe { place.load(Acquire).as_ref() }
+    }
+
+    /// Takes from one to `most` slots, unless there is no memory for them.
     #[inline(always)]
-    fn insert(&self, page: u64) -> Option<(u32, NonZeroU32)> {
-        while self.vacant.get() == 0 {
-            self.next_row()?;
+    pub fn take(&self, most: usize) -> Option<Run> {
+        let (cursor, most) = (self.cursors.own(), most.min(SLOTS as usize) as u32);
+        cursor.take(most).map_or_else(|used_up| self.take_word(cursor, used_up, most), Some)
+    }
+
+    /// Takes the first slots of a listed word, and leaves the rest with the cursor.
+    #[inline(never)]
+    fn take_word(&self, cursor: &Cursor, used_up: UsedUp, len: u32) -> Option<Run> {
+        let (number, generation) = self.free.pop(&self.memory)?;
+        let run = Run { entry: number * SLOTS, generation, len };
+        if len < SLOTS && !cursor.replace(used_up, run) {
+            let mask = ((1_u32 << SLOTS) - (1 << len)) as u16;
+            _ = Slots { word: self.memory.word(number)?, generation, mask }.claim(State::Vacant);
         }
-        let vacant = self.vacant.get();
-        self.vacant.set(vacant & (vacant - 1));
-        let at = vacant.trailing_zeros() as usize;
-        self.row.get()[at].fill(self.serial.get().get(), page);
-        Some(((self.first.get() + at) as u32, self.serial.get()))
+        Some(run)
     }
 
-    #[cold]
-    fn next_row(&self) -> Option<()> {
-        let mut first = self.first.get() + ROW_LEN;
-        if self.row.get().is_empty() || first.is_multiple_of(BLOCK_LEN) {
-            first = self.next_block()? * BLOCK_LEN;
+    /// The slot with an entry number, in one generation, if its word is mapped.
+    #[inline]
+    pub fn slot(&self, entry: u32, generation: u32) -> Option<Slots<'static>> {
+        let word = self.memory.word(entry / SLOTS)?;
+        Some(Slots { word, generation, mask: 1 << (entry % SLOTS) })
+    }
+
+    fn prepare(&self, lease: LeaseId, reserved: usize) {
+        let mut upkeep = self.upkeep();
+        // No page of the new lease can be grabbed yet, so every slot is the old lease's.
+        if upkeep.lease.replace(lease) != Some(lease) {
+            self.clear();
+            self.key.draw();
         }
-        let entries = BLOCKS[first / BLOCK_LEN].entries().expect("we have visited it");
-        let row = &entries[first % BLOCK_LEN..][..ROW_LEN];
-        let vacant = row.iter().rfold(0, |bits, entry| bits << 1 | u64::from(entry.is_vacant()));
-        prefetch(entries.get(first % BLOCK_LEN + ROW_LEN..).unwrap_or_default());
-        self.row.set(row);
-        self.first.set(first);
-        self.vacant.set(vacant);
-        self.found.update(|found| found + vacant.count_ones());
-        Some(())
+        self.free.fill(&self.memory, reserved.div_ceil(SLOTS as usize) + SPARE_WORDS);
+        self.trim(&mut upkeep);
     }
 
-    fn next_block(&self) -> Option<usize> {
-        self.leave_block();
-        let at = BLOCKS.iter().position(|block| block.take(BLOCK_LEN / 2))?;
-        EXTENT.fetch_max(at + 1, Relaxed);
-        let serial = BLOCKS[at].visit().inspect_err(|_| BLOCKS[at].leave(0)).ok()?;
-        self.serial.set(serial);
-        Some(at)
+    /// Vacates every slot, since callers need not return the handles of a lease that has ended.
+    ///
+    /// A grab of that lease may still be under way. The cursors are reset last, so that it cannot
+    /// leave a cleared word with one. At worst it keeps a word in use until the next lease ends.
+    fn clear(&self) {
+        self.resident_blocks().flat_map(|block| block.words).for_each(word::Word::clear);
+        self.cursors.reset();
+        self.free.restart();
     }
 
-    fn leave_block(&self) {
-        if !self.row.take().is_empty() {
-            let block = self.first.get() / BLOCK_LEN;
-            BLOCKS[block].leave(self.found.take() - self.vacant.take().count_ones());
-            tidy(block);
-        }
-    }
-}
-
-impl Drop for Cursor {
-    fn drop(&mut self) {
-        self.leave_block();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::os::unix::fs::FileExt;
-
-    use super::*;
-
-    /// Blocks that have memory, by the kernel's page map.
-    fn resident_blocks() -> usize {
-        let map = std::fs::File::open("/proc/self/pagemap").unwrap();
-        let is_resident = |entries: &&block::Entries| {
-            let (page, mut word) = (entries.as_ptr().addr() / rustix::param::page_size(), [0; 8]);
-            map.read_exact_at(&mut word, 8 * page as u64).unwrap();
-            u64::from_ne_bytes(word) >> 63 == 1
-        };
-        BLOCKS.iter().filter_map(Block::entries).filter(is_resident).count()
-    }
-
-    #[test]
-    fn threads_never_share_an_entry_and_memory_is_given_back() {
-        const EACH: u64 = 250_000;
-        let churn = |thread: u64| {
-            let mut held = Vec::new();
-            for _ in 0..4 {
-                for (number, serial, page) in std::mem::take(&mut held) {
-                    assert_eq!(entry(number).unwrap().contents(), Some((serial, page)));
-                    entry(number).unwrap().seize(serial).unwrap();
-                    remove(number);
-                }
-                for page in thread * EACH..(thread + 1) * EACH {
-                    let (number, serial) = insert(page).unwrap();
-                    held.push((number, serial.get(), page));
-                }
+    /// Gives back some blocks that have drained. The first chunk stays, for ordinary bursts.
+    fn trim(&self, upkeep: &mut Upkeep) {
+        let first = 2 * FIRST_BLOCK;
+        let count = self.memory.mapped().end.saturating_sub(first);
+        let (mut to_keep, mut to_discard) = (count.div_ceil(TRIM_ROUNDS), TRIM_BLOCKS_MAX);
+        while to_keep > 0 && to_discard > 0 {
+            upkeep.trimmed = (upkeep.trimmed + 1) % count;
+            let block = self.memory.block(first + upkeep.trimmed).filter(|it| it.is_resident());
+            if block.and_then(|block| block.take()).is_some_and(|block| block.discard()) {
+                to_discard -= 1;
+            } else {
+                to_keep -= 1;
             }
-        };
-        let threads = [0, 1, 2, 3].map(|thread| std::thread::spawn(move || churn(thread)));
-        threads.into_iter().for_each(|thread| thread.join().unwrap());
-        assert!(resident_blocks() >= 4 * EACH as usize / BLOCK_LEN);
+        }
+    }
 
-        remove_if(|_| true);
-        assert_eq!(resident_blocks(), BLOCKS_KEPT);
+    fn resident_blocks(&self) -> impl Iterator<Item = memory::Block> {
+        self.memory.mapped().filter_map(|at| self.memory.block(at)).filter(|it| it.is_resident())
+    }
+
+    fn upkeep(&self) -> MutexGuard<'_, Upkeep> {
+        self.upkeep.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

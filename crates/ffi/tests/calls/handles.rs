@@ -1,5 +1,7 @@
 //! A bad handle gets an error code, and changes nothing.
 
+use std::collections::HashMap;
+
 use keelring_ffi::Status::*;
 use keelring_ffi::*;
 
@@ -22,22 +24,25 @@ fn a_returned_handle_stays_dead_when_its_page_is_grabbed_again() {
 
 #[test]
 fn a_returned_handle_stays_dead_when_its_entry_is_used_again_for_the_same_page() {
-    let fixture = pool_of(1, 1);
+    const PAGES: usize = 1000;
+    let fixture = pool_of(1, PAGES as u32);
     let client = C::connect(&fixture);
-    let mut spent: Vec<Handle> = Vec::new();
-    // Each new thread starts at the front of a block.
-    let grab = || std::thread::scope(|scope| scope.spawn(|| client.grab(1)[0]).join().unwrap());
+    let mut spent = HashMap::new();
     let (old, new) = eventually(|| {
-        let new = grab();
-        let old = spent.iter().copied().find(|old| old.entry == new.entry);
-        old.map(|old| (old, new)).or_else(|| {
-            ok(client.return_confirmed(&[new]));
-            spent.push(new);
+        let pages = client.grab(PAGES);
+        let again = |&new: &Handle| Some((spent.insert((new.entry, new.index), new)?, new));
+        pages.iter().find_map(again).or_else(|| {
+            ok(client.return_confirmed(&pages));
             None
         })
     });
     assert_eq!(Handle { serial: new.serial, ..old }, new);
     client.assert_refused(&[new], old, KEELRING_BAD_HANDLE);
+    for change in 1..100 {
+        for serial in [old.serial ^ change, old.serial.wrapping_add(change)] {
+            assert_eq!(keelring_check(Handle { serial, ..old }), KEELRING_BAD_HANDLE);
+        }
+    }
 }
 
 #[test]
@@ -46,15 +51,16 @@ fn made_up_handles_are_refused() {
     let client = C::connect(&fixture);
     let pages = client.grab(200);
     let real = pages[0];
+    let neighbour = pages[1..].iter().find(|page| page.server == real.server).unwrap();
     for made_up in [
         Handle::default(),
         Handle { server: real.server ^ 1, ..real },
         Handle { index: real.index ^ 1, ..real },
         Handle { index: u32::MAX, ..real },
-        Handle { entry: pages[1].entry, ..real },
+        Handle { entry: neighbour.entry, ..real },
         Handle { entry: u32::MAX, ..real },
         Handle { serial: 0, ..real },
-        Handle { serial: real.serial + 1, ..real },
+        Handle { serial: real.serial.wrapping_add(1), ..real },
     ] {
         client.assert_refused(&pages[..3], made_up, KEELRING_BAD_HANDLE);
     }
@@ -114,4 +120,28 @@ fn handles_of_a_lost_lease_are_refused_and_the_others_are_not() {
     let _rest = client.grab(99);
     client.assert_refused(&[kept[0], again], lost[0], KEELRING_LEASE_LOST);
     assert_eq!((client.flushed().held, fixture.audit(0).held), (200, 100));
+}
+
+#[test]
+fn entries_are_used_again_after_returns_and_after_a_lost_lease() {
+    const HELD: usize = 100_000;
+    let fixture = pool_of(1, 4 * HELD as u32);
+    let client = C::connect(&fixture);
+    let mut pages = client.grab(HELD);
+    let first = pages.iter().map(|page| page.entry).min().unwrap();
+    // An entry takes half a byte, so this allows 4 bytes for each page that is held.
+    let is_near = |page: &Handle| page.entry <= first + 8 * HELD as u32;
+    for _ in 0..100 {
+        for _ in 0..HELD / 10 {
+            ok(keelring_return(pages.swap_remove(fastrand::usize(..pages.len()))));
+        }
+        pages.extend(client.grab(HELD / 10));
+        assert!(pages.iter().all(is_near));
+    }
+    for _ in 0..2 {
+        fixture.format(0, true).unwrap();
+        eventually(|| (read(pages[0]) == Err(KEELRING_LEASE_LOST)).then_some(()));
+        pages = client.grab(3 * HELD);
+        assert!(pages.iter().all(is_near));
+    }
 }

@@ -8,10 +8,10 @@ use keelring_protocol::{CacheLevels, DataPath, Desk, Fault, Instant, RefillHint}
 use keelring_verbs::Pending;
 
 use super::office::{Office, Station};
-use crate::clock;
 use crate::page::Handle;
 use crate::shared::Shelf;
 use crate::stats::Counter;
+use crate::{LeaseId, clock};
 
 /// The chutes are emptied when a worker rings, and otherwise at most this often.
 const GATHER_AGE: Duration = Duration::from_millis(10);
@@ -22,6 +22,7 @@ const REFUSAL_AGE: Duration = Duration::from_millis(20);
 pub(super) struct Clerk {
     pub office: Rc<Office>,
     pub server: usize,
+    pub on_refill: Option<fn(LeaseId, usize)>,
 }
 
 impl Clerk {
@@ -41,6 +42,13 @@ impl Clerk {
             figure.add((done - outbox.delivered) as usize);
             outbox.delivered = done;
             self.office.settle(self.server, &mut outbox);
+        }
+    }
+
+    /// Tells the hook that the reserve is about to gain so many pages.
+    fn announce_refill(&self, pages: usize) {
+        if let Some(hook) = self.on_refill {
+            hook(self.office.shared.lease(self.server), self.shelf().reserve.len() + pages);
         }
     }
 
@@ -92,6 +100,7 @@ impl Desk for Clerk {
     }
 
     fn stock(&self, pages: &[u32]) {
+        self.announce_refill(pages.len());
         let (shelf, lease) = (self.shelf(), self.office.shared.lease(self.server));
         let fitted = shelf.reserve.push(pages.iter().map(|&index| Handle::new(lease, index).0));
         if fitted < pages.len() {
@@ -147,6 +156,7 @@ impl Desk for Clerk {
     }
 
     fn extend_validity(&self, until: Instant) {
+        self.announce_refill(0);
         let shelf = self.shelf();
         let was_in_validity_window = shelf.in_validity_window(clock::now());
         shelf.set_valid_until(until);

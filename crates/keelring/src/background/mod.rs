@@ -60,7 +60,11 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
                 server: server(&shared.pool, index, &options, phase, shelf.counters.clone()),
                 name: options.name.clone(),
                 planner: planner.clone(),
-                desk: Rc::new(Clerk { office: office.clone(), server: index }),
+                desk: Rc::new(Clerk {
+                    office: office.clone(),
+                    server: index,
+                    on_refill: options.on_refill,
+                }),
             };
             tokio::task::spawn_local(async move { driver.run().await })
         })

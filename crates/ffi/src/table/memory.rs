@@ -1,0 +1,141 @@
+//! A table's words, in blocks that are taken from the kernel and given back one at a time.
+
+use std::ops::Range;
+use std::ptr::null_mut;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32};
+
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
+
+use super::word::{GENERATION_MAX, Word};
+
+/// The words in a block, which makes 4 KiB.
+pub(super) const BLOCK_LEN: u32 = 512;
+
+/// Blocks are mapped in chunks. The chunk that begins at block `n` has `n` blocks, so a few chunks
+/// hold any table. Numbering starts here, which also leaves word 0 to mean "none".
+pub(super) const FIRST_BLOCK: u32 = 16;
+
+/// Enough chunks for 2^28 words, whose slots use up the 32 bits of a handle's `entry`.
+const CHUNKS: usize = 15;
+
+/// Chunks are never unmapped, so any handle can be checked at any time. Each chunk has its words
+/// first, and then a header for each of its blocks.
+#[derive(Default)]
+pub(super) struct Memory([AtomicPtr<Word>; CHUNKS]);
+
+/// What is known of a block, even while its words are given back. It begins as zeros.
+struct Header {
+    is_taken: AtomicBool,
+    is_resident: AtomicBool,
+    /// The last generation that words of this block were given.
+    generation: AtomicU32,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Block {
+    pub words: &'static [Word],
+    header: &'static Header,
+}
+
+/// A block that only this thread may list words of, or give back. Other threads pass it by.
+pub(super) struct TakenBlock(Block);
+
+impl Memory {
+    /// The word with a number, if it is mapped.
+    #[inline]
+    pub fn word(&self, number: u32) -> Option<&'static Word> {
+        let (chunk, first) = self.chunk_of(number / BLOCK_LEN)?;
+        let words = chunk.load(Acquire);
+        // SAFETY: the chunk stays mapped and has this word, and any bytes are a valid `Word`.
+        (!words.is_null()).then(|| unsafe { &*words.add((number - first * BLOCK_LEN) as usize) })
+    }
+
+    /// The block with a number, if it is mapped.
+    pub fn block(&self, number: u32) -> Option<Block> {
+        let (chunk, first) = self.chunk_of(number)?;
+        let (words, at) = (chunk.load(Acquire), (number - first) as usize);
+        // SAFETY: the chunk stays mapped and has `first` blocks and headers, whose bytes were zero.
+        (!words.is_null()).then(|| unsafe {
+            let len = BLOCK_LEN as usize;
+            let header = &*words.add(first as usize * len).cast::<Header>().add(at);
+            Block { words: std::slice::from_raw_parts(words.add(at * len), len), header }
+        })
+    }
+
+    /// The numbers of the blocks that are mapped.
+    pub fn mapped(&self) -> Range<u32> {
+        let chunks = self.0.iter().rposition(|chunk| !chunk.load(Relaxed).is_null());
+        FIRST_BLOCK..chunks.map_or(FIRST_BLOCK, |last| FIRST_BLOCK << (last + 1))
+    }
+
+    /// The block with a number. It is mapped first if need be, unless there is no memory for that.
+    pub fn map(&self, number: u32) -> Option<Block> {
+        let (chunk, blocks) = self.chunk_of(number)?;
+        if chunk.load(Relaxed).is_null() {
+            let each = BLOCK_LEN as usize * size_of::<Word>() + size_of::<Header>();
+            let (len, access) = (blocks as usize * each, ProtFlags::READ | ProtFlags::WRITE);
+            // SAFETY: the kernel chooses the address, and nobody else knows it unless we publish it.
+            unsafe {
+                let words = mmap_anonymous(null_mut(), len, access, MapFlags::PRIVATE).ok()?;
+                // A child has no use for these words. If it shared them, the parent's next store to
+                // each block would fault.
+                _ = madvise(words, len, Advice::LinuxWipeOnFork);
+                if chunk.compare_exchange(null_mut(), words.cast(), Release, Relaxed).is_err() {
+                    _ = munmap(words, len);
+                }
+            }
+        }
+        self.block(number)
+    }
+
+    /// The chunk of a block, and the number of that chunk's first block.
+    #[inline]
+    fn chunk_of(&self, block: u32) -> Option<(&AtomicPtr<Word>, u32)> {
+        let chunk = (block / FIRST_BLOCK).checked_ilog2()?;
+        Some((self.0.get(chunk as usize)?, FIRST_BLOCK << chunk))
+    }
+}
+
+impl Block {
+    /// Whether it has memory. All words of a block without memory are vacant.
+    pub fn is_resident(self) -> bool {
+        self.header.is_resident.load(Relaxed)
+    }
+
+    pub fn take(self) -> Option<TakenBlock> {
+        (!self.header.is_taken.swap(true, Acquire)).then(|| TakenBlock(self))
+    }
+}
+
+impl TakenBlock {
+    /// Notes that words are about to be listed, and gives the generation for them.
+    pub fn next_generation(&self) -> u32 {
+        let header = self.0.header;
+        let generation = header.generation.load(Relaxed) % GENERATION_MAX + 1;
+        header.generation.store(generation, Relaxed);
+        header.is_resident.store(true, Relaxed);
+        generation
+    }
+
+    /// Gives the block's memory back to the kernel if every word is vacant, and says whether it did.
+    pub fn discard(&self) -> bool {
+        let Block { words, header } = self.0;
+        // On a machine with larger pages, the kernel would discard the neighbouring blocks too.
+        if rustix::param::page_size() > size_of_val(words) || !words.iter().all(Word::is_vacant) {
+            return false;
+        }
+        let start = words.as_ptr().cast_mut().cast();
+        // SAFETY: only the thread that has the block changes a vacant word, and zeros are vacant
+        // too. The call fails if the program has locked its memory, and then the memory should stay.
+        _ = unsafe { madvise(start, size_of_val(words), Advice::LinuxDontNeed) };
+        header.is_resident.store(false, Relaxed);
+        true
+    }
+}
+
+impl Drop for TakenBlock {
+    fn drop(&mut self) {
+        self.0.header.is_taken.store(false, Release);
+    }
+}
