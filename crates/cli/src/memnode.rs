@@ -93,6 +93,7 @@ pub fn run(args: Args) -> Result<()> {
             let ip = published.unwrap_or(config.listen).ip();
             keelring_rdma::start_node(config, device, ip)?
         }
+        other => anyhow::bail!("this program cannot serve {other:?}; use a later release"),
     };
     if node.origin() == Origin::Wiped {
         log::warn!(

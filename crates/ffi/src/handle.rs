@@ -73,7 +73,7 @@ impl Handle {
     fn new(table: &Table, raw: u64, entry: u32, generation: u32) -> Handle {
         let (lease, index) = ((raw >> 32) as u32, raw as u32);
         let serial = table.key.serial([lease, index, entry], generation);
-        Handle { server: LeaseId(lease).server() as u32, index, lease, entry, serial }
+        Handle { server: LeaseId::from_raw(lease).server() as u32, index, lease, entry, serial }
     }
 
     /// Spends the handle, and gives its page.
@@ -94,7 +94,7 @@ impl Handle {
     /// Checks that the handle's lease stands, and is `client`'s if one is given. Gives its table.
     #[inline(always)]
     fn vet_lease(&self, client: Option<&Client>) -> Result<&'static Table> {
-        let lease = LeaseId(self.lease);
+        let lease = LeaseId::from_raw(self.lease);
         let is_plausible = self.server as usize == lease.server() && self.serial & SERIAL_BIT != 0;
         let table = Table::of(lease).filter(|_| is_plausible);
         let table = table.ok_or_else(|| self.bad(NEVER_GRABBED))?;
@@ -117,7 +117,7 @@ impl Handle {
     #[cold]
     fn refused(&self, refusal: Refusal) -> Failure {
         // The lease may have ended since it was checked, and its table may have been cleared.
-        match (LeaseId(self.lease).check(), refusal) {
+        match (LeaseId::from_raw(self.lease).check(), refusal) {
             (Err(ended), _) => ended.into(),
             (Ok(()), Refusal::Gone) => self.bad(NOT_HELD),
             (Ok(()), Refusal::InUse) => KEELRING_IN_USE.because(format_args!(
@@ -170,7 +170,8 @@ fn groups(handles: &[Handle]) -> impl Iterator<Item = (usize, Slots<'static>)> {
     let mut next = 0;
     std::iter::from_fn(move || {
         let (start, first) = (next, handles.get(next)?);
-        let slot = first.slot(table_for(LeaseId(first.lease))).expect("words stay mapped");
+        let slot =
+            first.slot(table_for(LeaseId::from_raw(first.lease))).expect("words stay mapped");
         let mut slots = Slots { mask: 0, ..slot };
         while let Some(handle) = handles.get(next)
             && (handle.lease, handle.entry / SLOTS) == (first.lease, first.entry / SLOTS)
@@ -220,7 +221,7 @@ impl PinGuard {
         let mut guard =
             PinGuard { slots: Vec::with_capacity(count), pages: Vec::with_capacity(count) };
         for handle in handles {
-            let table = table_for(LeaseId(handle.lease));
+            let table = table_for(LeaseId::from_raw(handle.lease));
             let slot = handle.slot(table)?;
             table.pins.pin(slot).map_err(|refusal| handle.refused(refusal))?;
             guard.slots.push((table, slot));
@@ -243,5 +244,5 @@ impl Drop for PinGuard {
 
 /// Forgets the handles of a client that has closed.
 pub(crate) fn forget_client(number: usize) {
-    table::release(number, |lease| !view(u64::from(lease.0) << 32).is_held());
+    table::release(number, |lease| !view(u64::from(lease.to_raw()) << 32).is_held());
 }

@@ -69,14 +69,14 @@ fn encode(error: &Error) -> Option<u64> {
         Error::Busy(Busy::Contention) => (2, 0),
         Error::Busy(Busy::TooFew) => (3, 0),
         Error::Busy(Busy::Unreachable(servers)) => (4, servers.iter().map(|at| 1 << at).sum()),
-        Error::LeaseLost { lease, .. } => (5, lease.0),
+        Error::LeaseLost { lease, .. } => (5, lease.to_raw()),
         _ => return None,
     };
     Some(kind << 32 | u64::from(detail))
 }
 
 fn decode(code: u64) -> Option<Error> {
-    let (lease, servers) = (LeaseId(code as u32), 0..Pool::SERVERS_MAX);
+    let (lease, servers) = (LeaseId::from_raw(code as u32), 0..Pool::SERVERS_MAX);
     Some(match code >> 32 {
         1 => Error::Empty,
         2 => Error::Busy(Busy::Contention),
@@ -107,7 +107,7 @@ mod tests {
     #[test]
     fn the_last_failure_gives_the_message_however_it_was_kept() {
         prepare();
-        let lease = LeaseId(u32::MAX);
+        let lease = LeaseId::from_raw(u32::MAX);
         for error in [
             Error::Empty,
             Error::Closed,

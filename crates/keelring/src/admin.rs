@@ -1,39 +1,62 @@
 //! What an operator does to a pool, one server at a time, by one-sided verbs.
 //!
-//! These calls block, and run an event loop on the calling thread, so do not make them from
-//! inside an asynchronous task.
+//! These calls block the calling thread. They are safe inside an asynchronous runtime, but they
+//! hold up its other tasks, so wrap them in something like Tokio's `spawn_blocking`.
+//!
+//! ```
+//! # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+//! let audit = keelring::admin::audit(&pool, 0)?;
+//! assert!(audit.is_sound());
+//! println!("{} of {} pages are free", audit.free, audit.pages);
+//! # Ok::<(), keelring::Error>(())
+//! ```
+//!
+//! # Errors
+//!
+//! Every call here can fail in these ways:
+//!
+//! - [`Error::Invalid`]: the pool fails [`Pool::check`], or has no server with that number.
+//! - [`Error::NoAnswer`]: the server cannot be reached, or stopped answering.
+//! - [`Error::Unusable`]: the server answers, but has another key or is not formatted as needed.
+//! - [`Error::Io`]: this machine has no thread or file descriptor to spare.
 
 use keelring_protocol::admin as protocol;
 pub use keelring_protocol::admin::{Audit, Format, SeatSnapshot, Snapshot, Speed};
 pub use keelring_protocol::layout::{Geometry, SeatState};
-use keelring_protocol::{Connection, Fault, Server};
 use keelring_verbs::Dialer;
 pub use keelring_verbs::{NodeReport, ServerHello};
 
-use crate::background::{self, OsRuntime};
-use crate::{Error, Invalid, Options, Pool, Result};
+#[cfg(doc)]
+use crate::Error;
+use crate::blocking::BlockingConnection;
+pub use crate::blocking::Observer;
+use crate::{Invalid, Pool, Result, background};
 
 /// How often an audit starts again because pages moved under it.
 const AUDIT_ATTEMPTS: usize = 3;
 
 /// Makes every page of a server free. Unless forced, it refuses a server that is in use or that
 /// holds something else. If it is interrupted, the server is refused until it is formatted again.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](self#errors). A bad geometry is
+/// [`Invalid::Geometry`], and a refusal is [`Error::Unusable`].
 pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
     format.geometry.check().map_err(Invalid::Geometry)?;
-    // It computes for seconds. On full cores, at a worker's priority, its session would lapse.
-    let work = || {
+    BlockingConnection::new(pool, server)?.run(async |server| {
+        // It computes for seconds. On full cores, at a worker's priority, its session would lapse.
         background::raise_priority(20);
-        BlockingConnection::new(pool, server)?
-            .run(async |server| protocol::format(server, format).await)
-    };
-    std::thread::scope(|scope| {
-        let thread = std::thread::Builder::new().spawn_scoped(scope, work);
-        let outcome = thread.map_err(Error::io("start a thread"))?.join();
-        outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        protocol::format(server, format).await
     })
 }
 
 /// Says whether [`format()`] would refuse, and changes nothing.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](self#errors). A bad geometry is
+/// [`Invalid::Geometry`], and a refusal is [`Error::Unusable`].
 pub fn check_format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
     format.geometry.check().map_err(Invalid::Geometry)?;
     BlockingConnection::new(pool, server)?
@@ -41,6 +64,10 @@ pub fn check_format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
 }
 
 /// What a server's memory node says about itself. The server need not be formatted.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](self#errors).
 pub fn greet(pool: &Pool, server: usize) -> Result<ServerHello> {
     BlockingConnection::new(pool, server)?
         .run(async |server| Ok(server.fabric.connect().await?.server_hello()))
@@ -51,6 +78,10 @@ pub fn greet(pool: &Pool, server: usize) -> Result<ServerHello> {
 /// # Errors
 ///
 /// Fails if the node does not answer, or has none of the pool's keys.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](self#errors).
 pub fn node_report(pool: &Pool, server: usize) -> Result<NodeReport> {
     BlockingConnection::new(pool, server)?.run(async |_| {
         Ok(Dialer::new(pool.servers[server].clone(), pool.key.clone()).report().await?)
@@ -59,12 +90,20 @@ pub fn node_report(pool: &Pool, server: usize) -> Result<NodeReport> {
 
 /// Times a server's round trips and atomics. It changes nothing, but for some tens of milliseconds
 /// it competes with clients for the atomics.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](self#errors).
 pub fn measure(pool: &Pool, server: usize) -> Result<Speed> {
     BlockingConnection::new(pool, server)?
         .run(async |server| protocol::measure(&server.open().await?).await)
 }
 
 /// Accounts for every page of a server by id. See [`Audit::quiet`] and [`Audit::is_sound`].
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](self#errors).
 pub fn audit(pool: &Pool, server: usize) -> Result<Audit> {
     BlockingConnection::new(pool, server)?.run(async |server| {
         let conn = server.open().await?;
@@ -80,59 +119,12 @@ pub fn audit(pool: &Pool, server: usize) -> Result<Audit> {
 
 /// Puts the pages of corrupt batches and corrupt ledgers back in the ring, and says how many. It
 /// refuses while any client has a seat.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](self#errors). A server that is in use is
+/// [`Error::Unusable`].
 pub fn repair(pool: &Pool, server: usize) -> Result<u64> {
     BlockingConnection::new(pool, server)?
         .run(async |server| protocol::repair(&server.open().await?).await)
-}
-
-/// Looks at a server again and again, with READs alone.
-pub struct Observer {
-    conn: Option<Connection>,
-    blocking: BlockingConnection,
-}
-
-impl Observer {
-    /// Connects to a server.
-    pub fn connect(pool: &Pool, server: usize) -> Result<Observer> {
-        let blocking = BlockingConnection::new(pool, server)?;
-        Ok(Observer { conn: Some(blocking.run(async |server| server.open().await)?), blocking })
-    }
-
-    /// How the server stands. It connects again if it has to.
-    pub fn snapshot(&mut self) -> Result<Snapshot> {
-        let conn = &mut self.conn;
-        self.blocking.run(async |server| {
-            if let Some(conn) = conn
-                && let Ok(snapshot) = protocol::snapshot(conn).await
-            {
-                return Ok(snapshot);
-            }
-            *conn = None;
-            protocol::snapshot(conn.insert(server.open().await?)).await
-        })
-    }
-}
-
-/// An event loop for dealing with one server.
-struct BlockingConnection {
-    pool: Pool,
-    server: Server,
-    runtime: OsRuntime,
-}
-
-impl BlockingConnection {
-    fn new(pool: &Pool, index: usize) -> Result<BlockingConnection> {
-        pool.check()?;
-        if index >= pool.servers.len() {
-            return Err(Invalid::NoSuchServer { server: index, servers: pool.servers.len() }.into());
-        }
-        let (runtime, options) = (OsRuntime::new()?, Options::default());
-        let server = async { background::server(pool, index, &options, 0, Default::default()) };
-        Ok(BlockingConnection { pool: pool.clone(), server: runtime.block_on(server), runtime })
-    }
-
-    fn run<T>(&self, task: impl AsyncFnOnce(&Server) -> Result<T, Fault>) -> Result<T> {
-        let outcome = self.runtime.block_on(task(&self.server));
-        outcome.map_err(|fault| self.pool.explain(self.server.index as usize, fault))
-    }
 }

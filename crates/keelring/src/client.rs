@@ -1,5 +1,6 @@
 //! A process's connection to a pool.
 
+use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, SeqCst};
@@ -29,14 +30,36 @@ pub struct Client {
 
 impl Client {
     /// Connects to the pool in a pool file, with the default options.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Pool::load`] and [`Client::connect`] do.
     pub fn open(pool_file: impl AsRef<Path>) -> Result<Client> {
         Client::connect(&Pool::load(pool_file)?, Options::default())
     }
 
     /// Connects to a pool. Servers that are down are used when they come back.
     ///
-    /// It fails if the pool file does not match a server, or if servers answer and none of them
-    /// can be used.
+    /// # Errors
+    ///
+    /// - [`Error::Invalid`]: the pool or the policy has a bad value, or too many clients are open.
+    /// - [`Error::Unusable`]: a server has another key or belongs to another pool, or servers
+    ///   answer and none of them can be used.
+    /// - [`Error::Io`]: this machine has no thread or file descriptor to spare.
+    ///
+    /// # Examples
+    ///
+    /// ```
+    /// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+    /// use std::time::Duration;
+    ///
+    /// use keelring::{Client, Options, Pool};
+    ///
+    /// let options = Options::default().with_name("sorter-7").with_deadline(Duration::from_millis(2));
+    /// let client = Client::connect(&Pool::load(pool_file)?, options)?;
+    /// client.close()?;
+    /// # Ok::<(), keelring::Error>(())
+    /// ```
     pub fn connect(pool: &Pool, options: Options) -> Result<Client> {
         pool.check()?;
         options.policy.check().map_err(Invalid::Policy)?;
@@ -71,28 +94,76 @@ impl Client {
 
     /// Grabs a page, within the deadline in the [`Options`].
     ///
-    /// A refusal is [`Error::Empty`] or [`Error::Busy`]. After a lease is lost, one call fails with
-    /// [`Error::LeaseLost`] before any further page of that server is given out.
-    ///
     /// In a shortage, a deadline of 20 ms or less is not waited out if no page could come in time.
+    ///
+    /// # Errors
+    ///
+    /// - [`Error::Empty`]: no server has a free page.
+    /// - [`Error::Busy`]: no page arrived in time, or the servers that may have one are
+    ///   unreachable.
+    /// - [`Error::LeaseLost`]: a lease has been lost. One call reports that, before any further
+    ///   page of that server is given out.
+    /// - [`Error::Unusable`]: no server can be used.
+    /// - [`Error::Forked`]: the client belongs to the parent of this process.
+    ///
+    /// # Examples
+    ///
+    /// ```
+    /// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+    /// # let options = keelring::Options::default().with_deadline(std::time::Duration::from_secs(30));
+    /// # let client = keelring::Client::connect(&pool, options)?;
+    /// use keelring::Error;
+    ///
+    /// match client.grab() {
+    ///     Ok(mut page) => page.write(0, b"spilled rows")?,
+    ///     Err(Error::Empty | Error::Busy(_)) => println!("keeping the rows in local memory"),
+    ///     Err(other) => return Err(other),
+    /// }
+    /// # Ok::<(), keelring::Error>(())
+    /// ```
     #[inline]
     pub fn grab(&self) -> Result<Page> {
         self.shared()?.grab_one(self.deadline)
     }
 
     /// Grabs a page, within `deadline`.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`grab`](Self::grab) does.
     #[inline]
     pub fn grab_within(&self, deadline: Duration) -> Result<Page> {
         self.shared()?.grab_one(deadline)
     }
 
     /// Appends `count` pages to `into`, or none.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`grab`](Self::grab) does. If some pages are free, but fewer than `count`, the
+    /// error is [`Busy::TooFew`](crate::Busy::TooFew).
+    ///
+    /// # Examples
+    ///
+    /// ```
+    /// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+    /// # let options = keelring::Options::default().with_deadline(std::time::Duration::from_secs(30));
+    /// # let client = keelring::Client::connect(&pool, options)?;
+    /// let mut pages = Vec::new();
+    /// client.grab_exact(100, std::time::Duration::from_secs(30), &mut pages)?;
+    /// assert_eq!(pages.len(), 100);
+    /// # Ok::<(), keelring::Error>(())
+    /// ```
     pub fn grab_exact(&self, count: usize, deadline: Duration, into: &mut Vec<Page>) -> Result<()> {
         self.shared()?.grab_many(count, count, deadline, into).map(drop)
     }
 
     /// Appends as many of `count` pages as are at hand to `into`, and says how many. It waits only
     /// if there are none.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`grab`](Self::grab) does.
     pub fn grab_up_to(
         &self,
         count: usize,
@@ -103,7 +174,29 @@ impl Client {
     }
 
     /// Returns pages, and waits until they are in the ring, where they are safe whatever happens to
-    /// this process. If it fails, they are still on their way, as if they had been dropped.
+    /// this process.
+    ///
+    /// # Errors
+    ///
+    /// - [`Error::Busy`]: the deadline passed. The pages are still on their way, as if they had
+    ///   been dropped.
+    /// - [`Error::LeaseLost`]: the lease of some pages is lost, so those pages have already been
+    ///   taken back.
+    /// - [`Error::Invalid`] or [`Error::Closed`]: a page belongs to another client. That page is
+    ///   dropped.
+    /// - [`Error::Forked`]: the client belongs to the parent of this process.
+    ///
+    /// # Examples
+    ///
+    /// ```
+    /// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+    /// # let options = keelring::Options::default().with_deadline(std::time::Duration::from_secs(30));
+    /// # let client = keelring::Client::connect(&pool, options)?;
+    /// let page = client.grab()?;
+    /// client.return_confirmed([page], std::time::Duration::from_secs(30))?;
+    /// assert_eq!(client.stats().returned, 1);
+    /// # Ok::<(), keelring::Error>(())
+    /// ```
     pub fn return_confirmed(
         &self,
         pages: impl IntoIterator<Item = Page>,
@@ -127,6 +220,12 @@ impl Client {
     }
 
     /// Waits until every page that any thread dropped before this call is in the ring.
+    ///
+    /// # Errors
+    ///
+    /// - [`Error::Busy`]: the deadline passed. The pages are still on their way.
+    /// - [`Error::LeaseLost`]: a lease has been lost, and no call has reported that yet.
+    /// - [`Error::Forked`]: the client belongs to the parent of this process.
     pub fn flush(&self, deadline: Duration) -> Result<()> {
         fork::check(self.number)?;
         let leases: Vec<_> =
@@ -136,12 +235,39 @@ impl Client {
     }
 
     /// Reads whole pages into consecutive parts of `into`, many at a time.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Page::read`] does, and with [`Error::Invalid`] if a page belongs to another
+    /// client or the buffer is not exactly as long as the pages.
     pub fn read_pages(&self, pages: &[Page], into: &mut [u8]) -> Result<()> {
         self.shared()?.read(pages, 0, PAGE_SIZE, into)
     }
 
     /// Writes consecutive parts of `from` to whole pages, many at a time. If this fails, any part
     /// of it may have happened.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Page::write`] does, and with [`Error::Invalid`] if a page belongs to another
+    /// client or the buffer is not exactly as long as the pages.
+    ///
+    /// # Examples
+    ///
+    /// ```
+    /// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+    /// # let options = keelring::Options::default().with_deadline(std::time::Duration::from_secs(30));
+    /// # let client = keelring::Client::connect(&pool, options)?;
+    /// let mut pages = Vec::new();
+    /// client.grab_exact(8, std::time::Duration::from_secs(30), &mut pages)?;
+    /// let rows = vec![7; 8 * keelring::PAGE_SIZE];
+    /// client.write_pages(&mut pages, &rows)?;
+    ///
+    /// let mut copy = vec![0; rows.len()];
+    /// client.read_pages(&pages, &mut copy)?;
+    /// assert_eq!(copy, rows);
+    /// # Ok::<(), keelring::Error>(())
+    /// ```
     pub fn write_pages(&self, pages: &mut [Page], from: &[u8]) -> Result<()> {
         self.shared()?.write(pages, 0, PAGE_SIZE, from)
     }
@@ -169,8 +295,13 @@ impl Client {
 
     /// Gives back every page, even those that are still held, and leaves the pool.
     ///
-    /// That takes as long as the pages need. It fails if a server could not be reached, or took no
-    /// page for 30 s. That server's pages are taken back as after a crash.
+    /// That takes as long as the pages need.
+    ///
+    /// # Errors
+    ///
+    /// - [`Error::Busy`]: a server could not be reached, or took no page for 30 s. That server's
+    ///   pages are taken back as after a crash.
+    /// - [`Error::Forked`]: the client belongs to the parent of this process.
     pub fn close(mut self) -> Result<()> {
         self.stop()
     }
@@ -185,6 +316,15 @@ impl Client {
         self.shared.closing.store(true, SeqCst);
         self.shared.bell.ring();
         self.thread.take().map_or(Ok(()), |thread| thread.join().unwrap_or(Err(Error::Closed)))
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.debug_struct("Client")
+            .field("number", &self.number)
+            .field("deadline", &self.deadline)
+            .finish_non_exhaustive()
     }
 }
 

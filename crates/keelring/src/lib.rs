@@ -1,27 +1,39 @@
 //! Borrow 4 KiB pages from a pool of remote memory whose servers run no allocator logic.
 //!
-//! ```no_run
-//! # fn main() -> keelring::Result<()> {
-//! let client = keelring::Client::open("pool.toml")?;
-//! let mut page = client.grab()?;
+//! ```
+//! # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+//! let client = keelring::Client::open(pool_file)?;
+//! let mut page = client.grab_within(std::time::Duration::from_secs(30))?;
 //! page.write(0, b"spilled rows")?;
 //!
 //! let mut rows = [0; 12];
 //! page.read(0, &mut rows)?;
 //! drop(page); // It goes back to the pool, as it would if this process were killed.
-//! client.close()
-//! # }
+//! client.close()?;
+//! # Ok::<(), keelring::Error>(())
 //! ```
 //!
 //! One [`Client`] serves all the threads of a process. Grabs and returns touch only local memory;
 //! one background thread talks to the servers.
+//!
+//! Calls may block, but none of them starts an event loop on the calling thread. They can
+//! therefore be made from inside an asynchronous runtime.
+//!
+//! # Features
+//!
+//! - `rdma` adds the transport on libibverbs. Without it, verbs are emulated over TCP.
+//! - `testing` adds the hooks that Keelring's own tests use. They may change in any release.
+
+#![warn(missing_debug_implementations, clippy::missing_errors_doc)]
 
 pub mod admin;
 mod background;
+mod blocking;
 mod client;
 mod clock;
 mod error;
 mod fork;
+#[allow(missing_debug_implementations, reason = "only the hidden `parts` are public")]
 mod handoff;
 mod headroom;
 #[cfg(feature = "prometheus")]
@@ -41,7 +53,9 @@ pub use keelring_protocol::layout::PAGE_SIZE;
 pub use keelring_protocol::{Policy, Unusable};
 pub use keelring_rdma::Device as RdmaDevice;
 pub use keelring_verbs::{ConnectError, Key};
-pub use options::{Intercept, Options};
+#[cfg(feature = "testing")]
+pub use options::Intercept;
+pub use options::Options;
 pub use page::{LeaseId, Page};
 pub use pool::{Pool, Transport};
 pub use server_set::ServerSet;

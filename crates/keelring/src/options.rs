@@ -1,6 +1,6 @@
 //! How a client or a warden behaves.
 
-use std::sync::Arc;
+use std::fmt;
 use std::time::Duration;
 
 use keelring_verbs::Fabric;
@@ -9,10 +9,19 @@ use crate::{LeaseId, Policy};
 
 /// Wraps the way to each server. It is called once for each, on the thread that will use it, with
 /// the server's place in the pool file. Tests use it to cut a link, or to stop between two verbs.
-pub type Intercept = Arc<dyn Fn(usize, Box<dyn Fabric>) -> Box<dyn Fabric> + Send + Sync>;
+#[cfg(feature = "testing")]
+#[doc(hidden)]
+pub type Intercept =
+    std::sync::Arc<dyn Fn(usize, Box<dyn Fabric>) -> Box<dyn Fabric> + Send + Sync>;
 
 /// How a client or a warden behaves.
+///
+/// ```
+/// let options = keelring::Options::default().with_name("sorter-7");
+/// assert_eq!(options.deadline, std::time::Duration::from_millis(5));
+/// ```
 #[derive(Clone)]
+#[non_exhaustive]
 pub struct Options {
     /// What `keelring status` calls this client. By default, its program, process id and host.
     pub name: String,
@@ -20,14 +29,61 @@ pub struct Options {
     pub deadline: Duration,
     /// How much to keep at hand.
     pub policy: Policy,
-    /// A hook for tests.
-    pub intercept: Option<Intercept>,
+    #[cfg(feature = "testing")]
+    intercept: Option<Intercept>,
     /// Not for users: the C library grows its record of handles here, off the workers' path.
     ///
     /// The background thread calls it before pages enter a server's reserve, and now and then while
     /// idle. The arguments are that server's lease, and the reserve's length after the refill.
     #[doc(hidden)]
     pub on_refill: Option<fn(LeaseId, usize)>,
+}
+
+impl Options {
+    /// Sets the [`name`](Self::name).
+    #[must_use]
+    pub fn with_name(self, name: impl Into<String>) -> Options {
+        Options { name: name.into(), ..self }
+    }
+
+    /// Sets the [`deadline`](Self::deadline).
+    #[must_use]
+    pub fn with_deadline(self, deadline: Duration) -> Options {
+        Options { deadline, ..self }
+    }
+
+    /// Sets the [`policy`](Self::policy).
+    #[must_use]
+    pub fn with_policy(self, policy: Policy) -> Options {
+        Options { policy, ..self }
+    }
+
+    /// Sets or removes the hook for tests.
+    #[cfg(feature = "testing")]
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_intercept(self, intercept: Option<Intercept>) -> Options {
+        Options { intercept, ..self }
+    }
+
+    /// Puts the hook for tests, if there is one, in front of a server's transport.
+    pub(crate) fn wrap(&self, _server: usize, fabric: Box<dyn Fabric>) -> Box<dyn Fabric> {
+        #[cfg(feature = "testing")]
+        if let Some(intercept) = &self.intercept {
+            return intercept(_server, fabric);
+        }
+        fabric
+    }
+}
+
+impl fmt::Debug for Options {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.debug_struct("Options")
+            .field("name", &self.name)
+            .field("deadline", &self.deadline)
+            .field("policy", &self.policy)
+            .finish_non_exhaustive()
+    }
 }
 
 impl Default for Options {
@@ -40,6 +96,7 @@ impl Default for Options {
             name: format!("{program}[{}]@{host}", std::process::id()),
             deadline: Duration::from_millis(5),
             policy: Policy::default(),
+            #[cfg(feature = "testing")]
             intercept: None,
             on_refill: None,
         }

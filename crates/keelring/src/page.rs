@@ -12,7 +12,7 @@ use crate::{Error, Pool, Result, fork};
 /// The client's number in its process is in bits 31..22, the server in 21..17, and a serial number
 /// in 16..0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LeaseId(pub u32);
+pub struct LeaseId(pub(crate) u32);
 
 impl LeaseId {
     /// The most clients that a process can have open.
@@ -34,7 +34,24 @@ impl LeaseId {
         (self.0 >> 17) as usize % Pool::SERVERS_MAX
     }
 
-    /// Fails as a read of one of its pages would, with [`Error::LeaseLost`], [`Error::Closed`] or
+    /// The id as a number, to store or to pass through another language.
+    #[inline]
+    pub const fn to_raw(self) -> u32 {
+        self.0
+    }
+
+    /// The id that [`to_raw`](Self::to_raw) turned into this number. Any other number names a lease
+    /// too, but perhaps one that no client holds.
+    #[inline]
+    pub const fn from_raw(raw: u32) -> LeaseId {
+        LeaseId(raw)
+    }
+
+    /// Checks that the pages of this lease are still held.
+    ///
+    /// # Errors
+    ///
+    /// Fails as a read of one of the pages would, with [`Error::LeaseLost`], [`Error::Closed`] or
     /// [`Error::Forked`]. That counts as being told of the loss.
     #[inline]
     pub fn check(self) -> Result<()> {
@@ -96,12 +113,40 @@ impl Page {
     }
 
     /// Fills `into` from the page, starting at `offset`.
+    ///
+    /// # Errors
+    ///
+    /// - [`Error::Invalid`]: the range runs past the end of the page.
+    /// - [`Error::Busy`]: the page's server is unreachable. The page is still held, and a later
+    ///   call may work.
+    /// - [`Error::LeaseLost`]: the page has been taken back, and its contents are gone.
+    /// - [`Error::Closed`] or [`Error::Forked`]: the page's client is closed, or belongs to the
+    ///   parent of this process.
     pub fn read(&self, offset: usize, into: &mut [u8]) -> Result<()> {
         self.shared()?.read(std::slice::from_ref(self), offset, into.len(), into)
     }
 
     /// Copies `from` into the page, starting at `offset`. If this fails, any part of it may have
     /// happened.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`read`](Self::read) does.
+    ///
+    /// # Examples
+    ///
+    /// ```
+    /// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+    /// # let options = keelring::Options::default().with_deadline(std::time::Duration::from_secs(30));
+    /// # let client = keelring::Client::connect(&pool, options)?;
+    /// let mut page = client.grab()?;
+    /// page.write(100, b"rows")?;
+    ///
+    /// let mut rows = [0; 4];
+    /// page.read(100, &mut rows)?;
+    /// assert_eq!(&rows, b"rows");
+    /// # Ok::<(), keelring::Error>(())
+    /// ```
     pub fn write(&mut self, offset: usize, from: &[u8]) -> Result<()> {
         self.shared()?.write(std::slice::from_ref(self), offset, from.len(), from)
     }

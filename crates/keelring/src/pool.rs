@@ -21,6 +21,7 @@ use crate::{Error, Invalid, Key, RdmaDevice, Result};
 /// servers = ["mem0:7400", "mem1:7400"]
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub struct Pool {
     /// Written on each server by the format, so that another pool's server is refused.
     pub name: String,
@@ -34,6 +35,7 @@ pub struct Pool {
 
 /// How verbs travel.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum Transport {
     /// Emulated by the memory node, over TCP.
     Tcp,
@@ -66,12 +68,16 @@ impl Pool {
 
     /// A pool over TCP, with a fresh key.
     pub fn new(name: &str, servers: Vec<String>) -> Pool {
-        let mut key = Key([0; 32]);
-        getrandom::fill(&mut key.0).expect("the kernel has random bytes");
-        Pool { name: name.into(), key, transport: Transport::Tcp, servers }
+        Pool { name: name.into(), key: Key::generate(), transport: Transport::Tcp, servers }
     }
 
     /// Reads a pool file.
+    ///
+    /// # Errors
+    ///
+    /// - [`Error::Io`]: the file cannot be read.
+    /// - [`Invalid::PoolFile`]: the file is not a pool file, or its pool fails
+    ///   [`check`](Self::check).
     pub fn load(path: impl AsRef<Path>) -> Result<Pool> {
         let path = path.as_ref();
         let action = format!("read the pool file {} (`keelring up` writes one)", path.display());
@@ -85,8 +91,9 @@ impl Pool {
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
             format!("line {}: {}", before.matches('\n').count() + 1, error.message())
         })?;
-        let mut key = Key([0; 32]);
-        hex::decode_to_slice(&file.key, &mut key.0).map_err(|_| "`key` must be 64 hex digits")?;
+        let mut key = [0; 32];
+        hex::decode_to_slice(&file.key, &mut key).map_err(|_| "`key` must be 64 hex digits")?;
+        let key = Key::from_bytes(key);
         let transport = match (file.transport, file.rdma) {
             (Kind::Tcp, None) => Transport::Tcp,
             (Kind::Tcp, Some(_)) => return Err("[rdma] needs `transport = \"rdma\"`".into()),
@@ -98,6 +105,11 @@ impl Pool {
     }
 
     /// Writes a pool file that only its owner can read. It appears whole or not at all.
+    ///
+    /// # Errors
+    ///
+    /// - [`Invalid::Pool`]: the pool fails [`check`](Self::check).
+    /// - [`Error::Io`]: the file cannot be written. An older file at `path` is left as it was.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<()> {
         self.check()?;
         let (transport, rdma) = match self.transport.clone() {
@@ -105,7 +117,7 @@ impl Pool {
             Transport::Rdma(device) => (Kind::Rdma, Some(device)),
         };
         let (name, key, servers) =
-            (self.name.clone(), hex::encode(self.key.0), self.servers.clone());
+            (self.name.clone(), hex::encode(self.key.as_bytes()), self.servers.clone());
         let text = toml::to_string(&File { name, key, transport, servers, rdma })
             .expect("a pool file is plain TOML");
         let path = path.as_ref();
@@ -119,6 +131,11 @@ impl Pool {
     }
 
     /// Says what is wrong with this pool, if anything is.
+    ///
+    /// # Errors
+    ///
+    /// Fails with [`Invalid::Pool`] if the name is empty, too long or not printable, or if the
+    /// servers are too few, too many, repeated, or not written as `host:port`.
     pub fn check(&self) -> Result<()> {
         let has_port = |address: &str| {
             let parts = address.rsplit_once(':');
@@ -141,8 +158,15 @@ impl Pool {
         Err(Invalid::Pool(why).into())
     }
 
-    /// The way to one server. It must be used inside a Tokio `LocalSet`.
+    /// The transport to one server, for tests. It must be used inside a Tokio `LocalSet`.
+    #[cfg(feature = "testing")]
+    #[doc(hidden)]
     pub fn fabric(&self, server: usize) -> Box<dyn Fabric> {
+        self.fabric_of(server)
+    }
+
+    /// The transport to one server. It must be used inside a Tokio `LocalSet`.
+    pub(crate) fn fabric_of(&self, server: usize) -> Box<dyn Fabric> {
         let (address, key) = (self.servers[server].clone(), self.key.clone());
         match &self.transport {
             Transport::Tcp => Box::new(TcpFabric::new(address, key)),

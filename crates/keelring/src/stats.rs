@@ -9,6 +9,7 @@ use serde::Serialize;
 
 /// A client's figures since it connected. They are read one by one while work goes on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
 pub struct Stats {
     /// Pages that workers received.
     pub grabbed: u64,
@@ -50,6 +51,7 @@ pub struct Stats {
 
 /// How one server stands with a client.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
 pub struct ServerStats {
     /// Its address.
     pub address: String,

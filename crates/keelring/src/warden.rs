@@ -1,5 +1,6 @@
 //! A process that only watches, so that dead clients' pages come back even if no client is left.
 
+use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,6 +24,20 @@ pub struct Warden {
 impl Warden {
     /// Starts watching, on one thread for each server, since recovering a large client takes a
     /// core. Servers that cannot be used yet are tried again, and [`stats`](Self::stats) says why.
+    ///
+    /// # Errors
+    ///
+    /// - [`Error::Invalid`]: the pool fails [`Pool::check`].
+    /// - [`Error::Io`]: this machine has no thread or file descriptor to spare.
+    ///
+    /// # Examples
+    ///
+    /// ```
+    /// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+    /// let warden = keelring::Warden::start(&pool, keelring::Options::default())?;
+    /// println!("{} pages taken back from dead clients", warden.stats().pages_reclaimed);
+    /// # Ok::<(), keelring::Error>(())
+    /// ```
     pub fn start(pool: &Pool, options: Options) -> Result<Warden> {
         pool.check()?;
         let servers = pool.servers.iter().map(|_| Default::default()).collect();
@@ -70,6 +85,12 @@ impl Warden {
             counters.add_to(&mut stats, ServerStats { address, reachable, ..Default::default() });
         }
         stats
+    }
+}
+
+impl fmt::Debug for Warden {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.debug_struct("Warden").field("pool", &self.pool).finish_non_exhaustive()
     }
 }
 

@@ -36,7 +36,7 @@ fn the_background_thread_maps_no_memory_as_its_heap_grows() {
         sender.send([allocates_from_old_mappings(), allocates_from_old_mappings()]).unwrap();
         fabric
     });
-    let options = Options { intercept: Some(intercept), ..Options::default() };
+    let options = Options::default().with_intercept(Some(intercept));
     let nobody_listens = Pool::new("headroom", vec!["127.0.0.1:1".into()]);
     drop(Client::connect(&nobody_listens, options));
     assert_eq!(answers.try_recv(), Ok([true, true]));

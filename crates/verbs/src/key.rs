@@ -7,7 +7,24 @@ use crate::handshake::random;
 
 /// A pool's key. Whoever has it is trusted with all of the pool's memory.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Key(pub [u8; 32]);
+pub struct Key(pub(crate) [u8; 32]);
+
+impl Key {
+    /// A fresh key, from the operating system's random numbers.
+    pub fn generate() -> Key {
+        Key(random())
+    }
+
+    /// The key that has these bytes.
+    pub const fn from_bytes(bytes: [u8; 32]) -> Key {
+        Key(bytes)
+    }
+
+    /// The secret bytes.
+    pub const fn as_bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
+}
 
 impl fmt::Debug for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -345,7 +345,12 @@ impl<'a> Worker<'a> {
             Error::Busy(_) | Error::Unusable { .. } => {}
             Error::LeaseLost { server, lease } => {
                 let servers = 1 << server;
-                self.events.push(Event { kind: Kind::Told, lease: lease.0, servers, ..event });
+                self.events.push(Event {
+                    kind: Kind::Told,
+                    lease: lease.to_raw(),
+                    servers,
+                    ..event
+                });
                 self.save();
                 let mut lost = self.process.lost.write().unwrap();
                 if !lost.contains(&lease) {
@@ -362,7 +367,7 @@ impl<'a> Worker<'a> {
     fn about(&self, page: &Page, kind: Kind, asked: Time, answered: Time) -> Event {
         Event {
             page: self.process.shape.id(page),
-            lease: page.lease().0,
+            lease: page.lease().to_raw(),
             servers: 1 << page.server(),
             ..Event::new(kind, self.process.id, asked, answered)
         }
@@ -397,7 +402,7 @@ pub fn failed_proofs(pages: &[Page]) -> Vec<(LeaseId, Time, Error)> {
 
 pub fn unproven(client: u16, lease: LeaseId, is_lost: bool) -> Event {
     let event = Event::new(Kind::Unproven, client, now(), now());
-    Event { value: is_lost.into(), lease: lease.0, servers: 1 << lease.server(), ..event }
+    Event { value: is_lost.into(), lease: lease.to_raw(), servers: 1 << lease.server(), ..event }
 }
 
 /// How long this thread has been runnable without a core, in all. Zero if the kernel does not say.

@@ -76,7 +76,9 @@ impl Fleet {
         let proxies =
             pool.servers.iter().cloned().map(Proxy::start).collect::<Result<Vec<_>, _>>()?;
         let servers = proxies.iter().map(|proxy| proxy.address.clone()).collect();
-        Pool { servers, ..pool.clone() }.save(directory.path().join("proxied.toml"))?;
+        let mut proxied = pool.clone();
+        proxied.servers = servers;
+        proxied.save(directory.path().join("proxied.toml"))?;
         pool.save(directory.path().join("pool.toml"))?;
         let mut fleet = Fleet {
             size,

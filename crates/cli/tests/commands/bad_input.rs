@@ -24,7 +24,7 @@ fn all_refuse(cluster: &Cluster, file: &Path, hint: &str) {
     if !hint.contains("blank") {
         fails(file, "format --seats 16", hint);
     }
-    let refusal = Client::open(file).err().expect("the client connected").to_string();
+    let refusal = Client::open(file).expect_err("the client connected").to_string();
     assert!(refusal.contains(hint), "{refusal}");
     assert!(metadata() == before);
 }
@@ -39,7 +39,7 @@ fn another_file(cluster: &Cluster, change: impl FnOnce(&mut Pool)) -> PathBuf {
 #[test]
 fn a_wrong_key() {
     let cluster = cluster(&spec(1));
-    let file = another_file(&cluster, |pool| pool.key = Key([1; 32]));
+    let file = another_file(&cluster, |pool| pool.key = Key::from_bytes([1; 32]));
     all_refuse(&cluster, &file, "another key");
     fails(&file, "warden", "another key");
     fails(&file, "format --force", "another key");

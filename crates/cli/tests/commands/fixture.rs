@@ -99,8 +99,9 @@ impl Holder {
             tokio::task::spawn_local(stall_while(flag.clone()));
             fabric
         });
-        let (name, policy) = (name.into(), Policy::PLAIN);
-        let options = Options { name, policy, intercept: Some(intercept), ..Options::default() };
+        let policy = Policy::PLAIN;
+        let options =
+            Options::default().with_name(name).with_policy(policy).with_intercept(Some(intercept));
         let (client, mut pages) = (Client::connect(pool, options).unwrap(), Vec::new());
         client.grab_exact(count, TIMEOUT, &mut pages).unwrap();
         Holder { pages, client, frozen }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::*;
 
-const LEASE: LeaseId = LeaseId(1);
+const LEASE: LeaseId = LeaseId::from_raw(1);
 const BLOCK_SLOTS: usize = (BLOCK_LEN * SLOTS) as usize;
 
 /// An entry number and a generation.
@@ -123,7 +123,7 @@ fn a_new_lease_gets_the_slots_of_the_old_one_and_no_old_handle_is_good() {
     table.prepare(LEASE, 0);
     let old = take_all(&table, 10 * BLOCK_SLOTS + 3);
     let len = resident_len(&table);
-    table.prepare(LeaseId(2), 0);
+    table.prepare(LeaseId::from_raw(2), 0);
     let new = take_all(&table, 10 * BLOCK_SLOTS - 100);
     assert!(resident_len(&table) <= len + 4096);
     assert!(old.into_iter().all(|grab| vacate(&table, grab) == Err(Refusal::Gone)));

@@ -1,4 +1,4 @@
-//! The real machine, as the protocol's host.
+//! The real machine, as the protocol's runtime.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -42,7 +42,7 @@ pub(crate) fn raise_priority(by: i32) {
     _ = getpriority_process(thread).and_then(|nice| setpriority_process(thread, nice - by));
 }
 
-/// One server of a pool, for the protocol. Call this inside a [`OsRuntime`].
+/// One server of a pool, for the protocol. Call this inside an [`OsRuntime`].
 pub(crate) fn server(
     pool: &Pool,
     index: usize,
@@ -50,16 +50,12 @@ pub(crate) fn server(
     phase: u64,
     counters: Arc<ServerCounters>,
 ) -> Server {
-    let fabric = pool.fabric(index);
     let seed = getrandom::u64().unwrap_or_else(|_| fastrand::u64(..));
     let random = RefCell::new(fastrand::Rng::with_seed(seed));
     Server {
         pool: pool.name.clone(),
         index: index as u32,
-        fabric: match &options.intercept {
-            Some(intercept) => intercept(index, fabric),
-            None => fabric,
-        },
+        fabric: options.wrap(index, pool.fabric_of(index)),
         runtime: Rc::new(Machine { server: index, phase, random, counters }),
     }
 }

@@ -29,7 +29,7 @@ struct BadLink {
 pub fn options(trouble: Trouble) -> Options {
     let intercept =
         move |_, inner| intercepted(inner, BadLink { trouble, has_broken: Cell::default() });
-    Options { intercept: Some(Arc::new(intercept)), ..Options::default() }
+    Options::default().with_intercept(Some(Arc::new(intercept)))
 }
 
 impl Interceptor for BadLink {

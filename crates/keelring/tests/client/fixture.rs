@@ -49,7 +49,7 @@ impl Fixture {
     }
 
     pub fn client(&self) -> Client {
-        Client::connect(&self.pool, Options { deadline: TIMEOUT, ..Options::default() }).unwrap()
+        Client::connect(&self.pool, Options::default().with_deadline(TIMEOUT)).unwrap()
     }
 
     pub fn stop(&mut self, server: usize) {

@@ -75,7 +75,7 @@ fn an_all_or_nothing_grab_that_fails_keeps_nothing() {
 #[test]
 fn a_caller_that_never_waits_still_gets_pages() {
     let fixture = Fixture::new(2, small(1000));
-    let options = Options { policy: Policy::PLAIN, ..Options::default() };
+    let options = Options::default().with_policy(Policy::PLAIN);
     let client = Client::connect(&fixture.pool, options).unwrap();
     eventually(|| client.grab_within(Duration::ZERO).ok());
 }
@@ -83,7 +83,7 @@ fn a_caller_that_never_waits_still_gets_pages() {
 #[test]
 fn a_new_thread_waits_for_a_page_and_is_refused_one_without_the_heap() {
     let fixture = Fixture::new(1, small(1));
-    let options = Options { policy: Policy::PLAIN, deadline: TIMEOUT, ..Options::default() };
+    let options = Options::default().with_policy(Policy::PLAIN).with_deadline(TIMEOUT);
     let client = Client::connect(&fixture.pool, options).unwrap();
     let grab_twice = || heap::allocations_in(|| (client.grab(), client.grab()));
     let (allocations, grabs) = std::thread::scope(|scope| scope.spawn(grab_twice).join().unwrap());
@@ -248,7 +248,8 @@ fn a_pool_that_cannot_be_used_says_why() {
         reason(&Pool::new("test", fixture.pool.servers.clone())),
         Unusable::Refused(_)
     ));
-    let renamed = Pool { name: "other".into(), ..fixture.pool.clone() };
+    let mut renamed = fixture.pool.clone();
+    renamed.name = "other".into();
     assert!(matches!(reason(&renamed), Unusable::Foreign { .. }));
     let _seated = fixture.client();
     assert_eq!(reason(&fixture.pool), Unusable::NoSeat(1));

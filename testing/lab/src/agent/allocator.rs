@@ -90,7 +90,7 @@ impl Allocator for Client {
 
     #[inline]
     fn lease(page: &Page) -> u32 {
-        page.lease().0
+        page.lease().to_raw()
     }
 
     fn is_held(page: &Page) -> bool {

@@ -213,7 +213,8 @@ impl CLibrary {
         let is_lost = |page: &mut Handle| unsafe { (self.c.keelring_check)(*page) } == LEASE_LOST;
         for Handle { server, lease, .. } in self.samples().extract_if(.., is_lost) {
             LOST.write().expect("pushing does not panic").push((server, lease));
-            let loss = Error::LeaseLost { server: server as usize, lease: LeaseId(lease) };
+            let loss =
+                Error::LeaseLost { server: server as usize, lease: LeaseId::from_raw(lease) };
             UNREPORTED.with_borrow_mut(|losses| losses.push(loss));
         }
     }
@@ -343,7 +344,7 @@ impl Allocator for CLibrary {
             return self.result(status);
         }
         self.find_losses();
-        Err(Error::LeaseLost { server: page.server as usize, lease: LeaseId(page.lease) })
+        Err(Error::LeaseLost { server: page.server as usize, lease: LeaseId::from_raw(page.lease) })
     }
 
     fn write_pages(&self, pages: &mut [Handle], from: &[u8]) -> Result<()> {

@@ -25,7 +25,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use anyhow::{Context, Result, bail};
-use keelring::{Client, Error, Options, Pool, Warden};
+use keelring::{Client, Error, Pool, Warden};
 use keelring_check::{ClientId, Fault, FaultKind, Lease, Seen, Span};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -134,7 +134,7 @@ fn play(agent: &Arc<Agent>) -> Result<()> {
     }
     let name = client_name(*client);
     let options =
-        Options { name, intercept: injector::intercept(agent)?, ..workload.clients.options() };
+        workload.clients.options().with_name(name).with_intercept(injector::intercept(agent)?);
     if let Role::Warden(_) = role {
         let warden = Warden::start(&pool, options)?;
         return watch(agent, &|| warden.stats().into());
@@ -224,7 +224,7 @@ impl<A: Allocator> Site<'_, A> {
                 let lease = Lease {
                     client: self.agent.assignment.client,
                     server: server as u32,
-                    id: lease.0,
+                    id: lease.to_raw(),
                 };
                 notes.seen.push((call, Seen::LeaseLost(lease)));
                 self.registry.note_loss(lease);

@@ -57,7 +57,8 @@ pub(crate) fn start(pool: &Pool, server: usize, dir: &Path, real_time: bool) -> 
     let is_installed = Command::new("redis-server").arg("--version").output().is_ok();
     ensure!(is_installed, "pool.redis needs redis-server; run `apt-get install redis-server`");
     let (host, port) = pool.servers[server].rsplit_once(':').context("an address has a port")?;
-    let (config, password) = (dir.join(format!("redis-{server}.conf")), hex::encode(pool.key.0));
+    let (config, password) =
+        (dir.join(format!("redis-{server}.conf")), hex::encode(pool.key.as_bytes()));
     let settings = [
         format!("bind {host}\nport {port}\nrequirepass {password}"),
         "save ''\nappendonly no\nmaxclients 20000\ntcp-backlog 4096".into(),
@@ -87,7 +88,7 @@ pub(crate) fn format(pool: &Pool, server: usize, format: &Format) -> RedisResult
 }
 
 fn connect(pool: &Pool, server: usize) -> RedisResult<Connection> {
-    let url = format!("redis://:{}@{}", hex::encode(pool.key.0), pool.servers[server]);
+    let url = format!("redis://:{}@{}", hex::encode(pool.key.as_bytes()), pool.servers[server]);
     let info = redis::IntoConnectionInfo::into_connection_info(url)?;
     let no_delay = redis::io::tcp::TcpSettings::default().set_nodelay(true);
     redis::Client::open(info.set_tcp_settings(no_delay))?.get_connection()

@@ -201,7 +201,8 @@ impl Clients {
             linger: or_ms(base.linger, self.linger_ms),
             reuse: self.reuse.unwrap_or(base.reuse),
         };
-        Options { deadline: or_ms(shipped.deadline, self.deadline_ms), policy, ..shipped }
+        let deadline = or_ms(shipped.deadline, self.deadline_ms);
+        shipped.with_deadline(deadline).with_policy(policy)
     }
 
     pub(super) fn validate(&self) -> Result<()> {

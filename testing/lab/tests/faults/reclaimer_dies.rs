@@ -27,7 +27,8 @@ fn reclaimer_dies(step: &str, state: SeatState, has_claims: bool) {
     let turn = reclaimer_is_dead.clone();
     let intercept =
         interceptor(move |_, steps| _ = steps.contains(&"adopt.fence").then(|| turn.wait()));
-    let _heir = Warden::start(cluster.pool(), Options { intercept, ..Options::default() }).unwrap();
+    let _heir =
+        Warden::start(cluster.pool(), Options::default().with_intercept(intercept)).unwrap();
     let release = Release(&reclaimer_is_dead);
 
     holder.process.kill();

@@ -1,0 +1,125 @@
+//! Runs an operator's call against one server, and blocks until the call has ended.
+//!
+//! The event loop always gets a thread of its own. Tokio panics if one event loop is started or
+//! dropped inside another, and the caller may well be inside one.
+
+use std::sync::mpsc;
+use std::thread::{self, JoinHandle};
+
+use keelring_protocol::admin::{self as protocol, Snapshot};
+use keelring_protocol::{Connection, Fault, Server};
+
+use crate::background::{self, OsRuntime};
+use crate::{Error, Invalid, Options, Pool, Result};
+
+/// One server of a pool that has passed its checks.
+#[derive(Clone)]
+pub(crate) struct BlockingConnection {
+    pool: Pool,
+    index: usize,
+}
+
+impl BlockingConnection {
+    pub fn new(pool: &Pool, index: usize) -> Result<BlockingConnection> {
+        pool.check()?;
+        if index >= pool.servers.len() {
+            return Err(Invalid::NoSuchServer { server: index, servers: pool.servers.len() }.into());
+        }
+        Ok(BlockingConnection { pool: pool.clone(), index })
+    }
+
+    pub fn run<T: Send>(
+        &self,
+        task: impl AsyncFnOnce(&Server) -> Result<T, Fault> + Send,
+    ) -> Result<T> {
+        let run = || {
+            let runtime = OsRuntime::new()?;
+            let outcome = runtime.block_on(async { task(&self.server()).await });
+            outcome.map_err(|fault| self.pool.explain(self.index, fault))
+        };
+        thread::scope(|scope| {
+            let thread = thread::Builder::new().spawn_scoped(scope, run);
+            let outcome = thread.map_err(Error::io("start a thread"))?.join();
+            outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
+    }
+
+    /// Must be called inside an event loop.
+    fn server(&self) -> Server {
+        background::server(&self.pool, self.index, &Options::default(), 0, Default::default())
+    }
+}
+
+/// Looks at a server again and again, over one session and with READs alone.
+#[derive(Debug)]
+pub struct Observer {
+    /// Each request is the channel for its answer. Dropping this sender ends the thread.
+    requests: Option<mpsc::Sender<mpsc::Sender<Result<Snapshot>>>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Observer {
+    /// Connects to a server.
+    ///
+    /// # Errors
+    ///
+    /// Fails with the [errors of all these calls](crate::admin#errors).
+    pub fn connect(pool: &Pool, server: usize) -> Result<Observer> {
+        let target = BlockingConnection::new(pool, server)?;
+        let ((requests, queue), (started, start)) = (mpsc::channel(), mpsc::channel());
+        let observe = move || {
+            if let Err(error) = observe(&target, &started, queue) {
+                _ = started.send(Err(error));
+            }
+        };
+        let thread = thread::Builder::new().spawn(observe).map_err(Error::io("start a thread"))?;
+        let observer = Observer { requests: Some(requests), thread: Some(thread) };
+        start.recv().unwrap_or(Err(Error::Closed)).map(|()| observer)
+    }
+
+    /// How the server stands. The observer connects again if its session has ended.
+    ///
+    /// # Errors
+    ///
+    /// Fails with the [errors of all these calls](crate::admin#errors). A later call may succeed.
+    pub fn snapshot(&mut self) -> Result<Snapshot> {
+        let (answer, answered) = mpsc::channel();
+        self.requests.iter().for_each(|requests| _ = requests.send(answer.clone()));
+        drop(answer);
+        answered.recv().unwrap_or(Err(Error::Closed))
+    }
+}
+
+impl Drop for Observer {
+    fn drop(&mut self) {
+        self.requests = None;
+        _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+/// The body of an observer's thread. It fails only if the first connection does.
+fn observe(
+    target: &BlockingConnection,
+    started: &mpsc::Sender<Result<()>>,
+    requests: mpsc::Receiver<mpsc::Sender<Result<Snapshot>>>,
+) -> Result<()> {
+    let explain = |fault| target.pool.explain(target.index, fault);
+    let runtime = OsRuntime::new()?;
+    let server = runtime.block_on(async { target.server() });
+    let mut conn = Some(runtime.block_on(server.open()).map_err(explain)?);
+    _ = started.send(Ok(()));
+    for answer in requests {
+        _ = answer.send(runtime.block_on(snapshot(&server, &mut conn)).map_err(explain));
+    }
+    Ok(())
+}
+
+async fn snapshot(server: &Server, conn: &mut Option<Connection>) -> Result<Snapshot, Fault> {
+    if let Some(conn) = conn
+        && let Ok(snapshot) = protocol::snapshot(conn).await
+    {
+        return Ok(snapshot);
+    }
+    *conn = None;
+    protocol::snapshot(conn.insert(server.open().await?)).await
+}
