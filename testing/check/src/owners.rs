@@ -10,9 +10,12 @@ use crate::{Lease, PageId};
 const HELD: u16 = 1 << 15;
 const TICKS_PER_S: f64 = 32.0;
 
-/// The table's short name for a [`Lease`].
+/// The table's short name for a [`Lease`]. Each server has names of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Holder(u16);
+pub struct Holder {
+    server: u16,
+    entry: u16,
+}
 
 /// What the table said about a page before a claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,19 +34,19 @@ pub enum Before {
 /// release between them overlapped in time. Whether both holders were live is checked later.
 #[derive(Clone, Copy)]
 pub struct Owners<'a> {
-    /// The first word counts the others, each of which is one holder's lease.
+    /// Each server's first word counts its other words, each of which is one holder's lease.
     leases: &'a [AtomicU64],
     entries: &'a [AtomicU16],
     pages_per_server: u32,
 }
 
 impl<'a> Owners<'a> {
-    /// How many words [`Owners::new`] wants for the leases.
+    /// How many words [`Owners::new`] wants for the leases of each server.
     pub const LEASE_WORDS: usize = HELD as usize;
 
     /// A view of a table with one entry for each page of each server.
     pub fn new(leases: &'a [AtomicU64], entries: &'a [AtomicU16], pages_per_server: u32) -> Self {
-        assert_eq!(leases.len(), Self::LEASE_WORDS);
+        assert_eq!(leases.len(), entries.len() / pages_per_server as usize * Self::LEASE_WORDS);
         Self { leases, entries, pages_per_server }
     }
 
@@ -59,16 +62,18 @@ impl<'a> Owners<'a> {
 
     /// Names a lease, or returns `None` if the names have run out.
     pub fn enrol(&self, lease: Lease) -> Option<Holder> {
-        let number = self.leases[0].fetch_add(1, Relaxed) + 1;
+        let leases = self.leases.chunks(Self::LEASE_WORDS).nth(lease.server as usize)?;
+        let number = leases[0].fetch_add(1, Relaxed) + 1;
         let word =
             u64::from(lease.client) << 40 | u64::from(lease.server) << 32 | u64::from(lease.id);
-        self.leases.get(number as usize)?.store(word, Release);
-        Some(Holder(HELD | number as u16))
+        leases.get(number as usize)?.store(word, Release);
+        Some(Holder { server: lease.server as u16, entry: HELD | number as u16 })
     }
 
     /// The lease that a holder stands for.
     pub fn lease(&self, holder: Holder) -> Lease {
-        let word = self.leases[usize::from(holder.0 & !HELD)].load(Acquire);
+        let at = usize::from(holder.server) * Self::LEASE_WORDS + usize::from(holder.entry & !HELD);
+        let word = self.leases[at].load(Acquire);
         Lease {
             client: (word >> 40) as u32,
             server: u32::from((word >> 32) as u8),
@@ -88,9 +93,9 @@ impl<'a> Owners<'a> {
     /// Records that `holder` has been given `page`.
     #[inline]
     pub fn claim(&self, page: PageId, holder: Holder, tick: u16) -> Before {
-        match self.entry(page).map(|entry| entry.swap(holder.0, AcqRel)) {
+        match self.entry(page).map(|entry| entry.swap(holder.entry, AcqRel)) {
             None => Before::Foreign,
-            Some(old) if old & HELD != 0 => Before::Held(Holder(old)),
+            Some(entry) if entry & HELD != 0 => Before::Held(Holder { entry, ..holder }),
             Some(returned) => {
                 // A tick from just after the claimer read its clock is not 17 minutes old.
                 let age = tick.wrapping_sub(returned) & !HELD;
@@ -103,19 +108,23 @@ impl<'a> Owners<'a> {
     #[inline]
     pub fn release(&self, page: PageId, holder: Holder, tick: u16) {
         if let Some(entry) = self.entry(page) {
-            let ours_or_free = |old| (old == holder.0 || old & HELD == 0).then_some(tick);
+            let ours_or_free = |old| (old == holder.entry || old & HELD == 0).then_some(tick);
             let _ = entry.fetch_update(AcqRel, Relaxed, ours_or_free);
         }
     }
 
     /// How many pages each lease holds.
     pub fn census(&self) -> HashMap<Lease, u64> {
-        let mut counts = vec![0_u64; 1 << 16];
-        for entry in self.entries {
-            counts[usize::from(entry.load(Relaxed))] += 1;
+        let mut census = HashMap::new();
+        for (server, entries) in (0..).zip(self.entries.chunks(self.pages_per_server as usize)) {
+            let mut counts = vec![0_u64; 1 << 16];
+            for entry in entries {
+                counts[usize::from(entry.load(Relaxed))] += 1;
+            }
+            let held = (0..=u16::MAX).zip(counts).filter(|&(at, count)| at >= HELD && count > 0);
+            census.extend(held.map(|(entry, count)| (self.lease(Holder { server, entry }), count)));
         }
-        let held = (HELD..=u16::MAX).filter(|&entry| counts[usize::from(entry)] > 0);
-        held.map(|entry| (self.lease(Holder(entry)), counts[usize::from(entry)])).collect()
+        census
     }
 
     #[inline]

@@ -203,7 +203,7 @@ fn an_unreachable_server_is_refused_after_a_second() {
 
 #[test]
 fn the_table_tells_who_had_a_page_or_since_when_nobody() {
-    let leases: Vec<_> = (0..Owners::LEASE_WORDS).map(|_| AtomicU64::new(0)).collect();
+    let leases: Vec<_> = (0..2 * Owners::LEASE_WORDS).map(|_| AtomicU64::new(0)).collect();
     let entries: Vec<_> = (0..16).map(|_| AtomicU16::new(0)).collect();
     let owners = Owners::new(&leases, &entries, 8);
     let (a, b) = (owners.enrol(A).unwrap(), owners.enrol(B).unwrap());

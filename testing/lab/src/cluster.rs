@@ -45,7 +45,7 @@ impl Cluster {
             nodes: (0..spec.servers).map(|_| None).collect(),
             wardens: Vec::new(),
             scratch,
-            program: program.into(),
+            program: spec.program.as_deref().unwrap_or(program).into(),
             spec: spec.clone(),
             seed,
             pool,
@@ -122,7 +122,10 @@ impl Cluster {
         let mut command = self.command("memnode");
         command.arg("--region").arg(self.region(server)).stdout(Stdio::piped());
         command.args(["--server", &server.to_string(), "--listen", &self.pool.servers[server]]);
-        command.args(["--size", &self.spec.geometry().region_len().to_string()]);
+        // Another build may need more metadata than ours.
+        let geometry = self.spec.geometry();
+        let spare = if self.spec.program.is_some() { geometry.metadata_len() } else { 0 };
+        command.args(["--size", &(geometry.region_len() + spare).to_string()]);
         command.args(self.spec.latency_us.map(|us| format!("--latency-us={us}")));
         command.args(self.spec.atomics_per_s.map(|rate| format!("--atomics-per-s={rate}")));
         command.args((!self.spec.keep_alive).then_some("--no-keep-alive"));
@@ -140,11 +143,30 @@ impl Cluster {
     pub fn format(&self, server: usize) -> Result<()> {
         let shuffle = self.spec.aged.then_some(self.seed.wrapping_add(server as u64));
         let format = Format { geometry: self.spec.geometry(), shuffle, force: true };
+        if self.spec.program.is_some() {
+            return self.format_by_command(server, &format);
+        }
         match self.spec.redis {
             true => redis::format(&self.pool, server, &format).map_err(anyhow::Error::from),
             false => admin::format(&self.pool, server, &format).map_err(anyhow::Error::from),
         }
         .with_context(|| format!("cannot format server {server}"))
+    }
+
+    /// Lets another build write its own format, with its own defaults for what the workload omits.
+    fn format_by_command(&self, server: usize, format: &Format) -> Result<()> {
+        let (mut command, spec) = (self.command("format"), &self.spec);
+        command.args([format!("--server={server}"), format!("--pages={}", spec.pages_per_server)]);
+        command.arg("--force").args(spec.plain.then_some("--plain")).stdout(Stdio::null());
+        command.args(format.shuffle.map(|seed| format!("--shuffle={seed}")));
+        for (flag, value) in [("batch", spec.batch), ("lanes", spec.lanes), ("seats", spec.seats)] {
+            command.args(value.map(|value| format!("--{flag}={value}")));
+        }
+        ensure!(
+            command.status()?.success(),
+            "cannot format server {server}; see the message above"
+        );
+        Ok(())
     }
 
     /// Fails if a process has ended that nobody killed.

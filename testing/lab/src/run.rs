@@ -50,6 +50,9 @@ pub fn run(
     let has_servers = workload.clients.interface != Interface::Nothing;
     let mut cluster =
         has_servers.then(|| Cluster::start(program, &spec, workload.seed)).transpose()?;
+    if let Some(cluster) = cluster.as_mut().filter(|_| spec.program.is_some()) {
+        (0..spec.wardens).try_for_each(|_| cluster.start_warden())?;
+    }
     let formatted = clock.now();
     let pool_file = cluster.as_ref().map(Cluster::pool_file).unwrap_or_default();
     let mut fleet = Fleet::new(program, workload, &pool_file, Clock::zero_in(0.0), None)?;
@@ -67,7 +70,7 @@ pub fn run(
         cluster.as_ref().map(|cluster| cluster.cpu.measure(fleet.clock, Span::new(start, end)));
     fleet.tell(Order::Start(start));
     let mut nemesis = Nemesis::new(workload, start)?;
-    let keelring = cluster.as_ref().filter(|_| !workload.pool.redis);
+    let keelring = cluster.as_ref().filter(|_| !spec.redis && spec.program.is_none());
     let mut timer = keelring.map(|cluster| RecoveryTimer::start(cluster.pool(), fleet.clock));
     while fleet.clock.now() < end || !nemesis.is_done(fleet.clock.now()) {
         fleet.poll()?;
@@ -151,10 +154,8 @@ fn time_returns(
 /// Every agent that a workload begins with.
 pub(crate) fn roles(workload: &Workload) -> impl Iterator<Item = Role> {
     let probe = (!workload.probes.is_empty()).then_some(Role::Probe);
-    (0..workload.clients.count)
-        .map(Role::Load)
-        .chain((0..workload.pool.wardens).map(Role::Warden))
-        .chain(probe)
+    let wardens = if workload.pool.program.is_some() { 0 } else { workload.pool.wardens };
+    (0..workload.clients.count).map(Role::Load).chain((0..wardens).map(Role::Warden)).chain(probe)
 }
 
 pub(crate) fn load_progress(workload: &Workload, time: f64) -> Progress {

@@ -6,6 +6,7 @@
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::{io, ptr, slice};
 
@@ -20,7 +21,6 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use crate::workload::PoolSpec;
 
 const HUGE_PAGE: usize = 2 << 20;
-const LEASE_BYTES: usize = Owners::LEASE_WORDS * 8;
 /// From Linux 6.1. Unlike other ways to get huge shared pages, it needs no setting changed.
 const MADV_COLLAPSE: i32 = 25;
 
@@ -37,15 +37,21 @@ impl Table {
     pub(crate) fn create(pool: &PoolSpec) -> Result<Self> {
         let file = File::from(memfd_create("keelring-owners", MemfdFlags::CLOEXEC)?);
         file.set_len(len(pool) as u64)?;
+        // The kernel makes a huge page only of a range that has some small page already.
+        (0..len(pool)).step_by(HUGE_PAGE).try_for_each(|at| file.write_all_at(&[0], at as u64))?;
         let table = Self::map(file, pool).context("cannot make the ownership table")?;
         table.advise(MADV_COLLAPSE);
+        table.advise(libc::MADV_POPULATE_WRITE);
         Ok(table)
     }
 
     /// Maps the table that another process created.
     pub(crate) fn open(path: &Path, pool: &PoolSpec) -> Result<Self> {
         let file = File::options().read(true).write(true).open(path);
-        file.and_then(|file| Self::map(file, pool)).context("cannot map the ownership table")
+        let table = file.and_then(|file| Self::map(file, pool));
+        let table = table.context("cannot map the ownership table")?;
+        table.advise(libc::MADV_POPULATE_WRITE);
+        Ok(table)
     }
 
     /// Where other processes can open it while we live.
@@ -57,8 +63,8 @@ impl Table {
         // SAFETY: both slices are aligned, disjoint and inside the mapping, which lasts as long as
         // `self`. Every process touches it only through these atomics.
         let (leases, entries) = unsafe {
-            let entries = self.start.byte_add(LEASE_BYTES).cast();
-            let leases = slice::from_raw_parts(self.start.cast(), Owners::LEASE_WORDS);
+            let entries = self.start.byte_add(8 * lease_words(&self.pool)).cast();
+            let leases = slice::from_raw_parts(self.start.cast(), lease_words(&self.pool));
             (leases, slice::from_raw_parts(entries, self.pool.pages() as usize))
         };
         Owners::new(leases, entries, self.pool.pages_per_server)
@@ -76,7 +82,6 @@ impl Table {
         let (access, fd) = (PROT_READ | PROT_WRITE, table.file.as_raw_fd());
         // SAFETY: the range is inside our reservation, to which nothing refers yet.
         checked(unsafe { libc::mmap(start, len, access, MAP_SHARED | MAP_FIXED, fd, 0) })?;
-        table.advise(libc::MADV_POPULATE_WRITE);
         Ok(table)
     }
 
@@ -94,6 +99,10 @@ impl Drop for Table {
     }
 }
 
+fn lease_words(pool: &PoolSpec) -> usize {
+    pool.servers * Owners::LEASE_WORDS
+}
+
 fn len(pool: &PoolSpec) -> usize {
-    (LEASE_BYTES + pool.pages() as usize * 2).next_multiple_of(HUGE_PAGE)
+    (8 * lease_words(pool) + pool.pages() as usize * 2).next_multiple_of(HUGE_PAGE)
 }

@@ -185,6 +185,67 @@ fn redis_runs_the_same_workload_and_gets_a_killed_clients_pages_back() {
     assert_eq!(report["faults"], json!({ "client_kill": 1 }));
 }
 
+/// The arguments that drive the C library, which Cargo built beside this test.
+fn via_c() -> String {
+    let library = std::env::current_exe().unwrap().with_file_name("libkeelring_ffi.so");
+    format!("--via c --set clients.library='{}'", library.display())
+}
+
+/// The pause outlasts the lease, and a status code does not say which lease was lost. Unless the
+/// benchmark finds that out, the checker sees a client that went on without being told.
+#[test]
+fn the_c_library_is_checked_through_a_lost_lease_and_an_outage() {
+    let desk = Desk::new(
+        "fault = [
+            { kind = 'cut', at_s = 0.2, for_s = 1.5, target = 'server' },
+            { kind = 'pause', at_s = 2, for_s = 7 },
+        ]",
+    );
+    let parts = "--set load.handed_over_share=0.5 --set load.long_lived_share=0.5";
+    let args = format!("small.toml --seconds 11 --history history.json {parts} {}", via_c());
+    let (report, is_clean) = desk.report(&args);
+    assert!(is_clean, "{}", report["findings"]);
+    assert_checked(&report, "double_hold corrupt lost evicted guessed");
+    assert_eq!(report["faults"], json!({ "client_pause": 1, "server_pause": 1 }));
+    assert!(report["silent_handout_s_max"].is_f64() && report["transfer_us"].is_object());
+    let history = fs::read_to_string(desk.0.path().join("history.json")).unwrap();
+    assert!(history.contains("LeaseLost"));
+}
+
+#[test]
+fn another_builds_command_runs_the_servers_for_its_library() {
+    let (report, is_clean) = Desk::new("")
+        .report(&format!("small.toml --seconds 1 --set pool.program='{LAB}' {}", via_c()));
+    assert!(is_clean, "{}", report["findings"]);
+    assert_checked(&report, "double_hold corrupt lost");
+}
+
+/// No thread makes a billion calls in the two seconds before the last of them is dropped.
+#[test]
+fn grabs_that_begin_after_the_last_second_still_count_as_late() {
+    let load = "--set load.pages_per_s=1e9 --set load.run=65536 --set load.sizes={1=1}";
+    let one_thread = "--set clients.count=1 --set clients.threads=1 --set load.returns_min=0";
+    let args =
+        format!("small.toml --via nothing --seconds 1 --set warm_up_s=0 {load} {one_thread}");
+    let (report, is_clean) = Desk::new("").report(&format!("{args} --set data.token_share=0"));
+    assert!(is_clean && report["violations"]["double_hold"].is_null());
+    let scheduled = report["calls"]["scheduled"].as_f64().unwrap();
+    assert!((0.9e9..1.1e9).contains(&scheduled), "{scheduled}");
+    assert!(report["late_share"].as_f64() > Some(0.5) && report["miss_share"].as_f64() > Some(0.5));
+}
+
+#[test]
+fn a_pool_that_runs_dry_shows_its_refusals() {
+    let dry = "--set load.phases=[{at_s=1,returns=false}] --set pool.held_share=0.95";
+    let (report, is_clean) =
+        Desk::new("").report(&format!("small.toml {dry} --set load.fresh_thread_share=0.5"));
+    assert!(is_clean, "{}", report["findings"]);
+    assert!(report["refused_share"].as_f64() > Some(0.0), "{}", report["calls"]);
+    for measured in ["/refusal_us/p999", "/first_grab_us/p50", "/dry_wait_s_max"] {
+        assert!(report.pointer(measured).is_some_and(Value::is_f64), "{measured}");
+    }
+}
+
 #[test]
 fn a_report_can_be_plotted_three_ways() {
     let desk = Desk::new("fault = [{ kind = 'pause', at_s = 1, for_s = 0.5 }]");

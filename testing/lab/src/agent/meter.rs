@@ -1,7 +1,7 @@
 //! What the kernel knows about this process.
 
-use std::collections::BTreeMap;
-use std::ffi::CStr;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::{CStr, OsString};
 use std::fs::{metadata, read_dir, read_to_string};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -18,6 +18,8 @@ pub(super) const WORKER_NAME: &CStr = c"keelring-worker";
 pub(super) struct Meter {
     /// The directories of the allocator's threads in /proc, and each thread's nanoseconds so far.
     background: BTreeMap<PathBuf, u64>,
+    /// The threads that have been told apart, whether they are workers or not.
+    known: BTreeSet<OsString>,
     /// The link count of /proc/self/task when it was last listed, which changes with the threads.
     links: u64,
     last: Usage,
@@ -41,13 +43,18 @@ impl Meter {
     }
 
     /// An allocator is billed for a thread whenever it starts one, not only while it connects.
-    fn find_new_threads(&mut self) {
+    pub(super) fn find_new_threads(&mut self) {
         let links = metadata("/proc/self/task").map_or(0, |tasks| tasks.nlink());
         if std::mem::replace(&mut self.links, links) == links {
             return;
         }
         let main = std::process::id().to_string();
+        let known = std::mem::take(&mut self.known);
         for task in read_dir("/proc/self/task").into_iter().flatten().flatten() {
+            self.known.insert(task.file_name());
+            if known.contains(&task.file_name()) {
+                continue;
+            }
             let name = read_to_string(task.path().join("comm"));
             if task.file_name() != *main
                 && name.is_ok_and(|name| name.trim().as_bytes() != WORKER_NAME.to_bytes())

@@ -39,9 +39,9 @@ impl<'a> Registry<'a> {
 
     fn holder(&self, lease: Lease) -> Holder {
         let mut holders = self.holders.lock().expect("enrolling does not panic");
-        *holders
-            .entry(lease)
-            .or_insert_with(|| self.owners.enrol(lease).expect("a run has at most 32,767 leases"))
+        *holders.entry(lease).or_insert_with(|| {
+            self.owners.enrol(lease).expect("a server has at most 32,767 leases")
+        })
     }
 }
 

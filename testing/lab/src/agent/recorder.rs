@@ -104,6 +104,11 @@ impl<'a> Recorder<'a> {
         }
     }
 
+    /// Tells the workers from the allocator's threads now, rather than in the first measured second.
+    pub(super) fn find_threads(&self) {
+        self.lock().meter.find_new_threads();
+    }
+
     /// Sends the events that are waiting.
     pub(super) fn flush(&self) {
         self.send(&mut self.lock());

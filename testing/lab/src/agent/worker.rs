@@ -141,7 +141,8 @@ impl<'a, A: Allocator> Worker<'a, A> {
                     let load = &self.workload.load;
                     if load.bursts.is_none() && load.phase_at(due).0.returns {
                         // Returns follow the schedule, within bounds that steer the holdings.
-                        self.shed(self.excess(due).clamp(pages / 2, pages * 2), due);
+                        let least = (pages as f64 * load.returns_min) as usize;
+                        self.shed(self.excess(due).clamp(least, pages * 2), due);
                     }
                 }
                 Step::Free(due) => {

@@ -68,6 +68,7 @@ pub(super) fn work<A: Allocator>(site: Site<'_, A>, number: u32) -> Result<()> {
         }
         filled.wait();
         if thread == 0 {
+            site.recorder.find_threads();
             agent.await_start().unwrap_or_else(|error| agent.fail(&error));
         }
         worker.work();

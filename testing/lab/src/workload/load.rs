@@ -19,6 +19,8 @@ pub struct Load {
     pub run: u32,
     /// For each size of grab in pages, its weight among the calls.
     pub sizes: BTreeMap<String, f64>,
+    /// The least that a thread returns after a run, as a share of the pages that the run asked for.
+    pub returns_min: f64,
     /// The share of returns that come from a thread's newest pages, not from all that it holds.
     pub short_lived_share: f64,
     /// The share of a thread's pages that outlive the others.
@@ -123,6 +125,7 @@ impl Default for Load {
             flat_out: false,
             run: 256,
             sizes: sizes.map(|(size, weight)| (size.into(), weight)).into(),
+            returns_min: 0.5,
             short_lived_share: 0.5,
             long_lived_share: 0.0,
             long_lived_s: 120.0,
@@ -170,6 +173,7 @@ impl Load {
             ensure!(is_size, "load.sizes has the key `{size}`; each must be from 1 to 65535 pages");
             within("a weight in load.sizes", weight, 1e-6, 1e6)?;
         }
+        within("load.returns_min", self.returns_min, 0.0, 1.0)?;
         within("load.short_lived_share", self.short_lived_share, 0.0, 1.0)?;
         within("load.long_lived_share", self.long_lived_share, 0.0, 0.99)?;
         within("load.long_lived_s", self.long_lived_s, 0.1, 1e9)?;

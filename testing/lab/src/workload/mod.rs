@@ -121,6 +121,11 @@ impl Workload {
                     .retain(|fault| fault.target == Target::Client && !needs_link(fault));
             }
             Interface::C => {
+                ensure!(
+                    self.pool.program.is_none()
+                        || self.faults.iter().all(|fault| fault.target != Target::Warden),
+                    "the wardens of pool.program cannot be struck; remove the fault"
+                );
                 for fault in workload.faults.iter_mut().filter(|fault| needs_link(fault)) {
                     ensure!(
                         fault.target == Target::Warden
@@ -166,6 +171,10 @@ impl Workload {
         ensure!(
             !self.pool.redis || self.clients.interface == Interface::Rust,
             "pool.redis has an interface of its own; remove clients.interface"
+        );
+        ensure!(
+            self.pool.program.is_none() || self.clients.interface == Interface::C,
+            "only another build's C library can use pool.program; add `--via c` and clients.library"
         );
         ensure!(i64::try_from(self.seed).is_ok(), "seed must be below 2^63");
         self.pool.validate()?;

@@ -48,6 +48,9 @@ pub struct PoolSpec {
     pub rdma: Option<RdmaDevice>,
     /// Whether the allocator is Redis instead of Keelring, for comparison.
     pub redis: bool,
+    /// Another build's `keelring` command, which then runs and formats the servers and runs the
+    /// wardens. That build's C library needs this if the wire or the format differs from ours.
+    pub program: Option<PathBuf>,
 }
 
 impl Default for PoolSpec {
@@ -69,6 +72,7 @@ impl Default for PoolSpec {
             hosts: Vec::new(),
             rdma: None,
             redis: false,
+            program: None,
         }
     }
 }
