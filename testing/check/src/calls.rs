@@ -22,6 +22,7 @@ pub(crate) fn check(history: &History, verdict: &mut Verdict) {
                 let finding = format_args!("at {at:.3} s client {client} was {by:.3} s overdue");
                 verdict.found(Violation::Hung, 1, finding);
             }
+            Seen::Overdue { by } => verdict.excused.slow_grabs += u64::from(by > HANG),
             Seen::Verified(_) => drop(verdict.checked(Violation::Corrupt)),
             Seen::Corrupt(page) => {
                 let finding = format_args!("at {at:.3} s client {client} read {page:?}");
@@ -51,7 +52,8 @@ pub(crate) fn check(history: &History, verdict: &mut Verdict) {
 
 /// How much of `span` the client may have spent paused.
 fn paused_s(history: &History, client: u32, span: Span) -> f64 {
-    let pauses = history.faults.iter().filter(|fault| fault.kind == FaultKind::Pause(client));
+    let kinds = [FaultKind::Pause(client), FaultKind::Freeze];
+    let pauses = history.faults.iter().filter(|fault| kinds.contains(&fault.kind));
     let pauses = Span::union(pauses.map(|fault| fault.possible), 0.0);
     pauses.iter().map(|pause| pause.intersection(span).seconds().max(0.0)).sum()
 }

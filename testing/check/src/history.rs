@@ -145,6 +145,17 @@ pub enum Seen {
     Released(PageId, Lease),
 }
 
+impl Seen {
+    /// The server on which a grab or a transfer succeeded.
+    pub(crate) fn server(self) -> Option<u32> {
+        match self {
+            Self::Served(lease) | Self::Took { from: lease, .. } => Some(lease.server),
+            Self::Unheld(server) => Some(server),
+            _ => None,
+        }
+    }
+}
+
 /// What a [`Fault`] did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FaultKind {
@@ -152,14 +163,35 @@ pub enum FaultKind {
     Crash(ClientId),
     /// The client did not run.
     Pause(ClientId),
+    /// The client's workers may have run, but its background thread was waiting for a core.
+    Starved(ClientId),
+    /// One worker of the client did not run, between noting a return and making it.
+    Stall(ClientId),
+    /// No process on the machine ran.
+    Freeze,
     /// The client could not reach the server, though others could.
     Cut(ClientId, u32),
     /// Nobody could reach the server.
     Outage(u32),
+    /// Round trips to the server were slowed, for some clients or for all.
+    Slow(u32),
     /// The server lost its memory, and was formatted again by the span's end.
     Wipe(u32),
     /// No client was running, or none whose record we have.
     Blind,
+}
+
+impl FaultKind {
+    /// The one server that this concerns, if it does not concern all.
+    pub(crate) fn server(self) -> Option<u32> {
+        match self {
+            Self::Cut(_, server)
+            | Self::Outage(server)
+            | Self::Slow(server)
+            | Self::Wipe(server) => Some(server),
+            _ => None,
+        }
+    }
 }
 
 /// Something that was done to the system.
@@ -184,6 +216,15 @@ impl Fault {
     pub fn suspected(kind: FaultKind, span: Span) -> Self {
         Self { kind, possible: span, certain: None }
     }
+
+    /// Whether nobody injected this: the machine that ran the clients was short of processors.
+    pub fn is_stall(&self) -> bool {
+        match self.kind {
+            FaultKind::Starved(_) | FaultKind::Stall(_) | FaultKind::Freeze => true,
+            FaultKind::Pause(_) => self.certain.is_none(),
+            _ => false,
+        }
+    }
 }
 
 /// Everything that is known about one run.
@@ -199,4 +240,7 @@ pub struct History {
     pub clock_error: f64,
     /// Whether the servers ran without the keep-alive, so that nothing stopped a late write.
     pub late_writes: bool,
+    /// The time that [`Excused`](crate::Excused)'s shares refer to.
+    #[serde(default)]
+    pub measured: Option<Span>,
 }

@@ -2,11 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use crate::terms::{LEASE, OUTAGE, PAUSE};
+use crate::silences::Silences;
+use crate::terms::{LEASE, OUTAGE};
 use crate::{ClientId, Event, FaultKind, History, Lease, Seen, Span, Verdict, Violation};
-
-/// Pauses closer together than this leave no time to renew, and count as one.
-const BREATH: f64 = 0.5;
 
 /// What one lease's holder saw of it.
 #[derive(Default)]
@@ -19,8 +17,7 @@ struct Life {
 
 pub(crate) struct Leases {
     lives: BTreeMap<Lease, Life>,
-    /// When each client may have lost a lease without blame, and on which server if not on all.
-    excuses: HashMap<ClientId, Vec<(Span, Option<u32>)>>,
+    pub(crate) silences: Silences,
     crashes: HashMap<ClientId, Span>,
     wipes: Vec<(u32, Span)>,
 }
@@ -43,26 +40,15 @@ impl Leases {
                 _ => {}
             }
         }
-        let mut excuses = HashMap::<ClientId, Vec<_>>::new();
-        let mut pauses = HashMap::<ClientId, Vec<Span>>::new();
         let (mut crashes, mut wipes) = (HashMap::new(), Vec::new());
         for fault in &history.faults {
             match fault.kind {
                 FaultKind::Crash(client) => drop(crashes.insert(client, fault.possible)),
-                FaultKind::Pause(client) => pauses.entry(client).or_default().push(fault.possible),
-                FaultKind::Cut(client, server) => {
-                    excuses.entry(client).or_default().push((fault.possible, Some(server)))
-                }
                 FaultKind::Wipe(server) => wipes.push((server, fault.possible)),
-                FaultKind::Outage(_) | FaultKind::Blind => {}
+                _ => {}
             }
         }
-        for (client, pauses) in pauses {
-            let long =
-                Span::union(pauses, BREATH).into_iter().filter(|pause| pause.seconds() > PAUSE);
-            excuses.entry(client).or_default().extend(long.map(|pause| (pause, None)));
-        }
-        Self { lives, excuses, crashes, wipes }
+        Self { lives, silences: Silences::of(history), crashes, wipes }
     }
 
     pub(crate) fn check(&self, ownership: &[Event], verdict: &mut Verdict) {
@@ -81,14 +67,12 @@ impl Leases {
         }
         for (&lease, life) in &self.lives {
             self.check_telling(lease, life, verdict);
-            if let Some(told) = life.told
-                && !self.is_excused(lease, told.to)
-            {
-                verdict.found(
-                    Violation::Evicted,
-                    1,
-                    format_args!("at {:.3} s {lease:?} was lost", told.to),
-                );
+            let Some(told) = life.told else { continue };
+            if self.is_excused(lease, told.to) {
+                verdict.excused.evictions += 1;
+            } else {
+                let finding = format_args!("at {:.3} s {lease:?} was lost", told.to);
+                verdict.found(Violation::Evicted, 1, finding);
             }
         }
     }
@@ -97,13 +81,12 @@ impl Leases {
     /// may cost a lease.
     pub(crate) fn is_excused(&self, lease: Lease, moment: f64) -> bool {
         let served = self.lives.get(&lease).and_then(|life| life.served);
+        // A success after the loss is a violation of its own, and proves no renewal.
+        let served = served.filter(|served| served.to <= moment);
         // A success shows a renewal at most `OUTAGE` earlier.
         let unproven = Span::new(served.map_or(f64::MIN, |served| served.to - OUTAGE), moment);
-        let own = self.excuses.get(&lease.client).into_iter().flatten();
-        own.filter(|(_, server)| server.is_none_or(|server| server == lease.server))
-            .map(|(span, _)| *span)
-            .chain(self.wipes(lease.server))
-            .any(|span| span.overlaps(unproven))
+        self.wipes(lease.server).any(|wipe| wipe.overlaps(unproven))
+            || !self.silences.long(lease.client, lease.server, unproven).is_empty()
     }
 
     /// The lease had certainly not expired before this.

@@ -9,16 +9,18 @@
 //! table, which covers every page. Clients on many machines log their holds of a sample of pages.
 
 mod calls;
+mod excuses;
 mod history;
 mod holds;
 mod leases;
 mod owners;
+mod silences;
 mod timeliness;
 mod verdict;
 
 pub use history::{ClientId, Event, Fault, FaultKind, History, Lease, PageId, Seen, Span};
 pub use owners::{Before, Holder, Owners};
-pub use verdict::{Verdict, Violation};
+pub use verdict::{Excused, Verdict, Violation};
 
 /// The numbers in the promises, in seconds.
 pub mod terms {
@@ -26,8 +28,10 @@ pub mod terms {
     pub const LEASE: f64 = 4.0;
     /// A crashed client's pages are back this long after its lease expires.
     pub const RECLAIM: f64 = 5.0;
-    /// A pause this long costs no lease. The promise is 2 s; the rest is for delivering signals.
+    /// A pause or a cut this long costs no lease. The promise is 2 s; the rest is for delivering signals.
     pub const PAUSE: f64 = 2.25;
+    /// A lease survives round trips of this long on its client's own link.
+    pub const ROUND_TRIP: f64 = 0.5;
     /// A running thread's grab ends this long after its deadline.
     pub const HANG: f64 = 0.1;
     /// A returned page is grabbable after this long.

@@ -2,9 +2,8 @@
 //!
 //! A client cannot see a page enter the ring. It can only see that nobody held the page for a
 //! while, and that proves nothing as long as other pages were ahead of it. So each of these needs
-//! a *witness* inside that absence: an Empty, or a stretch in which a hungry client ran dry. And
-//! the page may have been in a struck client's reserve, so the witness must come from a *calm*
-//! time, when whatever any struck client had was due back.
+//! a *witness* inside that absence: an Empty, or a stretch in which a hungry client ran dry. The
+//! witness must come from a time for which that page has no excuse; see [`Excuses`].
 //!
 //! Nor can a client see another claim a page, which counts as grabbing it. While others ask too, a
 //! return therefore gets `IDLE` on top of `RETURN`. When the hungry client is alone, it gets only
@@ -12,8 +11,9 @@
 
 use std::collections::BTreeMap;
 
+use crate::excuses::Excuses;
 use crate::leases::Leases;
-use crate::terms::{HANG, IDLE, LEASE, OUTAGE, PAUSE, RECLAIM, RETURN};
+use crate::terms::{HANG, IDLE, LEASE, RECLAIM, RETURN};
 use crate::{ClientId, Event, Fault, FaultKind, History, Seen, Span, Verdict, Violation};
 
 /// A dry interval is on record up to a refusal, and the grab that ended it can be this much later.
@@ -25,98 +25,128 @@ pub(crate) fn check(
     leases: &Leases,
     verdict: &mut Verdict,
 ) {
-    let witnesses = Witnesses::of(history);
-    let crashes: Vec<_> =
-        history.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::Crash(_))).collect();
-    for event in ownership {
-        let Seen::Unheld(server) = event.seen else { continue };
-        let absence = event.span;
-        if absence.seconds() < 0.0 {
-            continue;
-        }
-        if !witnesses.empties.is_empty() {
-            verdict.checked(Violation::FalseEmpty);
-        }
-        let began_dry = |dry: &Span| {
-            dry.contains(Span::at(absence.from)) && absence.to <= dry.to + DRY_INTERVAL_TAIL
-        };
-        if witnesses.dry.iter().any(began_dry) {
-            verdict.checked(Violation::LateReturn);
-            raise(&mut verdict.return_s_max, absence.seconds());
-        }
-        let (by_empty, by_dry_interval) =
-            witnesses.against(Span::new(absence.from + RETURN, absence.to));
-        let Span { from, to } = absence;
-        let finding =
-            format_args!("a page of server {server} was nobody's from {from:.3} to {to:.3} s");
-        if crashes.iter().any(|crash| Span::new(from, to - LEASE).overlaps(crash.possible)) {
-            // It may have been reserved or half moved when that client crashed.
-            if by_empty || by_dry_interval {
-                verdict.found(Violation::LateReclaim, 1, finding);
-            }
-            continue;
-        }
-        if by_empty {
-            verdict.found(Violation::FalseEmpty, 1, finding);
-        }
-        if by_dry_interval || witnesses.refused_alone(absence) {
-            verdict.found(Violation::LateReturn, 1, finding);
+    let mut excuses = BTreeMap::new();
+    for server in history.events.iter().chain(ownership).filter_map(|event| event.seen.server()) {
+        excuses.entry(server).or_insert_with(|| Excuses::on(server, history, &leases.silences));
+    }
+    let crashes = history.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::Crash(_)));
+    let judge = Judge { witnesses: Witnesses::of(history), excuses, crashes: crashes.collect() };
+    for event in ownership.iter().filter(|event| event.span.seconds() >= 0.0) {
+        if let Seen::Unheld(server) = event.seen {
+            judge.check_absence(server, event.span, verdict);
         }
     }
     let last_takings = last_takings(ownership, leases);
-    for crash in crashes {
+    for crash in &judge.crashes {
         if let FaultKind::Crash(client) = crash.kind
-            && let Some(&last) = last_takings.get(&client)
+            && let Some(takings) = last_takings.get(&client)
         {
-            check_reclaim(history, &witnesses, crash, last, verdict);
+            judge.check_reclaim(crash, takings, verdict);
         }
+    }
+    if let Some(measured) = history.measured {
+        let share = |only_stalls| {
+            let shares = judge.excuses.values().map(|on| on.share_of(measured, only_stalls));
+            shares.fold(0.0, |sum, share| sum + share) / judge.excuses.len().max(1) as f64
+        };
+        verdict.excused.time_share = share(false);
+        verdict.excused.stall_time_share = share(true);
     }
 }
 
-/// For each client, the last grab that got a page which was on record as that client's.
-fn last_takings(ownership: &[Event], leases: &Leases) -> BTreeMap<ClientId, Span> {
-    let mut last = BTreeMap::<ClientId, Span>::new();
+/// For each server, the last grab that got a page which was on record as one client's.
+type Takings = BTreeMap<u32, Span>;
+
+fn last_takings(ownership: &[Event], leases: &Leases) -> BTreeMap<ClientId, Takings> {
+    let mut last = BTreeMap::<ClientId, Takings>::new();
     for event in ownership {
         // A lease that may have ended earlier can have stale claims on record.
         if let Seen::Took { from, .. } = event.seen
             && !leases.is_excused(from, f64::MAX)
         {
-            let span = last.entry(from.client).or_insert(event.span);
+            let span = last.entry(from.client).or_default().entry(from.server);
+            let span = span.or_insert(event.span);
             *span = Span::new(span.from.max(event.span.from), span.to.max(event.span.to));
         }
     }
     last
 }
 
-fn check_reclaim(
-    history: &History,
-    witnesses: &Witnesses,
-    crash: &Fault,
-    last: Span,
-    verdict: &mut Verdict,
-) {
-    let expiry = crash.possible.to + LEASE;
-    let (by_empty, by_dry_interval) = witnesses.against(Span::new(expiry, last.from));
-    let late = by_empty || by_dry_interval;
-    let took_s = (last.to - expiry).max(0.0);
-    if late {
-        let finding = format_args!(
-            "{:?} at {:.3} s was made good at {:.3} s",
-            crash.kind, crash.possible.to, last.to
-        );
-        verdict.found(Violation::LateReclaim, 1, finding);
-    } else if took_s <= RECLAIM {
-        verdict.checked(Violation::LateReclaim);
+struct Judge<'a> {
+    witnesses: Witnesses,
+    excuses: BTreeMap<u32, Excuses>,
+    crashes: Vec<&'a Fault>,
+}
+
+impl Judge<'_> {
+    /// Judges the time from a page's return until its next grab.
+    fn check_absence(&self, server: u32, absence: Span, verdict: &mut Verdict) {
+        let (witnesses, Span { from, to }) = (&self.witnesses, absence);
+        let owed = |due| self.excuses[&server].owed_after_return(from, due);
+        let began_dry =
+            |dry: &Span| dry.contains(Span::at(from)) && to <= dry.to + DRY_INTERVAL_TAIL;
+        let has_no_excuse = || absence.seconds() == 0.0 || owed(absence) == [absence];
+        if !witnesses.empties.is_empty() {
+            verdict.checked(Violation::FalseEmpty);
+        }
+        if witnesses.dry.iter().any(began_dry) && has_no_excuse() {
+            verdict.checked(Violation::LateReturn);
+            raise(&mut verdict.return_s_max, absence.seconds());
+        }
+
+        let (due, is_alone) = (Span::new(from + RETURN, to), witnesses.was_alone(absence));
+        if !witnesses.against(&[due], is_alone).is_any() {
+            return;
+        }
+        let evidence = witnesses.against(&owed(due), is_alone);
+        let finding =
+            format_args!("a page of server {server} was nobody's from {from:.3} to {to:.3} s");
+        if !evidence.is_any() {
+            verdict.excused.late_pages += 1;
+        } else if self
+            .crashes
+            .iter()
+            .any(|crash| Span::new(from, to - LEASE).overlaps(crash.possible))
+        {
+            // It may have been reserved or half moved when that client crashed.
+            verdict.found(Violation::LateReclaim, 1, finding);
+        } else {
+            if evidence.was_told_empty {
+                verdict.found(Violation::FalseEmpty, 1, finding);
+            }
+            if evidence.went_hungry {
+                verdict.found(Violation::LateReturn, 1, finding);
+            }
+        }
     }
-    // The time says something about this crash only if no other fault can have held the pages up,
-    // and if they did not merely lie in the ring with nobody asking.
-    let recovery = Span::new(expiry - OUTAGE, last.to);
-    let mut others =
-        history.faults.iter().filter(|other| *other != crash).filter_map(|other| other.certain);
-    let alone = !others.any(|other| other.overlaps(recovery));
-    if alone && (late || took_s <= RECLAIM) && crash.certain.is_some() {
-        verdict.reclaims_measured += 1;
-        raise(&mut verdict.reclaim_s_max, took_s);
+
+    /// Judges the time from a crash until workers had the last of the pages that its victim held.
+    fn check_reclaim(&self, crash: &Fault, takings: &Takings, verdict: &mut Verdict) {
+        let expiry = crash.possible.to + LEASE;
+        let owed = |server, until| self.excuses[server].owed_after_crash(crash.possible, until);
+        let is_late = takings
+            .iter()
+            .any(|(server, last)| self.witnesses.against(&owed(server, last.from), false).is_any());
+        let last = takings.values().map(|last| last.to).fold(expiry, f64::max);
+        let took_s = last - expiry;
+        if is_late {
+            let finding = format_args!(
+                "{:?} at {:.3} s was made good at {last:.3} s",
+                crash.kind, crash.possible.to
+            );
+            verdict.found(Violation::LateReclaim, 1, finding);
+        } else if took_s <= RECLAIM {
+            verdict.checked(Violation::LateReclaim);
+        } else if takings.iter().all(|(server, last)| owed(server, last.to).is_empty()) {
+            verdict.excused.late_reclaims += 1;
+            return;
+        } else {
+            verdict.reclaims_unproven += 1;
+        }
+        if crash.certain.is_some() {
+            verdict.reclaims_measured += 1;
+            raise(&mut verdict.reclaim_s_max, took_s);
+        }
     }
 }
 
@@ -124,9 +154,9 @@ fn raise(max: &mut Option<f64>, value: f64) {
     *max = Some(max.map_or(value, |max| max.max(value)));
 }
 
-/// The evidence from calm times that no page was to be had.
+/// The evidence that no page was to be had.
 struct Witnesses {
-    /// Grabs that were answered Empty after at least `IDLE` of calm, in order.
+    /// Grabs that were answered Empty, in order.
     empties: Vec<Span>,
     dry: Vec<Span>,
     /// When a hungry client was refused.
@@ -136,75 +166,53 @@ struct Witnesses {
     clock_error: f64,
 }
 
+/// What other clients saw while a page should have been grabbable.
+#[derive(Clone, Copy)]
+struct Evidence {
+    /// Empty was said after the page had been free for too long.
+    was_told_empty: bool,
+    /// A hungry client went without the page for too long.
+    went_hungry: bool,
+}
+
+impl Evidence {
+    fn is_any(self) -> bool {
+        self.was_told_empty || self.went_hungry
+    }
+}
+
 impl Witnesses {
     fn of(history: &History) -> Self {
-        let calms = calms(history);
         let spans_of = |seen| {
             history.events.iter().filter(move |event| event.seen == seen).map(|event| event.span)
         };
-        let is_calm = |span: &Span| {
-            calms.iter().any(|calm| calm.contains(Span::new(span.from - IDLE, span.to)))
-        };
-        let mut empties: Vec<Span> = spans_of(Seen::Empty).filter(is_calm).collect();
+        let mut empties: Vec<Span> = spans_of(Seen::Empty).collect();
         empties.sort_by(|a, b| a.from.total_cmp(&b.from));
-        let dry_intervals = Span::union(spans_of(Seen::Dry), 0.0);
-        let calm_parts = |spans: Vec<Span>| {
-            let parts =
-                spans.iter().flat_map(|span| calms.iter().map(|calm| calm.intersection(*span)));
-            parts.filter(|part| part.seconds() > 0.0).collect()
-        };
         Self {
             empties,
-            dry: calm_parts(dry_intervals),
+            dry: Span::union(spans_of(Seen::Dry), 0.0),
             refusals: spans_of(Seen::Dry).map(|dry| dry.to).collect(),
-            alone: calm_parts(spans_of(Seen::Alone).collect()),
+            alone: spans_of(Seen::Alone).collect(),
             clock_error: history.clock_error,
         }
     }
 
-    /// For a page that should have been grabbable throughout `free`: whether Empty was said after
-    /// it had been free for too long, and whether a hungry client went without it for too long.
-    fn against(&self, free: Span) -> (bool, bool) {
-        let free = free.widened(-self.clock_error);
-        let later =
-            &self.empties[self.empties.partition_point(|empty| empty.from < free.from + IDLE)..];
-        let by_empty = later.first().is_some_and(|empty| empty.to < free.to);
-        (by_empty, self.dry.iter().any(|dry| dry.intersection(free).seconds() > IDLE))
+    fn was_alone(&self, span: Span) -> bool {
+        self.alone.iter().any(|alone| alone.contains(span))
     }
 
-    /// Whether the only client that was asking was refused while this returned page was due.
-    fn refused_alone(&self, absence: Span) -> bool {
-        let due = Span::new(absence.from + RETURN + HANG, absence.to).widened(-self.clock_error);
-        self.alone.iter().any(|alone| alone.contains(absence))
-            && self.refusals.iter().any(|&refusal| due.from < refusal && refusal < due.to)
+    /// The evidence against a page that should have been grabbable throughout each of `owed`.
+    fn against(&self, owed: &[Span], is_alone: bool) -> Evidence {
+        let mut owed = owed.iter().map(|free| free.widened(-self.clock_error));
+        let was_told_empty = owed.clone().any(|free| {
+            let first = self.empties.partition_point(|empty| empty.from < free.from + IDLE);
+            self.empties.get(first).is_some_and(|empty| empty.to < free.to)
+        });
+        let went_hungry = owed.any(|free| {
+            let is_inside = |&refusal: &f64| free.from + HANG < refusal && refusal < free.to;
+            self.dry.iter().any(|dry| dry.intersection(free).seconds() > IDLE)
+                || is_alone && self.refusals.iter().any(is_inside)
+        });
+        Evidence { was_told_empty, went_hungry }
     }
-}
-
-/// The times at which no fault excuses any page's absence.
-fn calms(history: &History) -> Vec<Span> {
-    let is_stoppage = |fault: &&Fault| {
-        matches!(fault.kind, FaultKind::Outage(_) | FaultKind::Wipe(_) | FaultKind::Blind)
-    };
-    let stoppages =
-        Span::union(history.faults.iter().filter(is_stoppage).map(|fault| fault.possible), 0.0);
-    let disturbances = history.faults.iter().map(|fault| {
-        let span = fault.possible;
-        let recovery = match fault.kind {
-            FaultKind::Crash(_) | FaultKind::Wipe(_) => LEASE + RECLAIM,
-            FaultKind::Cut(..) => RECLAIM,
-            FaultKind::Pause(_) if span.seconds() > PAUSE => RECLAIM,
-            FaultKind::Pause(_) | FaultKind::Outage(_) | FaultKind::Blind => {
-                return Span::new(span.from, span.to + OUTAGE);
-            }
-        };
-        // Recovery needs a running client and a reachable server, and may start over without.
-        stoppages.iter().fold(Span::new(span.from, span.to + recovery), |due, stoppage| {
-            let restarted = Span::new(due.from, due.to.max(stoppage.to + LEASE + RECLAIM));
-            if stoppage.overlaps(due) { restarted } else { due }
-        })
-    });
-    let disturbances = Span::union(disturbances.map(|span| span.widened(history.clock_error)), 0.0);
-    let starts = std::iter::once(f64::MIN).chain(disturbances.iter().map(|span| span.to));
-    let ends = disturbances.iter().map(|span| span.from).chain([f64::MAX]);
-    starts.zip(ends).map(|(from, to)| Span::new(from, to)).collect()
 }

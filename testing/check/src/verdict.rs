@@ -66,11 +66,36 @@ pub struct Verdict {
     /// The longest time from a crashed client's lease expiring to a worker having the last of its
     /// pages. It includes their wait in the ring, so it is an upper bound.
     pub reclaim_s_max: Option<f64>,
-    /// How many crashes that covers. Others overlapped another fault, or their pages were not asked
-    /// for in time.
+    /// How many crashes that covers: all whose pages were seen again, but for those in
+    /// [`Excused::late_reclaims`].
     pub reclaims_measured: u64,
+    /// The crashes whose pages reached workers later than promised, with no witness that anybody
+    /// went without. Their pages may have been waiting in the ring.
+    #[serde(default)]
+    pub reclaims_unproven: u64,
     /// The longest time from a page's return to its next grab, while the pool was dry.
     pub return_s_max: Option<f64>,
+    /// What would have been a violation but for a fault.
+    #[serde(default)]
+    pub excused: Excused,
+}
+
+/// How much of a run its faults excused. A clean verdict says little if this is most of the run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Excused {
+    /// Leases that were lost after a long silence or a wipe.
+    pub evictions: u64,
+    /// Grabs that outlasted their deadline because their process did not run.
+    pub slow_grabs: u64,
+    /// Recorded absences of a page that had a witness, but only while the page had an excuse.
+    pub late_pages: u64,
+    /// Crashes whose pages came back late, with another fault to excuse all of the delay.
+    pub late_reclaims: u64,
+    /// The share of the measured time in which some page of a server had an excuse to be late,
+    /// averaged over the servers.
+    pub time_share: f64,
+    /// The same, counting only stalls that nobody injected.
+    pub stall_time_share: f64,
 }
 
 impl Default for Verdict {
@@ -80,7 +105,9 @@ impl Default for Verdict {
             findings: Vec::new(),
             reclaim_s_max: None,
             reclaims_measured: 0,
+            reclaims_unproven: 0,
             return_s_max: None,
+            excused: Excused::default(),
         }
     }
 }

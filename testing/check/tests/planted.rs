@@ -45,6 +45,11 @@ impl Timeline {
         self
     }
 
+    fn suspected(mut self, from: f64, to: f64, kind: FaultKind) -> Self {
+        self.0.faults.push(Fault::suspected(kind, Span::new(from, to)));
+        self
+    }
+
     fn with(mut self, change: impl FnOnce(&mut History)) -> Self {
         change(&mut self.0);
         self
@@ -139,7 +144,7 @@ fn only_a_long_pause_or_a_cut_link_may_cost_a_lease() {
     lost().fault(10.0, 16.0, FaultKind::Cut(A.client, 0)).shows(&[]);
     lost()
         .fault(10.0, 12.0, FaultKind::Pause(A.client))
-        .fault(12.1, 14.1, FaultKind::Pause(A.client))
+        .fault(12.05, 14.05, FaultKind::Pause(A.client))
         .shows(&[]);
 }
 
@@ -218,4 +223,111 @@ fn the_table_tells_who_had_a_page_or_since_when_nobody() {
         panic!("it was released")
     };
     assert_eq!(Owners::returned_at(age, 5.0), 2.0);
+}
+
+#[test]
+fn a_cut_excuses_an_eviction_only_if_it_outlasts_the_promised_pause() {
+    let cut = |from, to| {
+        timeline().at(17.0, Seen::LeaseLost(A)).fault(from, to, FaultKind::Cut(A.client, 0))
+    };
+    cut(11.0, 11.001).shows(&[Evicted]);
+    cut(11.0, 13.0).shows(&[Evicted]);
+    // The lease was renewed no earlier than 9 s, so only a second of this cut can have cost it.
+    cut(4.0, 9.9).shows(&[Evicted]);
+    cut(11.0, 13.0).fault(13.0, 14.0, FaultKind::Pause(A.client)).shows(&[]);
+    assert_eq!(check(&cut(11.0, 14.0).0).excused.evictions, 1);
+}
+
+#[test]
+fn stalls_add_up_only_if_no_renewal_fits_between_them() {
+    let lost = || timeline().at(17.0, Seen::LeaseLost(A));
+    let series = |count: u32, length: f64, gap: f64| {
+        let starts = (0..count).map(|number| 10.0 + f64::from(number) * (length + gap));
+        starts.fold(lost(), |all, from| all.fault(from, from + length, FaultKind::Pause(A.client)))
+    };
+    series(6, 0.45, 0.4).shows(&[Evicted]);
+    series(2, 2.0, 0.2).shows(&[Evicted]);
+    series(40, 0.01, 0.09).shows(&[Evicted]);
+    series(6, 0.45, 0.01).shows(&[]);
+}
+
+#[test]
+fn neither_a_stalled_worker_nor_a_slow_server_excuses_an_eviction() {
+    let lost = |kind| timeline().at(17.0, Seen::LeaseLost(A)).suspected(10.0, 16.0, kind);
+    lost(FaultKind::Stall(A.client)).shows(&[Evicted]);
+    lost(FaultKind::Slow(0)).shows(&[Evicted]);
+    lost(FaultKind::Starved(B.client)).shows(&[Evicted]);
+    lost(FaultKind::Starved(A.client)).shows(&[]);
+    lost(FaultKind::Freeze).shows(&[]);
+}
+
+#[test]
+fn only_its_own_process_standing_still_excuses_a_slow_grab() {
+    let slow =
+        |kind| timeline().during(1.0, 3.0, Seen::Overdue { by: 2.0 }).suspected(1.0, 3.0, kind);
+    slow(FaultKind::Stall(B.client)).shows(&[Hung]);
+    slow(FaultKind::Starved(B.client)).shows(&[Hung]);
+    assert_eq!(check(&slow(FaultKind::Freeze).0).excused.slow_grabs, 1);
+}
+
+#[test]
+fn a_fault_excuses_only_the_returns_that_it_can_have_held_up() {
+    let late = || timeline().during(0.0, 30.0, Seen::Dry).during(14.0, 17.0, Seen::Unheld(0));
+    late().fault(13.0, 17.0, FaultKind::Outage(1)).shows(&[LateReturn]);
+    late().fault(13.0, 17.0, FaultKind::Cut(A.client, 1)).shows(&[LateReturn]);
+    late().fault(12.0, 12.001, FaultKind::Cut(A.client, 0)).shows(&[LateReturn]);
+    // These clients stopped before the return, so they are merely ahead of it in the ring.
+    late().fault(13.5, 15.5, FaultKind::Pause(A.client)).shows(&[LateReturn]);
+    late().fault(13.0, 13.0, FaultKind::Crash(A.client)).shows(&[LateReturn]);
+    late().suspected(15.1, 16.5, FaultKind::Stall(A.client)).shows(&[LateReturn]);
+
+    late().suspected(14.0, 16.5, FaultKind::Stall(A.client)).shows(&[]);
+    late().suspected(13.0, 16.5, FaultKind::Starved(A.client)).shows(&[]);
+    late().fault(14.5, 14.5, FaultKind::Crash(A.client)).shows(&[]);
+    late().fault(14.5, 16.0, FaultKind::Pause(A.client)).shows(&[]);
+    late().fault(13.0, 16.0, FaultKind::Cut(A.client, 0)).shows(&[]);
+}
+
+#[test]
+fn a_long_pause_excuses_no_more_than_a_crash() {
+    let absent_until = |to| {
+        let dry = timeline().during(0.0, 60.0, Seen::Dry);
+        dry.fault(10.0, 40.0, FaultKind::Pause(A.client)).during(9.9, to, Seen::Unheld(0))
+    };
+    absent_until(19.5).shows(&[]);
+    absent_until(21.0).shows(&[LateReturn]);
+}
+
+#[test]
+fn a_fault_excuses_only_the_reclaims_that_it_can_have_held_up() {
+    let late = || {
+        let crashed = timeline().fault(10.0, 10.0, FaultKind::Crash(A.client));
+        crashed.during(12.0, 30.0, Seen::Dry).at(21.0, B_TOOK_FROM_A)
+    };
+    late().suspected(19.0, 20.5, FaultKind::Stall(B.client)).shows(&[LateReclaim]);
+    late().fault(12.0, 20.0, FaultKind::Outage(1)).shows(&[LateReclaim]);
+    late().fault(12.0, 30.0, FaultKind::Pause(7)).shows(&[LateReclaim]);
+    let excused = check(&late().fault(15.0, 15.0, FaultKind::Crash(7)).0);
+    assert!(excused.is_clean());
+    assert_eq!((excused.excused.late_reclaims, excused.reclaim_s_max), (1, None));
+}
+
+#[test]
+fn a_slow_reclaim_is_in_the_maximum_even_without_a_witness() {
+    let crashed = timeline().fault(10.0, 10.0, FaultKind::Crash(A.client));
+    let verdict = check(&crashed.at(25.0, B_TOOK_FROM_A).0);
+    assert!(verdict.is_clean());
+    assert_eq!((verdict.reclaim_s_max, verdict.reclaims_unproven), (Some(11.0), 1));
+}
+
+#[test]
+fn the_verdict_says_how_much_was_excused() {
+    let faulty = timeline()
+        .during(0.0, 20.0, Seen::Dry)
+        .during(1.0, 4.0, Seen::Unheld(0))
+        .fault(1.0, 4.0, FaultKind::Outage(0))
+        .suspected(12.0, 13.0, FaultKind::Freeze)
+        .with(|history| history.measured = Some(Span::new(0.0, 20.0)));
+    let excused = check(&faulty.0).excused;
+    assert_eq!((excused.late_pages, excused.time_share, excused.stall_time_share), (1, 0.3, 0.1));
 }

@@ -12,6 +12,7 @@ pub mod agent;
 mod clock;
 mod cluster;
 mod fleet;
+mod freezes;
 mod lines;
 pub mod machines;
 mod nemesis;

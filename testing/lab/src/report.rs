@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use keelring_check::{ClientId, Fault, FaultKind, History, Verdict, check};
+use keelring_check::{ClientId, FaultKind, History, Span, Verdict, check};
 use serde::{Deserialize, Serialize};
 
 use crate::Workload;
@@ -97,7 +97,7 @@ pub struct Report {
     pub metadata_share: Option<f64>,
     /// How many faults of each kind struck.
     pub faults: BTreeMap<String, u64>,
-    /// How often a client found that it had not been running. The verdict treats that as a pause.
+    /// How often the machine froze, or a thread that was moving pages went without a core.
     pub stalls: u64,
     /// The violations, and the times of reclaims and returns.
     #[serde(flatten)]
@@ -176,6 +176,7 @@ impl Report {
     /// Measures and checks a record whose measured seconds begin at zero.
     pub(crate) fn new(workload: &Workload, mut record: Record, cores_servers: Option<f64>) -> Self {
         record.history.late_writes = !workload.pool.keep_alive;
+        record.history.measured = Some(Span::new(0.0, workload.seconds.into()));
         record.ticks.sort_by_key(|tick| (tick.client, tick.second));
         let (ticks, seconds) = (&record.ticks, f64::from(workload.seconds));
         let struck = struck(&record, seconds);
@@ -211,8 +212,6 @@ impl Report {
             ("late", late),
             ("empty", empty),
         ];
-        let is_stall =
-            |fault: &&Fault| matches!(fault.kind, FaultKind::Pause(_)) && fault.certain.is_none();
         let geometry = workload.pool.geometry();
         Self {
             clients: workload.clients.count,
@@ -254,7 +253,7 @@ impl Report {
             metadata_share: (is_real && !workload.pool.redis)
                 .then(|| geometry.metadata_len() as f64 / geometry.region_len() as f64),
             faults,
-            stalls: record.history.faults.iter().filter(is_stall).count() as u64,
+            stalls: record.history.faults.iter().filter(|fault| fault.is_stall()).count() as u64,
             verdict: if is_real { check(&record.history) } else { Verdict::default() },
             seats_emptied_s_max: None,
             seats_emptied_measured: 0,
@@ -276,7 +275,7 @@ fn struck(record: &Record, seconds: f64) -> HashSet<ClientId> {
     let victims = in_time.filter_map(|fault| match fault.kind {
         FaultKind::Crash(client) => Some(client),
         FaultKind::Pause(client) | FaultKind::Cut(client, _) => fault.certain.map(|_| client),
-        FaultKind::Outage(_) | FaultKind::Wipe(_) | FaultKind::Blind => None,
+        _ => None,
     });
     victims.collect()
 }

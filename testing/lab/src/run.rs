@@ -9,6 +9,7 @@ use keelring_check::{ClientId, Event, Seen, Span};
 use crate::agent::{Order, Role};
 use crate::clock::Clock;
 use crate::fleet::Fleet;
+use crate::freezes::FreezeDetector;
 use crate::nemesis::Nemesis;
 use crate::recovery::RecoveryTimer;
 use crate::workload::{Interface, PoolSpec};
@@ -56,6 +57,7 @@ pub fn run(
     let formatted = clock.now();
     let pool_file = cluster.as_ref().map(Cluster::pool_file).unwrap_or_default();
     let mut fleet = Fleet::new(program, workload, &pool_file, Clock::zero_in(0.0), None)?;
+    let freezes = FreezeDetector::start(fleet.clock);
     for role in roles(workload) {
         fleet.spawn(role)?;
     }
@@ -89,6 +91,7 @@ pub fn run(
 
     let cores_servers =
         cores_servers.and_then(|cores| cores.join().expect("measuring does not panic"));
+    fleet.record.history.faults.extend(freezes.finish());
     fleet.record.shift(-start);
     let emptied = timer.map(RecoveryTimer::finish).unwrap_or_default();
     let wall_s = [

@@ -3,6 +3,8 @@
 use std::fmt::{self, Display, Formatter};
 
 use crate::workload::Interface;
+use keelring_check::Excused;
+
 use crate::{Percentiles, Report};
 
 impl Display for Report {
@@ -146,6 +148,26 @@ impl Report {
         }
         if let Some(return_s) = verdict.return_s_max {
             row(f, "return", format_args!("grabbed again within {return_s:.2} s, in a dry pool"))?;
+        }
+        if verdict.reclaims_unproven > 0 {
+            let crashes = verdict.reclaims_unproven;
+            row(f, "", format_args!("{crashes} reclaims took over 5 s, with nobody seen to wait"))?;
+        }
+        let excused = verdict.excused;
+        if excused != Excused::default() {
+            let [all, stalls] = [excused.time_share, excused.stall_time_share].map(percent);
+            row(
+                f,
+                "excused",
+                format_args!("some page's deadline for {all} of the time ({stalls} by stalls)"),
+            )?;
+            let counts = [
+                (excused.evictions, "evictions"),
+                (excused.slow_grabs, "slow grabs"),
+                (excused.late_pages, "late pages"),
+                (excused.late_reclaims, "late reclaims"),
+            ];
+            list(f, "", &counts.map(|(count, what)| format!("{count} {what}")))?;
         }
         let kinds = |wanted: fn(Option<u64>) -> bool| {
             verdict.violations.iter().filter(move |(_, count)| wanted(**count))

@@ -19,6 +19,8 @@ use crate::record::{
 use crate::script::{Act, Blow, Step};
 use crate::shape::{SERVERS, Size};
 
+const STALL_WATCHERS: usize = 4;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Victim {
     Client(usize),
@@ -55,6 +57,7 @@ pub fn play(size: Size, acts: &[Act], seed: u64) -> Result<Record> {
         run,
         calm: run,
         stalls: vec![],
+        delays: vec![],
         faults: vec![],
         events: vec![],
         census: vec![],
@@ -80,7 +83,7 @@ pub fn play(size: Size, acts: &[Act], seed: u64) -> Result<Record> {
 /// taken for Keelring's.
 fn watch_for_stalls() -> mpsc::Receiver<Span> {
     let (sender, receiver) = mpsc::channel();
-    for sender in vec![sender; 4] {
+    for sender in vec![sender; STALL_WATCHERS] {
         thread::spawn(move || {
             let mut last = now();
             loop {
@@ -312,7 +315,7 @@ impl Director {
         }
     }
 
-    fn finish(mut self, mut stalls: Vec<Span>) -> Result<Record> {
+    fn finish(mut self, stalls: Vec<Span>) -> Result<Record> {
         (0..self.fleet.clients.len()).for_each(|place| self.note_death(Victim::Client(place)));
         (0..self.fleet.wardens.len()).for_each(|place| self.note_death(Victim::Warden(place)));
         (0..SERVERS).for_each(|server| self.note_death(Victim::Node(server)));
@@ -328,13 +331,8 @@ impl Director {
         let farewells = record.of(Kind::Farewell);
         let deaths = farewells.map(|e| Fault::new(Harm::Killed { client: e.client }, e.answered));
         record.faults.extend(deaths.collect::<Vec<_>>());
-        stalls.sort_by_key(|stall| stall.from);
-        for stall in stalls {
-            match record.stalls.last_mut() {
-                Some(last) if stall.from <= last.to => last.to = last.to.max(stall.to),
-                _ => record.stalls.push(stall),
-            }
-        }
+        record.stalls = record::covered(&stalls, STALL_WATCHERS as i32);
+        record.delays = record::covered(&stalls, 1);
         Ok(record)
     }
 }

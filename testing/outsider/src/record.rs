@@ -142,8 +142,11 @@ pub struct Record {
     pub run: Span,
     /// A stretch of full load, before the first fault.
     pub calm: Span,
-    /// When the harness's own idle threads could not run. In order, and apart.
+    /// When none of the harness's own idle threads could run. Only this postpones the deadlines of
+    /// pages and leases. In order, and apart.
     pub stalls: Vec<Span>,
+    /// When any of them could not, so that a single call may have been held up as well.
+    pub delays: Vec<Span>,
     pub faults: Vec<Fault>,
     pub events: Vec<Event>,
     /// Every id that was held at the end, or that a fresh client then drained.
@@ -159,9 +162,20 @@ impl Record {
 
     /// For how much of this time the machine was stalled.
     pub fn stalled(&self, from: Time, to: Time) -> Time {
-        let first = self.stalls.partition_point(|stall| stall.to <= from);
-        let within = self.stalls[first..].iter().take_while(|stall| stall.from < to);
-        within.map(|stall| stall.to.min(to) - stall.from.max(from)).sum()
+        overlap(&self.stalls, from, to)
+    }
+
+    /// For how much of this time some part of the machine was.
+    pub fn delayed(&self, from: Time, to: Time) -> Time {
+        overlap(&self.delays, from, to)
+    }
+
+    /// A run in which nothing happened.
+    #[cfg(test)]
+    pub fn blank() -> Record {
+        let (shape, run) = (crate::shape::Size::Small.shape(), Span { from: 0, to: NEVER });
+        let (stalls, delays, faults, events, census, deaths) = Default::default();
+        Record { shape, run, calm: run, stalls, delays, faults, events, census, deaths }
     }
 
     /// Seconds into the run.
@@ -170,6 +184,35 @@ impl Record {
     }
 }
 
+fn overlap(spans: &[Span], from: Time, to: Time) -> Time {
+    let first = spans.partition_point(|span| span.to <= from);
+    let within = spans[first..].iter().take_while(|span| span.from < to);
+    within.map(|span| span.to.min(to) - span.from.max(from)).sum()
+}
+
+/// The times that lie in at least `depth` of the spans, in order.
+pub fn covered(spans: &[Span], depth: i32) -> Vec<Span> {
+    let mut edges: Vec<_> = spans.iter().flat_map(|span| [(span.from, 1), (span.to, -1)]).collect();
+    edges.sort_unstable();
+    let (mut covered, mut open, mut from) = (vec![], 0, 0);
+    for (time, step) in edges {
+        open += step;
+        if step == 1 && open == depth {
+            from = time;
+        } else if step == -1 && open == depth - 1 {
+            covered.push(Span { from, to: time });
+        }
+    }
+    covered
+}
+
 pub fn seconds(time: Time) -> f64 {
     time as f64 / SECOND as f64
+}
+
+#[test]
+fn one_stalled_thread_is_not_a_stalled_machine() {
+    let spans = [(0, 10), (4, 6), (20, 30)].map(|(from, to)| Span { from, to });
+    let ends = |depth| covered(&spans, depth).iter().map(|s| (s.from, s.to)).collect::<Vec<_>>();
+    assert_eq!((ends(1), ends(2)), (vec![(0, 10), (20, 30)], vec![(4, 6)]));
 }

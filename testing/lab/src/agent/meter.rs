@@ -16,8 +16,11 @@ pub(super) const WORKER_NAME: &CStr = c"keelring-worker";
 
 #[derive(Default)]
 pub(super) struct Meter {
-    /// The directories of the allocator's threads in /proc, and each thread's nanoseconds so far.
-    background: BTreeMap<PathBuf, u64>,
+    /// The directories of the allocator's threads in /proc, and for how many nanoseconds each
+    /// thread has run and has waited for a core.
+    background: BTreeMap<PathBuf, [u64; 2]>,
+    /// The most that one of those threads waited for a core between the last two readings.
+    pub(super) background_wait_s: f64,
     /// The threads that have been told apart, whether they are workers or not.
     known: BTreeSet<OsString>,
     /// The link count of /proc/self/task when it was last listed, which changes with the threads.
@@ -33,11 +36,14 @@ impl Meter {
     ) -> Usage {
         self.find_new_threads();
         let cpu_us = nanos(ClockId::ProcessCPUTime) / 1000;
-        for (thread, nanos) in &mut self.background {
+        self.background_wait_s = 0.0;
+        for (thread, last) in &mut self.background {
             // A thread that has ended keeps its last reading.
-            *nanos = numbers::<1>(thread.join("schedstat"))[0].max(*nanos);
+            let now = numbers::<2>(thread.join("schedstat")).max(*last);
+            let [_, waited] = std::mem::replace(last, now);
+            self.background_wait_s = self.background_wait_s.max((now[1] - waited) as f64 / 1e9);
         }
-        let background_cpu_us = self.background.values().sum::<u64>() / 1000;
+        let background_cpu_us = self.background.values().map(|[ran, _]| ran).sum::<u64>() / 1000;
         let total = Usage { returned, atomics, round_trips, cold_grabs, cpu_us, background_cpu_us };
         total.combine(std::mem::replace(&mut self.last, total), u64::saturating_sub)
     }
@@ -84,6 +90,11 @@ pub(super) fn rss_bytes() -> u64 {
 /// How long the calling thread has been ready to run but without a core, in all its life.
 pub(super) fn core_wait_s() -> f64 {
     numbers::<2>("/proc/thread-self/schedstat")[1] as f64 / 1e9
+}
+
+/// Whether the process is out of files, so that [`core_wait_s`] says zero.
+pub(super) fn is_out_of_files() -> bool {
+    std::fs::File::open("/").is_err()
 }
 
 /// A file's first numbers, with zeroes for those that this kernel does not have.

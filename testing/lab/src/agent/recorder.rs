@@ -16,6 +16,9 @@ use super::{Agent, Counters, Message};
 use crate::record::{Calls, Distribution, Record, Tick};
 use crate::service::Timed;
 
+/// A thread that goes without a core for this long may have delayed pages, so that is recorded.
+pub(super) const STALL_S: f64 = 0.4;
+
 /// What one thread has seen since it last told the [`Recorder`].
 #[derive(Default)]
 pub(super) struct Notes {
@@ -29,7 +32,7 @@ pub(super) struct Notes {
     pub(super) late_s: Option<f64>,
     pub(super) held_change: i64,
     pub(super) seen: Vec<(Span, Seen)>,
-    /// A time in which the thread should have been running and was not.
+    /// A time in which the thread had noted a return, and lacked a core to make it.
     pub(super) stall: Option<Span>,
 }
 
@@ -48,6 +51,7 @@ struct State {
     service: ServiceLog,
     held: i64,
     meter: Meter,
+    metered_at: f64,
     digest: Digest,
     /// Leases that have been reported as lost or as taken from.
     reported: HashSet<Lease>,
@@ -64,6 +68,7 @@ impl<'a> Recorder<'a> {
             service: ServiceLog::default(),
             held: 0,
             meter: Meter::default(),
+            metered_at: agent.assignment.born,
             digest: Digest::default(),
             reported: HashSet::new(),
             unsent: Record::default(),
@@ -88,7 +93,9 @@ impl<'a> Recorder<'a> {
         if let Some(late_s) = notes.late_s.take() {
             state.lateness.saturating_record((late_s * 1e9) as u64);
         }
-        let mut is_urgent = notes.stall.take().is_some_and(|stall| state.digest.stall(stall));
+        let mut is_urgent = notes.stall.is_some();
+        let stall = notes.stall.take().map(|span| Fault::suspected(FaultKind::Stall(client), span));
+        state.digest.stalls.extend(stall);
         for (span, seen) in notes.seen.drain(..) {
             is_urgent |= match seen {
                 Seen::LeaseLost(lease) | Seen::Took { from: lease, .. } => {
@@ -139,6 +146,7 @@ impl<'a> Recorder<'a> {
     fn close_second(&self, state: &mut State) {
         let counters = (self.counters)();
         let (calls, used) = (take(&mut state.calls), state.meter.read(counters));
+        self.note_starvation(state);
         let (grabs, lateness) = (empty(&mut state.grabs), empty(&mut state.lateness));
         if let Some(second) = state.second {
             let (client, held) = (self.agent.assignment.client, state.held.max(0) as u64);
@@ -161,10 +169,20 @@ impl<'a> Recorder<'a> {
         self.send(state);
     }
 
+    /// Notes if a background thread spent most of the time since the last reading without a core.
+    /// That is the kernel's own account, so time that the thread spent blocked is not in it.
+    fn note_starvation(&self, state: &mut State) {
+        let (now, wait_s) = (self.agent.clock().now(), state.meter.background_wait_s);
+        let since = std::mem::replace(&mut state.metered_at, now);
+        if wait_s > STALL_S.max((now - since) / 2.0) {
+            let kind = FaultKind::Starved(self.agent.assignment.client);
+            state.digest.stalls.push(Fault::suspected(kind, Span::new(now - wait_s, now)));
+        }
+    }
+
     fn send(&self, state: &mut State) {
         let mut record = take(&mut state.unsent);
-        let pause = |stall| Fault::suspected(FaultKind::Pause(self.agent.assignment.client), stall);
-        record.history.faults.extend(state.digest.stalls.drain(..).map(pause));
+        record.history.faults.append(&mut state.digest.stalls);
         record.history.events = state.digest.take();
         record.service = state.service.take(self.agent.assignment.client);
         self.agent.send(&Message::Seen(Box::new(record)));
@@ -189,8 +207,7 @@ pub(super) fn empty(histogram: &mut Histogram<u64>) -> Distribution {
 struct Digest {
     ends: HashMap<Kind, (Event, Option<Event>)>,
     whole: Vec<Event>,
-    stalls: Vec<Span>,
-    longest_stall: Option<Span>,
+    stalls: Vec<Fault>,
 }
 
 #[derive(PartialEq, Eq, Hash)]
@@ -233,16 +250,6 @@ impl Digest {
             }
             _ => *last = Some(event),
         }
-    }
-
-    /// Notes a stall unless a sibling has reported much the same one, and says whether it did.
-    fn stall(&mut self, stall: Span) -> bool {
-        let is_news = !self.longest_stall.is_some_and(|known| known.widened(0.02).contains(stall));
-        if is_news {
-            self.longest_stall = Some(stall);
-            self.stalls.push(stall);
-        }
-        is_news
     }
 
     fn take(&mut self) -> Vec<Event> {

@@ -13,10 +13,10 @@ use keelring::{Busy, Error};
 use keelring_check::{Lease, Seen, Span, terms};
 
 use super::contents::Contents;
-use super::meter::core_wait_s;
+use super::meter::{core_wait_s, is_out_of_files};
 use super::ownership::OwnershipTracker;
 use super::pace::{Pace, Step};
-use super::recorder::Notes;
+use super::recorder::{Notes, STALL_S};
 use super::worker_pool::{self, WorkerPool};
 use super::{Allocator, Site};
 use crate::Workload;
@@ -27,8 +27,6 @@ use crate::service::{LATE_S, Timed};
 pub(crate) const MISS_NS: i64 = 12_000;
 /// A grab that cannot begin within this long of its due time is dropped.
 const LATE_S_MAX: f64 = 1.0;
-/// A thread that loses this much time reports it, because the allocator may have lost it too.
-const STALL_S: f64 = 0.4;
 /// A thread's newest pages, from which the short-lived ones are picked, are this many runs' worth.
 const YOUNG_RUNS: usize = 2;
 /// How long a call may take that is not measured.
@@ -312,7 +310,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
             self.notes.seen.push((call, Seen::WrongPage));
         }
         let overdue_s = call.seconds() - self.deadline.as_secs_f64();
-        if overdue_s > terms::HANG {
+        if overdue_s > terms::HANG && !is_out_of_files() {
             // All waiting since the last reading is put down to this call, which favours the allocator.
             let (_, before) = std::mem::replace(&mut self.core_wait, (call.to, core_wait_s()));
             self.notes
@@ -400,18 +398,16 @@ impl<'a, A: Allocator> Worker<'a, A> {
         self.ownership.release::<A>(&self.moving, released, &mut self.notes);
         // The table now says that the pages are on their way, which is false for as long as we stall.
         let pages = self.moving.drain(..);
+        let called = self.clock.now();
         if is_confirmed {
-            let called = self.clock.now();
             let _ = self
                 .site
                 .call(&mut self.notes, |allocator| allocator.return_confirmed(pages, GRAB_TIMEOUT));
-            self.note_stall(released, called);
         } else {
             self.site.allocator.return_deferred(pages);
-            let call = Span::new(released, self.clock.now());
-            self.site.note_losses(&mut self.notes, call);
-            self.note_stall(call.from, call.to);
+            self.site.note_losses(&mut self.notes, Span::new(released, self.clock.now()));
         }
+        self.note_stall(released, called);
     }
 
     fn sleep_until(&mut self, moment: f64) {
@@ -427,7 +423,6 @@ impl<'a, A: Allocator> Worker<'a, A> {
         if self.is_busy {
             self.compute_until(moment);
         }
-        self.note_stall(moment, self.clock.now());
     }
 
     /// Keeps a core busy, and closes the seconds that pass meanwhile.
@@ -442,11 +437,21 @@ impl<'a, A: Allocator> Worker<'a, A> {
         }
     }
 
-    fn note_stall(&mut self, from: f64, to: f64) {
-        if to - from > STALL_S {
-            self.notes.stall = Some(Span::new(from, to));
+    /// Notes for how long this thread did not run while it returned pages. `called` is when it
+    /// entered the allocator. Time spent blocked in there is the allocator's own, and no excuse.
+    fn note_stall(&mut self, released: f64, called: f64) {
+        let now = self.clock.now();
+        if now - released > STALL_S {
+            let (_, before) = std::mem::replace(&mut self.core_wait, (now, core_wait_s()));
+            let stall = stall(Span::new(released, now), called, self.core_wait.1 - before);
+            self.notes.stall = Some(stall).filter(|stall| stall.seconds() > STALL_S);
         }
     }
+}
+
+/// The part of a return that is not the allocator's: all before the call, and the wait for a core.
+fn stall(whole: Span, called: f64, core_wait_s: f64) -> Span {
+    Span::new(whole.from, whole.to.min(called + core_wait_s.max(0.0)))
 }
 
 /// Reads a page until that succeeds, or until the client is told that its lease is lost.
@@ -462,5 +467,18 @@ fn try_lease<A: Allocator>(site: Site<'_, A>, page: &A::Page, notes: &mut Notes)
                 std::thread::sleep(Duration::from_millis(20));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_blocked_inside_a_return_is_not_a_stall() {
+        let whole = Span::new(1.0, 6.0);
+        assert_eq!(stall(whole, 1.0, 0.0).seconds(), 0.0);
+        assert_eq!(stall(whole, 1.5, 2.0), Span::new(1.0, 3.5));
+        assert_eq!(stall(whole, 1.0, 9.0), whole);
     }
 }

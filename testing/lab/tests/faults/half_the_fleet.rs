@@ -17,4 +17,5 @@ fn the_other_half_gets_every_page_back_in_time() {
     let report = check("half-the-fleet", workload, &[Corrupt, LateReclaim]);
     assert_eq!(struck(&report, "client_kill"), 16);
     assert_eq!(report.verdict.reclaims_measured, 16, "not every victim's pages were seen in time");
+    assert_eq!(report.verdict.reclaims_unproven, 0, "some victims' pages were seen late");
 }

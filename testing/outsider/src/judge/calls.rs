@@ -24,11 +24,13 @@ fn check_deadlines(record: &Record, verdict: &mut Verdict) {
         let pauses = record.faults.iter().filter(|fault| fault.harm == Harm::Paused { client });
         let paused: Time =
             pauses.map(|f| (f.ended.min(answered) - f.began.max(asked)).max(0)).sum();
-        if Time::from(value) * MS - paused - record.stalled(asked, answered) > 100 * MS {
+        if Time::from(value) * MS - paused - record.delayed(asked, answered) > 100 * MS {
             let at = record.at(asked);
             verdict.flag("hung", || format!("client {client} at {at}, {value} ms too long"));
         } else if paused == 0 {
-            verdict.tally("slow grabs put down to the machine", 1);
+            verdict.excuse("slow grabs put down to the machine");
+        } else {
+            verdict.excuse("slow grabs of paused clients");
         }
     }
 }
@@ -59,7 +61,7 @@ fn check_outages(record: &Record, holds: &[Hold], verdict: &mut Verdict) {
             Harm::Cut { client, server } => (server, Some(client)),
             _ => continue,
         };
-        let from = fault.began + SECOND + record.stalled(fault.began, fault.began + SECOND);
+        let from = fault.began + SECOND + record.delayed(fault.began, fault.began + SECOND);
         let during = calls[calls.partition_point(|call| call.asked < from)..]
             .iter()
             .take_while(|call| call.asked < fault.lifting)
@@ -102,7 +104,7 @@ fn catch_ups(record: &Record, calls: &[Event]) -> HashMap<u16, Vec<Range<Time>>>
     let mut spans = HashMap::<_, Vec<_>>::new();
     for fault in record.faults.iter().filter(|fault| fault.lifting - fault.began > SECOND) {
         let Harm::Paused { client } = fault.harm else { continue };
-        let due = fault.ended + 100 * MS + record.stalled(fault.ended, fault.ended + 100 * MS);
+        let due = fault.ended + 100 * MS + record.delayed(fault.ended, fault.ended + 100 * MS);
         let served = calls[calls.partition_point(|call| call.asked < fault.lifting)..]
             .iter()
             .take_while(|call| call.asked < due)
@@ -156,14 +158,12 @@ mod tests {
             shape: Size::Tidewell.shape(),
             run,
             calm: run,
-            stalls: vec![],
             faults: vec![
                 fault(Harm::Paused { client }, pause * MS, woke),
                 fault(Harm::Cut { client, server: 1 }, 1600 * MS, woke + left * MS),
             ],
             events: [0; 72].into_iter().chain((6..1000).step_by(6)).map(call).collect(),
-            census: vec![],
-            deaths: vec![],
+            ..Record::blank()
         };
         let mut verdict = Verdict::default();
         check_outages(&record, &[], &mut verdict);

@@ -101,6 +101,7 @@ impl Gaps<'_> {
             }
             return;
         }
+        verdict.excuse("late pages");
     }
 
     /// The times in which the promises allow a freed page to be out of reach.
@@ -161,13 +162,17 @@ impl Gaps<'_> {
     fn starved_in(&self, span: Span) -> Option<Time> {
         self.starved.iter().find_map(|starved| {
             let (from, to) = (starved.from.max(span.from), starved.to.min(span.to));
-            (to - from >= STARVED && to - from - self.record.stalled(from, to) >= STARVED)
+            (to - from >= STARVED && to - from - self.record.delayed(from, to) >= STARVED)
                 .then_some(to)
         })
     }
 
-    /// Times the pages that were freed while the probe was waiting, and that it then got.
+    /// Times the pages that were freed while the probe was waiting, and that it then got. Every
+    /// reclaim is timed as well, though one that nobody waited for includes its time in the ring.
     fn measure(&self, last: Option<&Hold>, next: &Hold, verdict: &mut Verdict) {
+        if let Some(last) = last.filter(|last| !last.is_returned) {
+            verdict.time("of all reclaims", next.got - last.freed);
+        }
         let Some(last) = last.filter(|_| next.lease.0 == PROBE) else { return };
         if !self.starved.iter().any(|s| s.from < last.freed && last.freed < s.to + SECOND) {
             return;

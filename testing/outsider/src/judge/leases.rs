@@ -5,6 +5,9 @@ use std::collections::HashMap;
 use super::{PAUSE_SURVIVED, Verdict};
 use crate::record::{Event, Harm, Kind, NEVER, Record, SECOND, Span, Time};
 
+/// A client that runs for the scheduler's 100 ms has had its chance to renew.
+const CHANCE_TO_RENEW: Time = SECOND / 10;
+
 /// A client, and the number of one of its leases.
 pub type Lease = (u16, u32);
 
@@ -49,10 +52,10 @@ impl<'a> Leases<'a> {
 
     /// The times in which a client may fairly have lost its lease on a server.
     ///
-    /// Pauses, cuts and stalls with under a second between them count as one silence.
+    /// Pauses, cuts and stalls add up only if the client had no chance to renew between them, and
+    /// the time between them does not count.
     pub fn causes(&self, client: u16, server: usize) -> Vec<Span> {
         let (mut causes, mut silences) = (vec![], self.record.stalls.clone());
-        silences.retain(|stall| stall.to - stall.from > SECOND / 10);
         for fault in &self.record.faults {
             let span = Span { from: fault.began, to: fault.ended };
             if [Harm::Paused { client }, Harm::Cut { client, server }].contains(&fault.harm) {
@@ -62,15 +65,18 @@ impl<'a> Leases<'a> {
             }
         }
         silences.sort_by_key(|silence| silence.from);
-        let mut joined: Vec<Span> = vec![];
+        let (mut run, mut silent) = (Span { from: 0, to: -NEVER }, 0);
         for silence in silences {
-            match joined.last_mut() {
-                Some(last) if silence.from < last.to + SECOND => last.to = last.to.max(silence.to),
-                _ => joined.push(silence),
+            if silence.from >= run.to + CHANCE_TO_RENEW {
+                (run, silent) = (Span { from: silence.from, to: silence.from }, 0);
             }
-            // One long silence in several parts can cost several leases.
-            let so_far = joined[joined.len() - 1];
-            causes.extend((so_far.to - so_far.from > PAUSE_SURVIVED).then_some(so_far));
+            silent += (silence.to - silence.from.max(run.to)).max(0);
+            run.to = run.to.max(silence.to);
+            // One long silence in several parts can cost several leases, but each takes its time.
+            if silent > PAUSE_SURVIVED {
+                causes.push(run);
+                silent = 0;
+            }
         }
         causes
     }
@@ -86,16 +92,27 @@ impl<'a> Leases<'a> {
         self.check_telling(verdict);
     }
 
-    /// Each lost lease needs a cause of its own.
+    /// Each lost lease needs a cause of its own, which came after the lease last worked.
     fn check_evictions(&self, verdict: &mut Verdict) {
-        for told in self.told.values() {
+        let mut worked = HashMap::<Lease, Time>::new();
+        let uses = [Kind::Grab, Kind::Read, Kind::Wrote];
+        for call in self.record.events.iter().filter(|event| uses.contains(&event.kind)) {
+            let last = worked.entry((call.client, call.lease)).or_default();
+            *last = call.asked.max(*last);
+        }
+        for (lease, told) in &self.told {
             let same = |e: &&Event| (e.client, e.servers) == (told.client, told.servers);
             let losses = self.told.values().filter(same).filter(|e| e.answered <= told.answered);
-            let causes = self.causes(told.client, told.server());
-            if causes.iter().filter(|cause| cause.from < told.answered).count() < losses.count() {
+            let mut causes = self.causes(told.client, told.server());
+            causes.retain(|cause| cause.from < told.answered);
+            // A call that works shows a renewal at most a second earlier (promise 5).
+            let renewed = worked.get(lease).map_or(0, |&at| at.min(told.asked) - SECOND);
+            if causes.len() < losses.count() || causes.iter().all(|cause| cause.to < renewed) {
                 let (client, server, at) =
                     (told.client, told.server(), self.record.at(told.answered));
                 verdict.flag("evicted", || format!("client {client} on server {server} at {at}"));
+            } else {
+                verdict.excuse("lost leases");
             }
         }
         verdict.tally("lost leases", self.told.len());
@@ -124,6 +141,41 @@ impl<'a> Leases<'a> {
                     )
                 });
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::{Fault, MS};
+
+    /// Whether a lease that worked at 10 s, and was lost by 20 s, counts as evicted after these
+    /// silences. Their times are in ms.
+    fn is_evicted(harm: Harm, silences: &[(Time, Time)]) -> bool {
+        let call = |kind, at| Event { servers: 1, ..Event::new(kind, 3, at * SECOND, at * SECOND) };
+        let fault =
+            |&(from, to)| Fault { harm, began: from * MS, lifting: to * MS, ended: to * MS };
+        let record = Record {
+            faults: silences.iter().map(fault).collect(),
+            events: vec![call(Kind::Grab, 10), call(Kind::Told, 20)],
+            ..Record::blank()
+        };
+        let mut verdict = Verdict::default();
+        Leases::new(&record).check(&mut verdict);
+        verdict.count("evicted") > 0
+    }
+
+    #[test]
+    fn only_a_recent_unbroken_silence_of_over_two_seconds_excuses_an_eviction() {
+        for harm in [Harm::Paused { client: 3 }, Harm::Cut { client: 3, server: 0 }] {
+            assert!(!is_evicted(harm, &[(11_000, 14_000)]));
+            assert!(!is_evicted(harm, &[(11_000, 12_500), (12_550, 14_000)]));
+            assert!(is_evicted(harm, &[(11_000, 11_001)]), "too short");
+            assert!(is_evicted(harm, &[(1_000, 7_000)]), "the lease outlived it");
+            assert!(is_evicted(harm, &[(11_000, 12_900), (13_100, 15_000)]), "time to renew");
+            let blips: Vec<_> = (0..40).map(|n| (11_000 + 90 * n, 11_001 + 90 * n)).collect();
+            assert!(is_evicted(harm, &blips), "mostly running");
         }
     }
 }

@@ -37,6 +37,8 @@ pub struct Verdict {
     pub violations: BTreeMap<&'static str, (usize, Vec<String>)>,
     /// How many times each check had something to judge.
     pub checked: BTreeMap<&'static str, usize>,
+    /// How often a fault excused what would otherwise have been a violation.
+    pub excused: BTreeMap<&'static str, usize>,
     pub slowest: BTreeMap<&'static str, Time>,
 }
 
@@ -52,6 +54,10 @@ impl Verdict {
 
     fn tally(&mut self, what: &'static str, count: usize) {
         *self.checked.entry(what).or_default() += count;
+    }
+
+    fn excuse(&mut self, what: &'static str) {
+        *self.excused.entry(what).or_default() += 1;
     }
 
     fn time(&mut self, what: &'static str, time: Time) {
@@ -96,6 +102,9 @@ impl Verdict {
             seconds(record.stalls.iter().map(|stall| stall.to - stall.from).max().unwrap_or(0)),
         );
         list("checked", self.checked.iter().map(|(what, count)| format!("{count} {what}")));
+        let stalled = 100.0 * record.stalled(run.from, run.to) as f64 / (run.to - run.from) as f64;
+        let excused = self.excused.iter().map(|(what, count)| format!("{count} {what}"));
+        list("excused", excused.chain([format!("{stalled:.1}% of the time as stalled")]));
         list(
             "slowest",
             self.slowest.iter().map(|(what, t)| format!("{what} {:.3} s", seconds(*t))),

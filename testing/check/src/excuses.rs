@@ -1,0 +1,140 @@
+//! When the promises allow one page to be out of everybody's reach.
+//!
+//! A fault excuses only the pages that it can have held up. An outage concerns its own server. A
+//! client that stops can have only a page that was free before it stopped: either it had claimed
+//! the page from the ring, or it had not yet sent the page there.
+
+use crate::silences::Silences;
+use crate::terms::{LEASE, OUTAGE, PAUSE, RECLAIM, RETURN};
+use crate::{Fault, FaultKind, History, Span};
+
+/// How long a process may run on after a signal, plus the coarseness of the table's times.
+const SLACK: f64 = 0.2;
+
+/// The excuses on one server.
+pub(crate) struct Excuses {
+    all: Vec<Excuse>,
+    /// When some client may have lost its lease here, until its pages were due back.
+    evictions: Vec<Span>,
+    /// When no pages could be recovered here.
+    stoppages: Vec<Span>,
+}
+
+struct Excuse {
+    span: Span,
+    /// It concerns the pages that became free during this.
+    freed: Span,
+    /// Whether the run's own machine caused it, and not a fault that was injected.
+    is_stall: bool,
+}
+
+impl Excuses {
+    pub(crate) fn on(server: u32, history: &History, silences: &Silences) -> Self {
+        let faults = || history.faults.iter().filter(|fault| concerns(fault.kind, server));
+        let stoppages = faults().filter(|fault| stops_recovery(fault)).map(|fault| fault.possible);
+        let stoppages = Span::union(stoppages, 0.0);
+        let recovery = |from, due| recovery(&stoppages, Span::new(from, due));
+        let before = |moment: f64| Span::new(f64::MIN, moment + SLACK);
+        let excuse = |fault: &Fault| {
+            let Span { from, to } = fault.possible;
+            let began_by = fault.certain.map_or(to, |certain| certain.from.min(to));
+            let (span, freed) = match fault.kind {
+                FaultKind::Crash(_) => (recovery(from, to + LEASE + RECLAIM), before(to)),
+                // A client that sleeps through its lease is as good as crashed.
+                FaultKind::Pause(_) if to - from > PAUSE => {
+                    let due = (began_by + LEASE).min(to) + RECLAIM;
+                    (recovery(from, due), before(began_by))
+                }
+                FaultKind::Pause(_) | FaultKind::Starved(_) | FaultKind::Freeze => {
+                    (Span::new(from, to + RETURN), before(began_by))
+                }
+                FaultKind::Stall(_) => {
+                    (Span::new(from, to + RETURN), Span::new(from - RETURN, from + SLACK))
+                }
+                FaultKind::Wipe(_) => (recovery(from, to + LEASE + RECLAIM), before(f64::MAX)),
+                FaultKind::Cut(..)
+                | FaultKind::Outage(_)
+                | FaultKind::Slow(_)
+                | FaultKind::Blind => (Span::new(from, to + OUTAGE), before(f64::MAX)),
+            };
+            Excuse { span, freed, is_stall: fault.is_stall() }
+        };
+        let mut all: Vec<Excuse> = faults().map(excuse).collect();
+
+        // Behind a cut link a client goes on returning pages, and one way it may go on claiming.
+        let long = silences.long_on(server);
+        let evictions: Vec<Span> =
+            long.iter().map(|silence| recovery(silence.from, silence.to + RECLAIM)).collect();
+        for (silence, &span) in long.iter().zip(&evictions) {
+            let parts = || faults().filter(|fault| fault.possible.overlaps(*silence));
+            let is_one_pause = parts().any(|fault| {
+                matches!(fault.kind, FaultKind::Pause(_)) && fault.possible == *silence
+            });
+            if !is_one_pause {
+                let is_stall = parts().all(Fault::is_stall);
+                all.push(Excuse { span, freed: before(f64::MAX), is_stall });
+            }
+        }
+        for excuse in &mut all {
+            excuse.span = excuse.span.widened(history.clock_error);
+            excuse.freed = excuse.freed.widened(history.clock_error);
+        }
+        all.sort_by(|a, b| a.span.from.total_cmp(&b.span.from));
+        Self { all, evictions, stoppages }
+    }
+
+    /// The parts of `due` in which a page had to be grabbable, if it was returned at `freed`.
+    pub(crate) fn owed_after_return(&self, freed: f64, due: Span) -> Vec<Span> {
+        // An evicted client may "return" a page that has been free since it fell silent.
+        let evictions = self.evictions.iter().filter(|span| span.contains(Span::at(freed)));
+        self.owed(Span::new(evictions.map(|span| span.from).fold(freed, f64::min), freed), due)
+    }
+
+    /// The times before `until` in which a page had to be grabbable, if its holder had crashed.
+    pub(crate) fn owed_after_crash(&self, crash: Span, until: f64) -> Vec<Span> {
+        let due = recovery(&self.stoppages, Span::new(crash.from, crash.to + LEASE + RECLAIM)).to;
+        // Until the lease can have expired, no other client can have claimed the page.
+        self.owed(Span::at(crash.from + LEASE - OUTAGE), Span::new(due, until))
+    }
+
+    fn owed(&self, freed: Span, due: Span) -> Vec<Span> {
+        let (mut owed, mut from) = (Vec::new(), due.from);
+        for excuse in self.all.iter().take_while(|excuse| excuse.span.from < due.to) {
+            if excuse.freed.overlaps(freed) {
+                owed.push(Span::new(from, excuse.span.from));
+                from = from.max(excuse.span.to);
+            }
+        }
+        owed.push(Span::new(from, due.to));
+        owed.retain(|part| part.seconds() > 0.0);
+        owed
+    }
+
+    /// The share of `window` in which some page had an excuse: any, or only a stall.
+    pub(crate) fn share_of(&self, window: Span, only_stalls: bool) -> f64 {
+        let excuses = self.all.iter().filter(|excuse| excuse.is_stall || !only_stalls);
+        let spans = Span::union(excuses.map(|excuse| excuse.span), 0.0);
+        let seconds = spans.iter().map(|span| span.intersection(window).seconds().max(0.0));
+        seconds.fold(0.0, |sum, part| sum + part) / window.seconds()
+    }
+}
+
+/// Recovery needs a running client and a reachable server, and may start over without them.
+fn recovery(stoppages: &[Span], undisturbed: Span) -> Span {
+    stoppages.iter().fold(undisturbed, |span, stoppage| {
+        let restarted = Span::new(span.from, span.to.max(stoppage.to + LEASE + RECLAIM));
+        if stoppage.overlaps(span) { restarted } else { span }
+    })
+}
+
+fn concerns(kind: FaultKind, server: u32) -> bool {
+    kind.server().is_none_or(|only| only == server)
+}
+
+fn stops_recovery(fault: &Fault) -> bool {
+    match fault.kind {
+        FaultKind::Outage(_) | FaultKind::Slow(_) | FaultKind::Wipe(_) | FaultKind::Blind => true,
+        FaultKind::Freeze => fault.possible.seconds() > PAUSE,
+        _ => false,
+    }
+}

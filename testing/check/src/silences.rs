@@ -1,0 +1,57 @@
+//! The times in which a client could not renew a lease, through no fault of the allocator.
+
+use std::collections::HashMap;
+
+use crate::terms::{HANG, PAUSE};
+use crate::{ClientId, FaultKind, History, Span};
+
+/// Every client's pauses, cuts and starvation.
+pub(crate) struct Silences {
+    /// Each with the server that it concerns, if not all.
+    own: HashMap<ClientId, Vec<(Span, Option<u32>)>>,
+    freezes: Vec<Span>,
+}
+
+impl Silences {
+    pub(crate) fn of(history: &History) -> Self {
+        let (mut own, mut freezes) = (HashMap::<_, Vec<_>>::new(), Vec::new());
+        for fault in &history.faults {
+            match fault.kind {
+                FaultKind::Pause(client) | FaultKind::Starved(client) => {
+                    own.entry(client).or_default().push((fault.possible, None))
+                }
+                FaultKind::Cut(client, server) => {
+                    own.entry(client).or_default().push((fault.possible, Some(server)))
+                }
+                FaultKind::Freeze => freezes.push(fault.possible),
+                _ => {}
+            }
+        }
+        Self { own, freezes }
+    }
+
+    /// The silences inside `window` that are longer than a lease must survive.
+    pub(crate) fn long(&self, client: ClientId, server: u32, window: Span) -> Vec<Span> {
+        let own = self.own.get(&client).into_iter().flatten();
+        let own = own.filter(|(_, only)| only.is_none_or(|only| only == server));
+        let parts = own.map(|(span, _)| span).chain(&self.freezes);
+        long_runs(parts.map(|part| part.intersection(window)).filter(|part| part.seconds() > 0.0))
+    }
+
+    /// The same for all clients and all time.
+    pub(crate) fn long_on(&self, server: u32) -> Vec<Span> {
+        let always = Span::new(f64::MIN, f64::MAX);
+        let own = self.own.keys().flat_map(|&client| self.long(client, server, always));
+        own.chain(long_runs(self.freezes.iter().copied())).collect()
+    }
+}
+
+/// A client that runs for the scheduler's allowance, [`HANG`], has had its chance to renew. Parts
+/// with less time between them add up, but the time between them does not count.
+fn long_runs(parts: impl Iterator<Item = Span>) -> Vec<Span> {
+    let parts = Span::union(parts, 0.0);
+    let runs = parts.chunk_by(|earlier, later| later.from - earlier.to < HANG);
+    runs.filter(|run| run.iter().map(|part| part.seconds()).sum::<f64>() > PAUSE)
+        .map(|run| Span::new(run[0].from, run[run.len() - 1].to))
+        .collect()
+}
