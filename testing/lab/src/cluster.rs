@@ -1,6 +1,7 @@
 //! A pool on this machine: one memory node process for each server.
 
 use std::io::{BufRead, BufReader};
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -20,6 +21,8 @@ pub struct Cluster {
     // Wardens are dropped before the nodes that they would miss, and those before their files.
     wardens: Vec<Process>,
     nodes: Vec<Option<Process>>,
+    /// The servers that have been denied memory, so that an abort is a crash and not a bug.
+    may_abort: Vec<usize>,
     scratch: Scratch,
     program: PathBuf,
     spec: PoolSpec,
@@ -44,6 +47,7 @@ impl Cluster {
         let mut cluster = Self {
             nodes: (0..spec.servers).map(|_| None).collect(),
             wardens: Vec::new(),
+            may_abort: Vec::new(),
             scratch,
             program: spec.program.as_deref().unwrap_or(program).into(),
             spec: spec.clone(),
@@ -70,6 +74,11 @@ impl Cluster {
     /// The pool.
     pub fn pool(&self) -> &Pool {
         &self.pool
+    }
+
+    /// The directory of its files.
+    pub(crate) fn dir(&self) -> &Path {
+        self.scratch.path()
     }
 
     /// Its pool file.
@@ -169,10 +178,17 @@ impl Cluster {
         Ok(())
     }
 
+    /// Lets a server's process abort from now on without failing [`Cluster::check`].
+    pub(crate) fn allow_abort(&mut self, server: usize) {
+        self.may_abort.push(server);
+    }
+
     /// Fails if a process has ended that nobody killed.
     pub fn check(&mut self) -> Result<()> {
         for (server, node) in self.nodes.iter_mut().enumerate() {
-            if let Some(status) = node.as_mut().and_then(Process::exited) {
+            if let Some(status) = node.as_mut().and_then(Process::exited)
+                && !(self.may_abort.contains(&server) && status.signal() == Some(libc::SIGABRT))
+            {
                 bail!("memory node {server} ended ({status})");
             }
         }

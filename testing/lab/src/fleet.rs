@@ -1,6 +1,6 @@
 //! The agents on this machine, seen from the process that starts them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -34,6 +34,8 @@ pub(crate) struct Fleet {
     /// Agents that struck themselves, and have not been attended to.
     pub(crate) hits: Vec<Hit>,
     pub(crate) clock: Clock,
+    /// Pool files in place of the usual one: for one agent, or with `None` for all the others.
+    pub(crate) pool_files: HashMap<Option<Role>, PathBuf>,
     program: PathBuf,
     /// The next agent's assignment, but for its role.
     next: Assignment,
@@ -53,6 +55,8 @@ struct Member {
     owes: u32,
     /// Whether it has been told to exit, or has said that it will.
     is_leaving: bool,
+    /// Whether it has been denied memory, so that an abort is a crash and not a bug.
+    may_abort: bool,
 }
 
 pub(crate) struct Hit {
@@ -92,6 +96,7 @@ impl Fleet {
             record: Record::default(),
             hits: Vec::new(),
             clock,
+            pool_files: HashMap::new(),
             program: program.into(),
             next,
             start: None,
@@ -116,12 +121,21 @@ impl Fleet {
         let process = Process::spawn(command)?;
         let start = self.start.filter(|_| role != Role::Drain);
         let (born, replaces) = (self.clock.now(), start.is_some());
-        self.lines.tell(client, &Assignment { role, born, replaces, ..self.next.clone() });
+        let own_file = self.pool_files.get(&Some(role)).or(self.pool_files.get(&None));
+        let pool_file = own_file.unwrap_or(&self.next.pool_file).clone();
+        self.lines
+            .tell(client, &Assignment { role, born, replaces, pool_file, ..self.next.clone() });
         if let Some(start) = start {
             self.lines.tell(client, &Order::Start(start));
         }
-        let member =
-            Member { role, born, process, owes: 1 + u32::from(replaces), is_leaving: false };
+        let member = Member {
+            role,
+            born,
+            process,
+            owes: 1 + u32::from(replaces),
+            is_leaving: false,
+            may_abort: false,
+        };
         self.members.insert(client, member);
         self.next.client += 1;
         Ok(client)
@@ -156,6 +170,11 @@ impl Fleet {
 
     pub(crate) fn process(&mut self, client: ClientId) -> Option<&mut Process> {
         self.members.get_mut(&client).map(|member| &mut member.process)
+    }
+
+    /// Lets an agent abort from now on without failing the run. That is recorded as a crash.
+    pub(crate) fn allow_abort(&mut self, client: ClientId) {
+        self.members.entry(client).and_modify(|member| member.may_abort = true);
     }
 
     /// Kills an agent, which was known to be alive at `since`, and records its crash.
@@ -198,6 +217,10 @@ impl Fleet {
             if self.hits.iter().any(|hit| hit.client == client)
                 || (member.is_leaving && member.owes == 0)
             {
+                continue;
+            }
+            if member.may_abort && status.signal() == Some(libc::SIGABRT) {
+                self.kill(client, last, "client_abort".into());
                 continue;
             }
             // Among many machines, faults come from outside too.

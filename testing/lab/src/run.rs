@@ -10,7 +10,7 @@ use crate::agent::{Order, Role};
 use crate::clock::Clock;
 use crate::fleet::Fleet;
 use crate::freezes::FreezeDetector;
-use crate::nemesis::Nemesis;
+use crate::nemesis::{Nemesis, Relays};
 use crate::recovery::RecoveryTimer;
 use crate::workload::{Interface, PoolSpec};
 use crate::{Cluster, Report, Workload};
@@ -57,6 +57,9 @@ pub fn run(
     let formatted = clock.now();
     let pool_file = cluster.as_ref().map(Cluster::pool_file).unwrap_or_default();
     let mut fleet = Fleet::new(program, workload, &pool_file, Clock::zero_in(0.0), None)?;
+    let relays = cluster.as_ref().map(|it| Relays::start(workload, it.pool(), it.dir()));
+    let relays = relays.transpose()?.unwrap_or_default();
+    fleet.pool_files = relays.pool_files.clone();
     let freezes = FreezeDetector::start(fleet.clock);
     for role in roles(workload) {
         fleet.spawn(role)?;
@@ -71,8 +74,8 @@ pub fn run(
     let cores_servers =
         cluster.as_ref().map(|cluster| cluster.cpu.measure(fleet.clock, Span::new(start, end)));
     fleet.tell(Order::Start(start));
-    let mut nemesis = Nemesis::new(workload, start)?;
     let keelring = cluster.as_ref().filter(|_| !spec.redis && spec.program.is_none());
+    let mut nemesis = Nemesis::new(workload, start, relays)?;
     let mut timer = keelring.map(|cluster| RecoveryTimer::start(cluster.pool(), fleet.clock));
     while fleet.clock.now() < end || !nemesis.is_done(fleet.clock.now()) {
         fleet.poll()?;

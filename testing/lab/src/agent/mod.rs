@@ -45,7 +45,7 @@ use crate::{Record, Workload, redis};
 /// The subcommand of the `keelring` binary that must call [`main`].
 pub const SUBCOMMAND: &str = "bench-agent";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Role {
     /// The workload's client with this number.
     Load(u32),

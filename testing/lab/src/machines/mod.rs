@@ -24,7 +24,7 @@ use record_file::{Header, Part, Writer};
 use crate::agent::{Order, Role};
 use crate::clock::Clock;
 use crate::fleet::Fleet;
-use crate::nemesis::Nemesis;
+use crate::nemesis::{Nemesis, Relays};
 use crate::run::{self, await_agents, load_progress, roles};
 use crate::workload::{Kind, Target};
 use crate::{Progress, Workload};
@@ -97,7 +97,7 @@ pub fn share(job: Job<'_>, share: Share, progress: &mut dyn FnMut(Progress)) -> 
         fleet.spawn(role)?;
     }
     fleet.tell(Order::Start(0.0));
-    let mut nemesis = Nemesis::new(workload, 0.0)?;
+    let mut nemesis = Nemesis::new(workload, 0.0, Relays::default())?;
     let mut synced = clock.now();
     while fleet.busy().0 > 0 || !nemesis.is_done(clock.now()) {
         fleet.poll()?;

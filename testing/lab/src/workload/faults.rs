@@ -42,6 +42,14 @@ pub struct FaultSpec {
     pub step: Option<String>,
     /// Cut a server off for real, by taking this network interface down.
     pub interface: Option<String>,
+    /// What a slow link adds to each round trip.
+    pub round_trip_ms: Option<f64>,
+    /// Makes the fault flap: while it lasts, its victim is struck for this long at a time.
+    pub down_s: Option<f64>,
+    /// How long a flapping fault leaves its victim alone in between.
+    pub up_s: Option<f64>,
+    /// How many connections a hostile peer keeps open. By default, 1,100.
+    pub connections: Option<u32>,
 }
 
 fn one() -> u32 {
@@ -49,7 +57,7 @@ fn one() -> u32 {
 }
 
 /// What a fault does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
     /// SIGKILL.
@@ -58,6 +66,36 @@ pub enum Kind {
     Pause,
     /// Verbs vanish: on one link of a client or warden, or on all links to a server.
     Cut,
+    /// Round trips take longer: on one link of a client or warden, or on all links to a server.
+    Slow,
+    /// A memory node is killed soon after each start.
+    CrashLoop,
+    /// The process can open no more files or sockets.
+    NoFiles,
+    /// The process can map no more memory. If it aborts for that reason, it has crashed.
+    NoMemory,
+    /// Peers without the key connect to a node about 10,000 times a second.
+    Flood,
+    /// Peers without the key send a node random bytes.
+    Garbage,
+    /// Peers without the key hold connections to a node open, and say nothing.
+    IdleConnections,
+}
+
+impl Kind {
+    /// Whether this stops its victim. A victim suffers one such fault at a time, and besides that
+    /// one of each other kind.
+    pub(crate) fn stops_victim(self) -> bool {
+        matches!(self, Self::Kill | Self::Pause | Self::Cut | Self::CrashLoop)
+    }
+
+    pub(crate) fn is_hostile(self) -> bool {
+        matches!(self, Self::Flood | Self::Garbage | Self::IdleConnections)
+    }
+
+    fn name(self) -> String {
+        toml::Value::try_from(self).ok().and_then(|name| name.try_into().ok()).unwrap_or_default()
+    }
 }
 
 /// Whom a fault strikes.
@@ -95,6 +133,10 @@ pub(crate) struct Injection {
     pub(crate) server: u32,
     pub(crate) one_way: bool,
     pub(crate) interface: Option<String>,
+    pub(crate) round_trip_s: f64,
+    /// For how long a crash-looping node is down, and up.
+    pub(crate) cycle: Option<(f64, f64)>,
+    pub(crate) connections: u32,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -124,7 +166,18 @@ impl Injection {
             Victim::Number(_) if self.one_way => "_one_way",
             Victim::Number(_) => "",
         };
-        format!("{:?}_{:?}{manner}", self.target, self.kind).to_lowercase()
+        format!("{:?}_{}{manner}", self.target, self.kind.name()).to_lowercase()
+    }
+
+    /// A flapping fault is a series of short ones. A crash loop is timed by the node's own starts.
+    fn flaps(self) -> Vec<Self> {
+        let Some((down_s, up_s)) = self.cycle.filter(|_| self.kind != Kind::CrashLoop) else {
+            return vec![self];
+        };
+        let end = self.span().to;
+        let starts = (0..).map(|flap| self.at_s + f64::from(flap) * (down_s + up_s));
+        let flap = |at_s| Self { at_s, for_s: Some(down_s.min(end - at_s)), ..self.clone() };
+        starts.take_while(|&at_s| at_s < end).map(flap).collect()
     }
 }
 
@@ -144,16 +197,18 @@ impl Workload {
         rounds.sort_by(|a, b| a.0.total_cmp(&b.0));
 
         let mut rng = fastrand::Rng::with_seed(self.seed);
-        let mut queues = HashMap::<Target, Vec<(u32, f64)>>::new();
+        let mut queues = HashMap::<(Target, Option<Kind>), Vec<(u32, f64)>>::new();
         let mut injections = Vec::new();
         for (at_s, number, fault) in rounds {
             let &FaultSpec { kind, target, for_s, one_way, .. } = fault;
-            let queue = queues.entry(target).or_insert_with(|| {
-                let mut queue: Vec<_> =
-                    (0..self.population(target)).map(|victim| (victim, 0.0)).collect();
-                rng.shuffle(&mut queue);
-                queue
-            });
+            let queue = queues
+                .entry((target, Some(kind).filter(|kind| !kind.stops_victim())))
+                .or_insert_with(|| {
+                    let mut queue: Vec<_> =
+                        (0..self.population(target)).map(|victim| (victim, 0.0)).collect();
+                    rng.shuffle(&mut queue);
+                    queue
+                });
             let named = fault.server.filter(|_| target == Target::Server);
             for _ in 0..fault.count {
                 let victim = match &fault.step {
@@ -189,9 +244,14 @@ impl Workload {
                     server,
                     one_way,
                     interface,
+                    round_trip_s: fault.round_trip_ms.unwrap_or(0.0) / 1e3,
+                    cycle: fault.down_s.zip(fault.up_s),
+                    connections: fault.connections.unwrap_or(1100),
                 });
             }
         }
+        let mut injections: Vec<_> = injections.into_iter().flat_map(Injection::flaps).collect();
+        injections.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         Ok(injections)
     }
 
@@ -224,6 +284,7 @@ impl FaultSpec {
             self.interface.is_none() || (cuts_server && self.server.is_some()),
             "only a two-way cut of a server can have an interface; say which one, with server"
         );
+        self.validate_manner(workload)?;
         if workload.pool.redis {
             let is_brief = self.kind == Kind::Pause && self.for_s <= Some(terms::PAUSE);
             let is_plain = self.target != Target::Server && self.step.is_none();
@@ -237,9 +298,43 @@ impl FaultSpec {
                 STEPS.split(' ').any(|known| known == step),
                 "there is no step `{step}`; there are: {STEPS}"
             );
-            let can_aim = self.kind != Kind::Cut && self.target != Target::Server;
+            let can_aim =
+                matches!(self.kind, Kind::Kill | Kind::Pause) && self.target != Target::Server;
             ensure!(can_aim, "only a kill or a pause of a client or a warden can have a step");
         }
+        Ok(())
+    }
+
+    /// Checks the keys that only some kinds of fault have.
+    fn validate_manner(&self, workload: &Workload) -> Result<()> {
+        let (kind, name) = (self.kind, self.kind.name());
+        within("round_trip_ms", self.round_trip_ms.unwrap_or(1.0), 1.0, 60e3)?;
+        within("down_s", self.down_s.unwrap_or(1.0), 0.01, 1e6)?;
+        within("up_s", self.up_s.unwrap_or(1.0), 0.01, 1e6)?;
+        within("connections", self.connections.unwrap_or(1), 1.0, 60e3)?;
+        ensure!(
+            self.round_trip_ms.is_some() == (kind == Kind::Slow),
+            "a slow fault needs round_trip_ms, and no other kind has that"
+        );
+        ensure!(
+            kind != Kind::Slow || workload.pool.rdma.is_none(),
+            "only TCP can be slowed; for RDMA, use netem on the interface"
+        );
+        ensure!(self.down_s.is_some() == self.up_s.is_some(), "give both down_s and up_s");
+        let may_flap = matches!(kind, Kind::Pause | Kind::Cut | Kind::Slow) && self.step.is_none();
+        ensure!(
+            may_flap || self.down_s.is_some() == (kind == Kind::CrashLoop),
+            "a crash_loop needs down_s and up_s, and besides that only an unaimed pause, cut or \
+             slow fault may have them"
+        );
+        ensure!(
+            self.target == Target::Server || !(kind.is_hostile() || kind == Kind::CrashLoop),
+            "only a server can suffer {name}; add target = \"server\""
+        );
+        ensure!(
+            self.connections.is_none() || kind.is_hostile(),
+            "only flood, garbage and idle_connections have connections"
+        );
         Ok(())
     }
 }

@@ -116,9 +116,9 @@ impl Workload {
             Interface::Nothing => {
                 (workload.pool.wardens, workload.drain) = (0, false);
                 workload.probes.clear();
-                workload
-                    .faults
-                    .retain(|fault| fault.target == Target::Client && !needs_link(fault));
+                workload.faults.retain(|fault| {
+                    fault.target == Target::Client && !needs_link(fault) && fault.kind != Kind::Slow
+                });
             }
             Interface::C => {
                 ensure!(
@@ -242,6 +242,9 @@ mod tests {
             ("[pool]\nheld_share = 1.5", "pool.held_share is 1.5"),
             ("[load]\nsizes = { 0 = 1 }", "load.sizes"),
             ("[[fault]]\nkind = 'pause'\nat_s = 1", "for_s"),
+            ("[[fault]]\nkind = 'slow'\nat_s = 1\nfor_s = 1", "round_trip_ms"),
+            ("[[fault]]\nkind = 'flood'\nat_s = 1\nfor_s = 1", "target"),
+            ("[[fault]]\nkind = 'cut'\nat_s = 1\nfor_s = 1\nup_s = 1", "down_s"),
             ("[[fault]]\nkind = 'kill'\nat_s = 1\ncount = 99", "too few"),
             ("[[fault]]\nkind = 'kill'\nat_s = 1\nstep = 'take'", "take.claim"),
         ] {

@@ -11,13 +11,17 @@ mod commands;
 mod fixture;
 
 mod corrupt_state;
+mod crash_loop;
+mod exhaustion;
 mod half_the_fleet;
+mod hostile_peers;
 mod late_writer;
 mod long_outage;
 mod nearly_empty;
 mod one_head_counter;
 mod reclaimer_dies;
 mod server_restarts;
+mod slow_links;
 mod stalled_claimer;
 mod whole_fleet;
 

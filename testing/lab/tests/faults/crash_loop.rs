@@ -1,0 +1,22 @@
+//! A memory node dies 10 ms after each start, so that only some clients get through each time.
+
+use keelring_check::Violation::Corrupt;
+
+use crate::fixture::{check, struck};
+
+#[test]
+fn no_lease_is_lost_and_a_dead_clients_pages_come_back() {
+    let workload = "
+        seconds = 18
+        pool = { servers = 2, pages_per_server = 131_072, held_share = 0.4 }
+        clients = { count = 48, threads = 1 }
+        load = { pages_per_s = 5_000, run = 16, sizes = { 1 = 9, 4 = 1 } }
+        data = { token_share = 0.005 }
+        fault = [
+            { kind = 'crash_loop', target = 'server', at_s = 1, for_s = 16, down_s = 0.1, up_s = 0.01 },
+            { kind = 'kill', at_s = 3, for_s = 1 },
+        ]";
+    let report = check("crash-loop", workload, &[Corrupt]);
+    assert_eq!(["server_crash_loop", "client_kill"].map(|kind| struck(&report, kind)), [1, 1]);
+    assert_eq!(report.verdict.excused.evictions, 0);
+}
