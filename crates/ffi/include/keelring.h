@@ -52,6 +52,8 @@ typedef enum keelring_status {
   // The client, or the page's client, was opened by the process that this one was forked from.
   // It stays that process's. Connect a new one.
   KEELRING_FORKED = 13,
+  // A write found no memory behind its page, because the server's file system is full.
+  KEELRING_NO_SPACE = 14,
 } keelring_status;
 
 // A connection to a pool, for all the threads of a process. It has one background thread, which

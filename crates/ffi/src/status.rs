@@ -43,6 +43,8 @@ pub enum Status {
     /// The client, or the page's client, was opened by the process that this one was forked from.
     /// It stays that process's. Connect a new one.
     KEELRING_FORKED = 13,
+    /// A write found no memory behind its page, because the server's file system is full.
+    KEELRING_NO_SPACE = 14,
 }
 
 pub(crate) type Result<T = ()> = std::result::Result<T, Failure>;
@@ -64,7 +66,9 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Failure {
         let status = match &error {
             Error::Empty => Status::KEELRING_EMPTY,
-            Error::Busy(Busy::Contention | Busy::Stalled(_)) => Status::KEELRING_BUSY,
+            Error::Busy(Busy::Contention | Busy::Stalled(_) | Busy::TimedOut) => {
+                Status::KEELRING_BUSY
+            }
             Error::Busy(Busy::Unreachable(_)) | Error::NoAnswer { .. } => {
                 Status::KEELRING_UNREACHABLE
             }
@@ -72,6 +76,7 @@ impl From<Error> for Failure {
             Error::LeaseLost { .. } => Status::KEELRING_LEASE_LOST,
             Error::Closed => Status::KEELRING_CLOSED,
             Error::Forked => Status::KEELRING_FORKED,
+            Error::NoSpace { .. } => Status::KEELRING_NO_SPACE,
             Error::Unusable { .. } => Status::KEELRING_UNUSABLE,
             Error::Invalid(_) => Status::KEELRING_INVALID,
             Error::Io { .. } => Status::KEELRING_SYSTEM,

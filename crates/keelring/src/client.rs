@@ -9,11 +9,10 @@ use std::time::Duration;
 
 use keelring_protocol::{Fault, Unusable};
 
+use crate::io::CHANNELS_MAX;
 use crate::page::Handle;
 use crate::shared::Shared;
-use crate::{
-    Error, Invalid, LeaseId, Options, PAGE_SIZE, Page, Pool, Result, Stats, background, clock, fork,
-};
+use crate::{Error, Invalid, LeaseId, Options, Page, Pool, Result, Stats, background, clock, fork};
 
 /// A connection to a pool, for all the threads of a process. Dropping it closes it.
 ///
@@ -63,7 +62,10 @@ impl Client {
     pub fn connect(pool: &Pool, options: Options) -> Result<Client> {
         pool.check()?;
         options.policy.check().map_err(Invalid::Policy)?;
-        let shared = Shared::register(pool)?;
+        if options.channels.is_some_and(|count| !(1..=CHANNELS_MAX).contains(&count)) {
+            return Err(Invalid::Channels { limit: CHANNELS_MAX }.into());
+        }
+        let shared = Shared::register(pool, &options)?;
         let (number, deadline) = (shared.lease(0).client(), options.deadline);
         let mut client = Client { number, shared: shared.clone(), deadline, thread: None };
         fork::opened(number)?;
@@ -234,44 +236,6 @@ impl Client {
         self.shared.flush(&leases, deadline)
     }
 
-    /// Reads whole pages into consecutive parts of `into`, many at a time.
-    ///
-    /// # Errors
-    ///
-    /// Fails as [`Page::read`] does, and with [`Error::Invalid`] if a page belongs to another
-    /// client or the buffer is not exactly as long as the pages.
-    pub fn read_pages(&self, pages: &[Page], into: &mut [u8]) -> Result<()> {
-        self.shared()?.read(pages, 0, PAGE_SIZE, into)
-    }
-
-    /// Writes consecutive parts of `from` to whole pages, many at a time. If this fails, any part
-    /// of it may have happened.
-    ///
-    /// # Errors
-    ///
-    /// Fails as [`Page::write`] does, and with [`Error::Invalid`] if a page belongs to another
-    /// client or the buffer is not exactly as long as the pages.
-    ///
-    /// # Examples
-    ///
-    /// ```
-    /// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
-    /// # let options = keelring::Options::default().with_deadline(std::time::Duration::from_secs(30));
-    /// # let client = keelring::Client::connect(&pool, options)?;
-    /// let mut pages = Vec::new();
-    /// client.grab_exact(8, std::time::Duration::from_secs(30), &mut pages)?;
-    /// let rows = vec![7; 8 * keelring::PAGE_SIZE];
-    /// client.write_pages(&mut pages, &rows)?;
-    ///
-    /// let mut copy = vec![0; rows.len()];
-    /// client.read_pages(&pages, &mut copy)?;
-    /// assert_eq!(copy, rows);
-    /// # Ok::<(), keelring::Error>(())
-    /// ```
-    pub fn write_pages(&self, pages: &mut [Page], from: &[u8]) -> Result<()> {
-        self.shared()?.write(pages, 0, PAGE_SIZE, from)
-    }
-
     /// Whether the pages of a lease belong to this client, as far as it knows.
     pub fn holds(&self, lease: LeaseId) -> bool {
         !self.is_inherited() && self.shared.holds(lease)
@@ -307,8 +271,13 @@ impl Client {
     }
 
     #[inline]
-    fn shared(&self) -> Result<&Shared> {
+    pub(crate) fn shared(&self) -> Result<&Shared> {
         fork::check(self.number).map(|()| &*self.shared)
+    }
+
+    /// For callers that can do something useful in a forked child, and check for one themselves.
+    pub(crate) fn shared_unchecked(&self) -> &Arc<Shared> {
+        &self.shared
     }
 
     fn stop(&mut self) -> Result<()> {
@@ -337,6 +306,7 @@ impl Drop for Client {
         if let Err(error) = self.stop() {
             log::warn!("closing the client: {error:#}");
         }
+        self.shared.io.close();
         fork::closed(self.number);
         self.shared.unregister();
     }

@@ -52,6 +52,12 @@ pub enum Error {
         /// Why not, and the remedy.
         reason: Unusable,
     },
+    /// A write found no memory behind its page, because the server's region is a sparse file.
+    #[error("the file system that holds server {server}'s region is full; enlarge it")]
+    NoSpace {
+        /// The server's place in the pool file.
+        server: usize,
+    },
     /// An operator's command got no answer from its server.
     #[error("server {server} ({address}) does not answer: {detail}")]
     NoAnswer {
@@ -91,6 +97,9 @@ pub enum Busy {
     /// These servers answer, but a closing client has long been unable to give them any page.
     #[error("servers {0:?} answer, but took no pages back for 30 s; run `keelring doctor`")]
     Stalled(ServerSet),
+    /// A read or a write reached its deadline, although its servers have answered lately.
+    #[error("the transfer did not finish in time; try again, or allow a longer deadline")]
+    TimedOut,
 }
 
 /// What is wrong with an argument or a file.
@@ -147,6 +156,25 @@ pub enum Invalid {
         /// How many bytes the buffer has.
         actual: usize,
     },
+    /// A range of bytes is backwards, or runs past the end of a list of pages.
+    #[error("bytes {start}..{end} are not inside {pages} pages; give a range that is")]
+    OutsidePages {
+        /// Where the range starts.
+        start: usize,
+        /// Where the range ends.
+        end: usize,
+        /// How many pages there are.
+        pages: usize,
+    },
+    /// Memory cannot be registered.
+    #[error("the memory is empty, or a part of it is registered already; register each byte once")]
+    Registration,
+    /// [`Options::channels`](crate::Options::channels) is out of range.
+    #[error("the number of channels is out of range; choose 1 to {limit}")]
+    Channels {
+        /// The most channels of each class that a client can have to one server.
+        limit: usize,
+    },
 }
 
 fn describe_io(action: &str, source: &io::Error, out: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -169,6 +197,7 @@ impl From<Error> for io::Error {
             Error::Busy(_) => Kind::TimedOut,
             Error::LeaseLost { .. } => Kind::StaleNetworkFileHandle,
             Error::Closed | Error::Forked => Kind::NotConnected,
+            Error::NoSpace { .. } => Kind::StorageFull,
             Error::Invalid(_) => Kind::InvalidInput,
             Error::Io { source, .. } => source.kind(),
             _ => Kind::Other,

@@ -36,6 +36,7 @@ mod fork;
 #[allow(missing_debug_implementations, reason = "only the hidden `parts` are public")]
 mod handoff;
 mod headroom;
+mod io;
 #[cfg(feature = "prometheus")]
 pub mod metrics;
 mod options;
@@ -49,6 +50,7 @@ mod worker;
 
 pub use client::Client;
 pub use error::{Busy, Error, Invalid, Result};
+pub use io::{Buffer, ReadRange, Registration, Transfer, TransferStats, WriteRange};
 pub use keelring_protocol::layout::PAGE_SIZE;
 pub use keelring_protocol::{Policy, Unusable};
 pub use keelring_rdma::Device as RdmaDevice;

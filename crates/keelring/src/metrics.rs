@@ -13,7 +13,9 @@
 //! ```
 
 use prometheus::proto::MetricFamily;
-use prometheus::{IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry, TextEncoder};
+use prometheus::{
+    CounterVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry, TextEncoder,
+};
 
 use crate::Stats;
 
@@ -70,6 +72,22 @@ impl Stats {
             refusals.with_label_values(&[cause]).inc_by(count);
         }
         registry.register(Box::new(refusals))?;
+        let (reads, writes) = (self.reads, self.writes);
+        for (name, help, values) in [
+            ("transfers_total", "Transfers that succeeded.", [reads.completed, writes.completed]),
+            ("transfer_bytes_total", "The bytes that they moved.", [reads.bytes, writes.bytes]),
+            ("transfer_failures_total", "Transfers that failed.", [reads.failed, writes.failed]),
+        ] {
+            let counters = IntCounterVec::new(opts(name, help), &["direction"])?;
+            counters.with_label_values(&["read"]).inc_by(values[0]);
+            counters.with_label_values(&["write"]).inc_by(values[1]);
+            registry.register(Box::new(counters))?;
+        }
+        let help = "The time that successful transfers took.";
+        let seconds = CounterVec::new(opts("transfer_seconds_total", help), &["direction"])?;
+        seconds.with_label_values(&["read"]).inc_by(reads.total_ns as f64 / 1e9);
+        seconds.with_label_values(&["write"]).inc_by(writes.total_ns as f64 / 1e9);
+        registry.register(Box::new(seconds))?;
         let up = IntGaugeVec::new(opts("server_up", "Whether a server is in use."), &["server"])?;
         for (number, server) in self.servers.iter().enumerate() {
             up.with_label_values(&[number.to_string()]).set(server.reachable.into());

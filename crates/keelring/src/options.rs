@@ -27,6 +27,13 @@ pub struct Options {
     pub name: String,
     /// How long [`Client::grab`](crate::Client::grab) may take. By default, 5 ms.
     pub deadline: Duration,
+    /// How long a read or a write may take, if the call has no deadline of its own. By default,
+    /// 30 s. A transfer fails much sooner than that if its server is silent.
+    pub transfer_deadline: Duration,
+    /// How many threads may transfer to one server at once, from 1 to 24. Each needs a channel, and
+    /// small and large transfers each have this many. A channel is opened only when all the others
+    /// are busy. By default the transport chooses, and TCP chooses four.
+    pub channels: Option<usize>,
     /// How much to keep at hand.
     pub policy: Policy,
     #[cfg(feature = "testing")]
@@ -50,6 +57,18 @@ impl Options {
     #[must_use]
     pub fn with_deadline(self, deadline: Duration) -> Options {
         Options { deadline, ..self }
+    }
+
+    /// Sets the [`transfer_deadline`](Self::transfer_deadline).
+    #[must_use]
+    pub fn with_transfer_deadline(self, transfer_deadline: Duration) -> Options {
+        Options { transfer_deadline, ..self }
+    }
+
+    /// Sets the number of [`channels`](Self::channels).
+    #[must_use]
+    pub fn with_channels(self, channels: usize) -> Options {
+        Options { channels: Some(channels), ..self }
     }
 
     /// Sets the [`policy`](Self::policy).
@@ -81,6 +100,8 @@ impl fmt::Debug for Options {
         out.debug_struct("Options")
             .field("name", &self.name)
             .field("deadline", &self.deadline)
+            .field("transfer_deadline", &self.transfer_deadline)
+            .field("channels", &self.channels)
             .field("policy", &self.policy)
             .finish_non_exhaustive()
     }
@@ -95,6 +116,8 @@ impl Default for Options {
         Options {
             name: format!("{program}[{}]@{host}", std::process::id()),
             deadline: Duration::from_millis(5),
+            transfer_deadline: Duration::from_secs(30),
+            channels: None,
             policy: Policy::default(),
             #[cfg(feature = "testing")]
             intercept: None,

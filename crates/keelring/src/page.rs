@@ -112,46 +112,7 @@ impl Page {
         self.shared().is_ok_and(|shared| shared.holds(self.lease()))
     }
 
-    /// Fills `into` from the page, starting at `offset`.
-    ///
-    /// # Errors
-    ///
-    /// - [`Error::Invalid`]: the range runs past the end of the page.
-    /// - [`Error::Busy`]: the page's server is unreachable. The page is still held, and a later
-    ///   call may work.
-    /// - [`Error::LeaseLost`]: the page has been taken back, and its contents are gone.
-    /// - [`Error::Closed`] or [`Error::Forked`]: the page's client is closed, or belongs to the
-    ///   parent of this process.
-    pub fn read(&self, offset: usize, into: &mut [u8]) -> Result<()> {
-        self.shared()?.read(std::slice::from_ref(self), offset, into.len(), into)
-    }
-
-    /// Copies `from` into the page, starting at `offset`. If this fails, any part of it may have
-    /// happened.
-    ///
-    /// # Errors
-    ///
-    /// Fails as [`read`](Self::read) does.
-    ///
-    /// # Examples
-    ///
-    /// ```
-    /// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
-    /// # let options = keelring::Options::default().with_deadline(std::time::Duration::from_secs(30));
-    /// # let client = keelring::Client::connect(&pool, options)?;
-    /// let mut page = client.grab()?;
-    /// page.write(100, b"rows")?;
-    ///
-    /// let mut rows = [0; 4];
-    /// page.read(100, &mut rows)?;
-    /// assert_eq!(&rows, b"rows");
-    /// # Ok::<(), keelring::Error>(())
-    /// ```
-    pub fn write(&mut self, offset: usize, from: &[u8]) -> Result<()> {
-        self.shared()?.write(std::slice::from_ref(self), offset, from.len(), from)
-    }
-
-    fn shared(&self) -> Result<std::sync::Arc<Shared>> {
+    pub(crate) fn shared(&self) -> Result<std::sync::Arc<Shared>> {
         fork::check(self.lease().client())?;
         shared::client_of(self.lease()).clone().ok_or(Error::Closed)
     }

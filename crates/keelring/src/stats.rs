@@ -7,6 +7,8 @@ use arc_swap::ArcSwapOption;
 use keelring_protocol::{Event, Fault};
 use serde::Serialize;
 
+use crate::TransferStats;
+
 /// A client's figures since it connected. They are read one by one while work goes on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 #[non_exhaustive]
@@ -45,6 +47,10 @@ pub struct Stats {
     pub pages_reclaimed: u64,
     /// Batches and ledgers that failed their checksums. `keelring audit --repair` mends them.
     pub spoiled: u64,
+    /// Reads of pages.
+    pub reads: TransferStats,
+    /// Writes of pages.
+    pub writes: TransferStats,
     /// Each server, in the pool file's order.
     pub servers: Vec<ServerStats>,
 }

@@ -30,11 +30,13 @@
 //! | `lease`    | the lease, and moving batches between the ring and a ledger |
 //! | `lease::detector`   | finding and reclaiming the seats of dead clients |
 //! | `refill`  | how many pages a client takes from which server, and when it gives |
+//! | `data`    | when the contents of pages may be read and written |
 //! | `driver`    | one client's whole life on one server |
 //! | [`admin`] | format, snapshot, audit and repair |
 
 pub mod admin;
 mod connection;
+mod data;
 mod driver;
 mod event;
 mod fault;
@@ -49,7 +51,8 @@ pub mod settings;
 pub mod timing;
 
 pub use connection::{Connection, Server};
-pub use driver::{Availability, DataError, DataPath, Desk, Driver, RefillHint, run_warden};
+pub use data::{Closed, DataPath, Permit, Stall};
+pub use driver::{Availability, Desk, Driver, RefillHint, run_warden};
 pub use event::{Branch, Event};
 pub use fault::{Fault, Unusable};
 pub use refill::{CacheLevels, Plan, Planner, Policy, RingView};

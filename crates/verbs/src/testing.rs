@@ -1,9 +1,13 @@
 //! A wrapper around any transport, through which a test injects faults.
 
+use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
-use crate::channel::ChannelOpener;
+use crate::channel::{
+    Channel, ChannelError, ChannelOpener, Class, Direction, Extent, Progress, Readiness,
+};
 use crate::{
     ConnectError, Fabric, InDoubt, KeepAliveToken, Pending, Queue, Replies, ServerHello, Session,
     WorkList,
@@ -99,5 +103,82 @@ impl<I: Interceptor> Session for InterceptedSession<I> {
 
     fn end(&self) {
         self.inner.end();
+    }
+}
+
+/// What a test does to the traffic on one channel. It runs on whichever thread drives the channel.
+pub trait ChannelInterceptor: Send + 'static {
+    /// Runs before a list of `extents` extents is posted, and says how many of them really are.
+    fn before_post(&mut self, direction: Direction, extents: usize) -> usize;
+
+    /// Takes the place of [`Channel::poll`]. The real channel is `inner`.
+    ///
+    /// # Errors
+    ///
+    /// The real channel has failed, or the test says that it has.
+    fn poll(&mut self, inner: &mut dyn Channel) -> Result<Progress, ChannelError>;
+}
+
+/// Makes each channel of `session` go through an interceptor of its own, which `make` provides.
+pub fn intercepted_channels<I: ChannelInterceptor>(
+    session: &dyn Session,
+    make: impl Fn() -> I + Send + Sync + 'static,
+) -> Option<Arc<dyn ChannelOpener>> {
+    Some(Arc::new(Intercepted { inner: session.channels()?, hook: make }))
+}
+
+/// An opener with what makes its interceptors, or a channel with its interceptor.
+struct Intercepted<T, H> {
+    inner: T,
+    hook: H,
+}
+
+impl<T: fmt::Debug, H> fmt::Debug for Intercepted<T, H> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.inner.fmt(f)
+    }
+}
+
+#[warn(clippy::missing_trait_methods)]
+impl<I: ChannelInterceptor, M: Fn() -> I + Send + Sync> ChannelOpener
+    for Intercepted<Arc<dyn ChannelOpener>, M>
+{
+    fn open(&self, class: Class) -> Result<Box<dyn Channel>, ChannelError> {
+        Ok(Box::new(Intercepted { inner: self.inner.open(class)?, hook: (self.hook)() }))
+    }
+
+    fn suggested(&self, class: Class) -> usize {
+        self.inner.suggested(class)
+    }
+}
+
+#[warn(clippy::missing_trait_methods)]
+impl<I: ChannelInterceptor> Channel for Intercepted<Box<dyn Channel>, I> {
+    unsafe fn post(&mut self, direction: Direction, list: &[Extent]) {
+        let list = &list[..self.hook.before_post(direction, list.len())];
+        if !list.is_empty() {
+            // SAFETY: the caller's promise covers any part of the list.
+            unsafe { self.inner.post(direction, list) };
+        }
+    }
+
+    fn poll(&mut self) -> Result<Progress, ChannelError> {
+        self.hook.poll(&mut *self.inner)
+    }
+
+    fn arm(&mut self) -> Option<Readiness<'_>> {
+        self.inner.arm()
+    }
+
+    fn spin(&self) -> Duration {
+        self.inner.spin()
+    }
+}
+
+/// The name of the step that a list on a channel performs, to go with [`WorkList::labels`].
+pub fn step_of(direction: Direction) -> &'static str {
+    match direction {
+        Direction::Read => "page.read",
+        Direction::Write => "page.write",
     }
 }

@@ -40,6 +40,7 @@ mod rng;
 mod scenario;
 mod suites;
 mod trace;
+mod transfer;
 mod worker;
 mod world;
 

@@ -7,6 +7,10 @@ use crate::checker::REFUSAL_LIMIT;
 use crate::client::Client;
 use crate::executor::{Time, ms};
 use crate::trace::trace;
+use crate::transfer::transfer;
+
+/// Most transfers have the default deadline. The others give up while their verbs are delayed.
+const TRANSFER_DEADLINES: [Duration; 4] = [ms(30_000), ms(30_000), ms(30_000), ms(20)];
 
 /// A page in a worker's hands.
 struct Held {
@@ -103,17 +107,17 @@ impl Worker {
         };
         let index = world.rng.below(self.held.len() as u64) as usize;
         let Held { page, contents } = &mut self.held[index];
+        let (process, deadline) = (&client.process, world.rng.pick(&TRANSFER_DEADLINES));
         if contents.is_empty() || world.rng.percent(40) {
             let value = world.rng.below(u64::MAX);
-            let outcome = path.write(&[*page], 0..8, &value.to_le_bytes()).await;
-            trace!(world, client.process, "writes {value:x} to page {page}: {outcome:?}");
-            match outcome {
-                Ok(()) => *contents = vec![value],
-                Err(_) if contents.is_empty() => {}
-                Err(_) => contents.push(value),
+            let is_written = transfer(process, &path, *page, Some(value), deadline).await.is_some();
+            trace!(world, process, "writes {value:x} to page {page}: {is_written}");
+            if is_written {
+                *contents = vec![value];
+            } else if !contents.is_empty() {
+                contents.push(value);
             }
-        } else if let Ok(bytes) = path.read(&[*page], 0..8).await {
-            let value = u64::from_le_bytes(bytes.try_into().expect("one word was asked for"));
+        } else if let Some(value) = transfer(process, &path, *page, None, deadline).await {
             trace!(world, client.process, "reads {value:x} from page {page}");
             world.checker(|checker| checker.read(client, *page, contents.contains(&value)));
         }

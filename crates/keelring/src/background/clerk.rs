@@ -1,6 +1,7 @@
 //! One server's desk: what its driver sees of the workers.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::time::Duration;
 
@@ -150,8 +151,9 @@ impl Desk for Clerk {
         }
     }
 
-    fn open(&self, path: Rc<DataPath>) {
-        self.station().path.replace(Some(path));
+    fn open(&self, path: Arc<DataPath>) {
+        self.station().is_seated.set(true);
+        self.office.shared.io.attach(self.server, path);
         self.shelf().counters.set_problem(self.server, None);
     }
 
@@ -179,7 +181,7 @@ impl Desk for Clerk {
         let shelf = self.shelf();
         log::warn!("server {}: the lease is lost, and with it every page there", self.server);
         self.office.shared.lose_lease(self.server);
-        self.station().path.take();
+        self.station().is_seated.set(false);
         self.unstock(usize::MAX, &mut Vec::new());
         shelf.not_held.set(shelf.handed_out());
 

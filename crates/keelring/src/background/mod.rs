@@ -4,7 +4,6 @@
 mod clerk;
 mod office;
 mod runtime;
-mod transfer;
 
 use std::cell::RefCell;
 use std::pin::pin;
@@ -51,7 +50,6 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     let listen = |bell: &Bell| bell.ear().map_err(Error::io("listen to an eventfd"));
     let ear = listen(&shared.bell)?;
     let office = Rc::new(Office::new(shared.clone()));
-    tokio::task::spawn_local(transfer::serve(office.clone(), listen(&shared.transfer_bell)?));
     let planner = Rc::new(RefCell::new(Planner::new(options.policy)));
     let phase = fastrand::u64(..);
     let drivers: Vec<_> = (shared.shelves.iter().enumerate())

@@ -3,11 +3,10 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use keelring_protocol::{DataPath, Instant};
+use keelring_protocol::Instant;
 use tokio::sync::Notify;
 
 use crate::clock;
@@ -28,14 +27,14 @@ pub(super) struct Station {
     pub outbox: RefCell<Outbox>,
     /// The driver wants to hear when the outbox has this many pages.
     pub give_at: Cell<usize>,
-    /// The way to the pages, from the first session of a lease on.
-    pub path: RefCell<Option<Rc<DataPath>>>,
+    /// Whether the current lease has had a session.
+    pub is_seated: Cell<bool>,
     pub bell: Notify,
 }
 
 impl Station {
     pub fn is_seated(&self) -> bool {
-        self.path.borrow().is_some()
+        self.is_seated.get()
     }
 }
 

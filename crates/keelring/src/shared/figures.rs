@@ -31,7 +31,10 @@ impl Shared {
 
     pub fn stats(&self) -> Stats {
         let figures = &self.figures;
+        let [reads, writes] = self.io.stats();
         let mut stats = Stats {
+            reads,
+            writes,
             grabbed: self.grabbed(),
             returned: (figures.delivered.get() + figures.restocked.get())
                 .saturating_sub(figures.put_back.get()),

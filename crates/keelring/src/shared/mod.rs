@@ -4,8 +4,8 @@ mod figures;
 mod registry;
 mod shelf;
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex};
 
 use crossbeam_utils::CachePadded;
 use keelring_protocol::Instant;
@@ -16,8 +16,8 @@ pub use shelf::RESERVE_LEN;
 pub(crate) use shelf::Shelf;
 
 use crate::handoff::{Bell, Bin, ChuteEnd, ChuteTop, Leases, PerThread, Signal, chute};
-use crate::worker::Hatch;
-use crate::{Error, LeaseId, Pool, Result};
+use crate::io::Io;
+use crate::{Error, LeaseId, Options, Pool, Result};
 
 /// Returns in each chunk of a worker's chute.
 const CHUNK_LEN: usize = 512;
@@ -55,8 +55,7 @@ pub(crate) struct Shared {
     /// The worker that brings `in_chutes` to this rings the bell.
     pub gather_at: CachePadded<AtomicUsize>,
 
-    /// Says that some tray has a transfer. It is a bell of its own, so that the drivers sleep on.
-    pub transfer_bell: Bell,
+    pub io: Io,
     pub figures: CachePadded<Figures>,
 }
 
@@ -64,11 +63,10 @@ pub(crate) struct Shared {
 pub(crate) struct Tray {
     /// Only the background thread locks this.
     pub returns: Mutex<ChuteEnd<CHUNK_LEN>>,
-    pub hatch: Arc<Hatch>,
 }
 
 impl Shared {
-    fn new(pool: &Pool, number: usize, first_serial: u32) -> Result<Shared> {
+    fn new(pool: &Pool, options: &Options, number: usize, first_serial: u32) -> Result<Shared> {
         let first_lease = |server| LeaseId::new(number, server, first_serial).0;
         Ok(Shared {
             pool: pool.clone(),
@@ -87,7 +85,7 @@ impl Shared {
             leftovers: Bin::new(LEFTOVERS_LEN),
             in_chutes: CachePadded::default(),
             gather_at: CachePadded::default(),
-            transfer_bell: Bell::new().map_err(Error::io("make an eventfd"))?,
+            io: Io::new(pool.servers.len(), options),
             figures: CachePadded::default(),
         })
     }
@@ -97,7 +95,7 @@ impl Shared {
     pub fn as_worker<T>(&self, work: impl FnOnce(&mut ChuteTop<CHUNK_LEN>, &Tray) -> T) -> T {
         let make = || {
             let (top, end) = chute();
-            (top, Tray { returns: Mutex::new(end), hatch: Arc::default() })
+            (top, Tray { returns: Mutex::new(end) })
         };
         self.workers.with(make, work)
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use arc_swap::{ArcSwapOption, Guard};
 
 use super::Shared;
-use crate::{Error, Invalid, LeaseId, Pool, Result};
+use crate::{Error, Invalid, LeaseId, Options, Pool, Result};
 
 /// The process's clients, by number. A page finds its client here, so it needs no pointer.
 static CLIENTS: [ArcSwapOption<Shared>; LeaseId::CLIENTS_MAX] =
@@ -50,7 +50,7 @@ fn next_serial(number: usize) -> u32 {
 
 impl Shared {
     /// Makes a client's state, and gives it a number in this process.
-    pub fn register(pool: &Pool) -> Result<Arc<Shared>> {
+    pub fn register(pool: &Pool, options: &Options) -> Result<Arc<Shared>> {
         // Numbers are used in turn, so that each one's serial numbers last longest.
         static NEXT: AtomicUsize = AtomicUsize::new(0);
         let next = NEXT.load(Relaxed);
@@ -60,7 +60,7 @@ impl Shared {
             .ok_or(Invalid::TooManyClients { limit: CLIENTS.len() })?;
         NEXT.store(number + 1, Relaxed);
 
-        let shared = Shared::new(pool, number, next_serial(number));
+        let shared = Shared::new(pool, options, number, next_serial(number));
         let shared = Arc::new(shared.inspect_err(|_| TAKEN[number].store(false, Release))?);
         CLIENTS[number].store(Some(shared.clone()));
         Ok(shared)

@@ -2,6 +2,3 @@
 
 mod grab;
 mod returns;
-mod transfer;
-
-pub(crate) use transfer::{Hatch, Part, Transfer};

@@ -1,11 +1,10 @@
 //! The counter between a driver and the client's workers.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use keelring_verbs::Pending;
 
-use super::DataPath;
-use crate::{CacheLevels, Fault, Instant};
+use crate::{CacheLevels, DataPath, Fault, Instant};
 
 /// One server's reserve and outbox, as the driver sees them. The workers are on the other side.
 pub trait Desk {
@@ -47,7 +46,7 @@ pub trait Desk {
     fn publish(&self, hint: RefillHint);
 
     /// Hears that the seat is ours under a new session, and how to reach pages through it.
-    fn open(&self, path: Rc<DataPath>);
+    fn open(&self, path: Arc<DataPath>);
 
     /// Hears that workers may be given this server's pages until then.
     fn extend_validity(&self, until: Instant);

@@ -1,7 +1,6 @@
 //! One client's whole life on one server: connect, join or resume, serve the workers, and after
 //! any fault begin again.
 
-mod data;
 mod desk;
 mod search;
 mod serve;
@@ -14,7 +13,6 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 
-pub use data::{DataError, DataPath};
 pub use desk::{Availability, Desk, RefillHint};
 use serve::Service;
 

@@ -1,18 +1,18 @@
 //! The loop that serves a client's workers from its seat.
 
 use std::cell::RefCell;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::select;
 
 use super::search::Search;
-use super::{DataPath, Desk, Driver, RefillHint};
+use super::{Desk, Driver, RefillHint};
 use crate::layout::MOVES_MAX;
 use crate::lease::Seat;
 use crate::ring::SlotRef;
 use crate::timing::{RENEWAL, VALIDITY_WINDOW};
-use crate::{Branch, CacheLevels, Connection, Fault, Instant, Plan, Planner, RingView};
+use crate::{Branch, CacheLevels, Connection, DataPath, Fault, Instant, Plan, Planner, RingView};
 
 /// Skipped batches that a sweeper takes even if it needs fewer.
 const RESCUES: usize = 4;
@@ -30,7 +30,7 @@ pub(super) struct Service<'a> {
     desk: &'a dyn Desk,
     planner: &'a RefCell<Planner>,
     server: usize,
-    path: Rc<DataPath>,
+    path: Arc<DataPath>,
     search: Search,
     compacted_at: Instant,
     /// The pages that were last collected from the outbox.
@@ -42,7 +42,7 @@ pub(super) struct Service<'a> {
 impl<'a> Service<'a> {
     pub fn new(driver: &'a Driver, conn: &'a Connection, seat: &'a mut Seat) -> Self {
         Service {
-            path: Rc::new(DataPath::new(conn)),
+            path: DataPath::new(conn),
             desk: &*driver.desk,
             planner: &driver.planner,
             server: driver.server.index as usize,
@@ -73,7 +73,7 @@ impl<'a> Service<'a> {
         }
 
         // A write that is still on its way must land before its page changes hands.
-        self.path.set_renewed_at(None);
+        self.path.end();
         while !self.path.is_idle() {
             conn.sleep(BACK_OFF).await;
             self.seat.renew_or_yield(conn).await?;
@@ -219,7 +219,7 @@ impl<'a> Service<'a> {
 
     /// Passes the lease and the pages that have arrived on to the workers.
     fn hand_over(&mut self) {
-        self.path.set_renewed_at(Some(self.seat.renewed_at));
+        self.path.renewed(self.seat.renewed_at);
         self.desk.extend_validity(self.seat.renewed_at + VALIDITY_WINDOW);
         if !self.seat.arrived.is_empty() {
             self.desk.stock(&self.seat.arrived);
@@ -230,7 +230,7 @@ impl<'a> Service<'a> {
 
 impl Drop for Service<'_> {
     fn drop(&mut self) {
-        self.path.set_renewed_at(None);
+        self.path.end();
         self.planner.borrow_mut().forget(self.server);
     }
 }

@@ -5,11 +5,17 @@ use std::cell::Cell;
 use std::fs::File;
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::Result;
 use keelring::Intercept;
 use keelring_check::Span;
-use keelring_verbs::testing::{Interceptor, intercepted};
+use keelring_verbs::channel::{Channel, ChannelError, ChannelOpener, Direction, Progress};
+use keelring_verbs::testing::{
+    ChannelInterceptor, Interceptor, intercepted, intercepted_channels, step_of,
+};
 use keelring_verbs::{
     ConnectError, InDoubt, Op, Pending, Queue, Replies, SILENCE_MAX, Session, WorkList,
 };
@@ -45,17 +51,18 @@ pub(super) fn intercept(agent: &Arc<Agent>) -> Result<Option<Intercept>> {
             injection.kind != Kind::Cut || injection.server as usize == server
         });
         let injections = on_link
-            .map(|(index, injection)| (*index, injection.clone(), Cell::new(false)))
+            .map(|(index, injection)| (*index, injection.clone(), AtomicBool::new(false)))
             .collect();
         intercepted(inner, Link { agent: agent.clone(), injections })
     })))
 }
 
 /// The faults on the way to one server.
+#[derive(Clone)]
 struct Link {
     agent: Arc<Agent>,
     /// Each with its index among the workload's strikes, and whether it has found its victim.
-    injections: Vec<(usize, Injection, Cell<bool>)>,
+    injections: Arc<[(usize, Injection, AtomicBool)]>,
 }
 
 #[derive(Clone, Copy)]
@@ -79,19 +86,19 @@ impl Link {
         })
     }
 
-    /// The aimed strike, if any, for which this work list is the first in the fleet.
-    fn aimed_at(&self, work: &WorkList) -> Option<(usize, Kind)> {
+    /// The aimed strike, if any, for which a list with these steps is the first in the fleet.
+    fn aimed_at(&self, steps: &[&str]) -> Option<(usize, Kind)> {
         let time = self.agent.clock().now() - self.agent.start.get()?;
         let is_loaded = time < self.agent.assignment.workload.seconds.into();
         self.injections.iter().find_map(|(index, injection, is_spent)| {
             let Victim::At(step) = &injection.victim else { return None };
-            let is_due =
-                is_loaded && injection.at_s <= time && work.labels().contains(&step.as_str());
+            let is_due = is_loaded && injection.at_s <= time && steps.contains(&step.as_str());
             // Only one process can create the file.
             let is_first = || {
                 File::create_new(self.agent.assignment.dir.join(format!("strike-{index}"))).is_ok()
             };
-            (is_due && !is_spent.replace(true) && is_first()).then_some((*index, injection.kind))
+            (is_due && !is_spent.swap(true, Relaxed) && is_first())
+                .then_some((*index, injection.kind))
         })
     }
 
@@ -146,7 +153,7 @@ impl Interceptor for Link {
                 Err(InDoubt("the link is cut".into()))
             });
         }
-        match self.aimed_at(&work) {
+        match self.aimed_at(work.labels()) {
             None => inner.post(queue, work),
             Some((injection, Kind::Kill)) => {
                 session.is_dying.set(true);
@@ -169,8 +176,55 @@ impl Interceptor for Link {
         }
     }
 
+    fn channels(&self, _: &SessionFaults, inner: &dyn Session) -> Option<Arc<dyn ChannelOpener>> {
+        let link = self.clone();
+        intercepted_channels(inner, move || ChannelFaults {
+            link: link.clone(),
+            cut: None,
+            aimed: None,
+        })
+    }
+
     fn passes_ack(&self, session: &SessionFaults) -> bool {
         session.cut.get().or_else(|| self.cut()).is_none_or(|cut| cut.one_way)
+    }
+}
+
+/// What has happened to one channel.
+struct ChannelFaults {
+    link: Link,
+    /// The cut that this channel ran into. It does not recover.
+    cut: Option<Cut>,
+    /// The injection that strikes when a list next completes.
+    aimed: Option<(usize, Kind)>,
+}
+
+impl ChannelInterceptor for ChannelFaults {
+    fn before_post(&mut self, direction: Direction, extents: usize) -> usize {
+        self.cut = self.cut.or_else(|| self.link.cut());
+        match (self.cut, self.aimed) {
+            (Some(Cut { one_way: false, .. }), _) | (_, Some((_, Kind::Kill))) => return 0,
+            (None, None) => self.aimed = self.link.aimed_at(&[step_of(direction)]),
+            _ => {}
+        }
+        if let Some((_, Kind::Kill)) = self.aimed { fastrand::usize(1..=extents) } else { extents }
+    }
+
+    fn poll(&mut self, inner: &mut dyn Channel) -> Result<Progress, ChannelError> {
+        let polled = inner.poll();
+        if let Some(cut) = self.cut {
+            if self.link.agent.clock().now() >= cut.fails_at {
+                return Err(ChannelError::Broken("the link is cut".into()));
+            }
+            // The real channel may stay ready, and its caller would then never sleep.
+            std::thread::sleep(Duration::from_millis(1));
+            return Ok(Progress::default());
+        }
+        let is_over = polled.as_ref().map_or(true, |progress| progress.completed > 0);
+        if let Some((injection, kind)) = self.aimed.take_if(|_| is_over) {
+            self.link.hit(injection, if kind == Kind::Kill { Signal::KILL } else { Signal::STOP });
+        }
+        polled
     }
 }
 

@@ -6,6 +6,7 @@ mod grab;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use keelring_protocol::timing::VALIDITY_WINDOW;
@@ -56,7 +57,7 @@ pub(crate) struct Client {
 
     hint: Cell<RefillHint>,
     valid_until: Cell<Instant>,
-    pub path: RefCell<Option<Rc<DataPath>>>,
+    pub path: RefCell<Option<Arc<DataPath>>>,
     /// Rises when the pages are lost.
     pub lease: Cell<u32>,
     /// When the last renewal that it knows of was posted, or when it began to wait for a seat.
@@ -277,7 +278,7 @@ impl Desk for Client {
         }
     }
 
-    fn open(&self, path: Rc<DataPath>) {
+    fn open(&self, path: Arc<DataPath>) {
         trace!(self.world(), self.process, "has its seat");
         self.path.replace(Some(path));
         self.opened_at.set(Some(self.world().now()));

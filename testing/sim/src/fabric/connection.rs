@@ -104,6 +104,30 @@ impl Connection {
         extend(&self.pipelines[queue as usize].held_until, until);
     }
 
+    /// Sends a list on a channel. All of the session's channels are one queue here, so a delay
+    /// holds all of them up.
+    pub fn post_on_channel(
+        &self,
+        work: WorkList,
+        revoked: Rc<Cell<bool>>,
+    ) -> impl Future<Output = Result<Replies, InDoubt>> + use<'_> {
+        self.check(&work);
+        self.pipelines[Queue::Data as usize].post(self, work, Some(revoked))
+    }
+
+    /// Drops a channel that has a WRITE outstanding, in either of the ways that a transport may.
+    pub fn revoke(&self, revoked: &Cell<bool>) {
+        if self.world().scenario.rdma { self.end() } else { revoked.set(true) }
+    }
+
+    fn check(&self, work: &WorkList) {
+        for &verb in work.verbs() {
+            if let Err(what) = self.world().node.check(verb, work.labels() == ["format"]) {
+                self.world().fail("bad_verb", format!("{verb:?} of {} {what}", self.process));
+            }
+        }
+    }
+
     /// Whether the client's end is open.
     pub fn is_open(&self) -> bool {
         self.ended_at.get().is_none()
@@ -139,7 +163,7 @@ impl Connection {
         let world = self.world();
         let patience = if world.scenario.rdma { ms(950) } else { SILENCE_MAX };
         while self.is_open() {
-            let since = self.pipelines.iter().filter_map(|at| at.silent_since(world.now())).min();
+            let since = self.pipelines[Queue::Control as usize].silent_since(world.now());
             let since = since.unwrap_or(world.now()).max(self.process.life.frozen_until.get());
             if world.now() >= since + patience {
                 trace!(world, self.process, "hears nothing, and ends its session");
@@ -164,18 +188,14 @@ impl Session for Handle {
     }
 
     fn post(&self, queue: Queue, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
-        let (connection, world) = (&*self.0, self.0.world());
+        let connection = &*self.0;
         assert!(
             work.verbs().len() <= WORK_LIST_VERBS_MAX
                 && work.payload().len().max(work.reply_len()) <= WORK_LIST_BYTES_MAX,
             "a batch is too large"
         );
-        for &verb in work.verbs() {
-            if let Err(what) = world.node.check(verb, work.labels() == ["format"]) {
-                world.fail("bad_verb", format!("{verb:?} of {} {what}", connection.process));
-            }
-        }
-        Box::pin(connection.pipelines[queue as usize].post(connection, work))
+        connection.check(&work);
+        Box::pin(connection.pipelines[queue as usize].post(connection, work, None))
     }
 
     fn token(&self) -> KeepAliveToken {

@@ -26,6 +26,8 @@ struct Posted {
     ack: KeepAliveToken,
     replies: RefCell<Vec<u8>>,
     verbs_left: Cell<usize>,
+    /// Whether its channel has been revoked, so that its verbs have no effect.
+    revoked: Option<Rc<Cell<bool>>>,
     /// When the client has the replies, and the token that it has by then.
     answer: Cell<Option<(Time, KeepAliveToken)>>,
     waker: Cell<Option<Waker>>,
@@ -58,13 +60,15 @@ impl Pipeline {
         &self,
         connection: &'a Connection,
         work: WorkList,
+        revoked: Option<Rc<Cell<bool>>>,
     ) -> impl Future<Output = Result<Replies, InDoubt>> + use<'a> {
         let (process, world) = (&connection.process, connection.world());
         let posted = Rc::new(Posted {
             at: process.time(),
-            ack: connection.ack.take(),
+            ack: if revoked.is_none() { connection.ack.take() } else { KeepAliveToken::default() },
             replies: RefCell::new(vec![0; work.reply_len()]),
             verbs_left: Cell::new(work.verbs().len()),
+            revoked,
             answer: Cell::new(None),
             waker: Cell::new(None),
             work,
@@ -270,6 +274,9 @@ impl Pipeline {
 
 impl Sent {
     fn execute(&self, connection: &Connection, part: Range<usize>) {
+        if self.posted.revoked.as_ref().is_some_and(|revoked| revoked.get()) {
+            return connection.world().count_fault("revoked_write_arrives");
+        }
         let (world, Posted { work, replies, at, .. }) = (connection.world(), &*self.posted);
         let reply = &mut replies.borrow_mut()[self.reply_at..];
         world.node.execute(self.verb, part.clone(), &work.payload()[self.payload_at..], reply);

@@ -1,0 +1,154 @@
+//! The thread that drives the submitted transfers of one server.
+//!
+//! A future must make progress while nobody polls it, and must not keep a borrowed channel from
+//! other threads meanwhile. So this thread does the posting, on two channels of its own. It starts
+//! with the first submitted transfer and ends when it has been idle for a moment, so an idle client
+//! has no thread but its background thread.
+
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use keelring_verbs::channel::Class;
+use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd};
+
+use super::job::{Failure, Job};
+use super::pipeline::{Pipeline, Waiting};
+use super::pool::ChannelPool;
+use super::submitted::Share;
+use super::{CLASSES, sleep};
+use crate::clock;
+use crate::shared::Shared;
+
+/// Starting a thread takes about as long as one transfer, so a short wait is enough to spread that.
+const IDLE_MAX: Duration = Duration::from_millis(200);
+
+pub(super) struct IoThread {
+    inbox: Mutex<Inbox>,
+    pools: [ChannelPool; 2],
+}
+
+#[derive(Default)]
+struct Inbox {
+    jobs: Vec<(Class, Job, Share)>,
+    running: Option<Running>,
+    /// Whether the eventfd has been written, and not read since.
+    is_signalled: bool,
+    is_closed: bool,
+}
+
+struct Running {
+    eventfd: Arc<OwnedFd>,
+    /// It is missing while somebody joins the thread.
+    handle: Option<JoinHandle<()>>,
+}
+
+impl Default for IoThread {
+    fn default() -> Self {
+        IoThread { inbox: Mutex::default(), pools: CLASSES.map(|class| ChannelPool::new(class, 1)) }
+    }
+}
+
+impl IoThread {
+    /// Hands a job over.
+    ///
+    /// # Safety
+    ///
+    /// The job's local memory may be transferred until `share` is finished or dropped.
+    pub unsafe fn submit(shared: &Arc<Shared>, class: Class, job: Job, share: Share) {
+        let server = job.lease.server();
+        let mut inbox = shared.io.servers[server].thread.inbox();
+        let started = match &inbox.running {
+            _ if inbox.is_closed => Err(Failure::Unreachable),
+            Some(_) => Ok(()),
+            None => start(shared.clone(), server)
+                .map(|running| (inbox.running, inbox.is_signalled) = (Some(running), false))
+                .map_err(|error| Failure::resources(&error)),
+        };
+        if let Err(failure) = started {
+            drop(inbox);
+            return share.finish(Err(failure));
+        }
+        inbox.jobs.push((class, job, share));
+        inbox.signal();
+    }
+
+    /// Waits for the thread to end, which it does as soon as its jobs have failed.
+    pub fn close(&self) {
+        let mut inbox = self.inbox();
+        inbox.is_closed = true;
+        inbox.signal();
+        let handle = inbox.running.as_mut().and_then(|running| running.handle.take());
+        drop(inbox);
+        // An abandoned transfer may own the client, which is then dropped on this very thread.
+        if let Some(handle) = handle.filter(|at| at.thread().id() != thread::current().id()) {
+            _ = handle.join();
+        }
+        self.pools.iter().for_each(ChannelPool::close_idle);
+    }
+
+    fn inbox(&self) -> MutexGuard<'_, Inbox> {
+        self.inbox.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn run(&self, shared: &Shared, server: usize, eventfd: &OwnedFd) {
+        let mut pipelines =
+            self.pools.each_ref().map(|pool| Pipeline::new(shared, server, pool, clock::now()));
+        let (mut arrived, mut busy_at) = (Vec::new(), clock::now());
+        loop {
+            let is_idle = pipelines.iter().all(|pipeline| pipeline.waiting == Waiting::Idle);
+            let mut inbox = self.inbox();
+            let may_end = inbox.is_closed || clock::now() >= busy_at + IDLE_MAX;
+            if is_idle && may_end && inbox.jobs.is_empty() {
+                inbox.running = None;
+                return;
+            }
+            if std::mem::take(&mut inbox.is_signalled) {
+                _ = rustix::io::read(eventfd, &mut [0; 8]);
+            }
+            std::mem::swap(&mut arrived, &mut inbox.jobs);
+            let is_closed = inbox.is_closed;
+            drop(inbox);
+
+            let has_work = !is_idle || !arrived.is_empty();
+            for (class, job, share) in arrived.drain(..) {
+                // SAFETY: `submit`'s caller answers for the memory until the share is finished.
+                unsafe { pipelines[class as usize].push(job, share) };
+            }
+            pipelines.iter_mut().for_each(|pipeline| pipeline.advance(&mut Share::finish));
+            if has_work {
+                busy_at = clock::now();
+            }
+            if pipelines.iter().any(|pipeline| pipeline.waiting != Waiting::Idle) {
+                sleep::until_ready(&mut pipelines, Some(eventfd.as_fd()));
+            } else if !is_closed {
+                let limit = IDLE_MAX.try_into().ok();
+                _ = rustix::event::poll(&mut [PollFd::new(eventfd, PollFlags::IN)], limit.as_ref());
+            }
+        }
+    }
+}
+
+impl Inbox {
+    fn signal(&mut self) {
+        if let Some(running) = &self.running
+            && !std::mem::replace(&mut self.is_signalled, true)
+        {
+            _ = rustix::io::write(&running.eventfd, &1u64.to_ne_bytes());
+        }
+    }
+}
+
+fn start(shared: Arc<Shared>, server: usize) -> std::io::Result<Running> {
+    let eventfd = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
+    let ours = eventfd.clone();
+    let body = move || {
+        let this = &shared.io.servers[server].thread;
+        // A waker or a destructor of the user's may panic here. That fails the jobs under way.
+        let run = std::panic::AssertUnwindSafe(|| this.run(&shared, server, &ours));
+        while std::panic::catch_unwind(std::panic::AssertUnwindSafe(&*run)).is_err() {}
+    };
+    let handle = thread::Builder::new().name(format!("keelring-io-{server}")).spawn(body)?;
+    Ok(Running { eventfd, handle: Some(handle) })
+}

@@ -1,0 +1,65 @@
+//! A worker's read or write of a page, under the rules of the shipped [`DataPath`].
+
+use std::cell::Cell;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+use keelring_protocol::layout::PAGE_SIZE;
+use keelring_protocol::{Closed, DataPath, Runtime, Stall};
+use keelring_verbs::WorkList;
+use keelring_verbs::channel::Direction;
+
+use crate::process::Process;
+
+/// Writes `value` to the first word of a page, or reads that word if there is no value. It gives
+/// the word, or `None` if the transfer failed.
+pub(crate) async fn transfer(
+    process: &Rc<Process>,
+    path: &Arc<DataPath>,
+    page: u32,
+    value: Option<u64>,
+    deadline: Duration,
+) -> Option<u64> {
+    let world = &process.world;
+    let address = path.address(u64::from(page) * PAGE_SIZE as u64, 8)?;
+    let (deadline, mut stall) = (process.now() + deadline, Stall::new(process.now()));
+    let mut gives_up = || process.now() >= deadline || stall.is_too_long(path, process.now());
+    let nap = || world.sleep(Stall::PERIOD.min(deadline - process.now()));
+
+    let direction = if value.is_some() { Direction::Write } else { Direction::Read };
+    let permit = loop {
+        match path.admit(direction, process.now()) {
+            Ok(permit) => break permit,
+            Err(Closed::Lapsed) if !gives_up() => nap().await,
+            Err(_) => return None,
+        }
+    };
+
+    let mut work = WorkList::new();
+    work.label(if value.is_some() { "page.write" } else { "page.read" });
+    value.inspect(|value| work.write(address, &value.to_le_bytes()));
+    let fetched = value.is_none().then(|| work.read_word(address));
+    // A path that has not ended belongs to the process's newest session.
+    let connection = process.connections.borrow().last()?.upgrade()?;
+    let revoked = Rc::new(Cell::new(false));
+    let mut posted = pin!(connection.post_on_channel(work, revoked.clone()));
+    let replies = loop {
+        match select(&mut posted, pin!(nap())).await {
+            Either::Left((replies, _)) => break replies.ok()?,
+            Either::Right(_) if gives_up() => {
+                if direction == Direction::Write {
+                    connection.revoke(&revoked);
+                }
+                return None;
+            }
+            Either::Right(_) => {}
+        }
+    };
+    fetched
+        .map(|word| replies.word(word))
+        .or(value)
+        .filter(|_| permit.is_still_leased(process.now()))
+}
