@@ -138,6 +138,8 @@ impl Cluster {
         command.args(self.spec.latency_us.map(|us| format!("--latency-us={us}")));
         command.args(self.spec.atomics_per_s.map(|rate| format!("--atomics-per-s={rate}")));
         command.args((!self.spec.keep_alive).then_some("--no-keep-alive"));
+        // Warnings about the hostile peers that we send would bury the report.
+        command.env("KEELRING_LOG", std::env::var_os("KEELRING_LOG").unwrap_or("error".into()));
         let mut node = Process::spawn_server(command, self.is_real_time())?;
         let mut line = String::new();
         BufReader::new(node.child().stdout.as_mut().expect("it is piped")).read_line(&mut line)?;

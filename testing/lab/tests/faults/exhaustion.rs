@@ -2,7 +2,7 @@
 
 use keelring_check::Violation::Corrupt;
 
-use crate::fixture::{check_faults, struck};
+use crate::fixture::{check, check_faults, struck};
 
 #[test]
 fn running_out_of_files_costs_no_lease() {
@@ -16,6 +16,20 @@ fn running_out_of_files_costs_no_lease() {
     let report = check_faults("no-files", 12, faults, &[Corrupt]);
     let kinds = ["client_no_files", "warden_no_files", "server_no_files"];
     assert_eq!(kinds.map(|kind| struck(&report, kind)), [6, 1, 1]);
+}
+
+#[test]
+fn a_first_write_at_the_file_limit_costs_no_lease() {
+    // No page is written before the load, so each client's first transfer needs a new connection.
+    let workload = "
+        seconds = 9
+        warm_up_s = 0
+        pool = { servers = 2, pages_per_server = 65_536, held_share = 0.4 }
+        clients = { count = 8, threads = 2 }
+        load = { pages_per_s = 5_000, run = 16, sizes = { 1 = 9, 4 = 1 } }
+        data = { token_share = 0, bulk_share = 0.1, bulk_pages = 1 }
+        fault = [{ kind = 'no_files', at_s = 0, for_s = 7, count = 6 }]";
+    assert_eq!(struck(&check("first-write", workload, &[Corrupt]), "client_no_files"), 6);
 }
 
 /// A process that is refused memory may abort. That is a crash like any other.
