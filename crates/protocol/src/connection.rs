@@ -10,7 +10,7 @@ use keelring_verbs::{
 
 use crate::flow::Flow;
 use crate::layout::{FORMAT_WORD, HEADER_LEN, Header, Layout, LeaseWord, SettingsWord};
-use crate::timing::RENEWAL;
+use crate::timing::TICK;
 use crate::{Branch, Event, Fault, Instant, Runtime, Unusable};
 
 /// The most bytes that one round trip of a long transfer carries.
@@ -92,7 +92,7 @@ pub struct Connection {
     /// The seat whose pages this session may write. While there is one, only that seat's
     /// renewals keep the session alive; until then, any reply does.
     pub(crate) own_seat: Cell<Option<u16>>,
-    /// How many clients were last counted.
+    /// About how many clients the server has, as the failure detector last estimated.
     pub(crate) clients: Cell<usize>,
     lanes: RefCell<Vec<Lane>>,
     pub(crate) flow: Cell<Flow>,
@@ -127,11 +127,11 @@ impl Connection {
     pub(crate) async fn post(&self, work: WorkList) -> Result<Replies, Fault> {
         let atomics = work.verbs().iter().filter(|verb| verb.op.is_atomic()).count();
         self.runtime.report(Event::RoundTrip { atomics });
-        let (token, posted_at) = (self.session.token(), self.now());
+        let posted_at = self.now();
         let replies = self.session.post(Queue::Control, work).await?;
         self.flow.update(|flow| flow.timed(self.now() - posted_at));
         if self.own_seat.get().is_none() {
-            self.session.ack(token);
+            self.session.ack(self.session.token());
         }
         Ok(replies)
     }
@@ -185,7 +185,7 @@ impl Connection {
     /// In a large fleet, about how many other clients take from the ring in one tick. Otherwise
     /// zero.
     pub(crate) fn contenders(&self) -> usize {
-        self.taken_by_contenders_in(RENEWAL).min(self.clients.get() as u64) as usize
+        self.taken_by_contenders_in(TICK).min(self.clients.get() as u64) as usize
     }
 
     /// In a large fleet, about how many batches the others take in `span`. Otherwise zero.
@@ -204,7 +204,7 @@ impl Connection {
     pub(crate) fn can_pipeline(&self) -> bool {
         let depth = self.depth();
         depth >= 4 * (self.clients.get() + self.lanes().len()) as u64
-            && self.flow.get().taken_in(4 * RENEWAL).is_some_and(|taken| depth > taken)
+            && self.flow.get().taken_in(4 * TICK).is_some_and(|taken| depth > taken)
     }
 
     /// Whether a short batch has somewhere to go.

@@ -115,4 +115,14 @@ branches! {
     QuarantineEnded,
     /// A client saw its lease word go back in time.
     Poisoned,
+    /// A client found that its seat had gone on without it for long, or under its own generation.
+    OutOfDate,
+    /// A client found its lease word suspected, and kept its lease.
+    SuspicionRefuted,
+    /// A failure detector counted on from another detector's suspicion.
+    SuspicionInherited,
+    /// A failure detector counted little time, because clients were still being let in.
+    WaitedForArrivals,
+    /// A batch passed its checksum only when it was read a second time.
+    BodyReadAgain,
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::Instant;
 use crate::layout::MOVES_MAX;
-use crate::timing::RENEWAL;
+use crate::timing::TICK;
 
 /// The round trips of a give, from its ticket to its batch being there.
 const GIVE_TRIPS: u32 = 4;
@@ -26,7 +26,7 @@ impl Flow {
     /// Hears the sum of the heads.
     pub fn saw(mut self, now: Instant, heads: u64) -> Flow {
         if let Some((at, before)) = self.sample {
-            if now - at < RENEWAL / 2 {
+            if now - at < TICK / 2 {
                 return self;
             }
             let (taken, seconds) = (heads.wrapping_sub(before), (now - at).as_secs_f64());
@@ -44,7 +44,7 @@ impl Flow {
 
     /// Hears how long a round trip took.
     pub fn timed(self, round_trip: Duration) -> Flow {
-        Flow { round_trip: (7 * self.round_trip + round_trip.min(RENEWAL / 4)) / 8, ..self }
+        Flow { round_trip: (7 * self.round_trip + round_trip.min(TICK / 4)) / 8, ..self }
     }
 
     /// About how many of the batches that the counters show are still being given.

@@ -1,4 +1,11 @@
 //! The periods on which the promises rest, and the sums that relate them.
+//!
+//! ```text
+//!    renewal    next renewal    validity      others       the node ends    others may
+//!    posted     if idle         window ends   suspect it   the session      reclaim the seat
+//!       |-----------|--------------|-------------|---------------|--------------|
+//!       0         0.45 s         0.7 s          2 s        3 to 3.3 s          4 s
+//! ```
 
 use std::time::Duration;
 
@@ -8,27 +15,52 @@ const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-/// How often a seat's holder renews its lease. After a commit, which also renews it, the next
-/// renewal may be a third later.
-pub const RENEWAL: Duration = ms(150);
+/// How often a client renews its lease, unless a commit does that sooner.
+pub const RENEWAL: Duration = ms(450);
+
+/// The period of what is more urgent than that. It divides [`RENEWAL`], so the two share wake-ups.
+pub const TICK: Duration = ms(150);
+
+/// The least time from a renewal's reply to the next renewal. On a slow link, this is the time
+/// that is left for other work.
+pub const RENEWAL_GAP_MIN: Duration = ms(50);
 
 /// A client hands out or touches a server's pages only this long after it *posted* its last
 /// successful renewal. This is what refuses the pages of an unreachable server.
-pub const VALIDITY_WINDOW: Duration = ms(500);
+pub const VALIDITY_WINDOW: Duration = ms(700);
 
 /// The default lease, and the shortest.
 pub const LEASE: Duration = ms(4_000);
+
+/// A reclaimer protects no workers, so its seat may be reclaimed again after this much silence.
+pub const RECLAIMER_LEASE: Duration = ms(500);
+
+/// A lease of either kind also lasts for this many of the failure detector's own round trips.
+/// A client whose session broke needs six to come back, and may have to try more than once.
+pub const LEASE_ROUND_TRIPS: u32 = 24;
+
+/// The pause that must cost a client nothing.
+pub const PAUSE: Duration = ms(2_000);
 
 /// The time that one step of a lease word's heartbeat stands for. A client raises the heartbeat by
 /// enough steps to cover the time since it posted its last CAS, so a CAS that lands late cannot
 /// pass for a new one.
 pub const HEARTBEAT_STEP: Duration = ms(500);
 
-/// A reclaimer protects no workers, so its seat may be reclaimed again after this much stillness.
-pub const RECLAIMER_LEASE: Duration = ms(500);
+/// A renewal that was answered within this time acknowledges the keep-alive token that came with
+/// its own reply. A slower renewal acknowledges the token from before it was posted.
+pub const PROMPT_REPLY: Duration = ms(300);
 
-/// How often a client looks at other seats.
-pub const SCAN_PERIOD: Duration = ms(300);
+/// How often a client's failure detector reads lease words. The READ leaves together with an idle
+/// renewal. A warden reads at every tick, and so does a client when a lease is about to end.
+pub const SCAN_PERIOD: Duration = RENEWAL;
+
+/// How much longer than a warden a client waits before it reclaims a seat.
+pub const WARDEN_HEAD_START: Duration = TICK;
+
+/// A holder claims no memory and posts no WRITE on a renewal that is older than this. Only a
+/// process that freezes between that check and the post can then outlast the quarantine.
+pub const WRITE_AGE_MAX: Duration = ms(2_000);
 
 /// How long, by default, memory that a fenced WRITE could still hit is quarantined.
 pub const QUARANTINE: Duration = ms(30_000);
@@ -54,19 +86,45 @@ pub const RECONNECT: Duration = ms(50);
 /// How long so many impatient clients take to visit a server in turn, at 4,000 visits a second.
 /// It is at most a renewal's period, or else a half or a quarter and so on, so it ends with a tick.
 pub(crate) fn back_off_period(clients: usize) -> Duration {
-    let turns = 4 * RENEWAL.as_millis() as usize / clients.max(1);
-    RENEWAL / (1 << turns.clamp(1, 128).ilog2())
+    let turns = 4 * TICK.as_millis() as usize / clients.max(1);
+    TICK / (1 << turns.clamp(1, 128).ilog2())
 }
 
-/// The pause that must cost a client nothing.
-const PAUSE: Duration = ms(2_000);
+/// How long to wait so that `span` passes on every other clock. Clocks agree to within 1%.
+pub(crate) const fn with_drift(span: Duration) -> Duration {
+    Duration::from_nanos(span.as_nanos() as u64 / 100 * 101)
+}
 
-// An ack trails its token by up to three renewals, or four periods, and must survive a pause on
-// top.
-const _: () = assert!(4 * RENEWAL.as_millis() + PAUSE.as_millis() < KEEP_ALIVE.as_millis());
-// A session is dead well before its lease is, however the clocks drift.
-const _: () = assert!(KEEP_ALIVE.as_millis() + VALIDITY_WINDOW.as_millis() < LEASE.as_millis());
-// One late renewal does not close the validity window.
-const _: () = assert!(3 * RENEWAL.as_millis() < VALIDITY_WINDOW.as_millis());
-// A returned page is in the ring, and an older "empty" is forgotten, within the promised second.
-const _: () = assert!(LINGER_MAX.as_millis() + EMPTY_AGE_MAX.as_millis() < 1_000);
+const fn sum(spans: &[Duration]) -> u128 {
+    match spans {
+        [] => 0,
+        [first, rest @ ..] => first.as_millis() + sum(rest),
+    }
+}
+
+// Promise 1. A session is dead well before its lease is, however the clocks drift.
+const _: () = assert!(sum(&[PROMPT_REPLY, with_drift(KEEP_ALIVE), ms(500)]) < sum(&[LEASE]));
+const _: () = assert!(sum(&[WRITE_AGE_MAX]) < sum(&[LEASE]));
+
+// Promise 2, for the living. A session survives a pause: the node's newest acknowledgement left
+// with the last renewal, and names the reply to the renewal before that.
+const _: () = assert!(sum(&[RENEWAL, RENEWAL, RENEWAL_GAP_MIN, PAUSE]) < sum(&[KEEP_ALIVE]));
+// An idle client's validity window stays open although a renewal is a tick late.
+const _: () = assert!(sum(&[RENEWAL, RENEWAL_GAP_MIN, TICK]) < sum(&[VALIDITY_WINDOW]));
+
+// Promise 2, for the dead: their pages are back within 5 s after the lease. At worst, nobody who
+// watched the seat is left. A survivor then sees its neighbours' last renewals in one scan, finds
+// them overdue two scans later, and only then begins to time the seat.
+const FIRST_OBSERVED: u128 = 3 * SCAN_PERIOD.as_millis();
+const _: () = assert!(sum(&[VALIDITY_WINDOW]) < 2 * SCAN_PERIOD.as_millis());
+const FENCED: u128 = FIRST_OBSERVED + sum(&[with_drift(LEASE), WARDEN_HEAD_START, TICK]);
+// A reclaimer that dies is noticed by scans at every tick. The promise allows for two of those.
+const RECLAIMER_REPLACED: u128 = sum(&[TICK, with_drift(RECLAIMER_LEASE), WARDEN_HEAD_START, TICK]);
+const GIVING_BACK: u128 = 1_400;
+const _: () = assert!(FENCED + 2 * RECLAIMER_REPLACED + GIVING_BACK <= sum(&[LEASE, ms(5_000)]));
+
+// Promise 4. A returned page is in the ring, and an older "empty" is forgotten, within a second.
+const _: () = assert!(sum(&[LINGER_MAX, EMPTY_AGE_MAX]) < 1_000);
+
+// Promise 5. An unreachable server's pages are refused within a second.
+const _: () = assert!(sum(&[with_drift(VALIDITY_WINDOW)]) < 1_000);

@@ -8,11 +8,11 @@
 //! The rules are those of an RDMA reliable connection, and no stronger. Within one [`Queue`], in
 //! the order of posting:
 //!
-//! | earlier \ later | WRITE        | READ    | atomic       |
-//! |-----------------|--------------|---------|--------------|
-//! | WRITE           | in order     | in order| in order     |
-//! | READ            | if [fenced]  | in order| if [fenced]  |
-//! | atomic          | if [fenced]  | in order| if [fenced]  |
+//! | earlier \ later | WRITE       | READ        | atomic      |
+//! |-----------------|-------------|-------------|-------------|
+//! | WRITE           | in order    | in order    | in order    |
+//! | READ            | if [fenced] | if [fenced] | if [fenced] |
+//! | atomic          | if [fenced] | if [fenced] | if [fenced] |
 //!
 //! Different queues and sessions are unordered. A READ or WRITE longer than one aligned word is
 //! not a snapshot: its words are touched one by one, in any order. A verb runs whether or not a

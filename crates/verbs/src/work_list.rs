@@ -87,6 +87,11 @@ impl WorkList {
         Self::default()
     }
 
+    /// An empty work list that has a [label](Self::label).
+    pub fn labelled(step: &'static str) -> Self {
+        Self { labels: vec![step], ..Self::default() }
+    }
+
     /// Adds a READ.
     pub fn read(&mut self, address: u64, len: usize) -> Bytes {
         Bytes { start: self.push(address, Op::Read { len: narrow(len) }), len }

@@ -3,7 +3,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use keelring_protocol::timing::RENEWAL;
 use keelring_verbs::Queue;
+use keelring_verbs::SILENCE_MAX;
 
 use crate::executor::{extend, ms};
 use crate::failpoints::Failpoint;
@@ -12,8 +14,12 @@ use crate::process::Process;
 use crate::trace::trace;
 use crate::world::World;
 
-/// How long a lost packet stalls a queue on a real device.
+/// How long a lost packet stalls a queue on Soft-RoCE, and on a ConnectX.
 const RESEND: Duration = ms(134);
+const RETRANSMISSION: Duration = ms(537);
+
+/// Slow round trips, in milliseconds. A session ends when one takes a second.
+const ROUND_TRIPS: [u64; 8] = [50, 210, 350, 500, 550, 900, 1_200, 3_000];
 
 /// The kinds of fault. Each lasts for its [`Injection::span`], where that makes sense.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,10 +49,20 @@ pub(crate) enum Kind {
     ServerRollback,
     /// The node is started on a blank region by mistake, and then on its own again.
     ServerMisplaced,
+    /// A packet is lost, and a real NIC takes [`RETRANSMISSION`] to send it again.
+    Retransmission,
+    /// One process's round trips take up to seconds.
+    SlowLink,
+    /// Everybody's do.
+    SlowServer,
+    /// The node dies again and again, soon after each start.
+    ServerCrashLoop,
+    /// The node restarts, and lets clients in only one at a time.
+    SlowAdmission,
 }
 
 impl Kind {
-    pub const ALL: [(Kind, &str); 17] = [
+    pub const ALL: [(Kind, &str); 22] = [
         (Kind::Crash, "crash"),
         (Kind::MassCrash, "mass_crash"),
         (Kind::Pause, "pause"),
@@ -64,6 +80,20 @@ impl Kind {
         (Kind::ServerBlank, "server_blank"),
         (Kind::ServerRollback, "server_rollback"),
         (Kind::ServerMisplaced, "server_misplaced"),
+        (Kind::Retransmission, "retransmission"),
+        (Kind::SlowLink, "slow_link"),
+        (Kind::SlowServer, "slow_server"),
+        (Kind::ServerCrashLoop, "server_crash_loop"),
+        (Kind::SlowAdmission, "slow_admission"),
+    ];
+
+    /// The kinds that make things slow. Few deadlines run meanwhile, so they have their own suite.
+    pub const DELAYS: [Kind; 5] = [
+        Kind::Retransmission,
+        Kind::SlowLink,
+        Kind::SlowServer,
+        Kind::ServerCrashLoop,
+        Kind::SlowAdmission,
     ];
 }
 
@@ -117,7 +147,7 @@ impl Injection {
                 if kind != Kind::CutRequests && now >= victim.replies_cut.until() {
                     victim.replies_cut.begin(now, span);
                 }
-                extend(&victim.link_troubled_until, now + span);
+                victim.cut_off(now + span);
             }
             Kind::Flap => flap(victim, span),
             Kind::Reset | Kind::Stall | Kind::StallData => {
@@ -133,6 +163,10 @@ impl Injection {
                     }
                 }
                 extend(&victim.link_troubled_until, now);
+                if kind == Kind::Stall {
+                    // The client's next renewal goes unanswered, and it opens a new session.
+                    victim.cuts.borrow_mut().push(now..now + span.min(RENEWAL + SILENCE_MAX));
+                }
             }
             Kind::ServerPause => world.node.away.begin(now, span),
             Kind::ServerDeaf => world.node.deaf.begin(now, span),
@@ -145,13 +179,29 @@ impl Injection {
                 world.node.restart(now, span);
                 world.node.misplaced.begin(now, span);
             }
+            Kind::Retransmission => {
+                for connection in victim.connections.borrow().iter().filter_map(|at| at.upgrade()) {
+                    connection.hold(Queue::Control, now + RETRANSMISSION);
+                }
+                victim.cut_off(now + RETRANSMISSION);
+            }
+            Kind::SlowLink => slow_link(victim, ms(world.rng.pick(&ROUND_TRIPS)), span),
+            Kind::SlowServer => world.node.slow.begin(now, ms(world.rng.pick(&ROUND_TRIPS)), span),
+            Kind::ServerCrashLoop => {
+                let [up, down] = [(); 2].map(|()| ms(world.rng.pick(&[1, 10, 100, 700])));
+                crash_loop(world, up, down, span);
+            }
+            Kind::SlowAdmission => {
+                world.node.restart(now, ms(0));
+                slow_admission(world, world.rng.up_to(ms(400)), span);
+            }
         }
     }
 }
 
 fn flap(victim: &Rc<Process>, span: Duration) {
     let (world, until) = (victim.world.clone(), victim.world.now() + span);
-    extend(&victim.link_troubled_until, until);
+    victim.cut_off(until);
     let victim = victim.clone();
     world.clone().spawn(async move {
         while world.now() < until && !victim.life.is_dead() {
@@ -164,6 +214,27 @@ fn flap(victim: &Rc<Process>, span: Duration) {
             world.sleep(world.rng.up_to(ms(200))).await;
         }
         world.failpoints.disarm(&victim);
+    });
+}
+
+pub(crate) fn slow_link(victim: &Process, round_trip: Duration, span: Duration) {
+    victim.slow_link.begin(victim.world.now(), round_trip, span);
+    extend(&victim.link_troubled_until, victim.slow_link.until());
+}
+
+/// Makes the node take `each` to let a client in.
+pub(crate) fn slow_admission(world: &World, each: Duration, span: Duration) {
+    world.node.admission.begin(world.now(), each, span);
+}
+
+pub(crate) fn crash_loop(world: &Rc<World>, up: Duration, down: Duration, span: Duration) {
+    let (world, until) = (world.clone(), world.now() + span);
+    extend(&world.node.crash_loops_until, until);
+    world.clone().spawn(async move {
+        while world.now() < until {
+            world.node.restart(world.now(), down);
+            world.sleep(down + up).await;
+        }
     });
 }
 

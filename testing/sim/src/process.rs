@@ -7,7 +7,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use keelring_protocol::timing::BROKEN_COMMITS_FREE;
-use keelring_protocol::{Event, Instant, Runtime, Server};
+use keelring_protocol::{Branch, Event, Instant, Runtime, Server};
 use keelring_verbs::Pending;
 
 use crate::client::Client;
@@ -55,6 +55,31 @@ impl Outage {
     }
 }
 
+/// Stretches of time in which something takes longer than usual.
+#[derive(Default)]
+pub(crate) struct Slowness {
+    /// When each stretch ends, and its delay.
+    stretches: RefCell<Vec<(Time, Duration)>>,
+}
+
+impl Slowness {
+    pub fn begin(&self, now: Time, delay: Duration, span: Duration) {
+        self.stretches.borrow_mut().push((now + span, delay));
+    }
+
+    /// The longest delay that has held since `time`. Since now, that is the present delay.
+    pub fn delay_since(&self, time: Time) -> Duration {
+        let stretches = self.stretches.borrow();
+        let delays = stretches.iter().filter(|(end, _)| time < *end).map(|(_, delay)| *delay);
+        delays.max().unwrap_or_default()
+    }
+
+    /// When the last thing that was delayed is over.
+    pub fn until(&self) -> Time {
+        self.stretches.borrow().iter().map(|(end, delay)| *end + *delay).max().unwrap_or_default()
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Clock {
     drift: i64,
@@ -77,6 +102,11 @@ pub(crate) struct Process {
     pub connections: RefCell<Vec<Weak<Connection>>>,
     pub requests_cut: Outage,
     pub replies_cut: Outage,
+    /// What its own link adds to a round trip.
+    pub slow_link: Slowness,
+    /// The times in which a fault of its own link kept it from renewing.
+    pub cuts: RefCell<Vec<Range<Time>>>,
+    pub session_ended_at: Cell<Time>,
     /// When the last fault of its link ends.
     pub link_troubled_until: Cell<Time>,
     /// Until when its session is stalled. A new session ends that.
@@ -128,6 +158,9 @@ impl Process {
             connections: RefCell::default(),
             requests_cut: Outage::default(),
             replies_cut: Outage::default(),
+            slow_link: Slowness::default(),
+            cuts: RefCell::default(),
+            session_ended_at: Cell::default(),
             link_troubled_until: Cell::default(),
             stalled_until: Cell::default(),
             broken_commits: RefCell::default(),
@@ -188,7 +221,8 @@ impl Process {
         self.leave();
     }
 
-    fn is_listed(self: &Rc<Self>) -> bool {
+    /// Whether it has neither ended nor died.
+    pub fn is_listed(self: &Rc<Self>) -> bool {
         self.world.processes.borrow().iter().any(|other| Rc::ptr_eq(other, self))
     }
 
@@ -208,6 +242,23 @@ impl Process {
         let rate = 1.0 + self.clock.drift as f64 / f64::from(1 << DRIFT_BITS);
         let nanos = instant.0.saturating_sub(self.clock.origin) as f64 / rate;
         Duration::from_nanos((nanos as u64).saturating_add(2))
+    }
+
+    /// Notes that it cannot reach the server from now until then, although others can.
+    pub fn cut_off(&self, until: Time) {
+        self.cuts.borrow_mut().push(self.world.now()..until);
+        extend(&self.link_troubled_until, until);
+    }
+
+    /// What slowness, of its link and of the server, now adds to a round trip.
+    pub fn delay(&self) -> Duration {
+        let now = self.world.now();
+        self.slow_link.delay_since(now) + self.world.node.slow.delay_since(now)
+    }
+
+    /// The time that one of its packets takes, one way.
+    pub fn flight(&self) -> Duration {
+        self.world.flight() + self.delay() / 2
     }
 
     /// From when it runs, and its link works, as far as is known yet.
@@ -258,6 +309,9 @@ impl Runtime for Process {
         match event {
             Event::RoundTrip { .. } => return,
             Event::Took(branch) => {
+                if branch == Branch::Poisoned {
+                    world.checker(|checker| checker.poisoning(self));
+                }
                 *world.counts.borrow_mut().branches.entry(branch).or_default() += 1
             }
             Event::CorruptBatch { .. } | Event::CorruptLedger { .. } => {

@@ -35,14 +35,16 @@ type Show = fn(u64) -> String;
 /// What is at an address, and how to show a word from there.
 fn locate(layout: &Layout, address: u64) -> (String, Show) {
     let plain = |word: u64| word.to_string();
-    let parts: [(_, _, _, Show); 8] = [
+    let parts: [(_, _, _, Show); 10] = [
         ("page", layout.page(0), layout.page(1), plain),
         ("segment", layout.segment(0), layout.segment(1), plain),
         ("body", layout.body(0), layout.body(1), plain),
         ("owner", layout.owner(0), layout.owner(1), owner),
         ("slot", layout.slot(0), layout.slot(1), slot),
         ("nameplate", layout.client_info(0), layout.client_info(1), plain),
-        ("root", layout.lease_word(0), layout.lease_word(1), lease_word),
+        ("sequence", layout.sequence(0), layout.sequence(1), plain),
+        ("lease word", layout.lease_word(0), layout.lease_word(1), lease_word),
+        ("late arrivals", layout.late_arrivals(), layout.lease_word(0), plain),
         (["head", "tail"][(address / 8) as usize % 2], layout.head(0), layout.head(1), plain),
     ];
     match parts.into_iter().find(|(_, first, ..)| address >= *first) {
@@ -73,10 +75,11 @@ fn slot(word: u64) -> String {
 }
 
 fn lease_word(word: u64) -> String {
-    let LeaseWord { state, has_spare, generation, heartbeat, log_tail } =
+    let LeaseWord { state, has_spare, generation, suspected, heartbeat, log_tail } =
         LeaseWord::from_word(word);
     format!(
-        "{state:?}/{generation} beat {heartbeat} @{log_tail}{}",
-        if has_spare { " spare" } else { "" }
+        "{state:?}/{generation} beat {heartbeat} @{log_tail}{}{}",
+        if has_spare { " spare" } else { "" },
+        if suspected { " suspected" } else { "" }
     )
 }

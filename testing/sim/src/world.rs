@@ -44,6 +44,8 @@ impl std::fmt::Display for Violation {
 pub struct Counts {
     /// Verbs that the server executed.
     pub verbs: u64,
+    /// Bytes that those verbs touched.
+    pub bytes: u64,
     /// Times that every page was accounted for.
     pub audits: u64,
     /// Pages that workers received.

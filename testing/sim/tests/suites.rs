@@ -13,6 +13,9 @@ const BY_ORDEAL: [&str; 5] =
 /// Those that only a crowd reaches.
 const BY_CROWD: [&str; 2] = ["SweptByLot", "SweepSkipped"];
 
+/// Those that need a stale client.
+const BY_LEASES: [&str; 1] = ["OutOfDate"];
+
 /// `scripts/mutants` looks for these words.
 fn passes(name: &str) -> Report {
     let (_, suite) = Suite::ALL.into_iter().find(|(known, _)| *known == name).unwrap();
@@ -28,10 +31,11 @@ fn passes(name: &str) -> Report {
 fn storms_break_no_promise_and_take_every_rare_path() {
     let report = passes("storms");
     for (branch, count) in &report.branches {
-        let is_left = BY_ORDEAL.contains(&&**branch) || BY_CROWD.contains(&&**branch);
+        let is_left = [&BY_ORDEAL[..], &BY_CROWD, &BY_LEASES].concat().contains(&&**branch);
         assert!(*count > 0 || is_left, "no seed reached {branch}");
     }
-    let rare = ["adopter_death", "damage_repaired", "overtaking_verb", "torn_verb"];
+    let rare =
+        ["adopter_death", "damage_repaired", "overtaking_verb", "overtaking_read", "torn_verb"];
     for fault in rare.into_iter().chain(["verb_after_session", "server_rollback", "clock_drift"]) {
         assert!(report.faults.contains_key(fault), "no seed had {fault}");
     }
@@ -72,6 +76,23 @@ fn pools_of_several_servers_break_no_promise_on_any() {
     let report = passes("pools");
     for what in ["dealt_to_others", "served_by_another", "server_pause", "cut_both"] {
         assert!(report.faults.contains_key(what), "no pool had {what}");
+    }
+}
+
+#[test]
+fn delays_evict_nobody_that_could_not_renew() {
+    let report = passes("delays");
+    let slow = ["slow_link", "slow_server", "slow_admission"];
+    for fault in slow.into_iter().chain(["retransmission", "server_crash_loop"]) {
+        assert!(report.faults.contains_key(fault), "no seed had {fault}");
+    }
+}
+
+#[test]
+fn leases_are_kept_by_the_living_and_taken_from_the_dead() {
+    let report = passes("leases");
+    for branch in BY_LEASES.into_iter().chain(["WaitedForArrivals", "SuspicionInherited"]) {
+        assert!(report.branches[branch] > 0, "no run reached {branch}");
     }
 }
 

@@ -7,7 +7,7 @@ use crate::connection::CHUNK;
 use crate::layout::{LeaseWord, SeatState, Slot, SlotState};
 use crate::ledger::{Recovered, segments_by_seat};
 use crate::ring::SlotRef;
-use crate::timing::RENEWAL;
+use crate::timing::TICK;
 use crate::{Connection, Fault};
 
 /// Where an audit found a page.
@@ -78,7 +78,7 @@ pub async fn audit(conn: &Connection, whereabouts: Whereabouts<'_>) -> Result<Au
     // Long computations must not let the session's keep-alive lapse.
     let mut looked_at = conn.now();
     let renew_or_yield = async || {
-        if conn.now() - looked_at > RENEWAL {
+        if conn.now() - looked_at > TICK {
             looked_at = conn.now();
             conn.read_counters().await?;
         }

@@ -53,7 +53,7 @@ pub async fn format_with_settings(
         // Within a lease, every client has seen that or lost its session.
         let until = conn.now() + grace;
         while conn.now() < until {
-            conn.sleep(crate::timing::RENEWAL).await;
+            conn.sleep(crate::timing::TICK).await;
             writer.write(FORMAT_WORD, &[0; 8]).await?;
             writer.flush().await?;
         }
@@ -149,6 +149,8 @@ impl Writer<'_> {
         self.write_words(layout.head(0), counters.as_flattened()).await?;
         self.write_words(layout.lease_word(0), &vec![LeaseWord::FORMATTED.word(); seats as usize])
             .await?;
+        // Like every field that wraps, the sequence numbers start just short of that.
+        self.write_words(layout.sequence(0), &vec![u64::MAX - 8; seats as usize]).await?;
         self.write_words(layout.owner(0), &vec![0; layout.segments as usize]).await
     }
 

@@ -5,7 +5,7 @@ use crate::connection::CasOp;
 use crate::layout::{LeaseWord, MOVES_MAX, SeatState, Slot, SlotState};
 use crate::lease::Seat;
 use crate::ring::SlotRef;
-use crate::timing::RENEWAL;
+use crate::timing::TICK;
 use crate::{Connection, Fault, Unusable};
 
 /// Discards what cannot be read, puts every page that is then nowhere back in the ring, and says
@@ -70,7 +70,7 @@ async fn repair_from(conn: &Connection, seat: &mut Seat) -> Result<u64, Fault> {
     for ids in left.missing.chunks(MOVES_MAX * layout.geometry.batch as usize) {
         while !seat.commit(conn, ids).await? {
             seat.finish(conn).await?;
-            conn.sleep(RENEWAL).await;
+            conn.sleep(TICK).await;
             seat.renew_or_yield(conn).await?;
         }
     }

@@ -16,8 +16,7 @@ use futures_util::future::{Either, select};
 pub use desk::{Availability, Desk, RefillHint};
 use serve::Service;
 
-use crate::lease::FailureDetector;
-use crate::lease::Seat;
+use crate::lease::{FailureDetector, Seat};
 use crate::timing::{MISPLACED_LEASES, RECONNECT, SCAN_PERIOD, VALIDITY_WINDOW};
 use crate::{Connection, Fault, Planner, Server, Unusable};
 
@@ -51,7 +50,7 @@ impl Driver {
                 }
             };
             self.desk.shut(&fault);
-            let patience = seat.as_ref().map(|seat| MISPLACED_LEASES * seat.lease);
+            let patience = seat.as_ref().map(|seat| MISPLACED_LEASES * seat.lease_len());
             if fault.ends_lease() || patience.is_some_and(|patience| misplaced >= patience) {
                 self.lose(&mut seat);
             }
@@ -72,11 +71,17 @@ impl Driver {
         seat: &mut Option<Seat>,
         detector: &mut FailureDetector,
     ) -> Result<(), Fault> {
-        if seat.as_ref().is_some_and(|seat| seat.format_id != conn.layout.format_id) {
+        if seat.as_ref().is_some_and(|seat| seat.format_id() != conn.layout.format_id) {
             self.lose(seat);
         }
-        conn.own_seat.set(seat.as_ref().map(|seat| seat.index));
-        let outcome = match select(pin!(self.hold(&conn, seat)), pin!(detector.run(&conn))).await {
+        // A failure detector without a seat reads every lease word, so we try to join first.
+        let resumes = seat.is_some();
+        if !resumes {
+            *seat = self.try_to_join(&conn).await?;
+        }
+        conn.own_seat.set(seat.as_ref().map(Seat::index));
+        let holding = pin!(self.hold(&conn, seat, resumes));
+        let outcome = match select(holding, pin!(detector.run(&conn))).await {
             Either::Left((outcome, _)) => outcome,
             Either::Right((Err(fault), _)) => Err(fault),
         };
@@ -85,38 +90,44 @@ impl Driver {
     }
 
     /// Gets the seat, and serves the desk from it.
-    async fn hold(&self, conn: &Connection, seat: &mut Option<Seat>) -> Result<(), Fault> {
-        let seat = match seat {
-            Some(seat) => seat.resume(conn).await.map(|()| seat)?,
-            None => match self.join(conn).await? {
-                Some(joined) => seat.insert(joined),
-                None => return Ok(()),
-            },
-        };
-        conn.own_seat.set(Some(seat.index));
+    async fn hold(
+        &self,
+        conn: &Connection,
+        seat: &mut Option<Seat>,
+        resumes: bool,
+    ) -> Result<(), Fault> {
+        // While every seat is taken, the failure detector goes on, and may free one.
+        while seat.is_none() && !self.desk.levels().closing {
+            conn.sleep(SCAN_PERIOD).await;
+            *seat = self.try_to_join(conn).await?;
+        }
+        let Some(seat) = seat else { return Ok(()) };
+        if resumes {
+            seat.resume(conn).await?;
+        }
+        conn.own_seat.set(Some(seat.index()));
 
         // If the node's memory went back in time, the clients that it has forgotten may use their
         // pages for one more validity window. By then they have stopped, or have poisoned the
         // server.
         let wait = (VALIDITY_WINDOW + VALIDITY_WINDOW / 20)
             .saturating_sub(conn.session.server_hello().uptime);
-        while conn.now() < conn.opened_at + wait {
-            conn.runtime.sleep_until(seat.renewal_at(conn).min(conn.opened_at + wait)).await;
-            seat.renew_or_yield(conn).await?;
-        }
+        seat.renew_until(conn, conn.opened_at + wait).await?;
         Service::new(self, conn, seat).run().await
     }
 
-    /// Waits for a seat, unless the client closes first. The watch goes on, and may free one.
-    async fn join(&self, conn: &Connection) -> Result<Option<Seat>, Fault> {
-        while !self.desk.levels().closing {
-            match Seat::join(conn, &self.name).await {
-                Err(full @ Fault::Unusable(Unusable::NoSeat(_))) => self.desk.shut(&full),
-                outcome => return outcome.map(Some),
-            }
-            conn.sleep(SCAN_PERIOD).await;
+    /// Takes a seat, unless none is free or the client is closing.
+    async fn try_to_join(&self, conn: &Connection) -> Result<Option<Seat>, Fault> {
+        if self.desk.levels().closing {
+            return Ok(None);
         }
-        Ok(None)
+        match Seat::join(conn, &self.name).await {
+            Err(full @ Fault::Unusable(Unusable::NoSeat(_))) => {
+                self.desk.shut(&full);
+                Ok(None)
+            }
+            outcome => outcome.map(Some),
+        }
     }
 
     fn lose(&self, seat: &mut Option<Seat>) {

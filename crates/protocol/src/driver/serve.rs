@@ -11,7 +11,7 @@ use super::{Desk, Driver, RefillHint};
 use crate::layout::MOVES_MAX;
 use crate::lease::Seat;
 use crate::ring::SlotRef;
-use crate::timing::{RENEWAL, VALIDITY_WINDOW};
+use crate::timing::{TICK, VALIDITY_WINDOW};
 use crate::{Branch, CacheLevels, Connection, DataPath, Fault, Instant, Plan, Planner, RingView};
 
 /// Skipped batches that a sweeper takes even if it needs fewer.
@@ -112,18 +112,27 @@ impl<'a> Service<'a> {
             self.seat.renew_or_yield(conn).await
         } else if !self.seat.is_finished() && !may_postpone {
             self.seat.finish(conn).await
-        } else if conn.now() >= self.seat.renewal_at(conn) {
+        } else if conn.now() >= self.renewal_at() {
             self.seat.renew(conn).await
-        } else if self.compacted_at != self.seat.renewed_at {
-            self.compacted_at = self.seat.renewed_at;
+        } else if self.compacted_at != self.seat.renewed_at() {
+            self.compacted_at = self.seat.renewed_at();
             self.seat.compact(conn).await
         } else {
             if now < take_at {
-                let wake_at = self.seat.renewal_at(conn).min(plan.review_at).min(take_at);
+                let tick = conn.runtime.next_tick(now, TICK);
+                let wake_at = self.renewal_at().min(plan.review_at).min(take_at).min(tick);
                 select(self.desk.bell(), conn.runtime.sleep_until(wake_at)).await;
             }
             Ok(())
         }
+    }
+
+    /// A renewal is due at the next tick if it has anything to tell the server.
+    fn renewal_at(&self) -> Instant {
+        if self.seat.is_finished() && self.seat.has_published_spare() {
+            return self.seat.renewal_at(self.conn);
+        }
+        self.conn.runtime.next_tick(self.seat.renewed_at() + TICK / 3, TICK)
     }
 
     /// The planner's advice, cut down to the window.
@@ -134,9 +143,9 @@ impl<'a> Service<'a> {
             geometry,
             depth,
             clients: conn.clients.get(),
-            renewed_at: self.seat.renewed_at,
+            renewed_at: self.seat.renewed_at(),
         };
-        let times = (now, conn.runtime.next_tick(now, RENEWAL));
+        let times = (now, conn.runtime.next_tick(now, TICK));
         let plan = self.planner.borrow_mut().plan(self.server, times, levels, ring);
         if plan.rouses {
             self.desk.rouse_others();
@@ -219,8 +228,8 @@ impl<'a> Service<'a> {
 
     /// Passes the lease and the pages that have arrived on to the workers.
     fn hand_over(&mut self) {
-        self.path.renewed(self.seat.renewed_at);
-        self.desk.extend_validity(self.seat.renewed_at + VALIDITY_WINDOW);
+        self.path.renewed(self.seat.renewed_at());
+        self.desk.extend_validity(self.seat.renewed_at() + VALIDITY_WINDOW);
         if !self.seat.arrived.is_empty() {
             self.desk.stock(&self.seat.arrived);
             self.seat.arrived.clear();

@@ -16,7 +16,7 @@ pub const NAME_LEN_MAX: usize = 64;
 pub const FORMAT_WORD_POISONED: u64 = u64::MAX;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"keelring");
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
 /// What a format writes first.
 #[derive(Clone, Debug, PartialEq, Eq)]

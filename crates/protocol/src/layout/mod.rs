@@ -1,19 +1,21 @@
 //! What a server's memory holds. Only clients understand it.
 //!
-//! | part        | content                                   | changed by |
-//! |-------------|-------------------------------------------|------------|
-//! | header      | version, pool, geometry                   | format |
-//! | format word        | the format's format id, while it may be used  | format, last; CAS to poison |
-//! | settings word | one [`SettingsWord`]                    | CAS |
-//! | lanes       | a head and a tail each                    | FAA, CAS |
-//! | lease words       | one [`LeaseWord`] a seat                       | CAS |
-//! | client infos  | a name and figures a seat, for operators  | WRITE; nothing depends on them |
-//! | slot words  | one [`Slot`] a slot                       | CAS |
-//! | owner words | one [`OwnerTag`] a segment, or zero           | CAS |
-//! | slot bodies | a batch of page ids                       | WRITE, by the FILLING claimer |
-//! | segments    | ledgers                                   | WRITE, by the owner |
-//! | settings    | copies of the pool's settings             | WRITE, by the claimer |
-//! | pages       | the users' data                           | WRITE, by the holder |
+//! | part             | content                                    | changed by |
+//! |------------------|--------------------------------------------|------------|
+//! | header           | version, pool, geometry                    | format |
+//! | format word      | the format id, while the region may be used | format, last; CAS to poison |
+//! | settings word    | one [`SettingsWord`]                       | CAS |
+//! | lanes            | a head and a tail each                     | FAA, CAS |
+//! | late arrivals    | how many clients resumed after a long wait | FAA |
+//! | lease words      | one [`LeaseWord`] a seat                   | CAS |
+//! | sequence numbers | one a seat: how often its holders have tried a CAS | FAA |
+//! | client infos     | a name and figures a seat, for operators   | WRITE; nothing depends on them |
+//! | slot words       | one [`Slot`] a slot                        | CAS |
+//! | owner words      | one [`OwnerTag`] a segment, or zero        | CAS |
+//! | slot bodies      | a batch of page ids                        | WRITE, by the FILLING claimer |
+//! | segments         | ledgers                                    | WRITE, by the owner |
+//! | settings         | copies of the pool's settings              | WRITE, by the claimer |
+//! | pages            | the users' data                            | WRITE, by the holder |
 //!
 //! After formatting, no word that an atomic touches is the target of a WRITE.
 
@@ -82,7 +84,7 @@ impl Layout {
         let segments = ledger_segments(geometry);
 
         let slots = u64::from(lane_len) * u64::from(lanes);
-        let client_infos = Self::LEASE_WORDS + 8 * u64::from(seats);
+        let client_infos = Self::LEASE_WORDS + 2 * 8 * u64::from(seats);
         let slot_words = client_infos + ClientInfo::LEN as u64 * u64::from(seats);
         let owner_words = slot_words + 8 * slots;
         let bodies = owner_words + 8 * u64::from(segments);
@@ -135,6 +137,16 @@ impl Layout {
     /// The address of a lane's tail.
     pub fn tail(&self, lane: u32) -> u64 {
         self.head(lane) + 8
+    }
+
+    /// The address of the count of clients that have resumed after a long wait.
+    pub fn late_arrivals(&self) -> u64 {
+        Self::LEASE_WORDS - 8
+    }
+
+    /// The address of a seat's sequence number.
+    pub fn sequence(&self, seat: u16) -> u64 {
+        self.lease_word(seat) + 8 * u64::from(self.geometry.seats)
     }
 
     /// The address of a seat's lease word.

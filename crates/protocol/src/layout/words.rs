@@ -1,12 +1,17 @@
 //! The words that atomics act on.
 //!
-//! Every field wraps, so stamps and generations start just short of it and every run crosses over.
+//! Every field wraps, so each starts just short of its wrap, and every run crosses over.
 //!
-//! | field  | bits | wraps after | harmful only if |
-//! |--------|------|-------------|-----------------|
-//! | stamp  | 32   | 2,000 years of a full-size ring at peak | a giver stalls for half of that |
-//! | generation | 16   | 65,536 joins, resumes and reclaims of a seat | a verb is late by exactly that |
-//! | heartbeat   | 16   | 2.7 hours of renewals | every look for a whole lease hits the same value |
+//! | field | bits | wraps after | why that does no harm |
+//! |-------|------|-------------|-----------------------|
+//! | stamp | 32 | 2,000 years of a full-size ring at peak | no giver stalls for half of that |
+//! | generation | 16 | 65,536 joins, resumes and reclaims of a seat | it is never ordered; see below |
+//! | heartbeat | 15 | 32,768 renewals and commits | a failure detector forgets old observations |
+//! | sequence number, head, tail | 64 | 290,000 years of a NIC's atomics | |
+//!
+//! A holder that comes back learns from the seat's sequence number whether the lease word could
+//! have wrapped meanwhile. It then believes neither its lease word nor its owner tags. That leaves
+//! a single verb that is late by exactly 65,536 generations. The keep-alive rules such a verb out.
 
 use std::time::Duration;
 
@@ -156,15 +161,23 @@ pub enum SeatState {
     /// Its ledger cannot be read. Only a repair frees it.
     #[serde(rename = "damaged")]
     Corrupt,
+    /// An operator has ended its client's lease. The client may be using its pages until that
+    /// lease would have expired, so the seat is reclaimed only after a whole lease in this state.
+    Evicted,
 }
 
 impl SeatState {
-    const ALL: [SeatState; 7] = {
+    const ALL: [SeatState; 8] = {
         use SeatState::*;
-        [Free, Live, Resuming, Fenced, Reclaiming, Quarantined, Corrupt]
+        [Free, Live, Resuming, Fenced, Reclaiming, Quarantined, Corrupt, Evicted]
     };
 
-    /// Whether somebody should be renewing it.
+    /// Whether it is held by the client that joined it, and not by a reclaimer.
+    pub fn is_clients(self) -> bool {
+        matches!(self, SeatState::Live | SeatState::Resuming)
+    }
+
+    /// Whether it is reclaimed if nobody renews it.
     pub fn is_leased(self) -> bool {
         !matches!(self, SeatState::Free | SeatState::Quarantined | SeatState::Corrupt)
     }
@@ -173,8 +186,8 @@ impl SeatState {
 /// A seat's lease word: its lease, its commit point and its fence in one word. A renewal raises the
 /// heartbeat, a commit names a new record, and whoever raises the generation ends both.
 ///
-/// The state is in bits 63..61, `has_spare` in 60, the generation in 59..44, the heartbeat in
-/// 43..28, and `log_tail` in 27..0.
+/// The state is in bits 63..61, `has_spare` in 60, the generation in 59..44, `suspected` in 43,
+/// the heartbeat in 42..28, and `log_tail` in 27..0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LeaseWord {
     /// Where the seat is in its life.
@@ -183,6 +196,9 @@ pub struct LeaseWord {
     pub has_spare: bool,
     /// Rises each time that the seat changes hands or sessions.
     pub generation: u16,
+    /// Whether a failure detector has seen this word stand still for half a lease. A detector that
+    /// comes later counts on from there. The holder's next CAS clears it.
+    pub suspected: bool,
     /// Rises with each renewal and commit, and by more after a silence.
     pub heartbeat: u16,
     /// The end of its ledger; zero if it has none.
@@ -193,12 +209,16 @@ impl LeaseWord {
     /// The highest value of `log_tail`.
     pub const LOG_TAIL_MAX: u32 = (1 << 28) - 1;
 
+    /// How many values the heartbeat has.
+    pub const HEARTBEATS: u16 = 1 << 15;
+
     /// The lease word of a seat that was never used.
     pub const FORMATTED: LeaseWord = LeaseWord {
         state: SeatState::Free,
         has_spare: false,
         generation: u16::MAX - 2,
-        heartbeat: 0,
+        suspected: false,
+        heartbeat: LeaseWord::HEARTBEATS - 4,
         log_tail: 0,
     };
 
@@ -207,24 +227,31 @@ impl LeaseWord {
         (self.state as u64) << 61
             | u64::from(self.has_spare) << 60
             | u64::from(self.generation) << 44
+            | u64::from(self.suspected) << 43
             | u64::from(self.heartbeat) << 28
             | u64::from(self.log_tail)
     }
 
-    /// Unpacks a word. The one unused state reads as corrupt.
+    /// Unpacks a word.
     pub fn from_word(word: u64) -> LeaseWord {
         LeaseWord {
-            state: *SeatState::ALL.get((word >> 61) as usize).unwrap_or(&SeatState::Corrupt),
+            state: SeatState::ALL[(word >> 61) as usize],
             has_spare: word >> 60 & 1 == 1,
             generation: (word >> 44) as u16,
-            heartbeat: (word >> 28) as u16,
+            suspected: word >> 43 & 1 == 1,
+            heartbeat: (word >> 28) as u16 % LeaseWord::HEARTBEATS,
             log_tail: word as u32 & LeaseWord::LOG_TAIL_MAX,
         }
     }
 
     /// The same, one heartbeat on.
     pub fn renewed(self) -> LeaseWord {
-        LeaseWord { heartbeat: self.heartbeat.wrapping_add(1), ..self }
+        LeaseWord { suspected: false, heartbeat: self.heartbeat_after(Duration::ZERO), ..self }
+    }
+
+    /// The same, as a failure detector marks it after half a lease.
+    pub fn under_suspicion(self) -> LeaseWord {
+        LeaseWord { suspected: true, ..self }
     }
 
     /// The heartbeat of a client's next lease word, if it posts that `silence` after it posted this
@@ -232,30 +259,42 @@ impl LeaseWord {
     pub fn heartbeat_after(self, silence: Duration) -> u16 {
         // A silence of hours must not wrap, and read as a short one.
         let steps = (silence.as_nanos() / HEARTBEAT_STEP.as_nanos()).min(1 << 14) as u16;
-        self.heartbeat.wrapping_add(1 + steps)
+        (self.heartbeat + 1 + steps) % LeaseWord::HEARTBEATS
     }
 
     /// How long after this lease word, at most, a client posted `later`. `None` unless it wrote
     /// both.
     pub fn time_until(self, later: LeaseWord) -> Option<Duration> {
-        let steps = later.heartbeat.wrapping_sub(self.heartbeat);
+        let steps = later.heartbeat.wrapping_sub(self.heartbeat) % LeaseWord::HEARTBEATS;
         self.has_same_client(later).then(|| HEARTBEAT_STEP * u32::from(steps))
     }
 
     /// Whether `later` renews or resumes the lease of the client that wrote this lease word.
     pub fn has_same_client(self, later: LeaseWord) -> bool {
-        let is_clients = |lease_word: LeaseWord| {
-            matches!(lease_word.state, SeatState::Live | SeatState::Resuming)
-        };
         let resumes = u16::from(later.state == SeatState::Resuming);
-        is_clients(self)
-            && is_clients(later)
+        self.state.is_clients()
+            && later.state.is_clients()
             && later.generation.wrapping_sub(self.generation) <= resumes
     }
 
     /// The same ledger under the next generation.
     pub fn next_generation(self, state: SeatState) -> LeaseWord {
-        LeaseWord { state, generation: self.generation.wrapping_add(1), ..self }
+        LeaseWord { state, generation: self.generation.wrapping_add(1), suspected: false, ..self }
+    }
+
+    /// Whether a holder may replace this word by `next`. These are all the arrows of a seat's life.
+    pub fn may_become(self, next: LeaseWord) -> bool {
+        use SeatState::*;
+        let is_arrow = match (self.state, next.state, next.generation.wrapping_sub(self.generation))
+        {
+            (from, to, 0) if from == to => !matches!(from, Free | Corrupt | Evicted),
+            (Resuming, Live, 0) | (Fenced, Reclaiming, 0) => true,
+            (Free, Live, 1) | (Live | Resuming, Resuming, 1) | (Fenced, Corrupt, 1) => true,
+            (from, Fenced, 1) => from.is_leased(),
+            (Live | Reclaiming, Quarantined, 1) | (Live | Quarantined, Free, 1) => true,
+            _ => false,
+        };
+        is_arrow && !next.suspected
     }
 
     /// Whether a generation is over and all its committed moves are finished, so that its remaining
@@ -283,11 +322,13 @@ mod tests {
         for state in SeatState::ALL {
             let lease_word = LeaseWord {
                 state,
-                heartbeat: u16::MAX,
+                heartbeat: LeaseWord::HEARTBEATS - 1,
                 log_tail: LeaseWord::LOG_TAIL_MAX,
                 ..LeaseWord::FORMATTED
             };
-            assert_eq!(LeaseWord::from_word(lease_word.word()), lease_word);
+            for lease_word in [lease_word, lease_word.under_suspicion(), lease_word.renewed()] {
+                assert_eq!(LeaseWord::from_word(lease_word.word()), lease_word);
+            }
         }
         let first = OwnerTag { seat: 0, generation: 0 };
         assert_eq!(OwnerTag::from_owner(first.to_owner()), Some(first));
@@ -295,8 +336,11 @@ mod tests {
 
     #[test]
     fn a_heartbeat_covers_its_silence_and_only_for_the_same_client() {
-        let lease_word =
-            LeaseWord { state: SeatState::Live, heartbeat: u16::MAX, ..LeaseWord::FORMATTED };
+        let lease_word = LeaseWord {
+            state: SeatState::Live,
+            heartbeat: LeaseWord::HEARTBEATS - 1,
+            ..LeaseWord::FORMATTED
+        };
         for silence in [0, 150, 499, 500, 3_999, 3_600_000].map(Duration::from_millis) {
             for next in [lease_word, lease_word.next_generation(SeatState::Resuming)] {
                 let told = lease_word.time_until(LeaseWord {

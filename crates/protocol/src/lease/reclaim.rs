@@ -2,42 +2,54 @@
 
 use std::collections::BTreeMap;
 
-use super::{Seat, labelled};
+use keelring_verbs::WorkList;
+
+use super::seat::Seat;
+use super::word::Lease;
 use crate::connection::CasOp;
 use crate::layout::{Layout, LeaseWord, OwnerTag, SeatState, Slot};
 use crate::ledger::{Recovered, Segment, segments_by_seat};
 use crate::ring::SlotRef;
-use crate::{Branch, Connection, Event, Fault};
+use crate::timing::{RECLAIMER_LEASE, WRITE_AGE_MAX, with_drift};
+use crate::{Branch, Connection, Event, Fault, Instant};
 
-/// Reclaims a seat whose lease word has stood still at `lease_word` for its whole lease, and gives
-/// its pages back. Says whether it did, or lost the seat to another reclaimer.
-pub(crate) async fn reclaim(
+/// Reclaims a seat whose lease word has stood still at `expired` for its whole lease, and gives
+/// its pages back, unless another reclaimer does.
+pub(super) async fn reclaim(
     conn: &Connection,
     index: u16,
-    lease_word: LeaseWord,
-) -> Result<bool, Fault> {
+    expired: LeaseWord,
+) -> Result<(), Fault> {
     // Reclaim 1, the fence: the old holder can commit nothing more. A crash from here on leaves a
     // lease word that stands still, and is reclaimed again after a short lease.
-    let mut seat = Seat::seen(conn, index, lease_word);
-    let fence = lease_word.next_generation(SeatState::Fenced);
-    if seat.try_cas_lease_word(conn, labelled("adopt.fence"), fence).await?.is_err() {
+    let mut lease = Lease::seen(conn, index, expired);
+    let fence = expired.next_generation(SeatState::Fenced);
+    if lease.cas(conn, WorkList::labelled("adopt.fence"), fence).await?.is_err() {
         conn.took(Branch::ReclaimRaceLost);
-        return Ok(false);
+        return Ok(());
     }
-    match seat.finish_and_release(conn).await {
+    // An earlier reclaimer's lease is shorter than the time in which it may post WRITEs. The
+    // quarantine must not begin before that time is over.
+    let writes_end = match expired.state {
+        SeatState::Fenced | SeatState::Reclaiming => {
+            conn.now() + (with_drift(WRITE_AGE_MAX) - RECLAIMER_LEASE)
+        }
+        _ => conn.now(),
+    };
+    match Seat::new(conn, lease).recover(conn, writes_end).await {
         Err(Fault::Fenced) => {
             conn.took(Branch::ReclaimerSuperseded);
-            Ok(false)
+            Ok(())
         }
-        outcome => outcome.map(|()| true),
+        outcome => outcome,
     }
 }
 
 impl Seat {
-    async fn finish_and_release(&mut self, conn: &Connection) -> Result<(), Fault> {
+    async fn recover(&mut self, conn: &Connection, writes_end: Instant) -> Result<(), Fault> {
         // Reclaim 2: read the ledger. Had we been superseded meanwhile, its segments might have
         // been reused, so it counts only once a renewal has won.
-        let (index, log_tail) = (self.index, self.lease_word.log_tail);
+        let (index, log_tail) = (self.index(), self.lease.word().log_tail);
         let owned = segments_by_seat(conn, "adopt.read", |seat| seat == index).await?;
         let segments = owned.into_values().next().unwrap_or_default();
         let read =
@@ -45,8 +57,8 @@ impl Seat {
         let recovered = read.await?;
         self.renew(conn).await?;
         let Some(Recovered { ledger, moves }) = recovered else {
-            let corrupt = self.lease_word.next_generation(SeatState::Corrupt);
-            self.cas_lease_word(conn, labelled("adopt.close"), corrupt).await?;
+            let corrupt = self.lease.word().next_generation(SeatState::Corrupt);
+            self.cas_lease_word(conn, WorkList::labelled("adopt.close"), corrupt).await?;
             conn.runtime.report(Event::CorruptLedger { seat: index });
             return Ok(());
         };
@@ -60,22 +72,25 @@ impl Seat {
 
         // Reclaim 4: close the older generations. Their remaining claims were never committed, and
         // anyone may now undo the takes among them.
-        let reclaimed = LeaseWord { state: SeatState::Reclaiming, ..self.lease_word.renewed() };
-        self.cas_lease_word(conn, labelled("adopt.close"), reclaimed).await?;
+        let reclaimed = LeaseWord { state: SeatState::Reclaiming, ..self.lease.word().renewed() };
+        self.cas_lease_word(conn, WorkList::labelled("adopt.close"), reclaimed).await?;
 
         // Reclaim 5: give everything back.
         let pages = ledger.held();
         (self.ledger, self.client_info.held) = (ledger, pages as u64);
-        self.release(conn).await?;
+        self.give_everything_back(conn).await?;
         conn.runtime.report(Event::Reclaimed { seat: index, pages });
-        Ok(())
+
+        // Reclaim 6: begin the seat's quarantine.
+        self.renew_until(conn, writes_end).await?;
+        self.leave(conn).await
     }
 
     /// Removes the owner tags of earlier generations, whose quarantine must be over. That is
     /// usually left until the seat's quarantine has ended, but they may be what keeps us from
     /// giving its pages back.
     pub(super) async fn make_room(&mut self, conn: &Connection) -> Result<(), Fault> {
-        let ours = self.owner_tag();
+        let ours = self.lease.owner_tag();
         let (slot_refs, mut segments) = tagged(conn, |seat| seat == ours.seat).await?;
         // Had we been superseded, the owner tags might be those of a later generation.
         self.renew(conn).await?;
@@ -90,7 +105,7 @@ impl Seat {
 
 /// Ends the quarantine of seats whose lease words have stood still, QUARANTINED, for all of it:
 /// removes every owner tag that they left, and makes them free.
-pub(crate) async fn end_quarantine(
+pub(super) async fn end_quarantine(
     conn: &Connection,
     seats: Vec<(u16, LeaseWord)>,
 ) -> Result<(), Fault> {
@@ -98,9 +113,9 @@ pub(crate) async fn end_quarantine(
     // does the work. A crash after it costs another quarantine.
     let mut ours = BTreeMap::new();
     for (index, lease_word) in seats {
-        let mut seat = Seat::seen(conn, index, lease_word);
-        if seat.try_cas_lease_word(conn, labelled("clean"), lease_word.renewed()).await?.is_ok() {
-            ours.insert(index, seat);
+        let mut lease = Lease::seen(conn, index, lease_word);
+        if lease.cas(conn, WorkList::labelled("clean"), lease_word.renewed()).await?.is_ok() {
+            ours.insert(index, lease);
         }
     }
     if ours.is_empty() {
@@ -110,14 +125,14 @@ pub(crate) async fn end_quarantine(
     let (slot_refs, segments) = tagged(conn, |seat| ours.contains_key(&seat)).await?;
     // If we were slow, a seat may have a new holder by now, whose owner tags we must not touch.
     let lease_words = conn.read_lease_words("clean").await?;
-    ours.retain(|&index, seat| lease_words[usize::from(index)] == seat.lease_word);
+    ours.retain(|&index, lease| lease_words[usize::from(index)] == lease.word());
     let is_ours = |owner_tag: OwnerTag| ours.contains_key(&owner_tag.seat);
 
     conn.cas_all(&removals(&conn.layout, &slot_refs, &segments, is_ours)).await?;
 
-    for mut seat in ours.into_values() {
-        let free = seat.lease_word.next_generation(SeatState::Free);
-        if seat.try_cas_lease_word(conn, labelled("clean"), free).await?.is_ok() {
+    for mut lease in ours.into_values() {
+        let free = lease.word().next_generation(SeatState::Free);
+        if lease.cas(conn, WorkList::labelled("clean"), free).await?.is_ok() {
             conn.took(Branch::QuarantineEnded);
         }
     }

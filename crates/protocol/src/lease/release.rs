@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use super::{Seat, labelled};
+use keelring_verbs::WorkList;
+
+use super::seat::Seat;
 use crate::layout::{LeaseWord, MOVES_MAX, SeatState};
+use crate::timing::{WRITE_AGE_MAX, with_drift};
 use crate::{Connection, Event, Fault, Instant};
 
 /// How long to wait when the ring or the ledgers have no room.
@@ -12,34 +15,41 @@ const RETRY: Duration = Duration::from_millis(5);
 impl Seat {
     /// Gives back every page in the ledger, in the ordinary way, and leaves the seat.
     pub async fn release(&mut self, conn: &Connection) -> Result<(), Fault> {
-        self.finish(conn).await?;
-        self.give_all(conn).await?;
-
-        // Every given slot is FULL. A crash from here on leaves only segments to be freed.
-        self.cas_lease_word(
-            conn,
-            labelled("vacate"),
-            LeaseWord { log_tail: 0, ..self.lease_word.renewed() },
-        )
-        .await?;
-        self.due.extend(self.segment_cache.ready.drain(..).map(|at| at.release(&conn.layout)));
-        self.finish(conn).await?;
-
-        // A reclaimer cannot know where its predecessors' WRITEs may still land.
-        let clean = self.lease_word.state == SeatState::Live && self.quarantined.is_empty();
-        let state = if clean { SeatState::Free } else { SeatState::Quarantined };
-        let left = LeaseWord { has_spare: false, ..self.lease_word.next_generation(state) };
-        self.cas_lease_word(conn, labelled("vacate"), left).await.map(drop)
+        self.give_everything_back(conn).await?;
+        self.leave(conn).await
     }
 
-    async fn give_all(&mut self, conn: &Connection) -> Result<(), Fault> {
+    /// Empties the ledger, and frees its segments.
+    pub(super) async fn give_everything_back(&mut self, conn: &Connection) -> Result<(), Fault> {
+        self.finish(conn).await?;
+        self.give_pages(conn).await?;
+
+        // Every given slot is FULL. A crash from here on leaves only segments to be freed.
+        let empty = LeaseWord { log_tail: 0, ..self.lease.word().renewed() };
+        self.cas_lease_word(conn, WorkList::labelled("vacate"), empty).await?;
+        self.release_cached_segments(conn);
+        self.finish(conn).await
+    }
+
+    /// Ends the lease on a seat that holds nothing.
+    pub(super) async fn leave(&mut self, conn: &Connection) -> Result<(), Fault> {
+        let word = self.lease.word();
+        assert!(word.log_tail == 0 && self.is_finished(), "a seat is left only when it is empty");
+        // A reclaimer cannot know where its predecessors' WRITEs may still land.
+        let clean = word.state == SeatState::Live && self.quarantine.is_empty();
+        let state = if clean { SeatState::Free } else { SeatState::Quarantined };
+        let left = LeaseWord { has_spare: false, ..word.next_generation(state) };
+        self.cas_lease_word(conn, WorkList::labelled("vacate"), left).await.map(drop)
+    }
+
+    async fn give_pages(&mut self, conn: &Connection) -> Result<(), Fault> {
         self.leaving.clear();
         self.arrived.clear();
         self.has_spare = true;
         let round = (MOVES_MAX + 1) * conn.layout.geometry.batch as usize;
         let mut buckets = 0..self.ledger.buckets();
         let quarantine = conn.layout.geometry.quarantine;
-        let mut quiet_at = conn.now() + quarantine + quarantine / 100;
+        let mut quiet_at = conn.now() + with_drift(WRITE_AGE_MAX + quarantine);
         loop {
             while self.leaving.len() < round
                 && let Some(bucket) = buckets.next()
@@ -53,7 +63,7 @@ impl Seat {
             let held = self.ledger.held();
             self.prefetches_tickets = held >= 3 * round;
             let moved = self.transact(conn, 0, Vec::new()).await?;
-            if self.ledger.held() < held && self.lease_word.state == SeatState::Live {
+            if self.ledger.held() < held && self.lease.word().state == SeatState::Live {
                 conn.runtime.report(Event::Releasing);
             }
             if moved {

@@ -1,53 +1,65 @@
 //! Carrying on after a broken session, with all our pages.
 
-use super::{Seat, labelled};
+use keelring_verbs::WorkList;
+
+use super::seat::Seat;
+use super::word::Loss;
 use crate::layout::{LeaseWord, SeatState};
-use crate::{Branch, Connection, Fault, Instant};
+use crate::timing::PAUSE;
+use crate::{Branch, Connection, Fault};
 
 impl Seat {
     /// Fences our own earlier generation, learns whether its last commit won, and finishes or
     /// undoes its claims. It is a reclaim in which the reclaimer already knows the ledger.
     pub async fn resume(&mut self, conn: &Connection) -> Result<(), Fault> {
-        let server_hello = conn.session.server_hello();
-        let restarted = server_hello.incarnation != self.incarnation;
-        let old_verbs_ended = server_hello.keep_alive || restarted;
+        assert!(self.lease.word().state.is_clients(), "only a client resumes its seat");
+        let restarted = self.lease.has_node_restarted(conn);
+        let old_verbs_ended = conn.session.server_hello().keep_alive || restarted;
         if restarted {
             // Memory that went back to just after our last lease word CAS would pass the fence
             // below. So we rely on nothing that we did since.
-            self.due.retain(|cas_op| !self.finishes.contains(cas_op));
-            self.due.extend(&self.finishes);
-            self.due.extend(self.segment_cache.ready.drain(..).map(|at| at.release(&conn.layout)));
+            self.transaction.repeat_finishes();
+            self.release_cached_segments(conn);
         }
 
-        // A crash from here on leaves a RESUMING lease word, which is reclaimed like a LIVE one.
-        loop {
-            let fence = self.lease_word.next_generation(SeatState::Resuming);
-            match self.try_cas_lease_word(conn, labelled("resume.fence"), fence).await? {
-                Ok(_) => break,
-                // Only we write these words, so finding one means that a CAS in doubt won.
-                Err(found) if self.proposals.contains(&found) => {
-                    if !found.state.is_leased() {
-                        return Err(Fault::Fenced);
-                    }
-                    if self.staged.is_some() && found.log_tail != self.lease_word.log_tail {
-                        conn.took(Branch::DoubtfulCommitWon);
-                    }
-                    self.accept(conn, found);
-                }
-                // We cannot know what the reclaimer found committed, so we touch nothing.
-                Err(found) => return Err(self.explain_loss(conn, found).await?),
-            }
-        }
+        // Resume 1. A crash from here on leaves a RESUMING word, which is reclaimed like a LIVE one.
+        self.fence_own_generation(conn).await?;
 
-        if self.staged.is_some() {
+        // Resume 2: whatever is still staged was not committed, and now never will be.
+        if self.transaction.is_staged() {
             conn.took(Branch::DoubtfulCommitLost);
         }
         let quarantine_ends = conn.now() + conn.layout.geometry.quarantine;
-        self.withdraw(conn, if old_verbs_ended { Instant(0) } else { quarantine_ends });
+        self.withdraw(conn, (!old_verbs_ended).then_some(quarantine_ends));
         self.finish(conn).await?;
 
-        // This closes the earlier generations: every move that they committed is finished.
-        let live = LeaseWord { state: SeatState::Live, ..self.lease_word.renewed() };
-        self.cas_lease_word(conn, labelled("resume.close"), live).await.map(drop)
+        // Resume 3 closes the earlier generations: every move that they committed is finished.
+        let live = LeaseWord { state: SeatState::Live, ..self.lease.word().renewed() };
+        self.cas_lease_word(conn, WorkList::labelled("resume.close"), live).await.map(drop)
+    }
+
+    async fn fence_own_generation(&mut self, conn: &Connection) -> Result<(), Fault> {
+        let mut work = WorkList::labelled("resume.fence");
+        if conn.now() - self.renewed_at() > PAUSE {
+            // We were kept out for long, so others may still be. The failure detectors watch this.
+            work.faa(conn.layout.late_arrivals(), 1);
+        }
+        loop {
+            let before = self.lease.word();
+            match self.lease.cas(conn, work, before.next_generation(SeatState::Resuming)).await? {
+                Ok(_) => return Ok(()),
+                // Only we write these words, so finding one means that a CAS in doubt won.
+                Err(Loss::OwnProposal(found)) if found.state.is_leased() => {
+                    if self.transaction.is_staged() && found.log_tail != before.log_tail {
+                        conn.took(Branch::DoubtfulCommitWon);
+                    }
+                    self.lease.confirm(conn, found);
+                    self.follow_log_tail(conn, before);
+                }
+                // We cannot know what a reclaimer found committed, so we touch nothing.
+                Err(loss) => return Err(self.lease.abandon(conn, loss).await?),
+            }
+            work = WorkList::labelled("resume.fence");
+        }
     }
 }

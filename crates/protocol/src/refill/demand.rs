@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::Instant;
-use crate::timing::RENEWAL;
+use crate::timing::TICK;
 
 /// Grabs are remembered for these multiples of the horizon.
 const RECENT: f64 = 0.5;
@@ -37,7 +37,7 @@ impl Demand {
     pub fn follow(&mut self, now: Instant, handed_out: u64) {
         let grabbed = (handed_out - self.handed_out) as f64;
         // We look at every tick. In a much longer gap, workers were paused and not idle.
-        let gap = (now - self.seen_at).min(2 * RENEWAL);
+        let gap = (now - self.seen_at).min(2 * TICK);
         let elapsed = gap.div_duration_f64(self.horizon);
         (self.handed_out, self.seen_at) = (handed_out, now);
         if grabbed > 0.0 {

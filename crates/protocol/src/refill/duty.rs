@@ -3,7 +3,7 @@
 use super::{CacheLevels, Planner};
 use crate::Instant;
 use crate::layout::MOVES_MAX;
-use crate::timing::{RENEWAL, back_off_period};
+use crate::timing::{TICK, back_off_period};
 
 /// What one server's outbox calls for.
 pub(super) struct Duty {
@@ -29,7 +29,7 @@ impl Duty {
         let linger = planner.policy.linger;
         let linger = match (is_low, ring.is_low() || source.has_failed_lately(now)) {
             (true, _) => linger.min(planner.sources.haste(ring)),
-            (false, true) => linger.min(RENEWAL),
+            (false, true) => linger.min(TICK),
             (false, false) => linger,
         };
         let mut due_at = if outbox > 0 { levels.outbox_since } else { now } + linger;
@@ -43,9 +43,9 @@ impl Duty {
         let duty = Duty {
             is_due: outbox >= give_at || outbox > 0 && overdue,
             due_at,
-            is_due_soon: now + RENEWAL >= due_at,
+            is_due_soon: now + TICK >= due_at,
             most: MOVES_MAX * batch,
-            give_at: if linger < RENEWAL && outbox == 0 { 1 } else { give_at },
+            give_at: if linger < TICK && outbox == 0 { 1 } else { give_at },
             review_at: if outbox > 0 { due_at } else { Instant::NEVER },
         };
         // A bulk return is spread over half of its linger, unless the ring would miss it, so that

@@ -27,7 +27,7 @@ use sources::Sources;
 
 use crate::Instant;
 use crate::layout::MOVES_MAX;
-use crate::timing::RENEWAL;
+use crate::timing::TICK;
 
 /// Workers have this long to use pages that have arrived, before any are shed.
 const GRACE: Duration = Duration::from_millis(20);
@@ -208,7 +208,7 @@ impl Planner {
         let target = need.min(allowance).min(capacity);
         let floor = (need.div_ceil(6) + in_transit).max(ring.batch().min(target) / 2);
         let floor = floor.min(target.div_ceil(2));
-        let left = (self.tick_at - now).div_duration_f64(RENEWAL);
+        let left = (self.tick_at - now).div_duration_f64(TICK);
         let top_up = target.min(floor + (need as f64 * (left + 0.2)) as usize);
         Watermarks { target, floor, top_up, idle }
     }
@@ -237,7 +237,7 @@ impl Planner {
         }
         let goal = if begins_round { watermarks.target } else { watermarks.top_up };
         // Demand is remembered for seconds, which is reason to keep pages but not to fetch any.
-        let is_idle = now > self.demand.grabbed_at + RENEWAL / 2 && levels.wanted == 0;
+        let is_idle = now > self.demand.grabbed_at + TICK / 2 && levels.wanted == 0;
         let goal = if is_idle { goal.min(watermarks.idle) } else { goal };
         let missing = goal.saturating_sub(levels.reserves + self.sources.expected(now));
         let tops_up =

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::Instant;
 use crate::layout::{Geometry, MOVES_MAX};
-use crate::timing::{LINGER_MAX, RENEWAL, back_off_period};
+use crate::timing::{LINGER_MAX, RENEWAL, TICK, back_off_period};
 
 /// A ring is low when it has fewer batches than one a lane, and this many more.
 const DEPTH_MIN: usize = 2;
@@ -106,14 +106,14 @@ impl Source {
 
     /// Its claim to the next batch.
     fn rank(&self, now: Instant, all_transact: bool) -> f64 {
-        let transacts_anyway = all_transact || self.order > 0 || self.give_by <= now + RENEWAL;
+        let transacts_anyway = all_transact || self.order > 0 || self.give_by <= now + TICK;
         self.credit + if transacts_anyway { FAVOUR } else { 0.0 }
     }
 
     /// Whether it is behind with an order, or has missed a renewal.
     fn is_late(&self, now: Instant, lead: Duration) -> bool {
         self.order > 0 && now > self.ordered_at + LATE + 2 * lead
-            || now > self.ring.renewed_at + 2 * RENEWAL + lead
+            || now > self.ring.renewed_at + RENEWAL + TICK + lead
     }
 }
 
@@ -182,7 +182,7 @@ impl Sources {
             let batch = source.ring.batch();
             let fill = (pages / takes).clamp(batch.div_ceil(2), batch);
             source.fill = (3 * source.fill + fill).div_ceil(4);
-            self.lead = (3 * self.lead + (now - source.ordered_at).min(RENEWAL)) / 4;
+            self.lead = (3 * self.lead + (now - source.ordered_at).min(TICK)) / 4;
         }
         source.order = source.order.saturating_sub(takes);
         (source.ordered_at, source.restocked_at) = (now, now);
@@ -208,7 +208,7 @@ impl Sources {
     /// How long pages may lie with a client while `ring` is low. To pass them on takes a give and a
     /// take, so a client that will use them sooner than that helps nobody by hurrying.
     pub fn haste(&self, ring: RingView) -> Duration {
-        back_off_period(ring.clients).max(2 * self.lead).clamp(HASTE_MIN, RENEWAL)
+        back_off_period(ring.clients).max(2 * self.lead).clamp(HASTE_MIN, TICK)
     }
 
     pub fn share(&self) -> usize {
@@ -244,7 +244,7 @@ impl Sources {
             self.all.iter_mut().flatten().filter(|source| !source.is_late(now, lead)).collect();
         open.retain(|source| source.ring.depth > 0);
         prefer(&mut open, |source| !source.ring.is_low());
-        prefer(&mut open, |source| source.ring.is_low() || now >= source.failed_at + RENEWAL);
+        prefer(&mut open, |source| source.ring.is_low() || now >= source.failed_at + TICK);
         let most = open.iter().map(|source| source.free()).max().unwrap_or(0);
         open.retain(|source| source.ring.is_low() || source.free() * SPARED_BELOW >= most);
         let room = |source: &Source| {

@@ -243,6 +243,28 @@ impl Claims {
         None
     }
 
+    /// Reads the bodies that failed their checksums once more. The first READ may have overtaken
+    /// the CAS that claimed the slot, and have come before the giver's WRITE.
+    pub async fn read_again(&mut self, conn: &Connection) -> Result<(), Fault> {
+        if self.unreadable.is_empty() {
+            return Ok(());
+        }
+        let (layout, mut work) = (&conn.layout, WorkList::labelled("take.claim"));
+        let read = |claim: &SlotRef| work.read(layout.body(claim.slot), layout.body_len());
+        let reads: Vec<_> = self.unreadable.iter().map(read).collect();
+        let replies = conn.post(work).await?;
+        for (claim, read) in std::mem::take(&mut self.unreadable).into_iter().zip(reads) {
+            match layout.decode_body(claim.slot, claim.word.stamp, replies.bytes(read)) {
+                Some(ids) => {
+                    conn.took(Branch::BodyReadAgain);
+                    self.taking.push((claim, ids));
+                }
+                None => self.unreadable.push(claim),
+            }
+        }
+        Ok(())
+    }
+
     /// The claims that a commit would cover.
     pub fn moves(&self) -> impl Iterator<Item = SlotRef> {
         self.taking.iter().map(|(slot_ref, _)| *slot_ref).chain(self.filling.iter().copied())

@@ -13,7 +13,7 @@ use keelring_verbs::WorkList;
 use super::SlotRef;
 use crate::connection::{CHUNK, CasOp, Lane};
 use crate::layout::{LeaseWord, MOVES_MAX, SeatState, Slot, SlotState};
-use crate::timing::RENEWAL;
+use crate::timing::TICK;
 use crate::{Branch, Connection, Fault, Instant};
 
 /// A giver has this long to use its ticket before a sweep may close the slot.
@@ -94,7 +94,7 @@ impl Sweeper {
             self.aged = std::mem::replace(&mut self.recent, (conn.now(), lanes.clone())).1;
         }
 
-        let spoken_for = conn.taken_by_contenders_in(2 * RENEWAL) / lanes.len() as u64;
+        let spoken_for = conn.taken_by_contenders_in(2 * TICK) / lanes.len() as u64;
         let mut notes = Notes { spoken_for, ..Notes::default() };
         let mut stretches = self.stretches(conn, &lanes).into_iter().peekable();
         loop {
@@ -251,13 +251,18 @@ impl Sweeper {
         {
             return Ok(full_scan.clean);
         }
-        let lease_words = conn.read_lease_words("sweep").await?;
-        let bare = |(seat, lease_word): (u16, &LeaseWord)| {
+        // The counters are read behind a fence. Had that READ overtaken the lease words', a give
+        // could pass between the two unseen.
+        let mut work = WorkList::labelled("sweep");
+        let read = work.read(conn.layout.lease_word(0), 8 * conn.layout.geometry.seats as usize);
+        work.fence();
+        let replies = conn.post_and_read_counters(work).await?;
+        let bare = |(seat, lease_word): (u16, LeaseWord)| {
             Some(seat) == conn.own_seat.get()
                 || !lease_word.state.is_leased()
                 || lease_word.state == SeatState::Live && !lease_word.has_spare
         };
-        let clean = (0..).zip(&lease_words).all(bare) && still();
+        let clean = (0..).zip(replies.words(read).map(LeaseWord::from_word)).all(bare) && still();
         self.full_scan =
             Some(FullScan { expires: now + FULL_SCAN_AGE[usize::from(clean)], lanes, clean });
         Ok(clean)

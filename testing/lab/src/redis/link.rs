@@ -7,7 +7,7 @@ use std::time::Duration;
 use keelring::Policy;
 use keelring::admin::Geometry;
 use keelring::parts::now;
-use keelring_protocol::timing::{LEASE, RENEWAL, VALIDITY_WINDOW};
+use keelring_protocol::timing::{LEASE, TICK, VALIDITY_WINDOW};
 use keelring_protocol::{CacheLevels, Instant, Planner, RingView};
 use redis::{Connection, Direction, ErrorKind, Pipeline, RedisResult, Value, from_redis_value};
 
@@ -27,7 +27,7 @@ pub(super) fn serve(front: &Front, mut links: Vec<Link>, policy: Policy) -> Redi
     let (mut planner, phase) = (Planner::new(policy), fastrand::u64(..));
     while !front.closing.load(SeqCst) {
         let began = now();
-        let tick_at = began.next_tick(RENEWAL, phase);
+        let tick_at = began.next_tick(TICK, phase);
         let flush = front.flushes_asked.load(SeqCst);
         let flushing = flush > front.flushes_done.load(SeqCst);
         let mut wake_at = Instant::NEVER;
@@ -132,7 +132,7 @@ impl Link {
         given.extend(shed[..count].iter().map(|&id| id as u32));
 
         let due_at = match (plan.takes, self.view.depth) {
-            (0, _) if self.view.renewed_at + RENEWAL + RENEWAL / 3 > tick_at => tick_at,
+            (0, _) if self.view.renewed_at + TICK + TICK / 3 > tick_at => tick_at,
             (1.., 0) => self.view.renewed_at + POLL,
             _ => now,
         };

@@ -5,8 +5,10 @@
 //! reads after every step that changes it.
 
 mod deadlines;
+mod evictions;
 mod remote_state;
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -93,6 +95,8 @@ pub(crate) struct Checker {
     choked_at: Time,
     /// When faults struck reclaimers at work.
     setbacks: Vec<Time>,
+    /// The last renewal of each seat that a client holds.
+    renewals: BTreeMap<u16, evictions::Renewal>,
 }
 
 impl Checker {
@@ -232,6 +236,7 @@ impl Checker {
             let when = renewed_at.as_secs_f64();
             return Err(("evicted", format!("{process}, which last renewed at {when:.3} s")));
         }
+        self.forget_renewals(process);
         self.ended(process)
     }
 

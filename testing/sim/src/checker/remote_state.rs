@@ -107,6 +107,7 @@ impl Checker {
     pub fn replaced(&mut self, now: Time, rolled_back: bool) -> Verdict {
         (self.remote_state, self.amnesia_at) = (None, Some(now));
         self.rolled_back |= rolled_back;
+        self.renewals.clear();
         Ok(())
     }
 

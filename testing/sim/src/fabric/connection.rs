@@ -27,18 +27,21 @@ impl Fabric for Port {
         Box::pin(async move {
             for _ in 0..DIALS {
                 world.executor.sleep_until(process.time() + world.flight()).await;
+                if !shakes_hands(process).await {
+                    break;
+                }
                 let cut_until = process.requests_cut.until().max(process.replies_cut.until());
                 let is_misplaced = world.now() < world.node.misplaced.until();
                 if world.now() >= cut_until
-                    && (is_misplaced || world.now() >= world.node.troubled_until())
+                    && (is_misplaced || world.now() >= world.node.closed_until())
                 {
                     let session = Handle(Connection::open(process));
-                    world.sleep(world.flight()).await;
+                    world.sleep(process.flight()).await;
                     return Ok(Rc::new(session) as _);
                 }
-                if world.now() >= world.node.away.until() {
+                if (world.node.away.until()..world.node.deaf.until()).contains(&world.now()) {
                     // Others' sessions work, so to this process a deaf node is a cut.
-                    extend(&process.link_troubled_until, world.node.deaf.until());
+                    process.cut_off(world.node.deaf.until());
                 }
                 if world.now() >= cut_until && world.now() < world.node.started_at.get() {
                     break;
@@ -48,6 +51,31 @@ impl Fabric for Port {
             Err(ConnectError::Unreachable("no answer".into()))
         })
     }
+}
+
+/// Spends the time that a slow link, a slow server or a queue at the node adds to a handshake.
+/// Says whether the client was patient enough, and the node lasted.
+async fn shakes_hands(process: &Process) -> bool {
+    let (world, node) = (&process.world, &process.world.node);
+    let (delay, incarnation) = (process.delay(), node.incarnation.get());
+    let admission = node.admission.delay_since(world.now());
+    if (delay + admission).is_zero() || world.now() < node.started_at.get() {
+        return true;
+    }
+    let admitted_at = node.admits_until.get().max(world.now()) + admission;
+    let wait = admitted_at - world.now();
+    if delay.max(wait) > SILENCE_MAX {
+        // Those that give up come back in another order.
+        world.sleep(SILENCE_MAX).await;
+        return false;
+    }
+    node.admits_until.set(admitted_at);
+    world.sleep(wait).await;
+    // TCP's handshake and ours take three round trips. The caller spends the last way back.
+    for _ in 0..5 {
+        world.sleep(process.delay() / 2).await;
+    }
+    incarnation == node.incarnation.get()
 }
 
 /// Both ends of a session, and what is on its way between them.
@@ -151,6 +179,7 @@ impl Connection {
     pub fn end(&self) {
         if self.is_open() {
             self.ended_at.set(Some(self.world().now()));
+            self.process.session_ended_at.set(self.world().now());
             let control = &self.pipelines[Queue::Control as usize];
             if !self.server_hello.keep_alive && control.has_unanswered_write(self.world().now()) {
                 self.process.commit_broke();

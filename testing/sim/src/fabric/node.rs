@@ -10,7 +10,7 @@ use keelring_protocol::layout::{
 use keelring_verbs::{Op, ServerHello, Verb};
 
 use crate::executor::Time;
-use crate::process::Outage;
+use crate::process::{Outage, Slowness};
 
 pub(crate) struct Node {
     /// Only to make sense of addresses, for the checker and the trace.
@@ -27,6 +27,12 @@ pub(crate) struct Node {
     pub deaf: Outage,
     /// While it is away, a node on a blank region answers at its address.
     pub misplaced: Outage,
+    /// What it adds to everybody's round trips.
+    pub slow: Slowness,
+    /// How long it takes to let one client in, and when it has let in all that are waiting.
+    pub admission: Slowness,
+    pub admits_until: Cell<Time>,
+    pub crash_loops_until: Cell<Time>,
     /// When the NIC can begin another atomic.
     pub atomics_free_at: Cell<Time>,
     /// When the last verb that is on its way will arrive.
@@ -45,6 +51,10 @@ impl Node {
             away: Outage::default(),
             deaf: Outage::default(),
             misplaced: Outage::default(),
+            slow: Slowness::default(),
+            admission: Slowness::default(),
+            admits_until: Cell::default(),
+            crash_loops_until: Cell::default(),
             atomics_free_at: Cell::default(),
             last_arrival: Cell::default(),
         }
@@ -67,11 +77,23 @@ impl Node {
         self.away.begin(now, downtime);
         self.started_at.set(self.away.until());
         self.incarnation.update(|old| old + 1);
+        self.admits_until.take();
     }
 
-    /// From when it serves everybody, as far as is known yet.
-    pub fn troubled_until(&self) -> Time {
+    /// From when it lets clients in, as far as is known yet.
+    pub fn closed_until(&self) -> Time {
         self.away.until().max(self.deaf.until())
+    }
+
+    /// From when it serves everybody promptly, as far as is known yet.
+    pub fn troubled_until(&self) -> Time {
+        let slow = self.slow.until().max(self.admission.until()).max(self.admits_until.get());
+        self.closed_until().max(slow).max(self.crash_loops_until.get())
+    }
+
+    /// Changes a word behind the clients' backs.
+    pub fn set_word(&self, address: u64, word: u64) {
+        self.memory.borrow_mut()[address as usize..][..8].copy_from_slice(&word.to_le_bytes());
     }
 
     pub fn word(&self, address: u64) -> u64 {
@@ -81,6 +103,12 @@ impl Node {
     /// The page that an address lies in.
     pub fn page(&self, address: u64) -> Option<u32> {
         Some((address.checked_sub(self.layout.page(0))? / PAGE_SIZE as u64) as u32)
+    }
+
+    /// The seat whose lease word is at an address.
+    pub fn seat(&self, address: u64) -> Option<u16> {
+        let words = self.layout.lease_word(0)..self.layout.sequence(0);
+        words.contains(&address).then(|| ((address - words.start) / 8) as u16)
     }
 
     /// The state in which a verb would leave a slot, if it is a CAS on one.
@@ -148,12 +176,15 @@ impl Node {
 
     /// Whether an atomic could change what an audit finds. Tickets and renewals cannot.
     fn matters(&self, address: u64, old: u64, new: u64) -> bool {
-        let essence =
-            |word| LeaseWord { heartbeat: 0, has_spare: false, ..LeaseWord::from_word(word) };
-        if (self.layout.lease_word(0)..self.layout.client_info(0)).contains(&address) {
-            essence(old) != essence(new)
-        } else {
-            old != new && !(self.layout.head(0)..self.layout.lease_word(0)).contains(&address)
+        let essence = |word| LeaseWord {
+            heartbeat: 0,
+            has_spare: false,
+            suspected: false,
+            ..LeaseWord::from_word(word)
+        };
+        match self.seat(address) {
+            Some(_) => essence(old) != essence(new),
+            None => old != new && !(self.layout.head(0)..self.layout.slot(0)).contains(&address),
         }
     }
 }

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::task::{Poll, Waker};
 
-use keelring_protocol::layout::SlotState;
+use keelring_protocol::layout::{LeaseWord, SlotState};
 use keelring_verbs::{InDoubt, KeepAliveToken, Op, Replies, Verb, WorkList};
 
 use super::connection::{Connection, timestamp};
@@ -77,7 +77,7 @@ impl Pipeline {
             self.silent_since(world.now());
             self.outstanding.borrow_mut().push_back(posted.clone());
             let (failpoint, flight) =
-                (world.failpoints.watch(process, &posted.work), world.flight());
+                (world.failpoints.watch(process, &posted.work), process.flight());
             let mut verbs = with_offsets(posted.work.verbs());
             if let Some((before, injection)) = failpoint {
                 self.send(connection, &posted, flight, verbs.by_ref().take(before));
@@ -175,7 +175,10 @@ impl Pipeline {
         if connection.is_open() {
             trace!(world, connection.process, "posts on a session that the node has ended");
             let cut_until = connection.process.replies_cut.until();
-            world.executor.sleep_until(world.now().max(cut_until) + world.flight()).await;
+            world
+                .executor
+                .sleep_until(world.now().max(cut_until) + connection.process.flight())
+                .await;
             connection.end();
         }
     }
@@ -214,6 +217,9 @@ impl Pipeline {
         let sent = self.sent.borrow_mut().remove(position).expect("it was just seen");
         if position > 0 {
             world.count_fault("overtaking_verb");
+            if matches!(sent.verb.op, Op::Read { .. }) {
+                world.count_fault("overtaking_read");
+            }
         }
 
         let words = len(sent.verb).div_ceil(8);
@@ -248,9 +254,7 @@ impl Pipeline {
                 && !later.verb.fenced
                 && !matches!(earlier.verb.op, Op::Write { .. })
         };
-        let overtakers = (1..sent.len()).take_while(passes);
-        let overtakers = overtakers.filter(|&at| !matches!(sent[at].verb.op, Op::Read { .. }));
-        std::iter::once(0).chain(overtakers).collect()
+        std::iter::once(0).chain((1..sent.len()).take_while(passes)).collect()
     }
 
     /// Sends the replies that are complete, in order.
@@ -260,7 +264,7 @@ impl Pipeline {
         let unanswered = outstanding.iter().filter(|posted| posted.answer.get().is_none());
         for posted in unanswered.take_while(|posted| posted.verbs_left.get() == 0) {
             let cut_until = connection.process.replies_cut.until();
-            extend(&self.last_answer, world.now().max(cut_until) + world.flight());
+            extend(&self.last_answer, world.now().max(cut_until) + connection.process.flight());
             let age = if world.scenario.rdma { world.rng.up_to(ms(100)) } else { ms(0) };
             let token = timestamp(world.now().saturating_sub(age));
             posted.answer.set(Some((self.last_answer.get(), token)));
@@ -284,6 +288,14 @@ impl Sent {
         if delay > ms(1_000) {
             world.checker(|checker| checker.landed_late(world, self.verb, delay));
         }
+        if let (Op::Cas { expect, swap }, Some(seat)) =
+            (self.verb.op, world.node.seat(self.verb.address))
+            && word(reply) == expect
+        {
+            let change = (LeaseWord::from_word(expect), LeaseWord::from_word(swap));
+            let by = &connection.process;
+            world.checker(|checker| checker.lease_word_changed(by, *at, seat, change));
+        }
         if let (Op::Write { .. }, Some(page)) = (self.verb.op, world.node.page(self.verb.address)) {
             world.checker(|checker| checker.written(&connection.process, page));
         }
@@ -299,7 +311,10 @@ impl Sent {
     }
 
     fn complete(&self, connection: &Connection) {
-        connection.world().counts.borrow_mut().verbs += 1;
+        let mut counts = connection.world().counts.borrow_mut();
+        counts.verbs += 1;
+        counts.bytes += len(self.verb) as u64;
+        drop(counts);
         if !connection.is_open() {
             connection.world().count_fault("verb_after_session");
         }

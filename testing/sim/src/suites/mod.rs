@@ -3,6 +3,7 @@
 mod crash_points;
 mod crowds;
 mod garbage;
+mod leases;
 mod ordeals;
 mod pools;
 mod storms;
@@ -28,17 +29,23 @@ pub enum Suite {
     Pools,
     /// Clients, wardens and operators on memory that is being corrupted.
     Garbage,
+    /// Storms with slow links, slow and crash-looping servers, and long retransmissions on top.
+    Delays,
+    /// Stale clients, troubled servers and deaths in waves: who keeps a lease, and who loses it.
+    Leases,
 }
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 6] = [
+    pub const ALL: [(&str, Suite); 8] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("ordeals", Suite::Ordeals),
         ("crowds", Suite::Crowds),
         ("pools", Suite::Pools),
         ("garbage", Suite::Garbage),
+        ("delays", Suite::Delays),
+        ("leases", Suite::Leases),
     ];
 
     /// How many seeds the tests run. Those of the crash points are all that there are.
@@ -50,6 +57,8 @@ impl Suite {
             Suite::Crowds => 12,
             Suite::Pools => 500,
             Suite::Garbage => 2_000,
+            Suite::Delays => 2_000,
+            Suite::Leases => leases::COUNT,
         }
     }
 
@@ -62,6 +71,8 @@ impl Suite {
             Suite::Crowds => crowds::run(seed, traced),
             Suite::Pools => pools::run(seed, traced),
             Suite::Garbage => garbage::run(seed, traced),
+            Suite::Delays => storms::run_with_delays(seed, traced),
+            Suite::Leases => leases::run(seed, traced),
         }
     }
 

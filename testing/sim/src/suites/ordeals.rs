@@ -57,7 +57,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     }
 }
 
-fn ordeal(
+pub(super) fn ordeal(
     scenario: Scenario,
     traced: bool,
     faults: impl AsyncFnOnce(&Rc<World>) + 'static,
@@ -185,7 +185,7 @@ async fn stale_reclaimer(world: &Rc<World>) {
     world.sleep(pause.span + stall.span).await;
 }
 
-async fn grab_all(client: &Client) -> Vec<u32> {
+pub(super) async fn grab_all(client: &Client) -> Vec<u32> {
     let (count, mut pages) = (client.world().scenario.geometry.pages as usize, Vec::new());
     while pages.len() < count {
         pages.extend(client.grab(count - pages.len(), REFUSAL_LIMIT).await.unwrap_or_default());

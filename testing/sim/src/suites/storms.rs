@@ -54,6 +54,16 @@ pub(super) fn run_on(mut scenario: Scenario, rng: &Rng, traced: bool) -> Outcome
     unleash(storm, scenario, traced)
 }
 
+/// A longer storm, in which about half of the faults are delays.
+pub(super) fn run_with_delays(seed: u64, traced: bool) -> Outcome {
+    let rng = Rng::new(seed);
+    let (scenario, mut storm) = (scenario(seed, &rng), storm(&rng));
+    let delays = [rng.pick(&Kind::DELAYS), rng.pick(&Kind::DELAYS)];
+    storm.kinds.extend(delays.into_iter().cycle().take(storm.kinds.len().max(2)));
+    storm.length *= 2;
+    unleash(storm, scenario, traced)
+}
+
 /// The same without a hunt, which might reshape the pool.
 pub(super) fn run_faults_on(scenario: Scenario, rng: &Rng, traced: bool) -> Outcome {
     unleash(storm(rng), scenario, traced)
@@ -135,6 +145,7 @@ pub(super) fn scenario(seed: u64, rng: &Rng) -> Scenario {
 
 fn storm(rng: &Rng) -> Storm {
     let kinds = Kind::ALL.into_iter().map(|(kind, _)| kind).filter(|kind| match kind {
+        _ if Kind::DELAYS.contains(kind) => false,
         Kind::Crash | Kind::Pause | Kind::Reset | Kind::Stall => rng.percent(60),
         Kind::MassCrash | Kind::ServerBlank | Kind::ServerRollback => rng.percent(6),
         _ => rng.percent(20),

@@ -1,0 +1,102 @@
+//! How much of the time between two scans counts against a silent holder.
+//!
+//! Silence says that a holder is dead only if the holder could have renewed. A failure detector
+//! knows nothing of the holder's link, but it does know how the server has treated the detector
+//! itself. So time counts only between two replies of one session, and it counts in full only while
+//! a holder could have done all that it needs, connecting again included, well within its lease.
+//!
+//! Time in a working session always counts for something. So nothing puts a reclaim off for ever.
+
+use std::time::Duration;
+
+use crate::Instant;
+use crate::timing::{LEASE_ROUND_TRIPS, PAUSE, SCAN_PERIOD, TICK};
+
+/// The most that the wait before a scan counts for. In a longer wait we were not running, and the
+/// server may have been away without our noticing.
+const WAIT_MAX: Duration = SCAN_PERIOD.saturating_add(TICK).saturating_add(TICK);
+
+/// After a late arrival, the server is taken to be admitting clients for this long.
+const ADMISSION_GAP_MAX: Duration = Duration::from_millis(500);
+
+/// Time in which a holder may have been unable to get in counts this many times less. That is so
+/// while the server is admitting clients, and in a session that turns out to be brief.
+const ADMISSION_SLOWDOWN: f64 = 16.0;
+
+/// What one scan has shown about the time since the scan before it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Evidence {
+    /// All of that time, outages included.
+    pub elapsed: Duration,
+    /// The part in which the server is known to have been answering.
+    served: Duration,
+    /// How long the scan itself took.
+    round_trip: Duration,
+    /// Whether clients were still coming back from a disturbance that also hit us.
+    pub is_admitting: bool,
+}
+
+impl Evidence {
+    /// How much silence to count against a lease of this length.
+    pub fn silence(&self, lease: Duration) -> Duration {
+        let needed = LEASE_ROUND_TRIPS * self.round_trip;
+        let slowdown = if self.is_admitting { ADMISSION_SLOWDOWN } else { 1.0 };
+        self.served.div_f64(needed.div_duration_f64(lease).max(slowdown))
+    }
+}
+
+/// What a failure detector remembers of how the server has served it.
+#[derive(Default)]
+pub(super) struct ServiceHistory {
+    scanned_at: Instant,
+    session_began_at: Instant,
+    /// The server's count of late arrivals, and until when its last change holds.
+    late_arrivals: Option<u64>,
+    admitting_until: Instant,
+    /// The silence that has been counted since a session of ours last began or stalled.
+    since_disturbance: Duration,
+    /// The silence that has been counted in this session.
+    in_this_session: Duration,
+}
+
+impl ServiceHistory {
+    /// Says how much of the silence that the last session counted must be taken back. If that
+    /// session was brief, a client that is further away than we are may never have got in.
+    pub fn begin_session(&mut self, now: Instant) -> Duration {
+        let was_brief = self.scanned_at - self.session_began_at < PAUSE;
+        let counted = std::mem::take(&mut self.in_this_session);
+        (self.session_began_at, self.since_disturbance) = (now, Duration::ZERO);
+        if was_brief { counted - counted.div_f64(ADMISSION_SLOWDOWN) } else { Duration::ZERO }
+    }
+
+    /// Takes in a scan that was posted at `posted_at`, and has just been answered. `lease` is the
+    /// length of a client's lease.
+    pub fn record_scan(
+        &mut self,
+        posted_at: Instant,
+        now: Instant,
+        late_arrivals: u64,
+        lease: Duration,
+    ) -> Evidence {
+        let round_trip = now - posted_at;
+        if round_trip > TICK {
+            self.since_disturbance = Duration::ZERO;
+        }
+        if self.late_arrivals.replace(late_arrivals).is_some_and(|count| count != late_arrivals) {
+            self.admitting_until = now + ADMISSION_GAP_MAX;
+        }
+        // Other clients' troubles are no excuse for a holder that fell silent in quiet times.
+        let is_admitting = now < self.admitting_until && self.since_disturbance < lease;
+        let in_session = now - self.scanned_at.max(self.session_began_at);
+        let evidence = Evidence {
+            elapsed: now - self.scanned_at,
+            served: in_session.min(WAIT_MAX + round_trip),
+            round_trip,
+            is_admitting,
+        };
+        self.scanned_at = now;
+        self.since_disturbance += evidence.silence(lease);
+        self.in_this_session += evidence.silence(lease);
+        evidence
+    }
+}

@@ -1,0 +1,166 @@
+//! The failure detector: finding the seats whose holders have stopped, and reclaiming them.
+//!
+//! Every client and every warden runs one for each server. It reads the lease words of a
+//! [`Window`] of seats, and keeps an [`Observation`](observation::Observation) of each. How much
+//! of a holder's silence counts against it depends on the [`Evidence`](evidence::Evidence) that the
+//! holder could have renewed. After half a lease the detector marks the word as suspected, so that
+//! its count is not lost if the detector dies too. After a whole lease it reclaims the seat.
+//!
+//! A mistake here can cost a live client its lease, or be late. It cannot give a page two holders
+//! as long as no more time is counted than has passed.
+
+mod evidence;
+mod observation;
+mod window;
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::{Either, select};
+use futures_util::stream::FuturesUnordered;
+use keelring_verbs::{Pending, WorkList};
+
+use evidence::ServiceHistory;
+use window::Window;
+
+use super::reclaim::{end_quarantine, reclaim};
+use crate::connection::CasOp;
+use crate::layout::{LeaseWord, SeatState};
+use crate::timing::{RECLAIMER_LEASE, SCAN_PERIOD, TICK, WARDEN_HEAD_START};
+use crate::{Branch, Connection, Fault, Instant};
+
+/// The most seats that one detector reclaims at once.
+const RECLAIMS_MAX: usize = 8;
+
+/// The reclaims and ends of quarantines that are under way.
+type Jobs<'a> = FuturesUnordered<Pending<'a, Result<(), Fault>>>;
+
+/// One client's watch over one server. It outlives sessions.
+#[derive(Default)]
+pub(crate) struct FailureDetector {
+    format_id: u64,
+    window: Window,
+    history: ServiceHistory,
+}
+
+impl FailureDetector {
+    /// Watches and reclaims until the session fails.
+    pub async fn run(&mut self, conn: &Connection) -> Result<Infallible, Fault> {
+        if self.format_id != conn.layout.format_id {
+            *self = FailureDetector { format_id: conn.layout.format_id, ..Self::default() };
+        }
+        let unproven = self.history.begin_session(conn.now());
+        self.window.observations.iter_mut().for_each(|seen| seen.take_back(unproven));
+        conn.clients.set(self.window.estimate_clients(conn));
+        let mut jobs = Jobs::new();
+        loop {
+            alongside(&mut jobs, self.scan(conn)).await?;
+            let (quarantined, mut dead): (Vec<_>, Vec<_>) =
+                self.expired(conn).partition(|(_, word)| word.state == SeatState::Quarantined);
+            if !quarantined.is_empty() {
+                jobs.push(Box::pin(end_quarantine(conn, quarantined)));
+            }
+
+            let at_once = self.share_of(conn, dead.len());
+            let mut next_scan = conn.runtime.sleep_until(self.next_scan_at(conn));
+            loop {
+                while jobs.len() < at_once && !dead.is_empty() {
+                    let (seat, word) = dead.swap_remove(conn.pick(dead.len()));
+                    jobs.push(Box::pin(reclaim(conn, seat, word)));
+                }
+                match select(&mut next_scan, jobs.next()).await {
+                    Either::Left(_) => break,
+                    Either::Right((Some(outcome), _)) => outcome?,
+                    Either::Right((None, _)) => break next_scan.await,
+                }
+            }
+        }
+    }
+
+    /// Reads the window until it has stopped growing, and marks the words that are suspect.
+    async fn scan(&mut self, conn: &Connection) -> Result<(), Fault> {
+        self.read_window(conn).await?;
+        while self.window.resize(conn) {
+            self.read_window(conn).await?;
+        }
+        conn.clients.set(self.window.estimate_clients(conn));
+
+        let observations = self.window.observations.iter();
+        let suspects = observations.filter(|seen| seen.has_become_suspect(&conn.layout.geometry));
+        let marks = suspects.map(|seen| CasOp {
+            step: "suspect",
+            address: conn.layout.lease_word(seen.seat),
+            from: seen.word.word(),
+            to: seen.word.under_suspicion().word(),
+        });
+        conn.cas_all(&marks.collect::<Vec<_>>()).await.map(drop)
+    }
+
+    async fn read_window(&mut self, conn: &Connection) -> Result<(), Fault> {
+        let (layout, ranges) = (&conn.layout, self.window.ranges(conn));
+        let mut work = WorkList::labelled("watch");
+        let late_arrivals = work.read_word(layout.late_arrivals());
+        let reads = ranges.clone().map(|seats| {
+            let address = layout.lease_word(seats.start as u16);
+            (!seats.is_empty()).then(|| work.read(address, 8 * seats.len()))
+        });
+        let posted_at = conn.now();
+        let replies = conn.post_and_read_counters(work).await?;
+
+        let (late_arrivals, lease) = (replies.word(late_arrivals), layout.geometry.lease);
+        let evidence = self.history.record_scan(posted_at, conn.now(), late_arrivals, lease);
+        if evidence.is_admitting {
+            conn.took(Branch::WaitedForArrivals);
+        }
+        let words = reads.into_iter().flatten().flat_map(|read| replies.words(read));
+        self.window.observe(conn, ranges, words, &evidence);
+        Ok(())
+    }
+
+    /// The seats whose lease or quarantine is over.
+    fn expired(&self, conn: &Connection) -> impl Iterator<Item = (u16, LeaseWord)> {
+        let head_start = conn.own_seat.get().map_or(Duration::ZERO, |_| WARDEN_HEAD_START);
+        self.window.observations.iter().filter_map(move |seen| {
+            let remaining = seen.remaining(&conn.layout.geometry, head_start)?;
+            remaining.is_zero().then_some((seen.seat, seen.word))
+        })
+    }
+
+    /// How many of the dead seats to reclaim at once. A client has workers to serve, so it leaves
+    /// their share to the other clients that it sees.
+    fn share_of(&self, conn: &Connection, dead: usize) -> usize {
+        if conn.own_seat.get().is_none() {
+            return RECLAIMS_MAX;
+        }
+        let others = self.window.observations.iter().filter(|seen| seen.is_running()).count();
+        (1 + dead / (1 + others)).min(RECLAIMS_MAX)
+    }
+
+    /// A warden scans at every tick. So does a client while a reclaimer is at work in its window,
+    /// or a lease there is about to end.
+    fn next_scan_at(&self, conn: &Connection) -> Instant {
+        let ends_soon = self.window.observations.iter().any(|seen| {
+            let remaining = seen.remaining(&conn.layout.geometry, Duration::ZERO);
+            remaining.is_some_and(|remaining| remaining <= RECLAIMER_LEASE + TICK)
+        });
+        let period = if ends_soon || conn.own_seat.get().is_none() { TICK } else { SCAN_PERIOD };
+        conn.runtime.next_tick(conn.now(), period)
+    }
+}
+
+/// Runs `main` to its end, and the jobs meanwhile.
+async fn alongside<T>(
+    jobs: &mut Jobs<'_>,
+    main: impl Future<Output = Result<T, Fault>>,
+) -> Result<T, Fault> {
+    let mut main = pin!(main);
+    loop {
+        match select(&mut main, jobs.next()).await {
+            Either::Left((outcome, _)) => return outcome,
+            Either::Right((Some(outcome), _)) => outcome?,
+            Either::Right((None, _)) => return main.await,
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! What a failure detector knows about one seat.
+
+use std::time::Duration;
+
+use super::evidence::Evidence;
+use crate::Instant;
+use crate::layout::{Geometry, LeaseWord, SeatState};
+use crate::timing::{RECLAIMER_LEASE, VALIDITY_WINDOW, with_drift};
+
+/// A heartbeat may have wrapped since an observation that is older than this.
+const AGE_MAX: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Observation {
+    pub seat: u16,
+    pub word: LeaseWord,
+    /// The time that counts against the holder. At least this much has passed since the holder
+    /// posted the CAS that wrote `word`.
+    pub silence: Duration,
+    /// Whether we have ever seen the holder renew.
+    has_renewed: bool,
+    /// From when we rely on the holder to watch the seats after its own.
+    pub trusted_from: Instant,
+}
+
+impl Observation {
+    pub fn first(seat: u16, word: LeaseWord, trusted_from: Instant) -> Observation {
+        Observation { seat, word, silence: Duration::ZERO, has_renewed: false, trusted_from }
+    }
+
+    /// The same after a scan that found `word`.
+    pub fn after(self, word: LeaseWord, evidence: &Evidence, geometry: &Geometry) -> Observation {
+        let silence = match self.allowed(geometry) {
+            // A quarantine only waits for time to pass, whoever was running.
+            _ if self.word.state == SeatState::Quarantined => self.silence + evidence.elapsed,
+            Some(lease) if evidence.elapsed < AGE_MAX => self.silence + evidence.silence(lease),
+            _ => Duration::ZERO,
+        };
+        if word.under_suspicion() == self.word.under_suspicion() {
+            return Observation { word, silence, ..self };
+        }
+        // A lease runs from when its CAS was posted. A CAS that lands late, perhaps from a client
+        // that is long dead, wins only the time that its heartbeat covers.
+        let won = self.word.time_until(word).map_or(silence, with_drift);
+        Observation { word, silence: silence.saturating_sub(won), has_renewed: true, ..self }
+    }
+
+    /// Takes back some of the silence that has been counted against a client.
+    pub fn take_back(&mut self, silence: Duration) {
+        if self.word.state.is_clients() {
+            self.silence = self.silence.saturating_sub(silence);
+        }
+    }
+
+    /// Counts on from another detector's suspicion, and says whether that added anything.
+    pub fn inherit_suspicion(&mut self, geometry: &Geometry) -> bool {
+        let adds = self.word.suspected && self.is_before_half_time(geometry);
+        if adds {
+            self.silence = geometry.lease / 2;
+        }
+        adds
+    }
+
+    /// Whether the word should now be marked as suspected.
+    pub fn has_become_suspect(&self, geometry: &Geometry) -> bool {
+        self.word.state.is_clients() && !self.word.suspected && !self.is_before_half_time(geometry)
+    }
+
+    fn is_before_half_time(&self, geometry: &Geometry) -> bool {
+        self.word.state.is_clients() && self.silence < geometry.lease / 2
+    }
+
+    /// How much more silence ends the lease or the quarantine, if silence can.
+    pub fn remaining(&self, geometry: &Geometry, head_start: Duration) -> Option<Duration> {
+        Some((with_drift(self.allowed(geometry)?) + head_start).saturating_sub(self.silence))
+    }
+
+    fn allowed(&self, geometry: &Geometry) -> Option<Duration> {
+        match self.word.state {
+            SeatState::Live | SeatState::Resuming | SeatState::Evicted => Some(geometry.lease),
+            SeatState::Fenced | SeatState::Reclaiming => Some(RECLAIMER_LEASE),
+            SeatState::Quarantined => Some(geometry.quarantine),
+            SeatState::Free | SeatState::Corrupt => None,
+        }
+    }
+
+    /// Whether a client has the seat, and a running client would have renewed by now.
+    pub fn is_overdue(&self) -> bool {
+        self.word.state.is_clients() && self.silence >= VALIDITY_WINDOW
+    }
+
+    /// Whether a client has the seat, and nothing says that it has stopped.
+    pub fn may_be_running(&self) -> bool {
+        self.word.state.is_clients() && !self.is_overdue()
+    }
+
+    /// Whether a client has the seat, and has been seen to renew lately.
+    pub fn is_running(&self) -> bool {
+        self.may_be_running() && self.has_renewed
+    }
+}

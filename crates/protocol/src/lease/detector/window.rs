@@ -1,0 +1,112 @@
+//! Which seats a failure detector reads.
+//!
+//! The seats form a circle. A client reads the seats after its own, as far as the 16th running
+//! client, and relies on those clients for the rest. Each seat then has about 16 watchers, so a
+//! fleet of any size reads the lease words about 16 times in each period, between all its clients.
+//!
+//! When clients stop, the windows of the survivors before them grow. A client that has no running
+//! client left in its window reads every seat at once, so a mass failure is timed in one lease.
+//! Clients that do so are at least a window apart, so they are few whatever happens to the fleet.
+
+use std::ops::Range;
+
+use super::evidence::Evidence;
+use super::observation::Observation;
+use crate::layout::{LeaseWord, SeatState};
+use crate::{Branch, Connection, Instant};
+
+/// How many running clients a window should reach. It grows when it has fewer than half as many.
+const SUCCESSORS: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Window {
+    /// How many seats the next scan reads.
+    len: u32,
+    /// The seats that the last scan read.
+    scanned: [Range<u32>; 2],
+    /// Those of them that are not free, in the order of their numbers.
+    pub observations: Vec<Observation>,
+    /// The buffer that `observations` had before the last scan.
+    earlier: Vec<Observation>,
+}
+
+impl Window {
+    /// The seats to read next, in the order of their numbers. The first range is empty unless the
+    /// window reaches round the end. Without a seat of its own, a detector reads every seat.
+    pub fn ranges(&mut self, conn: &Connection) -> [Range<u32>; 2] {
+        let seats = conn.layout.geometry.seats;
+        let Some(own) = conn.own_seat.get() else {
+            self.len = seats;
+            return [0..0, 0..seats];
+        };
+        self.len = self.len.max(SUCCESSORS as u32).min(seats);
+        let (first, end) = (u32::from(own) + 1, u32::from(own) + 1 + self.len);
+        [0..end.saturating_sub(seats), first..end.min(seats)]
+    }
+
+    /// Takes in the lease words of a scan of `ranges`.
+    pub fn observe(
+        &mut self,
+        conn: &Connection,
+        ranges: [Range<u32>; 2],
+        words: impl Iterator<Item = u64>,
+        evidence: &Evidence,
+    ) {
+        let (geometry, now) = (&conn.layout.geometry, conn.now());
+        std::mem::swap(&mut self.observations, &mut self.earlier);
+        self.observations.clear();
+        let mut earlier = self.earlier.iter().peekable();
+        for (seat, word) in ranges.iter().cloned().flatten().zip(words) {
+            let (word, index) = (LeaseWord::from_word(word), seat as u16);
+            if word.state == SeatState::Free || conn.own_seat.get() == Some(index) {
+                continue;
+            }
+            while earlier.next_if(|before| before.seat < index).is_some() {}
+            let before = earlier.next_if(|before| before.seat == index);
+            let mut observation = match before {
+                Some(before) => before.after(word, evidence, geometry),
+                None => Observation::first(index, word, Instant(0)),
+            };
+            // Clients that come and go may never live to see a reclaim and a quarantine through.
+            // So we do not rely on a client that has joined since we began to read its seat,
+            // until it has stayed for that long.
+            let was_scanned = self.scanned.iter().any(|range| range.contains(&seat));
+            if was_scanned && !before.is_some_and(|before| before.word.state.is_clients()) {
+                observation.trusted_from = now + geometry.lease + geometry.quarantine;
+            }
+            if observation.inherit_suspicion(geometry) {
+                conn.took(Branch::SuspicionInherited);
+            }
+            self.observations.push(observation);
+        }
+        self.scanned = ranges;
+    }
+
+    /// About how many clients the server has, ourselves included. Clients sit at random, so the
+    /// window is a fair sample. The number is exact while the window has every seat.
+    pub fn estimate_clients(&self, conn: &Connection) -> usize {
+        let seen = self.observations.iter().filter(|seen| seen.word.state.is_clients()).count();
+        let scanned: usize = self.scanned.iter().map(ExactSizeIterator::len).sum();
+        1 + seen * conn.layout.geometry.seats as usize / scanned.max(1)
+    }
+
+    /// Fits the window to the clients that are running, and says whether it has grown.
+    pub fn resize(&mut self, conn: &Connection) -> bool {
+        let Some(own) = conn.own_seat.get() else { return false };
+        let (seats, now, before) = (conn.layout.geometry.seats, conn.now(), self.len);
+        let split = self.observations.partition_point(|seen| seen.seat < own);
+        let (wrapped, after) = self.observations.split_at(split);
+        let trusted = || after.iter().chain(wrapped).filter(|seen| seen.trusted_from <= now);
+        let running = || trusted().filter(|seen| seen.is_running());
+        let likely = trusted().filter(|seen| seen.may_be_running()).count();
+
+        if let Some(last) = running().nth(SUCCESSORS - 1) {
+            self.len = (u32::from(last.seat) + seats - u32::from(own)) % seats;
+        } else if running().next().is_none() && self.observations.iter().any(|at| at.is_overdue()) {
+            self.len = seats;
+        } else if likely < SUCCESSORS / 2 {
+            self.len = seats.min(self.len * SUCCESSORS as u32 / likely.max(1) as u32);
+        }
+        self.len > before
+    }
+}

@@ -1,0 +1,57 @@
+//! Taking a free seat.
+//!
+//! A client sits down at random. A join then reads only a few lease words however large the fleet
+//! is, joiners seldom want the same seat, and machines that fail together are seldom neighbours.
+
+use keelring_verbs::WorkList;
+
+use super::seat::Seat;
+use super::word::Lease;
+use crate::layout::{ClientInfo, LeaseWord, SeatState};
+use crate::{Connection, Fault, Unusable};
+
+/// How many seats a joiner reads at first, and by what factor that grows if none of them is free.
+const SEATS_READ: u32 = 16;
+
+impl Seat {
+    /// Takes a free seat. A crash or a broken session here leaves an empty seat to be reclaimed:
+    /// two joiners propose the same word, so a join in doubt cannot be resumed.
+    pub async fn join(conn: &Connection, name: &str) -> Result<Seat, Fault> {
+        loop {
+            let (index, free) = find_free_seat(conn).await?;
+            let live = LeaseWord { log_tail: 0, ..free.next_generation(SeatState::Live) };
+            let mut lease = Lease::seen(conn, index, free);
+            if lease.cas(conn, WorkList::labelled("join"), live).await?.is_ok() {
+                let client_info = ClientInfo { name: name.into(), ..ClientInfo::default() };
+                let mut work = WorkList::labelled("join");
+                work.write(conn.layout.client_info(index), &client_info.encode());
+                conn.post(work).await?;
+                return Ok(Seat::new(conn, lease));
+            }
+        }
+    }
+}
+
+async fn find_free_seat(conn: &Connection) -> Result<(u16, LeaseWord), Fault> {
+    let (seats, mut count) = (conn.layout.geometry.seats, 0);
+    while count < seats {
+        count = seats.min(count.max(1) * SEATS_READ);
+        // Aligned stretches give each seat nearly the same chance, the first and last ones too.
+        let first = (conn.pick(seats as usize) as u32 / count * count).min(seats - count) as u16;
+        if let Some(free) = pick_free_seat(conn, first, count).await? {
+            return Ok(free);
+        }
+    }
+    Err(Unusable::NoSeat(seats).into())
+}
+
+async fn pick_free_seat(
+    conn: &Connection,
+    first: u16,
+    count: u32,
+) -> Result<Option<(u16, LeaseWord)>, Fault> {
+    let words = conn.read_words("join", conn.layout.lease_word(first), count).await?;
+    let words = (first..).zip(words.into_iter().map(LeaseWord::from_word));
+    let free: Vec<_> = words.filter(|(_, word)| word.state == SeatState::Free).collect();
+    Ok((!free.is_empty()).then(|| free[conn.pick(free.len())]))
+}

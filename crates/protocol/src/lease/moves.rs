@@ -1,0 +1,205 @@
+//! Moving batches between the ring and the ledger. Takes and gives share four round trips:
+//!
+//! | step      | take                                 | give |
+//! |-----------|--------------------------------------|------|
+//! | 1. draw   | a ticket from a head                 | a ticket from a tail |
+//! | 2. claim  | FULL to TAKING; READ the body        | EMPTY to FILLING |
+//! | 3. commit | WRITE the record; CAS the lease word | WRITE the body first |
+//! | 4. finish | TAKING to EMPTY                      | FILLING to FULL |
+//!
+//! Workers may have a taken page after step 3. A return is confirmed after step 4.
+//!
+//! While the ring is deep, one transaction after another needs only two: step 1 goes along with the
+//! commit before, and step 4 with the next claim or renewal.
+
+use keelring_verbs::WorkList;
+
+use super::seat::Seat;
+use crate::layout::{ClientInfo, LeaseWord, MOVES_MAX, SeatState};
+use crate::ring::{Request, SlotRef};
+use crate::{Branch, Connection, Fault};
+
+impl Seat {
+    /// Steps 1 to 3: takes up to `takes` batches by ticket, and the `skipped_batches`, and gives
+    /// what it can of `leaving`. Says whether anything moved. [`finish`](Self::finish) comes next.
+    pub async fn transact(
+        &mut self,
+        conn: &Connection,
+        takes: usize,
+        skipped_batches: Vec<SlotRef>,
+    ) -> Result<bool, Fault> {
+        let geometry = &conn.layout.geometry;
+        let short = |leaving: &[u32]| !leaving.is_empty() && geometry.is_short(leaving.len());
+        // Short batches in deep lanes would fill the ring. So we take one first: the pages then
+        // make batches that are half full, or one that replaces a shorter one.
+        if short(&self.leaving) && !conn.has_shallow_lane() {
+            if self.claim_and_commit(conn, Request { takes: 1, ..Request::default() }).await? {
+                conn.took(Branch::Merged);
+            }
+            self.leaving.append(&mut self.arrived);
+            self.finish(conn).await?;
+        }
+        let gives = batch_lens(self.leaving.len(), geometry.batch as usize);
+        let gives = gives.take(conn.layout.gives_max()).count();
+        let request = Request {
+            takes,
+            skipped_batches,
+            gives,
+            short: short(&self.leaving),
+            ..Request::default()
+        };
+        self.claim_and_commit(conn, request).await
+    }
+
+    async fn claim_and_commit(
+        &mut self,
+        conn: &Connection,
+        request: Request,
+    ) -> Result<bool, Fault> {
+        if self.quarantine.has_used_its_share(conn) {
+            return Ok(false);
+        }
+        let request = Request { until: self.lease.writable_until(), ..request };
+        self.transaction.claim(conn, self.lease.owner_tag(), request, &mut self.corrupt).await?;
+        Ok(self.transaction.has_claims() && self.commit(conn, &[]).await?)
+    }
+
+    /// Step 3: commits the claims, and puts `found` in the ledger as if it had been taken. If no
+    /// ledger space is free, it withdraws the claims and says so.
+    pub async fn commit(&mut self, conn: &Connection, found: &[u32]) -> Result<bool, Fault> {
+        let state = self.lease.word().state;
+        assert!(matches!(state, SeatState::Live | SeatState::Reclaiming), "a commit in {state:?}");
+        assert!(self.is_finished(), "a record's moves are finished before the next commit");
+        let (layout, claims) = (&conn.layout, &self.transaction.claims);
+        let lens = batch_lens(self.leaving.len(), layout.geometry.batch as usize);
+        let given = lens.clone().take(claims.filling.len()).sum();
+        let took = claims.taking.iter().map(|(_, ids)| &ids[..]).chain([found]);
+        let took = took.collect::<Vec<_>>().concat();
+        let moves: Vec<SlotRef> = claims.moves().collect();
+        let draft = self.ledger.draft(layout, &moves, &took, &self.leaving[..given]);
+
+        let segments = self.ledger.segments_for(layout, &draft);
+        if !self.prepare_to_write(conn, segments).await? {
+            self.withdraw(conn, None);
+            return Ok(false);
+        }
+
+        // A crash before the CAS leaves bytes that nothing names, in memory that is quarantined
+        // with the seat. A crash after it leaves committed moves, which our reclaimer finishes.
+        let mut work = WorkList::new();
+        let mut rest = &self.leaving[..];
+        for (slot_ref, len) in self.transaction.claims.filling.iter().zip(lens) {
+            work.label("give.commit");
+            let ids = rest.split_off(..len).expect("the lengths add up to `leaving`");
+            let body = layout.encode_body(slot_ref.slot, slot_ref.word.stamp, ids);
+            work.write(layout.body(slot_ref.slot), &body);
+        }
+        if !took.is_empty() {
+            work.label("take.commit");
+        }
+        let fresh = self.segment_cache.take(segments);
+        let log_end = (self.lease.word().log_tail, self.lease.owner_tag().generation);
+        let staged = self.ledger.stage(layout, &mut work, draft, fresh, log_end);
+        let counters = self.client_info.after(took.len(), given).encode();
+        work.write(layout.client_info(self.index()), &counters[..ClientInfo::COUNTERS_LEN]);
+
+        let has_spare = self.has_spare || !took.is_empty();
+        let lease_word =
+            LeaseWord { has_spare, log_tail: staged.log_tail, ..self.lease.word().renewed() };
+        self.transaction.stage(staged, given);
+        // A crash leaves these tickets unused: a few skipped batches and holes.
+        let claims = &self.transaction.claims;
+        let (takes, gives) = (claims.taking.len(), claims.filling.len());
+        let ticket_requests = (self.prefetches_tickets && conn.can_pipeline())
+            .then(|| self.transaction.tickets.next_tickets(conn, &mut work, takes, gives));
+        let replies = self.cas_lease_word(conn, work, lease_word).await?;
+        if let Some(ticket_requests) = ticket_requests {
+            conn.took(Branch::DrewAhead);
+            self.transaction.tickets.keep(conn, ticket_requests, &replies);
+        }
+        Ok(true)
+    }
+
+    /// Claims so many ledger segments, and renews the lease if it is too old for a WRITE. Says
+    /// whether the segments were free.
+    async fn prepare_to_write(&mut self, conn: &Connection, count: usize) -> Result<bool, Fault> {
+        let (owner_tag, until) = (self.lease.owner_tag(), self.lease.writable_until());
+        let mut has_room = self.segment_cache.ensure(conn, owner_tag, until, count).await?;
+        if !has_room && conn.now() > until {
+            // Only once: on a slow link, a search that finds nothing always runs out of time.
+            self.renew(conn).await?;
+            let until = self.lease.writable_until();
+            has_room = self.segment_cache.ensure(conn, owner_tag, until, count).await?;
+        }
+        while has_room && conn.now() > self.lease.writable_until() {
+            self.renew(conn).await?;
+        }
+        Ok(has_room)
+    }
+
+    /// Step 4: removes the owner tags that are due. A crash here leaves the rest to our reclaimer.
+    pub async fn finish(&mut self, conn: &Connection) -> Result<(), Fault> {
+        self.note_what_is_due(conn);
+        self.transaction.finish(conn).await
+    }
+
+    /// Leaves step 4 to the next transaction or renewal, unless there is too much to carry along.
+    pub async fn finish_later(&mut self, conn: &Connection) -> Result<(), Fault> {
+        self.note_what_is_due(conn);
+        if self.transaction.due.len() > 4 * MOVES_MAX {
+            return self.finish(conn).await;
+        }
+        conn.took(Branch::FinishPostponed);
+        Ok(())
+    }
+
+    /// About how many batches we could take by ticket.
+    pub fn batches_in_sight(&self, conn: &Connection) -> usize {
+        conn.depth() as usize + self.transaction.tickets.due_for_retry(conn.now())
+    }
+
+    fn note_what_is_due(&mut self, conn: &Connection) {
+        let surplus = self.segment_cache.surplus().into_iter().map(|at| at.release(&conn.layout));
+        self.transaction.due.extend(self.quarantine.expired(conn.now()).chain(surplus));
+    }
+
+    /// What a seat does when it has nothing to move: shortens its ledger, and makes room for the
+    /// next record.
+    pub async fn compact(&mut self, conn: &Connection) -> Result<(), Fault> {
+        if self.quarantine.has_used_its_share(conn) {
+            return self.finish(conn).await;
+        }
+        if self.is_finished() {
+            if self.ledger.is_bloated(&conn.layout) && self.commit(conn, &[]).await? {
+                conn.took(Branch::LedgerCompacted);
+            }
+            self.finish(conn).await?;
+        }
+        let owner_tag = self.lease.owner_tag();
+        self.segment_cache.replenish(conn, owner_tag, self.lease.writable_until()).await
+    }
+}
+
+/// Cuts `pages` into batches. Only a lone batch is ever less than half full.
+fn batch_lens(mut pages: usize, batch: usize) -> impl Iterator<Item = usize> + Clone {
+    std::iter::from_fn(move || {
+        let leaves_a_short_one = pages > batch && 2 * (pages - batch) < batch;
+        let len = if leaves_a_short_one { pages / 2 } else { pages.min(batch) };
+        pages -= len;
+        (len > 0).then_some(len)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::batch_lens;
+
+    #[test]
+    fn only_a_lone_batch_is_short() {
+        for (batch, pages) in (1..12).flat_map(|batch| (0..40).map(move |pages| (batch, pages))) {
+            let lens: Vec<usize> = batch_lens(pages, batch).collect();
+            assert_eq!(lens.iter().sum::<usize>(), pages);
+            assert!(lens.iter().all(|&len| len <= batch && (2 * len >= batch || lens.len() == 1)));
+        }
+    }
+}

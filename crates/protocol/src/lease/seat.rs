@@ -1,0 +1,200 @@
+//! A seat, as its holder sees it: a lease, a ledger, and the transaction between the two.
+
+use std::time::Duration;
+
+use keelring_verbs::{Replies, WorkList};
+
+use super::quarantine::Quarantine;
+use super::transaction::Transaction;
+use super::word::{Lease, Loss};
+use crate::layout::{ClientInfo, LeaseWord};
+use crate::ledger::{Ledger, SegmentCache, Used};
+use crate::ring::SlotRef;
+use crate::{Branch, Connection, Fault, Instant};
+
+/// How long a task computes before it lets the thread's others run.
+const TIME_SLICE: Duration = Duration::from_millis(1);
+
+pub(crate) struct Seat {
+    pub(super) lease: Lease,
+    pub(super) transaction: Transaction,
+    pub(super) quarantine: Quarantine,
+    pub(super) ledger: Ledger,
+    pub(super) segment_cache: SegmentCache,
+    pub(super) client_info: ClientInfo,
+    yielded_at: Instant,
+
+    /// What the lease word should say about pages that no worker is using.
+    pub has_spare: bool,
+    /// Whether more transactions are likely to follow.
+    pub prefetches_tickets: bool,
+    /// Pages of the ledger that are to be given. They leave this list when their move commits.
+    pub leaving: Vec<u32>,
+    /// Pages whose take has committed.
+    pub arrived: Vec<u32>,
+    /// Slots whose bodies failed their checksums.
+    pub corrupt: Vec<SlotRef>,
+}
+
+impl Seat {
+    /// The seat of a lease that has just been won.
+    pub(super) fn new(conn: &Connection, lease: Lease) -> Seat {
+        assert!(lease.word().state.is_leased(), "a seat is held under a lease");
+        Seat {
+            lease,
+            transaction: Transaction::default(),
+            quarantine: Quarantine::default(),
+            ledger: Ledger::new(&conn.layout),
+            segment_cache: SegmentCache::default(),
+            client_info: ClientInfo::default(),
+            yielded_at: conn.now(),
+            has_spare: false,
+            prefetches_tickets: false,
+            leaving: Vec::new(),
+            arrived: Vec::new(),
+            corrupt: Vec::new(),
+        }
+    }
+
+    /// The seat's number.
+    pub fn index(&self) -> u16 {
+        self.lease.seat
+    }
+
+    /// The format that the seat belongs to.
+    pub fn format_id(&self) -> u64 {
+        self.lease.format_id
+    }
+
+    /// The length of a client's lease under that format.
+    pub fn lease_len(&self) -> Duration {
+        self.lease.len
+    }
+
+    /// Whether the lease word says what [`has_spare`](Self::has_spare) does.
+    pub fn has_published_spare(&self) -> bool {
+        self.has_spare == self.lease.word().has_spare
+    }
+
+    /// When the last renewal or commit that won was *posted*.
+    pub fn renewed_at(&self) -> Instant {
+        self.lease.renewed_at
+    }
+
+    /// When the next renewal is due. A commit also renews the lease, and so puts that off.
+    pub fn renewal_at(&self, conn: &Connection) -> Instant {
+        self.lease.renewal_at(conn)
+    }
+
+    /// Renews the lease, and removes the owner tags that are due.
+    pub async fn renew(&mut self, conn: &Connection) -> Result<(), Fault> {
+        let renewed = LeaseWord { has_spare: self.has_spare, ..self.lease.word().renewed() };
+        let mut work = WorkList::labelled("renew");
+        self.transaction.due.iter().for_each(|cas_op| cas_op.add_to(&mut work));
+        self.cas_lease_word(conn, work, renewed).await?;
+        self.transaction.due.clear();
+        Ok(())
+    }
+
+    /// Keeps the lease, and the thread's other tasks, going. Long work calls this often.
+    pub async fn renew_or_yield(&mut self, conn: &Connection) -> Result<(), Fault> {
+        let now = conn.now();
+        if now >= self.renewal_at(conn) {
+            self.renew(conn).await?;
+        } else if now - self.yielded_at.max(self.lease.confirmed_at) >= TIME_SLICE {
+            conn.runtime.yield_now().await;
+            self.yielded_at = conn.now();
+        }
+        Ok(())
+    }
+
+    /// Does nothing but keep the lease until then.
+    pub async fn renew_until(&mut self, conn: &Connection, until: Instant) -> Result<(), Fault> {
+        while conn.now() < until {
+            conn.runtime.sleep_until(self.renewal_at(conn).min(until)).await;
+            self.renew_or_yield(conn).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether every committed move is finished.
+    pub fn is_finished(&self) -> bool {
+        self.transaction.due.is_empty()
+    }
+
+    /// Posts `work`, and behind it a CAS of the lease word that must win.
+    pub(super) async fn cas_lease_word(
+        &mut self,
+        conn: &Connection,
+        work: WorkList,
+        to: LeaseWord,
+    ) -> Result<Replies, Fault> {
+        let before = self.lease.word();
+        let loss = match self.lease.cas(conn, work, to).await? {
+            Ok(replies) => {
+                self.follow_log_tail(conn, before);
+                return Ok(replies);
+            }
+            Err(loss) => loss,
+        };
+        if loss == Loss::Fenced {
+            // The CAS was answered, so the WRITEs before it have ended and nothing of ours was
+            // committed. Our owner tags can go now instead of after the seat's quarantine.
+            self.withdraw(conn, None);
+            self.release_cached_segments(conn);
+            self.transaction.finish(conn).await?;
+        }
+        Err(self.lease.abandon(conn, loss).await?)
+    }
+
+    /// Brings our copy of the ledger up to date, after a CAS of ours has replaced `before`.
+    pub(super) fn follow_log_tail(&mut self, conn: &Connection, before: LeaseWord) {
+        let unneeded = match self.lease.word().log_tail {
+            log_tail if log_tail == before.log_tail => return,
+            0 => self.ledger.discard(&conn.layout),
+            _ => self.apply_commit(conn),
+        };
+        // A segment that a WRITE in doubt was ever aimed at is freed, and is not reused under the
+        // same owner tag: if that WRITE outlives the quarantine, it must fail the checksum.
+        for Used { segment, quiet_at } in unneeded {
+            if quiet_at == Instant(0) {
+                self.segment_cache.ready.push(segment);
+            } else if quiet_at != Instant::NEVER {
+                self.quarantine.hold(segment.release(&conn.layout), quiet_at);
+            }
+        }
+    }
+
+    /// Applies a commit that won, and gives back the segments that the ledger no longer needs.
+    fn apply_commit(&mut self, conn: &Connection) -> Vec<Used> {
+        let (record, given) = self.transaction.commit(&conn.layout, &mut self.arrived);
+        assert_eq!(record.log_tail, self.lease.word().log_tail, "another record was committed");
+        self.leaving.drain(..given);
+        let held = self.ledger.held();
+        let unneeded = self.ledger.commit(&conn.layout, record);
+        self.client_info =
+            self.client_info.after((self.ledger.held() + given).saturating_sub(held), given);
+        if !unneeded.is_empty() {
+            conn.took(Branch::LedgerTrimmed);
+        }
+        unneeded
+    }
+
+    /// Gives up what is claimed and not committed. If verbs of ours may still land, the memory
+    /// that they aim at is quarantined until `quiet_at`.
+    pub(super) fn withdraw(&mut self, conn: &Connection, quiet_at: Option<Instant>) {
+        if let Some(quiet_at) = quiet_at.filter(|_| self.transaction.is_staged()) {
+            conn.took(Branch::Quarantined);
+            self.ledger.close_segment(quiet_at);
+        }
+        let segments = std::mem::take(&mut self.segment_cache.in_doubt);
+        let quarantined = quiet_at.map(|until| (&mut self.quarantine, until));
+        self.transaction.withdraw(&conn.layout, segments, quarantined);
+    }
+
+    /// Makes it due to free the segments that hold no record.
+    pub(super) fn release_cached_segments(&mut self, conn: &Connection) {
+        let segments = self.segment_cache.ready.drain(..);
+        self.transaction.due.extend(segments.map(|at| at.release(&conn.layout)));
+    }
+}

@@ -1,0 +1,194 @@
+//! A lease, as its holder sees it: the lease word, and the CASes that change it.
+//!
+//! The fields of a lease word wrap, so two words cannot say which of them is the older. Each seat
+//! therefore also has a 64-bit *sequence number*, which an FAA raises along with every CAS of a
+//! holder. A holder that is merely out of date, for however long and for whatever reason, can only
+//! have seen lower numbers than the server has now. A lower number on the server proves a rollback.
+
+use std::time::Duration;
+
+use keelring_verbs::{Replies, WorkList};
+
+use crate::layout::{FORMAT_WORD, FORMAT_WORD_POISONED, LeaseWord, OwnerTag, SeatState};
+use crate::timing::{PROMPT_REPLY, RENEWAL, RENEWAL_GAP_MIN, TICK, WRITE_AGE_MAX};
+use crate::{Branch, Connection, Fault, Instant, Unusable};
+
+/// After this many CASes by others, a lease word may have wrapped round to a value that we know.
+const WRAPS_AFTER: i64 = LeaseWord::HEARTBEATS as i64;
+
+/// A seat's lease word, and what its holder knows of it.
+pub(super) struct Lease {
+    pub seat: u16,
+    /// The format that the seat belongs to.
+    pub format_id: u64,
+    /// The length of a lease under that format.
+    pub len: Duration,
+    /// The node's incarnation when the word was last confirmed.
+    incarnation: u64,
+    /// The word as last confirmed.
+    word: LeaseWord,
+    /// Words that our unanswered CASes may have put in its place.
+    proposals: Vec<LeaseWord>,
+    /// The sequence number that our last answered FAA left.
+    sequence: Option<u64>,
+    /// When the last CAS that won was *posted*. The lease runs from then.
+    pub renewed_at: Instant,
+    /// When its reply came.
+    pub confirmed_at: Instant,
+}
+
+/// Why a CAS of the lease word lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Loss {
+    /// A failure detector has marked the word. That takes nothing from us, and we try again.
+    Suspected,
+    /// An earlier CAS of ours, which was never answered, had written this word.
+    OwnProposal(LeaseWord),
+    /// Somebody else has ended our generation.
+    Fenced,
+    /// The seat has gone on without us, and our owner tags may be somebody else's by now. We slept
+    /// while its generation wrapped, or this process was restored from a snapshot.
+    OutOfDate,
+    /// The server's memory has gone back in time.
+    RolledBack,
+}
+
+impl Lease {
+    /// A lease word that was read. It is not ours until a CAS on it wins.
+    pub fn seen(conn: &Connection, seat: u16, word: LeaseWord) -> Lease {
+        Lease {
+            seat,
+            format_id: conn.layout.format_id,
+            len: conn.layout.geometry.lease,
+            incarnation: conn.session.server_hello().incarnation,
+            word,
+            proposals: Vec::new(),
+            sequence: None,
+            renewed_at: conn.now(),
+            confirmed_at: conn.now(),
+        }
+    }
+
+    pub fn word(&self) -> LeaseWord {
+        self.word
+    }
+
+    pub fn owner_tag(&self) -> OwnerTag {
+        OwnerTag { seat: self.seat, generation: self.word.generation }
+    }
+
+    /// Whether the node has been restarted since the word was last confirmed.
+    pub fn has_node_restarted(&self, conn: &Connection) -> bool {
+        self.incarnation != conn.session.server_hello().incarnation
+    }
+
+    /// The time after which no memory may be claimed, and no WRITE posted, without a renewal.
+    pub fn writable_until(&self) -> Instant {
+        self.renewed_at + WRITE_AGE_MAX
+    }
+
+    /// When the next renewal is due. A reclaimer, whose lease is short, renews at every tick. So
+    /// does a client on a slow link, whose validity window would otherwise close.
+    pub fn renewal_at(&self, conn: &Connection) -> Instant {
+        let is_slow = self.confirmed_at - self.renewed_at > TICK;
+        let is_usual = self.word.state == SeatState::Live && !is_slow;
+        let period = if is_usual { RENEWAL } else { TICK };
+        let tick = conn.runtime.next_tick(self.renewed_at + RENEWAL_GAP_MIN, period);
+        tick.max(self.confirmed_at + RENEWAL_GAP_MIN)
+    }
+
+    /// Posts `work`, and behind it a CAS that changes the lease word to `to`.
+    pub async fn cas(
+        &mut self,
+        conn: &Connection,
+        work: WorkList,
+        to: LeaseWord,
+    ) -> Result<Result<Replies, Loss>, Fault> {
+        assert!(self.word.may_become(to), "{:?} cannot become {to:?}", self.word);
+        let (replies, mut outcome) = self.cas_once(conn, work, to).await?;
+        if outcome == Err(Loss::Suspected) {
+            // A word is suspected only once, so the next CAS wins unless the lease has ended.
+            conn.took(Branch::SuspicionRefuted);
+            self.word = self.word.under_suspicion();
+            (_, outcome) = self.cas_once(conn, WorkList::labelled("renew"), to).await?;
+        }
+        Ok(outcome.map(|()| replies))
+    }
+
+    async fn cas_once(
+        &mut self,
+        conn: &Connection,
+        mut work: WorkList,
+        mut to: LeaseWord,
+    ) -> Result<(Replies, Result<(), Loss>), Fault> {
+        let (posted_at, token) = (conn.now(), conn.session.token());
+        if self.word.has_same_client(to) {
+            to.heartbeat = self.word.heartbeat_after(posted_at - self.renewed_at);
+        }
+        let found = work.cas(conn.layout.lease_word(self.seat), self.word.word(), to.word());
+        let sequence = work.faa(conn.layout.sequence(self.seat), 1);
+        self.proposals.push(to);
+        let replies = conn.post_and_read_counters(work).await?;
+        let (found, sequence) = (LeaseWord::from_word(replies.word(found)), replies.word(sequence));
+        if let Some(loss) = self.explain(found, sequence) {
+            self.proposals.pop();
+            return Ok((replies, Err(loss)));
+        }
+
+        self.confirm(conn, to);
+        self.sequence = Some(sequence.wrapping_add(1));
+        let (newer_token, now) = (conn.session.token(), conn.now());
+        (self.renewed_at, self.confirmed_at) = (posted_at, now);
+        if conn.own_seat.get() == Some(self.seat) {
+            // The token is at most a prompt reply newer than this renewal, so the session dies
+            // before the lease does.
+            conn.session.ack(if now - posted_at <= PROMPT_REPLY { newer_token } else { token });
+        }
+        Ok((replies, Ok(())))
+    }
+
+    /// Notes that one of our own CASes has written this word.
+    pub fn confirm(&mut self, conn: &Connection, word: LeaseWord) {
+        assert!(self.has_proposed(word), "we never wrote {word:?}");
+        self.word = word;
+        self.incarnation = conn.session.server_hello().incarnation;
+        self.proposals.clear();
+    }
+
+    fn has_proposed(&self, word: LeaseWord) -> bool {
+        self.proposals.contains(&LeaseWord { suspected: false, ..word })
+    }
+
+    /// Says why a CAS that found this word and this sequence number has lost, if it has.
+    fn explain(&self, found: LeaseWord, sequence: u64) -> Option<Loss> {
+        let advance = self.sequence.map_or(0, |ours| sequence.wrapping_sub(ours) as i64);
+        Some(if advance >= WRAPS_AFTER {
+            Loss::OutOfDate
+        } else if found == self.word {
+            return None;
+        } else if found == self.word.under_suspicion() {
+            Loss::Suspected
+        } else if self.has_proposed(found) {
+            Loss::OwnProposal(found)
+        } else if advance < 0 {
+            Loss::RolledBack
+        } else if found.generation == self.word.generation {
+            Loss::OutOfDate
+        } else {
+            Loss::Fenced
+        })
+    }
+
+    /// Gives the lease up after a loss. After a rollback, it makes everybody refuse the server.
+    pub async fn abandon(&self, conn: &Connection, loss: Loss) -> Result<Fault, Fault> {
+        if loss != Loss::RolledBack {
+            conn.took(if loss == Loss::OutOfDate { Branch::OutOfDate } else { Branch::Fenced });
+            return Ok(Fault::Fenced);
+        }
+        conn.took(Branch::Poisoned);
+        let mut work = WorkList::labelled("condemn");
+        work.cas(FORMAT_WORD, self.format_id, FORMAT_WORD_POISONED);
+        conn.post(work).await?;
+        Ok(Unusable::Poisoned.into())
+    }
+}

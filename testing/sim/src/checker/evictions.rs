@@ -1,0 +1,84 @@
+//! Who may lose a lease, and who may poison a server.
+//!
+//! An eviction is judged at the moment of the fence, by what had befallen the holder itself since
+//! its last renewal. Nothing that befalls the server is an excuse.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_protocol::layout::{LeaseWord, SeatState};
+
+use super::{Checker, PAUSE_MAX, Verdict};
+use crate::executor::Time;
+use crate::process::Process;
+
+/// The round trips on a client's own slow link that count as time in which it was stopped: so many
+/// if its session has lasted, and so many if it had to connect again.
+const ROUND_TRIPS: [u32; 2] = [4, 10];
+
+/// The last CAS with which a client renewed a seat.
+pub(super) struct Renewal {
+    process: Rc<Process>,
+    posted_at: Time,
+}
+
+impl Checker {
+    /// Hears that a CAS, which `by` posted at `posted_at`, has changed a seat's lease word.
+    pub fn lease_word_changed(
+        &mut self,
+        by: &Rc<Process>,
+        posted_at: Time,
+        seat: u16,
+        (old, new): (LeaseWord, LeaseWord),
+    ) -> Verdict {
+        if new.suspected {
+            return Ok(());
+        }
+        let last = self.renewals.remove(&seat);
+        // A join does not count, since a client abandons a join whose reply was lost.
+        if old.state.is_clients() && new.state.is_clients() {
+            self.renewals.insert(seat, Renewal { process: by.clone(), posted_at });
+        }
+        let is_fence = new.state == SeatState::Fenced && !self.rolled_back;
+        let Some(Renewal { process, posted_at }) = last.filter(|_| is_fence) else { return Ok(()) };
+
+        let (world, age) = (&by.world, by.world.now().saturating_sub(posted_at));
+        let what = format!("{by} fenced {process}, which had renewed {age:.3?} before");
+        if age < world.scenario.geometry.lease {
+            return Err(("double_hold", what));
+        }
+        let has_reconnected = process.session_ended_at.get() >= posted_at;
+        let round_trips = ROUND_TRIPS[usize::from(has_reconnected)];
+        let slowness = process.slow_link.delay_since(posted_at) * round_trips;
+        let stopped = stopped_between(&process, posted_at, world.now()) + slowness;
+        if stopped <= PAUSE_MAX && process.is_listed() {
+            return Err(("evicted", format!("{what}, and was stopped for only {stopped:.3?}")));
+        }
+        Ok(())
+    }
+
+    /// Hears that a client has given its seat up for lost.
+    pub(super) fn forget_renewals(&mut self, process: &Rc<Process>) {
+        self.renewals.retain(|_, renewal| !Rc::ptr_eq(&renewal.process, process));
+    }
+
+    /// Hears that a process is about to poison the server.
+    pub fn poisoning(&mut self, process: &Process) -> Verdict {
+        if self.rolled_back {
+            return Ok(());
+        }
+        Err(("evicted", format!("{process} poisons a server whose memory never went back")))
+    }
+}
+
+/// For how long, between two times, a process was paused or could not reach the server.
+fn stopped_between(process: &Process, from: Time, to: Time) -> Duration {
+    let mut spans = [process.pauses.borrow().clone(), process.cuts.borrow().clone()].concat();
+    spans.sort_by_key(|span| span.start);
+    let (mut total, mut counted_to) = (Duration::ZERO, from);
+    for span in spans {
+        total += span.end.min(to).saturating_sub(span.start.max(counted_to));
+        counted_to = counted_to.max(span.end);
+    }
+    total
+}

@@ -1,0 +1,303 @@
+//! Who keeps a lease and who loses it: stale clients, troubled servers, and deaths in waves.
+//! Even seeds have the keep-alive.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_protocol::Policy;
+use keelring_protocol::layout::{LeaseWord, SeatState};
+
+use super::ordeals::{grab_all, ordeal};
+use crate::checker::REFUSAL_LIMIT;
+use crate::client::Client;
+use crate::executor::ms;
+use crate::faults::{self, Injection, Kind};
+use crate::process::Process;
+use crate::scenario::Scenario;
+use crate::world::World;
+use crate::{Outcome, lifecycle};
+
+/// The seeds after which the runs repeat, with other details.
+pub(super) const COUNT: u64 = 26;
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let pool = |clients, wardens, seats| Scenario {
+        keep_alive: seed.is_multiple_of(2),
+        drift: true,
+        appetite: 4,
+        heartbeat: ms(250),
+        clients,
+        wardens,
+        ..Scenario::calm(seed, 16 + 4 * clients as u32, 2, 2, seats)
+    };
+    match seed % COUNT / 2 {
+        0 => ordeal(pool(0, 1, 2), traced, generation_wraps),
+        1 => ordeal(pool(2, 1, 12), traced, restored_from_snapshot),
+        2 => ordeal(pool(0, 0, 4), traced, async |world| lone_witness(world, 500, 0).await),
+        3 => ordeal(pool(0, 1, 4), traced, async |world| lone_witness(world, 20_000, 6_000).await),
+        4 => ordeal(pool(48, 1, 64), traced, crash_looping_server),
+        5 => ordeal(pool(32, 1, 64), traced, slow_server),
+        6 => ordeal(pool(48, 1, 64), traced, slow_admission),
+        7 => {
+            let mut scenario = pool(0, 2, 4);
+            (scenario.geometry.pages, scenario.geometry.batch) = (10_000, 1_000);
+            (scenario.geometry.segment_len, scenario.reserve_max) = (8_192, 10_000);
+            ordeal(scenario, traced, recovery_from_afar)
+        }
+        8 => ordeal(pool(0, 1, 24), traced, endless_troubles),
+        9 => ordeal(pool(12, 1, 16), traced, troubled_bystanders),
+        10 => ordeal(pool(60, 0, 64), traced, deaths_in_two_waves),
+        11 => ordeal(pool(0, 0, 400), traced, short_lived_fleet),
+        _ => ordeal(pool(6, 1, 8), traced, slow_links),
+    }
+}
+
+fn inject(kind: Kind, millis: u64, victim: &Rc<Process>) {
+    Injection { kind, span: ms(millis) }.inject(victim);
+}
+
+/// Starts a client that holds one page and does nothing.
+async fn start_holder(world: &Rc<World>) -> Rc<Client> {
+    let client = Client::start(world, Policy::PLAIN);
+    while client.grab(1, REFUSAL_LIMIT).await.is_err() {
+        world.sleep(ms(10)).await;
+    }
+    client
+}
+
+fn lease_words(world: &World) -> impl Iterator<Item = (u16, LeaseWord)> {
+    let layout = &world.node.layout;
+    let word = |seat| (seat, LeaseWord::from_word(world.node.word(layout.lease_word(seat))));
+    (0..layout.geometry.seats as u16).map(word)
+}
+
+fn count_seats(world: &World, state: SeatState) -> usize {
+    lease_words(world).filter(|(_, word)| word.state == state).count()
+}
+
+/// Starts a holder, and finds out which seat it has.
+async fn start_seated_holder(world: &Rc<World>) -> (Rc<Client>, u16) {
+    let free: Vec<_> = lease_words(world).filter(|at| at.1.state == SeatState::Free).collect();
+    let client = start_holder(world).await;
+    let is_taken = |at: &(u16, _)| lease_words(world).all(|now| now != *at);
+    (client, free.into_iter().find(is_taken).expect("it has joined").0)
+}
+
+async fn expect_loss(world: &World, client: &Client) {
+    let is_told = || client.lease.get() > 0;
+    lifecycle::expect(world, "a stale client knows that it is", ms(4_000), is_told).await;
+}
+
+/// A client sleeps while others take its seat in turn, until the generation is over half a lap on.
+/// The node restarts, and the client wakes. A bystander must keep its lease.
+async fn generation_wraps(world: &Rc<World>) {
+    let (sleeper, _bystander) = (start_holder(world).await, start_holder(world).await);
+    let wakes_at = world.now() + ms(60_000);
+    inject(Kind::Pause, 60_000, &sleeper.process);
+    let is_free = || count_seats(world, SeatState::Free) == 1;
+    lifecycle::expect(world, "the seat is free", ms(10_000), is_free).await;
+    for _ in 0..17_000 {
+        let client = Client::start(world, Policy::PLAIN);
+        while is_free() {
+            world.sleep(ms(1)).await;
+        }
+        client.close();
+        while !is_free() {
+            world.sleep(ms(1)).await;
+        }
+    }
+    assert!(world.now() < wakes_at, "the sleeper wakes last");
+    inject(Kind::ServerRestart, 100, &sleeper.process);
+    world.executor.sleep_until(wakes_at).await;
+    expect_loss(world, &sleeper).await;
+}
+
+/// To a client that is restored from a snapshot, its seat has gone on under its own generation, by
+/// however many renewals. After a whole lap of them, the lease word is the very one that it knows.
+async fn restored_from_snapshot(world: &Rc<World>) {
+    let layout = world.node.layout;
+    for renewals in [2, 20_000, u64::from(LeaseWord::HEARTBEATS)] {
+        for ending in [Kind::Reset, Kind::ServerRestart] {
+            let (client, seat) = start_seated_holder(world).await;
+            world.sleep(ms(1_000)).await;
+            inject(Kind::Pause, 2_100, &client.process);
+            world.sleep(ms(10)).await;
+            let word = LeaseWord::from_word(world.node.word(layout.lease_word(seat)));
+            let later = (0..renewals).fold(word, |word, _| word.renewed());
+            world.node.set_word(layout.lease_word(seat), later.word());
+            let sequence = world.node.word(layout.sequence(seat));
+            world.node.set_word(layout.sequence(seat), sequence.wrapping_add(renewals));
+            inject(ending, 0, &client.process);
+            expect_loss(world, &client).await;
+            inject(Kind::Crash, 0, &client.process);
+            world.sleep(ms(12_000)).await;
+        }
+    }
+}
+
+/// The server goes back by `span`, and its only client is away for `absence` afterwards, perhaps
+/// for so long that its seat is reclaimed. That client must still poison the server.
+async fn lone_witness(world: &Rc<World>, span: u64, absence: u64) {
+    let witness = start_holder(world).await;
+    inject(Kind::ServerRollback, span, &witness.process);
+    world.sleep(ms(span)).await;
+    inject(Kind::Pause, absence, &witness.process);
+    let is_poisoned = || !world.ask(|checker| checker.is_formatted());
+    lifecycle::expect(world, "the server is poisoned", ms(absence + 900), is_poisoned).await;
+}
+
+/// For 45 s the node dies soon after each start, and lets only a few clients in each time.
+async fn crash_looping_server(world: &Rc<World>) {
+    for up in [ms(10), ms(60), ms(400)] {
+        faults::slow_admission(world, up / 4, ms(45_000));
+        faults::crash_loop(world, up, ms(100), ms(45_000));
+        world.sleep(ms(48_000)).await;
+    }
+    // The near clients now get in every time, and one that is further away never does.
+    faults::slow_link(&world.clients()[0].process, ms(100), ms(45_000));
+    faults::crash_loop(world, ms(400), ms(100), ms(45_000));
+    world.sleep(ms(48_000)).await;
+}
+
+/// The server is slow for everybody, and one spike on top breaks some of the sessions.
+async fn slow_server(world: &Rc<World>) {
+    let anybody = world.clients()[0].process.clone();
+    for round_trip in [200, 400, 550, 700, 900, 1_200, 3_000].map(ms) {
+        world.node.slow.begin(world.now(), round_trip, ms(30_000));
+        world.sleep(ms(5_000)).await;
+        inject(Kind::ServerPause, 650, &anybody);
+        world.sleep(ms(28_000)).await;
+    }
+}
+
+/// The node restarts, and takes three leases to let the whole fleet in again.
+async fn slow_admission(world: &Rc<World>) {
+    let anybody = world.clients()[0].process.clone();
+    for outage in [Kind::ServerRestart, Kind::ServerPause] {
+        faults::slow_admission(world, ms(250), ms(17_000));
+        inject(outage, 3_100, &anybody);
+        world.sleep(ms(25_000)).await;
+    }
+}
+
+/// A dead client's only watchers are far away. They must neither make a round trip for each
+/// bucket of its ledger, nor keep taking its seat from each other.
+async fn recovery_from_afar(world: &Rc<World>) {
+    for round_trip in [210, 550, 900].map(ms) {
+        let limit = ms(9_000) + 50 * round_trip;
+        let client = Client::start(world, Policy::PLAIN);
+        grab_all(&client).await;
+        inject(Kind::Crash, 0, &client.process);
+        for warden in world.processes.borrow().iter() {
+            faults::slow_link(warden, round_trip, limit);
+        }
+        let ends_at = world.now() + limit;
+        world.sleep(ms(1_000)).await;
+        let is_back = || world.ask(|checker| checker.is_recovered());
+        lifecycle::expect(world, "the pages are back", limit - ms(1_000), is_back).await;
+        world.executor.sleep_until(ends_at).await;
+    }
+}
+
+/// Troubles that never end slow a reclaim down, but must not put it off for ever.
+async fn endless_troubles(world: &Rc<World>) {
+    const LIMIT: Duration = ms(160_000);
+    let warden = world.processes.borrow()[0].clone();
+    for trouble in 0..3 {
+        let (victim, ends_at) = (start_holder(world).await, world.now() + LIMIT);
+        inject(Kind::Crash, 0, &victim.process);
+        match trouble {
+            0 => faults::crash_loop(world, ms(400), ms(100), LIMIT),
+            1 => repeat(&warden, Kind::Reset, 0, ms(400), LIMIT),
+            // Clients keep arriving late, and the warden's own session keeps breaking.
+            _ => {
+                repeat(&warden, Kind::Reset, 0, ms(3_000), LIMIT);
+                for _ in 0..12 {
+                    repeat(
+                        &start_holder(world).await.process,
+                        Kind::CutBoth,
+                        2_100,
+                        ms(2_400),
+                        LIMIT,
+                    );
+                    world.sleep(ms(200)).await;
+                }
+            }
+        }
+        let is_back = || world.ask(|checker| checker.is_recovered());
+        lifecycle::expect(world, "the pages are back", ends_at - world.now(), is_back).await;
+        world.executor.sleep_until(ends_at + ms(5_000)).await;
+    }
+}
+
+/// Other clients keep being cut off and coming back. The warden itself is never disturbed, so it
+/// must keep to the deadline for a client that dies meanwhile.
+async fn troubled_bystanders(world: &Rc<World>) {
+    let victim = start_holder(world).await;
+    for bystander in &world.clients()[..12] {
+        repeat(&bystander.process, Kind::CutBoth, 2_100, ms(2_400), ms(25_000));
+        world.sleep(ms(200)).await;
+    }
+    world.sleep(ms(5_000)).await;
+    inject(Kind::Crash, 0, &victim.process);
+    world.sleep(ms(25_000)).await;
+}
+
+/// Injects a fault again and again.
+fn repeat(victim: &Rc<Process>, kind: Kind, millis: u64, period: Duration, span: Duration) {
+    let (world, victim) = (victim.world.clone(), victim.clone());
+    let until = world.now() + span;
+    world.clone().spawn(async move {
+        while world.now() < until {
+            inject(kind, millis, &victim);
+            world.sleep(period).await;
+        }
+    });
+}
+
+/// A client dies. Just before its lease ends, every client but one dies too, and that one was
+/// not watching the first. The first client's pages are due as if nothing else had happened.
+async fn deaths_in_two_waves(world: &Rc<World>) {
+    let (victim, seat) = start_seated_holder(world).await;
+    let survivor = loop {
+        let (client, other) = start_seated_holder(world).await;
+        if (other + 64 - seat) % 64 < 32 {
+            break client;
+        }
+        client.close();
+        world.clients().iter().take(1).for_each(|client| client.close());
+        world.sleep(ms(100)).await;
+    };
+    world.sleep(ms(10_000)).await;
+    inject(Kind::Crash, 0, &victim.process);
+    world.sleep(ms(3_900)).await;
+    for client in world.clients().iter().filter(|client| !Rc::ptr_eq(client, &survivor)) {
+        inject(Kind::Crash, 0, &client.process);
+    }
+    world.sleep(ms(10_000)).await;
+}
+
+/// One client stays, among many that each leave within half a lease. Only the one that stays can
+/// see a lease or a quarantine end, so it must not rely on the others.
+async fn short_lived_fleet(world: &Rc<World>) {
+    let _stays = start_holder(world).await;
+    for round in 0..1_000 {
+        if round % 100 == 99 {
+            inject(Kind::Crash, 0, &start_holder(world).await.process);
+        }
+        let (stage, client) = (world.clone(), Client::start(world, Policy::PLAIN));
+        world.spawn(async move {
+            stage.sleep(ms(1_900)).await;
+            client.close();
+        });
+        world.sleep(ms(25)).await;
+    }
+}
+
+/// Each busy client in turn is half a second away, while its watchers are near.
+async fn slow_links(world: &Rc<World>) {
+    for client in world.clients() {
+        faults::slow_link(&client.process, ms(500), ms(20_000));
+        world.sleep(ms(21_000)).await;
+    }
+}
