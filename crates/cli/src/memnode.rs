@@ -1,6 +1,6 @@
 //! `keelring memnode`
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -84,14 +84,13 @@ pub fn run(args: Args) -> Result<()> {
                 args.latency_us.is_none() && args.atomics_per_s.is_none() && args.threads.is_none(),
                 "--latency-us, --atomics-per-s and --threads are for the emulated NIC; leave them out"
             );
-            let device = RdmaDevice {
-                name: args.device.ib_dev.or_else(|| file.name.clone()),
-                port: args.device.ib_port.unwrap_or(file.port),
-                gid_index: args.device.gid_index.or(file.gid_index),
-            };
+            let mut device = file.clone();
+            device.name = args.device.ib_dev.or(device.name);
+            device.port = args.device.ib_port.unwrap_or(device.port);
+            device.gid_index = args.device.gid_index.or(device.gid_index);
             let published = address.to_socket_addrs().into_iter().flatten().next();
             let ip = published.unwrap_or(config.listen).ip();
-            keelring_rdma::start_node(config, device, ip)?
+            start_rdma(config, device, ip)?
         }
         other => anyhow::bail!("this program cannot serve {other:?}; use a later release"),
     };
@@ -109,6 +108,16 @@ pub fn run(args: Args) -> Result<()> {
     say(format!("listening on {}", node.address()));
     signals.forever().next();
     Ok(())
+}
+
+#[cfg(feature = "rdma")]
+fn start_rdma(config: Config, device: RdmaDevice, address: IpAddr) -> Result<Node> {
+    Ok(Node::start_rdma(config, device, address)?)
+}
+
+#[cfg(not(feature = "rdma"))]
+fn start_rdma(_: Config, _: RdmaDevice, _: IpAddr) -> Result<Node> {
+    anyhow::bail!(RdmaDevice::NOT_BUILT)
 }
 
 /// Offering more than there is suits a trial on one machine, but not a real server.

@@ -53,7 +53,7 @@ pub use error::{Busy, Error, Invalid, Result};
 pub use io::{Buffer, ReadRange, Registration, Transfer, TransferStats, WriteRange};
 pub use keelring_protocol::layout::PAGE_SIZE;
 pub use keelring_protocol::{Policy, Unusable};
-pub use keelring_rdma::Device as RdmaDevice;
+pub use keelring_verbs::RdmaDevice;
 pub use keelring_verbs::{ConnectError, Key};
 #[cfg(feature = "testing")]
 pub use options::Intercept;

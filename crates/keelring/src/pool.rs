@@ -5,9 +5,12 @@ use std::path::Path;
 
 use keelring_protocol::Fault;
 use keelring_protocol::layout::NAME_LEN_MAX;
-use keelring_rdma::RdmaFabric;
 use keelring_verbs::Fabric;
+#[cfg(feature = "rdma")]
+use keelring_verbs::ibverbs::RdmaFabric;
 use keelring_verbs::tcp::TcpFabric;
+#[cfg(not(feature = "rdma"))]
+use keelring_verbs::{ConnectError, Pending, Session};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Invalid, Key, RdmaDevice, Result};
@@ -17,7 +20,7 @@ use crate::{Error, Invalid, Key, RdmaDevice, Result};
 /// ```toml
 /// name = "tidewell"
 /// key = "64 hex digits"
-/// transport = "tcp"    # or "rdma", with an optional [rdma] table: device, port, gid_index
+/// transport = "tcp"    # or "rdma", with an optional [rdma] table; see `RdmaDevice`
 /// servers = ["mem0:7400", "mem1:7400"]
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -152,6 +155,10 @@ impl Pool {
             format!("server {address:?} must be written as host:port")
         } else if let Some((_, address)) = self.servers.iter().enumerate().find(repeated) {
             format!("server {address:?} is listed twice; list each once")
+        } else if let Transport::Rdma(device) = &self.transport
+            && let Err(why) = device.check()
+        {
+            format!("in [rdma], {why}")
         } else {
             return Ok(());
         };
@@ -170,7 +177,10 @@ impl Pool {
         let (address, key) = (self.servers[server].clone(), self.key.clone());
         match &self.transport {
             Transport::Tcp => Box::new(TcpFabric::new(address, key)),
+            #[cfg(feature = "rdma")]
             Transport::Rdma(device) => Box::new(RdmaFabric::new(address, key, device.clone())),
+            #[cfg(not(feature = "rdma"))]
+            Transport::Rdma(_) => Box::new(RdmaNotBuilt),
         }
     }
 
@@ -181,6 +191,17 @@ impl Pool {
             Fault::Unusable(reason) => Error::Unusable { server, address, reason },
             other => Error::NoAnswer { server, address, detail: other.to_string() },
         }
+    }
+}
+
+/// The way to an RDMA server in a build that has no RDMA transport. It says how to get one.
+#[cfg(not(feature = "rdma"))]
+struct RdmaNotBuilt;
+
+#[cfg(not(feature = "rdma"))]
+impl Fabric for RdmaNotBuilt {
+    fn connect(&self) -> Pending<'_, Result<std::rc::Rc<dyn Session>, ConnectError>> {
+        Box::pin(async { Err(ConnectError::Unsuitable(RdmaDevice::NOT_BUILT.into())) })
     }
 }
 
@@ -203,12 +224,17 @@ mod tests {
     #[test]
     fn a_bad_file_is_explained_without_quoting_the_key() {
         let key = "ab".repeat(32);
+        let rdma =
+            format!("name = 'p'\nkey = '{key}'\nservers = ['a:1']\ntransport = 'rdma'\n[rdma]\n");
         for (text, hint) in [
             (format!("name = 'p'\nkey = '{key}\nservers = ['a:1']"), "line 2"),
             (format!("name = 'p'\nkey = '{key}0'\nservers = ['a:1']"), "64 hex digits"),
             (format!("name = 'p'\nkey = '{key}'\nservers = []"), "1 to 32"),
             (format!("name = 'p'\nkey = '{key}'\nservers = ['a']"), "host:port"),
             (format!("name = 'p'\nkey = '{key}'\nservers = ['a:1', 'a:1']"), "twice"),
+            (format!("{rdma}mtu = 1500"), "`mtu` must be 256"),
+            (format!("{rdma}timeout = 18"), "from 1 to 17"),
+            (format!("{rdma}data_service_level = 16"), "from 0 to 15"),
             (format!("name = 'p'\nkey = '{key}'\nserver = ['a:1']"), "unknown field"),
         ] {
             let why = Pool::parse(&text).unwrap_err();

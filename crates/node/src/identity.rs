@@ -22,6 +22,7 @@ use memmap2::MmapRaw;
 use rustix::fs::{FlockOperation, SeekFrom, flock, seek};
 use rustix::io::Errno;
 
+use crate::huge_pages::{hugetlb_page_len, size_and_label};
 use crate::{Error, retry_while};
 
 /// Both files begin with a label: the magic, the count of changes and the region's
@@ -31,6 +32,9 @@ pub(crate) const MAGIC: [u8; 16] = *b"keelring region\n";
 const CHANGES: usize = 2;
 const IDENTITY: usize = 3;
 const IDENTITY_LEN: usize = 6;
+
+/// The word of a region's label that holds the region's size. The file ends on a huge page.
+pub(crate) const REGION_LEN: usize = IDENTITY + IDENTITY_LEN;
 
 /// The words of an identity that name the file.
 const FILE: Range<usize> = 2..5;
@@ -59,11 +63,17 @@ pub(crate) fn open_labelled(path: &Path) -> Result<(File, Label), Error> {
     (&file).take(MAGIC.len() as u64).read_to_end(&mut start).map_err(failed)?;
     if start == MAGIC {
         Ok((file, Label::Present))
-    } else if seek(&file, SeekFrom::Data(0)) == Err(Errno::NXIO) {
+    } else if is_empty(&file) {
         Ok((file, Label::Missing))
     } else {
         Err(Error::Foreign(path.into()))
     }
+}
+
+/// Whether the file is all holes. A hugetlbfs does not report holes, but counts its pages exactly.
+fn is_empty(file: &File) -> bool {
+    seek(file, SeekFrom::Data(0)) == Err(Errno::NXIO)
+        || hugetlb_page_len(file).is_some() && file.metadata().is_ok_and(|meta| meta.blocks() == 0)
 }
 
 /// A mapped file as words.
@@ -83,8 +93,7 @@ impl IdentityFile {
         let path = PathBuf::from(path);
         let (file, _) = open_labelled(&path)?;
         let map = || {
-            file.write_all_at(&MAGIC, 0)?;
-            file.set_len(LABEL_LEN)?;
+            size_and_label(&file, LABEL_LEN, &MAGIC)?;
             MmapRaw::map_raw(&file)
         };
         map().map(Self).map_err(|error| Error::File(path, error))

@@ -9,12 +9,15 @@ mod channel;
 mod connection;
 mod credentials;
 mod execute;
+mod huge_pages;
 mod identity;
 mod listener;
 mod nic;
 mod node;
 mod peer;
 mod pending;
+#[cfg(feature = "ibverbs")]
+mod rdma;
 mod region;
 mod space;
 mod worker;
@@ -106,6 +109,21 @@ pub enum Error {
     /// The region's files could not be used.
     #[error("cannot use {0}: {1}; name a file in a directory that this user can write to")]
     File(PathBuf, io::Error),
+    /// The region must be pinned, and its file system cannot hold all of it.
+    #[error(
+        "RDMA pins all of {path}, and its file system lacks {missing} bytes for that; enlarge the \
+         file system (`mount -o remount,size=...`), or ask for a smaller region"
+    )]
+    Cramped {
+        /// The region's file.
+        path: PathBuf,
+        /// How much larger the file system must be.
+        missing: u64,
+    },
+    /// The RDMA device cannot be used.
+    #[cfg(feature = "ibverbs")]
+    #[error(transparent)]
+    Rdma(#[from] keelring_verbs::ibverbs::Error),
     /// The address could not be bound.
     #[error("cannot listen on {0}: {1}; choose a free port on an address of this machine")]
     Listen(SocketAddr, io::Error),

@@ -1,6 +1,5 @@
 //! The memory that a node serves: a sparse file, mapped, that outlives the process.
 
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 use std::sync::atomic::{AtomicU64, fence};
@@ -8,7 +7,8 @@ use std::sync::atomic::{AtomicU64, fence};
 use keelring_verbs::Queue;
 use memmap2::MmapRaw;
 
-use crate::identity::{self, IdentityFile, LABEL_LEN};
+use crate::huge_pages::{HUGE_PAGE_LEN, size_and_label};
+use crate::identity::{self, IdentityFile, LABEL_LEN, REGION_LEN};
 use crate::space::Space;
 use crate::{Error, NoSpace};
 
@@ -29,6 +29,7 @@ pub enum Origin {
 #[derive(Debug)]
 pub struct Region {
     map: MmapRaw,
+    len: u64,
     identity_file: IdentityFile,
     origin: Origin,
     space: Space,
@@ -49,7 +50,6 @@ impl Region {
         if identity_file.belongs_elsewhere(&file).map_err(failed)? {
             return Err(Error::Renamed(path.into()));
         }
-        let file_len = file.metadata().map_err(failed)?.len();
         let origin = match label {
             identity::Label::Missing => Origin::Created,
             identity::Label::Present if identity_file.verifies(&file).map_err(failed)? => {
@@ -60,15 +60,24 @@ impl Region {
         if origin != Origin::Kept {
             // A crash between any two of these steps leaves a file that is wiped again.
             file.set_len(0).map_err(failed)?;
-            file.write_all_at(&identity::MAGIC, 0).map_err(failed)?;
-            file.set_len(LABEL_LEN + len).map_err(failed)?;
-        } else if file_len != LABEL_LEN + len {
-            return Err(Error::Resized { path: path.into(), len: file_len - LABEL_LEN });
+            let mut label = [[0; 8]; REGION_LEN + 1];
+            label.as_flattened_mut()[..identity::MAGIC.len()].copy_from_slice(&identity::MAGIC);
+            label[REGION_LEN] = len.to_ne_bytes();
+            let file_len = (LABEL_LEN + len).next_multiple_of(HUGE_PAGE_LEN);
+            size_and_label(&file, file_len, label.as_flattened()).map_err(failed)?;
         }
         let map = MmapRaw::map_raw(&file).map_err(failed)?;
+        // A label from an earlier release has no size, and its file ends where the region does.
+        let held = match identity::words(&map)[REGION_LEN].load(SeqCst) {
+            0 => map.len() as u64 - LABEL_LEN,
+            recorded => recorded,
+        };
+        if held != len {
+            return Err(Error::Resized { path: path.into(), len: held });
+        }
         identity_file.attest(&file, identity::words(&map)).map_err(failed)?;
         let space = Space::new(file, &real_path, map.len()).map_err(failed)?;
-        Ok(Self { map, identity_file, origin, space })
+        Ok(Self { map, len, identity_file, origin, space })
     }
 
     /// Whether the contents were kept.
@@ -79,12 +88,29 @@ impl Region {
     /// The size in bytes.
     #[expect(clippy::len_without_is_empty, reason = "a region is never empty")]
     pub fn len(&self) -> u64 {
-        self.map.len() as u64 - LABEL_LEN
+        self.len
     }
 
     /// The first byte, on a page boundary, for registering the region with a NIC.
     pub fn as_ptr(&self) -> *mut u8 {
         self.words().as_ptr().cast_mut().cast()
+    }
+
+    /// Gives all of the region its memory, on huge pages where the file system has them. The driver
+    /// would do that too when it pins the region, but on one thread.
+    #[cfg(feature = "ibverbs")]
+    pub(crate) fn populate(&self, path: &Path) -> Result<(), Error> {
+        match self.space.allocate_all(&self.map).map_err(|error| Error::File(path.into(), error))? {
+            0 => Ok(()),
+            missing => Err(Error::Cramped { path: path.into(), missing }),
+        }
+    }
+
+    /// The size of the smallest page behind the region, or zero if the kernel does not say.
+    #[cfg(feature = "ibverbs")]
+    pub(crate) fn page_len(&self) -> u64 {
+        let smaps = std::fs::read_to_string("/proc/self/smaps").unwrap_or_default();
+        crate::huge_pages::page_len_at(self.map.as_ptr().addr(), &smaps).unwrap_or(0)
     }
 
     /// Makes every copy that has been taken so far recognisably stale. Call it before changing
@@ -193,7 +219,7 @@ impl Region {
     }
 
     fn words(&self) -> &[AtomicU64] {
-        &identity::words(&self.map)[LABEL_LEN as usize / 8..]
+        &identity::words(&self.map)[LABEL_LEN as usize / 8..][..self.len as usize / 8]
     }
 }
 

@@ -16,6 +16,7 @@ use keelring_verbs::Queue;
 use memmap2::{Advice, MmapOptions, MmapRaw};
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 
+use crate::huge_pages::hugetlb_page_len;
 use crate::identity::words;
 
 /// The most space that is put by for the control queue.
@@ -47,7 +48,9 @@ impl Space {
         let available = available(&file)?;
         let ballast_len = (len as u64 / 64).min(BALLAST_MAX).min(available / 2);
         // A node that finds its file system full must start all the same.
-        let ballast = path.parent().and_then(|directory| tempfile::tempfile_in(directory).ok());
+        // A hugetlbfs has reserved all of the region already.
+        let directory = path.parent().filter(|_| hugetlb_page_len(&file).is_none());
+        let ballast = directory.and_then(|directory| tempfile::tempfile_in(directory).ok());
         let ballast =
             ballast.filter(|file| fallocate(file, FallocateFlags::empty(), 0, ballast_len).is_ok());
         Ok(Self { file, page_shift: page_len.ilog2(), allocated, ballast: RwLock::new(ballast) })
@@ -78,6 +81,33 @@ impl Space {
         self.provide(map, pages.start << self.page_shift..bytes.end, queue)?;
         pages.for_each(|page| _ = bitmap[page / 64].fetch_or(1 << (page % 64), Release));
         Ok(())
+    }
+
+    /// Provides memory for the whole file, with a thread for each core. Gives how many bytes the
+    /// file system lacks for that, in which case nothing is done.
+    #[cfg(feature = "ibverbs")]
+    pub(crate) fn allocate_all(&self, map: &MmapRaw) -> io::Result<u64> {
+        self.ballast.write().unwrap_or_else(PoisonError::into_inner).take();
+        let (allocated, available) = self.usage()?;
+        let missing = (map.len() as u64).saturating_sub(allocated.saturating_add(available));
+        // A hugetlbfs counts the pages that it has reserved for this file as neither.
+        if missing > 0 && hugetlb_page_len(&self.file).is_none() {
+            return Ok(missing);
+        }
+        // A tmpfs that is mounted with `huge=advise` needs this advice, and others may refuse it.
+        _ = map.advise(Advice::HugePage);
+        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        let share = map.len().div_ceil(threads).next_multiple_of(64 << 20);
+        std::thread::scope(|scope| {
+            let start_thread = |start: usize| {
+                let bytes = start..map.len().min(start + share);
+                std::thread::Builder::new().spawn_scoped(scope, move || self.populate(map, &bytes))
+            };
+            let threads: Vec<_> = (0..map.len()).step_by(share).map(start_thread).collect();
+            (threads.into_iter())
+                .try_for_each(|thread| thread?.join().expect("populating does not panic"))
+        })?;
+        Ok(0)
     }
 
     #[cold]

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use keelring_verbs::KEEP_ALIVE;
+use keelring_verbs::{KEEP_ALIVE, VOUCHED};
 
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -109,6 +109,8 @@ const _: () = assert!(sum(&[WRITE_AGE_MAX]) < sum(&[LEASE]));
 // Promise 2, for the living. A session survives a pause: the node's newest acknowledgement left
 // with the last renewal, and names the reply to the renewal before that.
 const _: () = assert!(sum(&[RENEWAL, RENEWAL, RENEWAL_GAP_MIN, PAUSE]) < sum(&[KEEP_ALIVE]));
+// On RDMA, a reclaimer's verbs rest on a ping that the node answered after revoking that session.
+const _: () = assert!(sum(&[with_drift(KEEP_ALIVE), VOUCHED]) < sum(&[LEASE]));
 // An idle client's validity window stays open although a renewal is a tick late.
 const _: () = assert!(sum(&[RENEWAL, RENEWAL_GAP_MIN, TICK]) < sum(&[VALIDITY_WINDOW]));
 
@@ -127,4 +129,5 @@ const _: () = assert!(FENCED + 2 * RECLAIMER_REPLACED + GIVING_BACK <= sum(&[LEA
 const _: () = assert!(sum(&[LINGER_MAX, EMPTY_AGE_MAX]) < 1_000);
 
 // Promise 5. An unreachable server's pages are refused within a second.
-const _: () = assert!(sum(&[with_drift(VALIDITY_WINDOW)]) < 1_000);
+// On RDMA, renewals still reach a server whose process has stopped for as long as it has vouched.
+const _: () = assert!(sum(&[VOUCHED, with_drift(VALIDITY_WINDOW)]) < 1_000);

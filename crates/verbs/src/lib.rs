@@ -27,10 +27,13 @@ pub mod conformance;
 mod dial;
 #[cfg(feature = "tcp")]
 pub mod handshake;
+#[cfg(feature = "ibverbs")]
+pub mod ibverbs;
 pub mod keep_alive;
 #[cfg(feature = "tcp")]
 mod key;
 pub mod memory;
+mod rdma_device;
 #[cfg(feature = "tcp")]
 mod report;
 mod session;
@@ -44,11 +47,12 @@ mod work_list;
 pub use dial::{Dialer, patiently};
 #[cfg(feature = "tcp")]
 pub use key::{Key, Keyring, KeyringId, Keys};
+pub use rdma_device::RdmaDevice;
 #[cfg(feature = "tcp")]
 pub use report::NodeReport;
 pub use session::{
     ConnectError, Fabric, InDoubt, KEEP_ALIVE, KeepAliveToken, Pending, Queue, SILENCE_MAX,
-    ServerHello, Session,
+    ServerHello, Session, VOUCHED,
 };
 pub use work_list::{
     Bytes, Op, Replies, Verb, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, Word, WorkList,

@@ -17,12 +17,17 @@ pub const KEEP_ALIVE: Duration = Duration::from_secs(3);
 /// long. Time in which the client itself was not running does not count.
 pub const SILENCE_MAX: Duration = Duration::from_secs(1);
 
+/// On RDMA with the keep-alive on, a client posts verbs only this long after it sent a ping that the
+/// node answered. A node whose process has stopped is unreachable from then on, although its
+/// device is still working.
+pub const VOUCHED: Duration = Duration::from_millis(250);
+
 /// A result that is still to come. Transports live on one thread.
 pub type Pending<'a, T> = Pin<Box<dyn Future<Output = T> + 'a>>;
 
 /// One client's way to one memory node.
 pub trait Fabric {
-    /// Opens a session, or fails within about [`SILENCE_MAX`].
+    /// Opens a session, or fails after about [`SILENCE_MAX`] without a sign of life from the node.
     ///
     /// If the server hello says that the keep-alive is on, the node has ended all earlier sessions
     /// of this fabric: each of their verbs has run or never will.

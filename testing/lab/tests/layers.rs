@@ -7,16 +7,15 @@ use std::process::Command;
 const LAYERS: &[(&str, &[&str])] = &[
     ("verbs", &[]),
     ("node", &["verbs"]),
-    ("rdma", &["verbs", "node"]),
     ("protocol", &["verbs"]),
-    ("keelring", &["verbs", "rdma", "protocol"]),
+    ("keelring", &["verbs", "protocol"]),
     ("ffi", &["keelring"]),
     ("stream", &["keelring"]),
     ("outsider", &["keelring"]),
     ("check", &[]),
     ("sim", &["verbs", "protocol", "check"]),
     ("lab", &["verbs", "protocol", "keelring", "check", "sim", "cli"]),
-    ("cli", &["node", "rdma", "keelring"]),
+    ("cli", &["node", "keelring"]),
 ];
 
 #[test]

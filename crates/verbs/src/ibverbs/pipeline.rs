@@ -1,4 +1,4 @@
-//! Streams one queue's work lists through a few registered buffers.
+//! Streams a session's work lists through a few registered buffers.
 //!
 //! A device touches only pinned memory, and a client may pin little. So long READs and WRITEs are
 //! cut into pieces, and each piece on the wire has one of [`DEPTH`] buffers. A reliable connection
@@ -9,25 +9,25 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::Read;
 use std::sync::LazyLock;
 
-use keelring_verbs::{Op, Replies, Verb, WorkList};
 use tokio::sync::oneshot;
 
-use crate::Error;
+use super::error::Error;
+use crate::{Op, Replies, Verb, WorkList};
 
-/// The most pieces that one queue has on the wire.
-pub const DEPTH: usize = 64;
+/// The most pieces that a session has on the wire.
+pub(super) const DEPTH: usize = 64;
 
 /// The size of a buffer: a page moves in one piece.
-pub const PIECE_LEN_MAX: usize = 4096;
+pub(super) const PIECE_LEN_MAX: usize = 4096;
 
 /// Stands where a reply will end, until the reply arrives. Soft-RoCE can take the acknowledgement
 /// of a resent WRITE for that of a later READ or atomic, and report success with nothing fetched.
 /// It is random, so that no region holds it. A READ of less than a word has no room for it.
 static NO_REPLY: LazyLock<[u8; 8]> = LazyLock::new(|| RandomState::new().hash_one(0).to_ne_bytes());
 
-/// One queue's unfinished work lists.
+/// A session's unfinished work lists.
 #[derive(Default)]
-pub struct Pipeline {
+pub(super) struct Pipeline {
     lists: VecDeque<Unfinished>,
     /// The pieces that have not completed. The first `posted` of them are on the wire.
     pieces: VecDeque<Verb>,
@@ -66,6 +66,16 @@ impl Pipeline {
         self.lists.is_empty()
     }
 
+    /// Whether some pieces are not on the wire yet.
+    pub fn has_backlog(&self) -> bool {
+        self.posted < self.pieces.len()
+    }
+
+    /// The number of the buffer of the piece that will complete next.
+    pub fn oldest(&self) -> usize {
+        self.oldest
+    }
+
     /// The next piece to post and the number of its buffer, if a buffer is free.
     pub fn next(&mut self) -> Option<(Verb, usize)> {
         let piece = *self.pieces.get(self.posted).filter(|_| self.posted < DEPTH)?;
@@ -90,7 +100,7 @@ impl Pipeline {
             .expect("only posted pieces complete");
         let reply = &buffer[..piece.op.reply_len()];
         if reply.ends_with(&*NO_REPLY) {
-            return Err(Error::Verbs(format!("{:?} succeeded without a reply", piece.op)));
+            return Err(Error::Connection(format!("{:?} succeeded without a reply", piece.op)));
         }
         work.replies.extend_from_slice(reply);
         work.pieces_left -= 1;

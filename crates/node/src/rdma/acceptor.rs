@@ -1,0 +1,289 @@
+//! The node's sessions: their handshakes, their keep-alive and their ends.
+//!
+//! All of this runs on one thread, which never calls the driver. So a ping waits for nothing but
+//! the revocation of sessions that are overdue.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use keelring_verbs::channel::CHANNELS_MAX;
+use keelring_verbs::handshake::{self, Purpose, Verdict};
+use keelring_verbs::ibverbs::wire::{Kind, Message, receive};
+use keelring_verbs::ibverbs::{self, QueuePair};
+use keelring_verbs::keep_alive::{SessionDeadline, SessionTable, now};
+use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, ServerHello};
+use rustix::io::Errno;
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncWriteExt, BufReader, Interest};
+use tokio::net::TcpStream;
+use tokio::sync::{Notify, mpsc};
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+use zerocopy::IntoBytes;
+
+use super::connector::Connector;
+use super::responder::Responder;
+use super::revoker::Revoker;
+use crate::{Admitted, Credential, Error, Listener};
+
+/// How often the node looks for sessions to end.
+const ROUND: Duration = Duration::from_millis(25);
+
+/// The fields drop in an order that first takes the region away from all queue pairs at once.
+pub(super) struct Acceptor {
+    responder: Responder,
+    sessions: RefCell<SessionTable<Rc<Session>>>,
+    /// No session that has not been ended falls due before this time.
+    clear_until: Cell<u64>,
+    connector: Connector,
+    revoker: Revoker,
+    server_hello: ServerHello,
+    started: Instant,
+}
+
+struct Session {
+    deadline: SessionDeadline,
+    credential: Credential,
+    /// By the client's numbers for them. A queue pair that is still being made is `None`.
+    pairs: RefCell<HashMap<u32, Option<QueuePair>>>,
+    /// Once the session has ended, the time by which its queue pairs must have been revoked.
+    revoked_by: Cell<Option<u64>>,
+    has_ended: Notify,
+    /// Answers that other tasks have for the client.
+    answers: mpsc::UnboundedSender<Message>,
+}
+
+impl Acceptor {
+    pub fn new(responder: Responder, keep_alive: bool) -> Result<Self, Error> {
+        let server_hello = ServerHello {
+            region_len: responder.region.len(),
+            incarnation: u64::from_le_bytes(handshake::random()),
+            uptime: Duration::ZERO,
+            keep_alive,
+        };
+        Ok(Self {
+            sessions: RefCell::new(SessionTable::new(keep_alive)),
+            clear_until: Cell::new(0),
+            connector: Connector::new(&responder.nic)?,
+            revoker: Revoker::start()?,
+            responder,
+            server_hello,
+            started: Instant::now(),
+        })
+    }
+
+    /// Serves until the device fails, and says how it failed.
+    pub async fn serve(self, mut listener: Listener) -> String {
+        let acceptor = Rc::new(self);
+        let accept = async {
+            loop {
+                let client = listener.next(&acceptor.responder.region).await;
+                spawn_local(acceptor.clone().attend(client));
+            }
+        };
+        tokio::select! {
+            never = accept => never,
+            never = acceptor.do_rounds() => match never {},
+            outcome = acceptor.until_reset() => match outcome {
+                Ok(()) => format!("{} has been reset", acceptor.responder.nic.name()),
+                Err(error) => format!("cannot watch the device: {error}"),
+            },
+            error = acceptor.revoker.failure() => error.to_string(),
+        }
+    }
+
+    async fn until_reset(&self) -> io::Result<()> {
+        let nic = &self.responder.nic;
+        // SAFETY: the device keeps its descriptor open for as long as it is borrowed.
+        let events = unsafe { AsyncFd::register_with_interest(nic.as_fd(), Interest::READABLE) }?;
+        while !nic.has_failed() {
+            events.readable().await?.clear_ready();
+        }
+        Ok(())
+    }
+
+    async fn do_rounds(&self) -> Infallible {
+        loop {
+            self.end_overdue();
+            // The device does not tell us when it writes, so we assume that it always does.
+            self.responder.region.note_change();
+            sleep(ROUND).await;
+        }
+    }
+
+    /// A device cannot be given a deadline, so a session ends a little early and not late. An
+    /// ended session stays in the table until it is revoked, since its successor must wait for that.
+    fn end_overdue(&self) {
+        let horizon = now() + 2 * ROUND.as_nanos() as u64;
+        self.sessions.borrow_mut().retain(|session| {
+            let is_over = session.deadline.deadline() <= horizon || session.credential.is_revoked();
+            !is_over || !self.revoker.is_clear(self.end(session))
+        });
+        self.clear_until.set(horizon);
+    }
+
+    /// Ends a session, and gives the time by which its queue pairs will count as overdue.
+    fn end(&self, session: &Session) -> u64 {
+        if let Some(due) = session.revoked_by.get() {
+            return due;
+        }
+        let due = session.deadline.deadline().min(now() + KEEP_ALIVE.as_nanos() as u64);
+        session.revoked_by.set(Some(due));
+        session.deadline.cut();
+        session
+            .pairs
+            .take()
+            .into_values()
+            .flatten()
+            .for_each(|pair| self.revoker.revoke(pair, due));
+        session.has_ended.notify_one();
+        due
+    }
+
+    /// One session, from its server hello to its end.
+    async fn attend(self: Rc<Self>, Admitted { mut stream, hello, credential }: Admitted) {
+        if hello.purpose != Purpose::Rdma {
+            _ = handshake::answer(&mut stream, Verdict::WrongTransport).await;
+            return;
+        }
+        let token = KeepAliveToken(now());
+        let (answers, answers_to_send) = mpsc::unbounded_channel();
+        let session = Rc::new(Session {
+            deadline: SessionDeadline::new(token, self.server_hello.keep_alive),
+            credential,
+            pairs: RefCell::default(),
+            revoked_by: Cell::new(None),
+            has_ended: Notify::new(),
+            answers,
+        });
+        let Some(replaced) = self.sessions.borrow_mut().admit(hello.session, session.clone())
+        else {
+            _ = handshake::answer(&mut stream, Verdict::Stale).await;
+            return;
+        };
+        // This session falls due after those that it replaces. So if it is replaced in its turn
+        // while it waits here, its successor waits for them too.
+        let replaced_due = replaced.iter().map(|earlier| self.end(earlier)).max();
+        let converse = async {
+            if let Some(due) = replaced_due {
+                self.revoker.until_clear(due).await;
+            }
+            let server_hello = ServerHello { uptime: self.started.elapsed(), ..self.server_hello };
+            handshake::answer(&mut stream, Verdict::Welcome(server_hello, token)).await?;
+            stream.write_all(self.responder.offer.as_bytes()).await?;
+            self.converse(&mut stream, &session, answers_to_send).await
+        };
+        tokio::select! {
+            biased;
+            () = session.has_ended.notified() => {}
+            Err(error) = converse => log::debug!("a session ended: {error}"),
+        }
+        self.end(&session);
+    }
+
+    async fn converse(
+        self: &Rc<Self>,
+        stream: &mut TcpStream,
+        session: &Rc<Session>,
+        mut answers: mpsc::UnboundedReceiver<Message>,
+    ) -> io::Result<Infallible> {
+        let peer = stream.peer_addr()?;
+        let (reader, mut writer) = stream.split();
+        let read = async {
+            let mut reader = BufReader::with_capacity(512, reader);
+            loop {
+                let request: Message = receive(&mut reader).await?;
+                let number = request.number.get();
+                match request.kind {
+                    Kind::Ping => self.pong(session, KeepAliveToken(request.value.get())).await,
+                    Kind::Open if !session.pairs.borrow().contains_key(&number) => {
+                        session.pairs.borrow_mut().insert(number, None);
+                        spawn_local(self.clone().open_pair(session.clone(), request, peer));
+                    }
+                    Kind::Revoke | Kind::Close => self.close_pair(session, request).await?,
+                    _ => return Err(io::ErrorKind::InvalidData.into()),
+                }
+            }
+        };
+        let write = async {
+            loop {
+                let answer = answers.recv().await.expect("the session holds a sender");
+                writer.write_all(answer.as_bytes()).await?;
+            }
+        };
+        tokio::select! {
+            failure = read => failure,
+            failure = write => failure,
+        }
+    }
+
+    /// The answer vouches that no overdue session can execute a verb any more.
+    async fn pong(&self, session: &Session, ack: KeepAliveToken) {
+        let heard = now();
+        session.deadline.ack(ack, heard);
+        // After a pause of this process, the ping may be here before the next round is.
+        if heard >= self.clear_until.get() {
+            self.end_overdue();
+        }
+        self.revoker.until_clear(heard).await;
+        _ = session.answers.send(Message::new(Kind::Pong, 0, heard));
+    }
+
+    async fn open_pair(self: Rc<Self>, session: Rc<Session>, request: Message, peer: SocketAddr) {
+        let (number, is_wanted) = (request.number.get(), || session.revoked_by.get().is_none());
+        let outcome = if session.pairs.borrow().len() > 1 + CHANNELS_MAX {
+            let source = Errno::MFILE.into();
+            Some(Err(ibverbs::Error::Call { action: "give one session more queue pairs", source }))
+        } else {
+            self.connector.connect(request.endpoint, is_wanted).await
+        };
+        let answer = match outcome {
+            None => return,
+            // The client never learns of this queue pair, so nobody has to wait for its revocation.
+            Some(Ok(pair)) if !is_wanted() => return self.revoker.revoke(pair, u64::MAX),
+            Some(Ok(pair)) => {
+                let endpoint = pair.endpoint();
+                session.pairs.borrow_mut().insert(number, Some(pair));
+                Message { endpoint, ..Message::new(Kind::Opened, number, 0) }
+            }
+            Some(Err(error)) => {
+                log::warn!("cannot connect a queue pair for {peer}: {error}");
+                session.pairs.borrow_mut().remove(&number);
+                Message::new(Kind::Refused, number, error_number(&error) as u64)
+            }
+        };
+        _ = session.answers.send(answer);
+    }
+
+    async fn close_pair(&self, session: &Session, request: Message) -> io::Result<()> {
+        let number = request.number.get();
+        let pair = session.pairs.borrow_mut().remove(&number).flatten();
+        let pair = pair.ok_or(io::ErrorKind::InvalidData)?;
+        // A client that waits for the answer holds back all of its verbs, so it goes first.
+        let deadline = session.deadline.deadline();
+        let due = if request.kind == Kind::Revoke { deadline.min(now()) } else { deadline };
+        self.revoker.revoke(pair, due);
+        if request.kind == Kind::Revoke {
+            self.revoker.until_clear(due).await;
+            _ = session.answers.send(Message::new(Kind::Revoked, number, 0));
+        }
+        Ok(())
+    }
+}
+
+/// How [`Kind::Refused`] names an error.
+fn error_number(error: &ibverbs::Error) -> i32 {
+    match error {
+        ibverbs::Error::MixedLinks => 0,
+        ibverbs::Error::Call { source, .. } => {
+            source.raw_os_error().unwrap_or(Errno::IO.raw_os_error())
+        }
+        _ => Errno::NETDOWN.raw_os_error(),
+    }
+}

@@ -1,0 +1,67 @@
+//! Makes the node's queue pairs on other threads, a few at a time and in order of arrival.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelring_verbs::ibverbs::wire::{Endpoint, Traffic};
+use keelring_verbs::ibverbs::{CompletionQueue, Error, Nic, QueuePair};
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+/// How many queue pairs are made at once. That keeps a device's firmware busy, and yet a
+/// revocation waits behind only these few calls, however many clients are in the queue.
+const TURNS: usize = 8;
+
+/// A queue pair that takes longer than this to connect is waiting for an address to resolve. That
+/// occupies a thread but not the firmware, so its turn passes to the next client.
+const RESOLUTION_MAX: Duration = Duration::from_millis(20);
+
+pub(super) struct Connector {
+    /// A queue pair must have a completion queue, although nothing is ever posted here.
+    completions: Arc<CompletionQueue>,
+    turns: Semaphore,
+    /// Limits the channels that are in the queue for a turn. After a restart, clients that have
+    /// been let in would otherwise delay those whose leases are running out.
+    channel_places: Semaphore,
+}
+
+impl Connector {
+    pub fn new(nic: &Arc<Nic>) -> Result<Self, Error> {
+        Ok(Self {
+            completions: CompletionQueue::new(nic, 1)?,
+            turns: Semaphore::new(TURNS),
+            channel_places: Semaphore::new(TURNS),
+        })
+    }
+
+    /// Connects a queue pair to the client's, unless it is no longer wanted when its turn comes.
+    /// The future must run to its end, or a queue pair could be destroyed on this thread.
+    pub async fn connect(
+        &self,
+        client: Endpoint,
+        is_wanted: impl Fn() -> bool,
+    ) -> Option<Result<QueuePair, Error>> {
+        let is_first = client.traffic == Traffic::Control;
+        let place = if is_first { None } else { Some(self.channel_places.acquire().await) };
+        let turn = self.turns.acquire().await;
+        if !is_wanted() {
+            return None;
+        }
+        let completions = self.completions.clone();
+        let mut pair =
+            match call(move || QueuePair::for_responses(&completions, client.traffic)).await {
+                Ok(pair) => pair,
+                Err(error) => return Some(Err(error)),
+            };
+        let mut connecting = pin!(call(move || pair.start_receiving(&client).map(|()| pair)));
+        let prompt = timeout(RESOLUTION_MAX, &mut connecting).await;
+        drop((turn, place));
+        Some(if let Ok(outcome) = prompt { outcome } else { connecting.await })
+    }
+}
+
+async fn call<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    spawn_blocking(job).await.expect("a call into the driver does not panic")
+}

@@ -1,0 +1,95 @@
+//! A memory node on an RDMA device. The device executes the verbs. The node's process registers the
+//! region, connects queue pairs and revokes them, but posts no work and polls no completions.
+
+mod acceptor;
+mod connector;
+mod responder;
+mod revoker;
+
+use std::net::IpAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelring_verbs::RdmaDevice;
+use keelring_verbs::ibverbs::Nic;
+use tokio::task::LocalSet;
+use tokio::time::sleep;
+
+use crate::{Config, Error, Listener, Node, Region};
+use acceptor::Acceptor;
+use responder::Responder;
+
+/// How often the node tries to reopen a device that has failed.
+const REOPEN_PERIOD: Duration = Duration::from_millis(100);
+
+impl Node {
+    /// Opens the region, pins all of it, and starts serving it through an RDMA device. Clients
+    /// know the node by `address`, which decides whatever `device` leaves open. The emulated NIC's
+    /// part of `config` does not apply.
+    ///
+    /// If the device is reset later, the node reopens the device and keeps the region. To the
+    /// clients, that looks like a restart.
+    ///
+    /// # Errors
+    ///
+    /// The device, the region or the listening address cannot be used.
+    pub fn start_rdma(config: Config, device: RdmaDevice, address: IpAddr) -> Result<Self, Error> {
+        Self::start_with(move || {
+            // A machine without a suitable device keeps its region's file as it was.
+            let nic = Nic::open(&device, address)?;
+            nic.check_port()?;
+            let region = Rc::new(Region::open(&config.region_path, config.region_len)?);
+            if !device.on_demand {
+                region.populate(&config.region_path)?;
+            }
+            let mut server = Server { config, device, address, region };
+            let (acceptor, listener) = server.open(nic)?;
+            server.config.listen = listener.address();
+            Ok((listener.address(), server.region.origin(), server.run(acceptor, listener)))
+        })
+    }
+}
+
+/// What outlives a reset of the device.
+struct Server {
+    config: Config,
+    device: RdmaDevice,
+    address: IpAddr,
+    region: Rc<Region>,
+}
+
+impl Server {
+    /// Pinning a large region takes a while. Until that is done, clients are refused and not kept
+    /// waiting.
+    fn open(&self, nic: Arc<Nic>) -> Result<(Acceptor, Listener), Error> {
+        let responder = Responder::new(nic, self.region.clone(), self.device.on_demand)?;
+        let acceptor = Acceptor::new(responder, self.config.keep_alive)?;
+        Ok((acceptor, Listener::open(self.config.listen, self.config.keyring.clone())?))
+    }
+
+    async fn run(self, mut acceptor: Acceptor, mut listener: Listener) {
+        loop {
+            // Dropping the set ends every session, and takes the region away from the device.
+            let why = LocalSet::new().run_until(acceptor.serve(listener)).await;
+            log::error!("{why}; reopening the device");
+            (acceptor, listener) = self.reopen().await;
+        }
+    }
+
+    async fn reopen(&self) -> (Acceptor, Listener) {
+        let mut last_complaint = String::new();
+        loop {
+            sleep(REOPEN_PERIOD).await;
+            let nic = Nic::open(&self.device, self.address).map_err(Error::from);
+            match nic.and_then(|nic| self.open(nic)).map_err(|error| error.to_string()) {
+                Ok(opened) => return opened,
+                Err(complaint) if complaint == last_complaint => {}
+                Err(complaint) => {
+                    log::error!("cannot reopen the device yet: {complaint}");
+                    last_complaint = complaint;
+                }
+            }
+        }
+    }
+}

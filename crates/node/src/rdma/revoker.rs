@@ -1,0 +1,168 @@
+//! Revokes queue pairs on threads of its own, those that are due first before the others.
+//!
+//! A revoked queue pair is destroyed only after a quarantine. Until then the device cannot give its
+//! number to a new queue pair, which packets that are still in the network could reach.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use keelring_verbs::ibverbs::{Error, QueuePair};
+use tokio::sync::{Notify, oneshot};
+
+/// As many as a device's firmware works on at once.
+const THREADS: usize = 4;
+
+/// Far longer than any network holds a packet.
+const QUARANTINE: Duration = Duration::from_secs(30);
+
+/// Clients that reconnect in a loop must not use up the device's queue pairs.
+const QUARANTINED_MAX: usize = 8192;
+
+/// A time on the node's clock, and a serial number that makes it unique.
+type Key = (u64, u64);
+
+pub(super) struct Revoker {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+#[derive(Default)]
+struct Shared {
+    /// No thread calls the driver while it holds this lock.
+    state: Mutex<State>,
+    has_work: Condvar,
+    has_failed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    serial: u64,
+    /// The queue pairs that no thread has taken yet, by when they must have been revoked.
+    waiting: BTreeMap<Key, QueuePair>,
+    /// The keys of those, and of the ones that are being revoked.
+    unrevoked: BTreeSet<Key>,
+    /// Who is waiting until everything that is due by some time has been revoked.
+    watchers: BTreeMap<Key, oneshot::Sender<()>>,
+    quarantined: VecDeque<(Instant, QueuePair)>,
+    failure: Option<Error>,
+    is_stopping: bool,
+}
+
+impl State {
+    fn key(&mut self, time: u64) -> Key {
+        self.serial += 1;
+        (time, self.serial)
+    }
+
+    fn is_clear(&self, time: u64) -> bool {
+        self.unrevoked.first().is_none_or(|(due, _)| *due > time)
+    }
+
+    fn wake_watchers(&mut self) {
+        while self.watchers.first_key_value().is_some_and(|((time, _), _)| self.is_clear(*time)) {
+            _ = self.watchers.pop_first().map(|(_, watcher)| watcher.send(()));
+        }
+    }
+}
+
+impl Revoker {
+    pub fn start() -> io::Result<Self> {
+        let mut revoker = Self { shared: Arc::default(), threads: Vec::new() };
+        for _ in 0..THREADS {
+            let shared = revoker.shared.clone();
+            let builder = thread::Builder::new().name("memnode-revoker".into());
+            revoker.threads.push(builder.spawn(move || shared.work())?);
+        }
+        Ok(revoker)
+    }
+
+    /// Revokes a queue pair as soon as possible. The node promises nothing that rests on this
+    /// revocation before the time `due`.
+    pub fn revoke(&self, pair: QueuePair, due: u64) {
+        let mut state = self.shared.lock();
+        let key = state.key(due);
+        state.waiting.insert(key, pair);
+        state.unrevoked.insert(key);
+        self.shared.has_work.notify_one();
+    }
+
+    /// Whether every queue pair that is due by `time` has been revoked.
+    pub fn is_clear(&self, time: u64) -> bool {
+        self.shared.lock().is_clear(time)
+    }
+
+    /// Waits until that is so.
+    pub async fn until_clear(&self, time: u64) {
+        let (watcher, cleared) = oneshot::channel();
+        {
+            let mut state = self.shared.lock();
+            if state.is_clear(time) {
+                return;
+            }
+            let key = state.key(time);
+            state.watchers.insert(key, watcher);
+        }
+        cleared.await.expect("watchers last as long as the revoker");
+    }
+
+    /// Waits until the device refuses a revocation. That queue pair never counts as revoked.
+    pub async fn failure(&self) -> Error {
+        self.shared.has_failed.notified().await;
+        self.shared.lock().failure.take().expect("a failure is stored before it is announced")
+    }
+}
+
+impl Drop for Revoker {
+    fn drop(&mut self) {
+        self.shared.lock().is_stopping = true;
+        self.shared.has_work.notify_all();
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
+    }
+}
+
+impl Shared {
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn work(&self) {
+        loop {
+            let mut state = self.lock();
+            let oldest_age = state.quarantined.front().map(|(since, _)| since.elapsed());
+            let is_hurried = state.is_stopping || state.quarantined.len() > QUARANTINED_MAX;
+            if let Some((key, pair)) = state.waiting.pop_first() {
+                drop(state);
+                self.revoke_now(key, pair);
+            } else if oldest_age.is_some_and(|age| is_hurried || age >= QUARANTINE) {
+                let released = state.quarantined.pop_front();
+                drop(state);
+                drop(released);
+            } else if state.is_stopping {
+                return;
+            } else {
+                drop(
+                    self.has_work.wait_timeout(state, QUARANTINE - oldest_age.unwrap_or_default()),
+                );
+            }
+        }
+    }
+
+    fn revoke_now(&self, key: Key, mut pair: QueuePair) {
+        let outcome = pair.revoke();
+        let mut state = self.lock();
+        state.quarantined.push_back((Instant::now(), pair));
+        match outcome {
+            Ok(()) => {
+                state.unrevoked.remove(&key);
+                state.wake_watchers();
+            }
+            Err(error) => {
+                state.failure = Some(error);
+                self.has_failed.notify_one();
+            }
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Tests that need an RDMA device. `scripts/soft-roce` finds or emulates one, and runs them.
+//! `scripts/test stand-in` runs them on the stand-in for a NIC.
+
+mod cable;
+mod process;
+mod stand_in;
+mod stopped;
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use std::ptr::NonNull;
+
+use futures_util::future::join_all;
+use keelring_node::{Config, Node};
+use keelring_verbs::Queue::Control;
+use keelring_verbs::channel::{Class, Direction};
+use keelring_verbs::conformance::channels::{open, transfer};
+use keelring_verbs::conformance::{Fixture, KEY, REGION_LEN, connect, load, run, work_list_of};
+use keelring_verbs::ibverbs::RdmaFabric;
+use keelring_verbs::memory::Registration;
+use keelring_verbs::tcp::TcpFabric;
+use keelring_verbs::{ConnectError, Fabric, Key, RdmaDevice};
+use tempfile::TempDir;
+
+struct RdmaFixture {
+    node: Option<Node>,
+    config: Config,
+    _directory: TempDir,
+}
+
+impl Fixture for RdmaFixture {
+    /// The node listens on `$NODE_IP`, which also chooses both ends' devices.
+    fn start(keep_alive: bool) -> Self {
+        let ip = std::env::var("NODE_IP").map(|ip| ip.parse::<IpAddr>().unwrap());
+        let directory = TempDir::new().unwrap();
+        let config = Config {
+            listen: (ip.unwrap_or(Ipv4Addr::LOCALHOST.into()), 0).into(),
+            keep_alive,
+            ..Config::new(directory.path().join("region"), REGION_LEN, KEY)
+        };
+        let mut fixture = Self { node: None, config, _directory: directory };
+        fixture.resume();
+        fixture
+    }
+
+    fn fabric(&self, key: Key) -> Box<dyn Fabric> {
+        Box::new(RdmaFabric::new(self.config.listen.to_string(), key, RdmaDevice::default()))
+    }
+
+    fn stop(&mut self) {
+        self.node = None;
+    }
+
+    fn resume(&mut self) {
+        let ip = self.config.listen.ip();
+        let node = Node::start_rdma(self.config.clone(), RdmaDevice::default(), ip).unwrap();
+        self.config.listen = node.address();
+        self.node = Some(node);
+    }
+}
+
+fn device_with(change: fn(&mut RdmaDevice)) -> RdmaDevice {
+    let mut device = RdmaDevice::default();
+    change(&mut device);
+    device
+}
+
+mod conformance {
+    keelring_verbs::channel_conformance_tests!(super::RdmaFixture);
+    keelring_verbs::conformance_tests!(super::RdmaFixture);
+}
+
+#[test]
+fn an_unsuitable_client_is_told_the_remedy() {
+    let fixture = RdmaFixture::start(true);
+    let address = fixture.config.listen.to_string();
+    let with = |change| Box::new(RdmaFabric::new(address.clone(), KEY, device_with(change)));
+    let cases: [(Box<dyn Fabric>, _); 5] = [
+        (with(|device| device.name = Some("absent".into())), "choose from"),
+        (with(|device| device.port = 200), "lists its ports"),
+        (with(|device| device.gid_index = Some(200)), "choose an index"),
+        (with(|device| device.pkey_index = 2000), "no such pkey_index"),
+        (Box::new(TcpFabric::new(address.clone(), KEY)), "another transport"),
+    ];
+    for (fabric, remedy) in cases {
+        match run(fabric.connect()).err() {
+            Some(ConnectError::Unsuitable(why)) => assert!(why.contains(remedy), "{why}"),
+            other => panic!("expected {remedy:?}, got {other:?}"),
+        }
+    }
+}
+
+/// Registered memory is moved in place, and the bytes beside it through the bounce buffer.
+#[test]
+fn registered_and_other_memory_hold_the_same_bytes() {
+    const LEN: usize = 300_001;
+    let fixture = RdmaFixture::start(false);
+    let mut bytes = vec![0; 3 * LEN];
+    // SAFETY: the registration drops before the bytes do, and after the transfers.
+    let _registration = unsafe { Registration::new(NonNull::from(&mut bytes[..2 * LEN])) }.unwrap();
+    bytes[..LEN].iter_mut().zip(0..).for_each(|(byte, at)| *byte = (at % 251) as u8);
+    run(async {
+        let session = connect(&fixture).await;
+        let mut channel = open(&*session, Class::Bulk);
+        let directions = [Direction::Write, Direction::Read, Direction::Read];
+        for (direction, part) in directions.into_iter().zip(bytes.chunks_mut(LEN)) {
+            channel = transfer(channel, direction, 5, part).await.unwrap();
+        }
+    });
+    assert!(bytes.chunks(LEN).all(|part| *part == bytes[..LEN]));
+}
+
+#[test]
+fn the_preflight_finds_a_sound_device_sound() {
+    let fixture = RdmaFixture::start(true);
+    let fabric = || RdmaFabric::new(fixture.config.listen.to_string(), KEY, RdmaDevice::default());
+    let found = run(fabric().preflight(fabric)).unwrap();
+    println!("{found:?}");
+    assert!(found.are_atomics_exact && found.is_revocation_enforced);
+    assert_eq!(found.reordered_writes, 0);
+    assert!(found.timeout.is_some_and(|timeout| timeout.as_millis() >= 134));
+    assert!(found.page_len >= 4096);
+}
+
+/// Each tries until it gets in, as clients do after a node's restart.
+#[test]
+fn a_crowd_connects_at_once() {
+    let fixture = RdmaFixture::start(false);
+    run(async {
+        let clients = (0..64).map(async |_| {
+            let fabric = fixture.fabric(KEY);
+            for _ in 0..5 {
+                if let Ok(session) = fabric.connect().await {
+                    session.post(Control, work_list_of(|work| work.faa(0, 1))).await.unwrap();
+                    return session;
+                }
+            }
+            panic!("a client never got in");
+        });
+        let sessions = join_all(clients).await;
+        assert_eq!(load(&*sessions[0], Control, 0).await, Ok(64));
+    });
+}

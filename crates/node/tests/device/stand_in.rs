@@ -1,0 +1,229 @@
+//! What a ConnectX does and Soft-RoCE does not: slow calls, resets and long retransmissions. These
+//! need `scripts/stand-in`. Its faults strike a whole process, so they run one at a time.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::{join, join_all};
+use keelring_verbs::Queue::Control;
+use keelring_verbs::channel::{Class, Direction, LIST_BYTES_MAX};
+use keelring_verbs::conformance::channels::{open, put, transfer};
+use keelring_verbs::conformance::{Fixture, KEY, connect, load, run, store};
+use keelring_verbs::ibverbs::RdmaFabric;
+use keelring_verbs::{ConnectError, Fabric, KEEP_ALIVE, RdmaDevice, Session, WorkList};
+use tokio::time::sleep;
+
+use super::process::{NodeProcess, Process};
+use super::{RdmaFixture, device_with};
+
+const PAUSE: Duration = Duration::from_millis(10);
+
+fn reset_devices(process: u32) {
+    // SAFETY: the process is ours or our child, and the stand-in handles the signal.
+    assert_eq!(unsafe { libc::kill(process as i32, libc::SIGRTMAX()) }, 0);
+}
+
+fn lose_our_next_packet() {
+    // SAFETY: the stand-in handles the signal.
+    assert_eq!(unsafe { libc::raise(libc::SIGRTMAX() - 1) }, 0);
+}
+
+/// Reads and writes until `is_done`. Every call must succeed.
+async fn keep_working(session: &dyn Session, is_done: &Cell<bool>) {
+    let (mut channel, mut round) = (open(session, Class::Small), 0);
+    while !is_done.get() {
+        round += 1;
+        channel = put(channel, 0, round).await.unwrap();
+        assert_eq!(load(session, Control, 0).await, Ok(round));
+        sleep(PAUSE).await;
+    }
+}
+
+/// Waits until a session has failed, and then opens its successor.
+async fn outlive(session: &dyn Session, fabric: &RdmaFabric) -> Rc<dyn Session> {
+    let began = Instant::now();
+    let is_in_time = || began.elapsed() < 10 * KEEP_ALIVE;
+    while load(session, Control, 0).await.is_ok() {
+        assert!(is_in_time(), "the session outlived the reset");
+    }
+    loop {
+        match fabric.connect().await {
+            Ok(session) => return session,
+            Err(why) => {
+                assert!(matches!(why, ConnectError::Unreachable(_)) && is_in_time(), "{why}")
+            }
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+/// Each of these clients holds up a call of the node for a second, and they outnumber its turns.
+#[test]
+fn clients_whose_addresses_do_not_resolve_cost_the_others_nothing() {
+    let fixture = RdmaFixture::start(true);
+    let (address, is_done) = (fixture.config.listen.to_string(), Cell::new(false));
+    run(async {
+        let healthy = connect(&fixture).await;
+        let bad = join_all((0..24).map(async |_| {
+            let device = device_with(|device| device.gid_index = Some(1));
+            let fabric = RdmaFabric::new(address.clone(), KEY, device);
+            for _ in 0..2 {
+                let why = fabric.connect().await.err().unwrap().to_string();
+                assert!(why.contains("`gid_index`"), "{why}");
+            }
+        }));
+        let newcomer = async {
+            sleep(20 * PAUSE).await;
+            put(open(&*connect(&fixture).await, Class::Bulk), 8, 1).await.unwrap();
+        };
+        let others = async {
+            join(bad, newcomer).await;
+            is_done.set(true);
+        };
+        join(others, keep_working(&*healthy, &is_done)).await;
+    });
+}
+
+/// The node needs over three seconds for these clients, which is longer than both the silence
+/// and the keep-alive.
+#[test]
+fn a_fleet_waits_in_the_queue_of_a_slow_node_and_is_let_in_at_the_first_try() {
+    let node = NodeProcess::with(&[("NODE_KEEP_ALIVE", "true"), ("STAND_IN_FIRMWARE_US", "8000")]);
+    let is_done = Cell::new(false);
+    run(async {
+        let early = node.fabric().connect().await.unwrap();
+        let fleet = join_all((0..560).map(async |client| {
+            // They arrive six times as fast as the node lets them in.
+            sleep(Duration::from_millis(client)).await;
+            let session = node.fabric().connect().await.unwrap();
+            load(&*session, Control, 0).await.unwrap();
+            session
+        }));
+        let fleet = async { (fleet.await, is_done.set(true)) };
+        let began = Instant::now();
+        join(fleet, keep_working(&*early, &is_done)).await;
+        assert!(began.elapsed() > KEEP_ALIVE, "the node was not slow");
+    });
+}
+
+/// After a reset, destroying anything fails.
+#[test]
+fn a_client_survives_the_reset_of_its_device() {
+    let node = NodeProcess::start(true);
+    run(async {
+        let fabric = node.fabric();
+        let before = fabric.connect().await.unwrap();
+        let channel = put(open(&*before, Class::Small), 0, 7).await.unwrap();
+        reset_devices(std::process::id());
+        let after = outlive(&*before, &fabric).await;
+        assert!(put(channel, 0, 8).await.is_err());
+        assert_eq!(load(&*after, Control, 0).await, Ok(7));
+        put(open(&*after, Class::Small), 0, 9).await.unwrap();
+    });
+}
+
+#[test]
+fn a_node_reopens_its_device_after_a_reset_and_keeps_the_bytes() {
+    let node = NodeProcess::start(true);
+    run(async {
+        let fabric = node.fabric();
+        let mut session = fabric.connect().await.unwrap();
+        for round in 1..=2 {
+            put(open(&*session, Class::Small), 0, round).await.unwrap();
+            reset_devices(node.process.id());
+            let successor = outlive(&*session, &fabric).await;
+            assert_ne!(successor.server_hello().incarnation, session.server_hello().incarnation);
+            assert_eq!(load(&*successor, Control, 0).await, Ok(round));
+            session = successor;
+        }
+    });
+}
+
+#[test]
+fn one_retransmission_fails_nothing() {
+    let fixture = RdmaFixture::start(false);
+    run(async {
+        let session = connect(&fixture).await;
+        let channel = put(open(&*session, Class::Small), 8, 1).await.unwrap();
+        let began = Instant::now();
+        lose_our_next_packet();
+        session.post(Control, store(0, 2)).await.unwrap();
+        lose_our_next_packet();
+        put(channel, 8, 3).await.unwrap();
+        assert!(began.elapsed() > 2 * Duration::from_millis(536), "a packet was not lost");
+        assert_eq!(load(&*session, Control, 8).await, Ok(3));
+    });
+}
+
+#[test]
+fn a_client_in_another_partition_is_told_that_no_verb_gets_through() {
+    let fixture = RdmaFixture::start(true);
+    let device = device_with(|device| device.pkey_index = 1);
+    let fabric = RdmaFabric::new(fixture.config.listen.to_string(), KEY, device);
+    let why = run(fabric.connect()).err().unwrap().to_string();
+    assert!(why.contains("over TCP but not over RDMA"), "{why}");
+}
+
+/// Without this, the stand-in would hide a missing fence.
+#[test]
+fn only_a_fence_keeps_a_read_behind_an_atomic() {
+    let fixture = RdmaFixture::start(false);
+    run(async {
+        let session = connect(&fixture).await;
+        for is_fenced in [false, true] {
+            let mut overtaken = 0;
+            for _ in 0..1000 {
+                let mut work = WorkList::new();
+                let before = work.faa(0, 1);
+                if is_fenced {
+                    work.fence();
+                }
+                let after = work.read_word(0);
+                let replies = session.post(Control, work).await.unwrap();
+                overtaken += usize::from(replies.word(after) == replies.word(before));
+            }
+            assert_eq!(overtaken == 0, is_fenced, "{overtaken} READs overtook");
+        }
+    });
+}
+
+#[test]
+#[ignore = "the body of a client that writes until its session fails"]
+fn writer() {
+    let Ok(address) = std::env::var("WRITER_NODE") else { return };
+    run(async {
+        let session = RdmaFabric::new(address, KEY, RdmaDevice::default()).connect().await.unwrap();
+        let mut channel = put(open(&*session, Class::Bulk), 0, 1).await;
+        let mut bytes = vec![1; LIST_BYTES_MAX];
+        eprintln!("writing");
+        while let Ok(working) = channel {
+            channel = transfer(working, Direction::Write, 0, &mut bytes).await;
+        }
+    });
+}
+
+/// On the stand-in, the writers' own threads copy the bytes, and are mostly stopped in mid-copy.
+#[test]
+fn a_client_that_is_stopped_within_a_write_lands_nothing_after_its_revocation() {
+    let fixture = RdmaFixture::start(true);
+    let address = fixture.config.listen.to_string();
+    let writers = [(); 8].map(|()| {
+        let (writer, _) = Process::start("stand_in::writer", &[("WRITER_NODE", &address)]);
+        std::thread::sleep(PAUSE);
+        writer.stop();
+        writer
+    });
+    std::thread::sleep(KEEP_ALIVE);
+    let mut bytes = vec![0; LIST_BYTES_MAX];
+    let mut access = |direction| {
+        run(async {
+            let session = connect(&fixture).await;
+            transfer(open(&*session, Class::Bulk), direction, 0, &mut bytes).await.unwrap();
+        })
+    };
+    access(Direction::Write);
+    drop(writers);
+    access(Direction::Read);
+    assert!(bytes.iter().all(|byte| *byte == 0));
+}

@@ -1,0 +1,219 @@
+//! A channel: a connection of its own, which the calling thread posts to and polls.
+
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::mpsc::{self, TryRecvError};
+use std::time::Duration;
+use std::{io, mem};
+
+use rustix::event::{EventfdFlags, eventfd};
+
+use super::driver_thread;
+use super::error::Error;
+use super::nic::Nic;
+use super::node_stream::{NodeHandle, RemotePair};
+use super::send_queue::{RETRIES, SendQueue};
+use super::session::SPIN;
+use super::transfers::{DEPTH, Transfers};
+use super::wire::{Traffic, Window};
+use crate::channel::{
+    Channel, ChannelError, ChannelOpener, Class, Direction, Extent, Progress, Readiness,
+};
+
+/// Opens the channels of one session.
+#[derive(Clone, Debug)]
+pub(super) struct Opener {
+    pub nic: Arc<Nic>,
+    pub node: Arc<NodeHandle>,
+    /// The node's memory that the channels reach, and its size.
+    pub window: Window,
+    pub window_len: u64,
+}
+
+/// Both ends of a channel's connection.
+#[derive(Debug)]
+pub(super) struct Connection {
+    pub queue: SendQueue,
+    pub remote: RemotePair,
+}
+
+impl Opener {
+    /// Makes a connection, and blocks until that is done.
+    pub fn connect(&self, class: Class, retries: u8) -> Result<Connection, Error> {
+        // The bulk ring holds what a port of 200 Gb/s moves in three round trips. With it, all
+        // channels to four servers stay within the usual limit of 8 MiB on locked memory.
+        let ring_len = match class {
+            Class::Small => 64 << 10,
+            Class::Bulk => 256 << 10,
+        };
+        let mut queue = SendQueue::new(&self.nic, Traffic::Data, DEPTH, ring_len)?;
+        let (remote, theirs) = self.node.open_pair(queue.pair.endpoint())?;
+        queue.pair.connect(&theirs, retries)?;
+        Ok(Connection { queue, remote })
+    }
+}
+
+impl ChannelOpener for Opener {
+    fn open(&self, class: Class) -> Result<Box<dyn Channel>, ChannelError> {
+        if self.node.gate.has_ended() {
+            return Err(session_ended());
+        }
+        let is_done = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
+        let is_done = Arc::new(is_done.map_err(|error| ChannelError::Resources(error.into()))?);
+        let (sender, outcome) = mpsc::sync_channel(1);
+        let (opener, signal) = (self.clone(), is_done.clone());
+        driver_thread::spawn(move || {
+            _ = sender.send(opener.connect(class, RETRIES));
+            _ = rustix::io::write(&signal, &1u64.to_ne_bytes());
+        })
+        .map_err(ChannelError::Resources)?;
+        Ok(Box::new(RdmaChannel {
+            opener: self.clone(),
+            state: State::Connecting { outcome, is_done },
+            transfers: Transfers::default(),
+            unreported: Progress::default(),
+            failure: None,
+        }))
+    }
+
+    /// Every queue pair takes room in the node's NIC, and time when the node restarts.
+    fn suggested(&self, class: Class) -> usize {
+        match class {
+            Class::Small => 4,
+            Class::Bulk => 2,
+        }
+    }
+}
+
+#[derive(Debug)]
+struct RdmaChannel {
+    opener: Opener,
+    state: State,
+    transfers: Transfers,
+    /// What has happened since the last poll, and what has gone wrong.
+    unreported: Progress,
+    failure: Option<ChannelError>,
+}
+
+#[derive(Debug)]
+enum State {
+    /// Another thread is calling the driver, and makes `is_done` readable when it has finished.
+    Connecting {
+        outcome: mpsc::Receiver<Result<Connection, Error>>,
+        is_done: Arc<OwnedFd>,
+    },
+    Connected(Box<Connection>),
+    Dropped,
+}
+
+impl RdmaChannel {
+    /// Moves what can be moved, and keeps the outcome for the next poll.
+    fn advance(&mut self) {
+        if self.failure.is_none() {
+            self.failure = self.try_advance().err();
+        }
+    }
+
+    fn try_advance(&mut self) -> Result<(), ChannelError> {
+        let gate = &self.opener.node.gate;
+        if gate.has_ended() {
+            return Err(session_ended());
+        }
+        if let State::Connecting { outcome, .. } = &self.state {
+            self.state = match outcome.try_recv() {
+                Ok(connection) => State::Connected(Box::new(connection?)),
+                Err(TryRecvError::Empty) => return Ok(()),
+                Err(error) => return Err(ChannelError::Broken(error.to_string())),
+            };
+            self.unreported.moved = true;
+        }
+        let State::Connected(connection) = &mut self.state else { return Ok(()) };
+        if self.transfers.outstanding().is_some() {
+            // SAFETY: the callers of `post` keep their lists valid, and this is our only queue.
+            let (pieces, lists) = unsafe { self.transfers.collect(&mut connection.queue) }?;
+            self.unreported.moved |= pieces > 0;
+            self.unreported.completed += lists;
+        }
+        if self.transfers.has_backlog() && gate.is_open() {
+            // SAFETY: as above.
+            unsafe { self.transfers.post(&mut connection.queue, self.opener.window) }?;
+        }
+        Ok(())
+    }
+}
+
+impl Channel for RdmaChannel {
+    unsafe fn post(&mut self, direction: Direction, list: &[Extent]) {
+        let fits = |extent: &Extent| {
+            let end = extent.address.checked_add(extent.len as u64);
+            end.is_some_and(|end| end <= self.opener.window_len)
+        };
+        // The device would refuse such an extent too, but only after moving those before it.
+        if !list.iter().all(fits) {
+            self.failure = Some(ChannelError::Broken("an extent lies outside the region".into()));
+            return;
+        }
+        self.transfers.push(&self.opener.nic, direction, list);
+        self.advance();
+    }
+
+    fn poll(&mut self) -> Result<Progress, ChannelError> {
+        self.advance();
+        match self.failure.take() {
+            None => Ok(mem::take(&mut self.unreported)),
+            Some(failure) => {
+                self.failure = Some(ChannelError::Broken(failure.to_string()));
+                Err(failure)
+            }
+        }
+    }
+
+    fn arm(&mut self) -> Option<Readiness<'_>> {
+        if let State::Connected(connection) = &self.state
+            && let Err(error) = connection.queue.completions().arm()
+        {
+            self.failure.get_or_insert(error.into());
+        }
+        self.advance();
+        let fd = match &self.state {
+            _ if self.failure.is_some() || self.unreported.moved => return None,
+            State::Connecting { is_done, .. } => is_done.as_fd(),
+            State::Connected(connection) => connection.queue.completions().as_fd(),
+            State::Dropped => return None,
+        };
+        Some(Readiness { fd, or_writable: false })
+    }
+
+    fn spin(&self) -> Duration {
+        if self.transfers.outstanding().is_some() { SPIN } else { Duration::ZERO }
+    }
+}
+
+impl Drop for RdmaChannel {
+    fn drop(&mut self) {
+        let State::Connected(connection) = mem::replace(&mut self.state, State::Dropped) else {
+            return;
+        };
+        let Connection { queue, mut remote } = *connection;
+        remote.may_be_writing = self.transfers.outstanding() == Some(Direction::Write);
+        drop(remote);
+        // The device lets go of the caller's memory only when the queue pair has been destroyed.
+        match self.transfers.outstanding() {
+            Some(_) => drop(queue),
+            None => driver_thread::discard(queue),
+        }
+    }
+}
+
+fn session_ended() -> ChannelError {
+    ChannelError::Broken("the session has ended".into())
+}
+
+impl From<Error> for ChannelError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::LockedMemory { .. } => Self::Resources(io::Error::other(error)),
+            _ => Self::Broken(error.to_string()),
+        }
+    }
+}

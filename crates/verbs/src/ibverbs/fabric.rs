@@ -1,0 +1,153 @@
+//! How a client opens a session.
+
+use std::cell::{Cell, RefCell};
+use std::net::IpAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tokio::sync::oneshot;
+
+use super::channel::Opener;
+use super::driver_thread;
+use super::error::Error;
+use super::nic::{DeviceList, Nic};
+use super::node_stream::{NodeStream, endpoint_in};
+use super::pipeline::DEPTH;
+use super::requester::{BUFFER_LEN, Requester};
+use super::send_queue::{RETRIES, SendQueue};
+use super::session::RdmaSession;
+use super::wire::{Endpoint, Message, Offer, Traffic, receive};
+use crate::handshake::Purpose;
+use crate::{
+    ConnectError, Dialer, Fabric, Keyring, Pending, RdmaDevice, SILENCE_MAX, Session, WorkList,
+    patiently,
+};
+
+/// For how many periods of [`SILENCE_MAX`] a client waits in the queue of a node that answers its
+/// pings. Giving up early would only send the client to the back of that queue.
+const QUEUE_PERIODS_MAX: u32 = 10;
+
+/// The way to one memory node over RDMA. It must be used inside a [`tokio::task::LocalSet`]. It
+/// has a thread only while it is calling the driver.
+#[derive(Debug)]
+pub struct RdmaFabric {
+    dialer: Dialer,
+    device: RdmaDevice,
+    /// Kept between sessions, and with it the registrations of the user's buffers.
+    nic: RefCell<Option<Arc<Nic>>>,
+    has_found_device: Cell<bool>,
+}
+
+impl RdmaFabric {
+    /// For the node that listens at `host:port`. Nothing is opened yet.
+    pub fn new(address: String, keyring: impl Into<Keyring>, device: RdmaDevice) -> Self {
+        let dialer = Dialer::new(address, keyring);
+        Self { dialer, device, nic: RefCell::default(), has_found_device: false.into() }
+    }
+
+    pub(super) async fn open(&self) -> Result<RdmaSession, ConnectError> {
+        // A missing device matters more than a node that is down. Later on, a device may be missing
+        // for a moment while its driver is reloaded.
+        if !self.has_found_device.get() {
+            let device = self.device.clone();
+            driver_thread::run(move || DeviceList::with(&device).map(drop)).await?;
+            self.has_found_device.set(true);
+        }
+        let id = self.dialer.next_session();
+        let (mut stream, server_hello, token) = self.dialer.dial(Purpose::Rdma, id).await?;
+        let offer: Offer = patiently(receive(&mut stream)).await??;
+        let mut queue = self.send_queue(stream.local_addr()?.ip()).await?;
+
+        let (node, socket) = NodeStream::new(stream, server_hello.keep_alive, token);
+        let (_, answer) = node.handle.request_pair(queue.pair.endpoint());
+        let opener = Opener {
+            nic: queue.completions().nic.clone(),
+            node: node.handle.clone(),
+            window: offer.region,
+            window_len: server_hello.region_len,
+        };
+        let session = RdmaSession::start((node, socket), server_hello, offer, opener);
+        let theirs = wait_in_queue(&session, answer).await;
+        let connect = move || -> Result<SendQueue, Error> {
+            queue.pair.connect(&theirs?, RETRIES).map(|()| queue)
+        };
+        session.attach(Requester::new(driver_thread::run(connect).await?, offer.scratch));
+        probe(&session).await?;
+        session.aim(offer.region);
+        Ok(session)
+    }
+
+    /// A fresh send queue on the device for this local address.
+    async fn send_queue(&self, address: IpAddr) -> Result<SendQueue, Error> {
+        let (known, device) = (self.nic.take(), self.device.clone());
+        let queue = driver_thread::run(move || {
+            let create = |nic| SendQueue::new(&nic, Traffic::Control, DEPTH, BUFFER_LEN);
+            // A device that has been reset refuses everything, and works again once it is reopened.
+            let known = known.filter(|nic| nic.address() == address && !nic.has_failed());
+            known.map_or_else(|| Nic::open(&device, address), Ok).and_then(create)
+        });
+        queue.await.inspect(|queue| _ = self.nic.replace(Some(queue.completions().nic.clone())))
+    }
+}
+
+impl Fabric for RdmaFabric {
+    fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
+        Box::pin(async { Ok(Rc::new(self.open().await?) as _) })
+    }
+}
+
+/// Waits for the node's queue pair, for as long as the node shows that it is running.
+async fn wait_in_queue(
+    session: &RdmaSession,
+    mut answer: oneshot::Receiver<Message>,
+) -> Result<Endpoint, Error> {
+    for _ in 0..QUEUE_PERIODS_MAX {
+        let token = session.token();
+        match patiently(&mut answer).await {
+            Ok(answer) => return endpoint_in(answer.ok()),
+            Err(_) if session.token() > token => {}
+            Err(_) => return Err(Error::Connection(format!("no answer within {SILENCE_MAX:?}"))),
+        }
+    }
+    let waited = SILENCE_MAX * QUEUE_PERIODS_MAX;
+    Err(Error::Connection(format!("the memory node made no queue pair within {waited:?}")))
+}
+
+/// Shows that verbs get through, which a working TCP stream does not, and that atomics add and
+/// answer in the byte order in which READs see the word.
+async fn probe(session: &RdmaSession) -> Result<(), ConnectError> {
+    let mut work = WorkList::new();
+    let before = work.read_word(0);
+    work.fence();
+    let fetched = work.faa(0, 1);
+    work.fence();
+    let after = work.read_word(0);
+    let replies = session.post_checked(&work).await.map_err(|why| {
+        ConnectError::Unreachable(format!(
+            "the memory node answers over TCP but not over RDMA ({why}); try `ib_atomic_lat` with \
+             the same devices and GID indexes"
+        ))
+    })?;
+    let counts = [before, fetched, after].map(|word| replies.word(word));
+    if counts_up(counts) { Ok(()) } else { Err(Error::ByteOrder.into()) }
+}
+
+/// Other clients add to the word meanwhile, but only a few.
+fn counts_up([before, fetched, after]: [u64; 3]) -> bool {
+    before <= fetched && fetched < after && after - before < 1 << 24
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::wire::SCRATCH_COUNTER_START as START;
+    use super::*;
+
+    #[test]
+    fn the_probe_tells_byte_orders_apart() {
+        assert!(counts_up([START, START, START + 1]));
+        assert!(counts_up([START, START + 3, START + 9]), "with other clients connecting");
+        assert!(!counts_up([START, START.swap_bytes(), START + 1]), "a big-endian reply");
+        let added_at_the_wrong_end = (START.swap_bytes() + 1).swap_bytes();
+        assert!(!counts_up([START, START, added_at_the_wrong_end]));
+    }
+}

@@ -1,0 +1,291 @@
+//! A client's session, and the one task that drives it.
+
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::os::fd::{AsFd, OwnedFd};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+use std::{hint, io, mem};
+
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::Notify;
+use tokio::sync::oneshot::{self, error::TryRecvError};
+use tokio::task::{AbortHandle, spawn_local};
+use tokio::time::{MissedTickBehavior, interval};
+
+use super::channel::Opener;
+use super::driver_thread;
+use super::error::Error;
+use super::node_stream::{NodeStream, Socket};
+use super::requester::Requester;
+use super::wire::{Offer, Window};
+use crate::channel::ChannelOpener;
+use crate::tcp::wire::check;
+use crate::{
+    InDoubt, KeepAliveToken, Pending, Queue, Replies, SILENCE_MAX, ServerHello, Session, WorkList,
+};
+
+/// How long a thread polls for a completion before it sleeps. A round trip takes a few
+/// microseconds, and an interrupt and a wake-up take several times that.
+pub(super) const SPIN: Duration = Duration::from_micros(20);
+
+/// How long a work list polls before the thread's other tasks get a turn.
+const SPIN_SLICE: Duration = Duration::from_micros(1);
+
+/// The steps in which silence is counted.
+const TICK: Duration = Duration::from_millis(100);
+
+pub(super) struct RdmaSession {
+    pub offer: Offer,
+    pub opener: Arc<Opener>,
+    server_hello: ServerHello,
+    shared: Rc<Shared>,
+    task: AbortHandle,
+}
+
+struct Shared {
+    node: NodeStream,
+    state: RefCell<State>,
+    /// Tells the session's task that verbs are outstanding for which nobody polls.
+    unattended: Notify,
+}
+
+enum State {
+    Connecting,
+    Connected(Box<Requester>),
+    Ended(InDoubt),
+}
+
+impl RdmaSession {
+    /// Starts to talk to the node. Verbs can be posted after [`attach`](Self::attach).
+    pub fn start(
+        (node, socket): (NodeStream, Socket),
+        server_hello: ServerHello,
+        offer: Offer,
+        opener: Opener,
+    ) -> Self {
+        let state = RefCell::new(State::Connecting);
+        let shared = Rc::new(Shared { node, state, unattended: Notify::new() });
+        let driven = shared.clone();
+        let task = spawn_local(async move {
+            let Err(why) = tokio::select! {
+                why = driven.node.run(socket, || driven.resume()) => why.map_err(hung_up),
+                why = driven.await_completions() => why,
+            };
+            driven.end(why);
+        });
+        Self { offer, opener: Arc::new(opener), server_hello, shared, task: task.abort_handle() }
+    }
+
+    /// Gives the session its connection.
+    pub fn attach(&self, requester: Requester) {
+        self.shared.node.is_waiting.set(false);
+        match &mut *self.shared.state.borrow_mut() {
+            state @ State::Connecting => *state = State::Connected(Box::new(requester)),
+            _ => driver_thread::discard(requester.queue),
+        }
+    }
+
+    /// Chooses the memory that later verbs go to.
+    pub fn aim(&self, window: Window) {
+        if let State::Connected(requester) = &mut *self.shared.state.borrow_mut() {
+            requester.window = window;
+        }
+    }
+
+    /// Posts a work list whose addresses have been checked.
+    pub fn post_checked(&self, work: &WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
+        let replies = self.shared.push(work).inspect_err(|why| self.end_because(why.clone()));
+        Box::pin(async move {
+            self.shared.wait_for(replies?).await.inspect_err(|why| self.end_because(why.clone()))
+        })
+    }
+
+    fn end_because(&self, why: InDoubt) {
+        self.shared.end(why);
+        self.task.abort();
+    }
+}
+
+impl Shared {
+    /// Runs `action` on the connection, unless the session has ended.
+    fn with<T>(
+        &self,
+        action: impl FnOnce(&mut Requester) -> Result<T, Error>,
+    ) -> Result<T, InDoubt> {
+        match &mut *self.state.borrow_mut() {
+            State::Connected(requester) => {
+                action(requester).map_err(|why| InDoubt(why.to_string()))
+            }
+            State::Connecting => Err(InDoubt("the session is not connected yet".into())),
+            State::Ended(why) => Err(why.clone()),
+        }
+    }
+
+    fn push(&self, work: &WorkList) -> Result<oneshot::Receiver<Replies>, InDoubt> {
+        self.with(|requester| {
+            let replies = requester.push(work);
+            self.post_backlog(requester)?;
+            // The caller may drop its result, and the verbs must leave all the same.
+            if requester.has_backlog() {
+                self.unattended.notify_one();
+            }
+            Ok(replies)
+        })
+    }
+
+    fn post_backlog(&self, requester: &mut Requester) -> Result<(), Error> {
+        let may_post = requester.has_backlog() && self.node.handle.gate.is_open();
+        if may_post { requester.post() } else { Ok(()) }
+    }
+
+    /// Retires what has completed, and posts into the room that this makes.
+    fn advance(&self) -> Result<(), InDoubt> {
+        self.with(|requester| requester.collect().and_then(|()| self.post_backlog(requester)))
+    }
+
+    /// Lets the session's task post what the gate has held back.
+    fn resume(&self) {
+        if self.with(|requester| Ok(requester.has_backlog())) == Ok(true) {
+            self.unattended.notify_one();
+        }
+    }
+
+    /// Polls for the replies for [`SPIN`], and then leaves the waiting to the session's task.
+    async fn wait_for(&self, mut replies: oneshot::Receiver<Replies>) -> Result<Replies, InDoubt> {
+        let began = Instant::now();
+        while began.elapsed() < SPIN {
+            yield_to_tasks().await;
+            let slice = Instant::now();
+            loop {
+                let advanced = self.advance();
+                match replies.try_recv() {
+                    Ok(replies) => return Ok(replies),
+                    Err(TryRecvError::Closed | TryRecvError::Empty) => advanced?,
+                }
+                if slice.elapsed() >= SPIN_SLICE {
+                    break;
+                }
+                hint::spin_loop();
+            }
+        }
+        self.unattended.notify_one();
+        let ended = |_| self.with(|_| Ok(())).expect_err("only an ended session drops a work list");
+        replies.await.map_err(ended)
+    }
+
+    /// Sleeps on the completion queue whenever verbs are outstanding for which nobody polls.
+    async fn await_completions(&self) -> Result<Infallible, InDoubt> {
+        self.unattended.notified().await;
+        let events = self.with(|requester| Ok(watch(requester)))?.map_err(hung_up)?;
+        loop {
+            self.await_idle(&events).await?;
+            self.unattended.notified().await;
+        }
+    }
+
+    /// Devices round their retry timers up, some by a lot, and verbs that wait at the gate have no
+    /// timer at all. So silence is timed here. Counting ticks leaves out the time in which this
+    /// process stood still.
+    async fn await_idle(&self, events: &AsyncFd<OwnedFd>) -> Result<(), InDoubt> {
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut silence, mut seen) = (Duration::ZERO, None);
+        loop {
+            self.with(|requester| requester.queue.completions().arm())?;
+            self.advance()?;
+            let (is_idle, progress) = self.with(|it| Ok((it.is_idle(), it.progress)))?;
+            if is_idle {
+                return Ok(());
+            } else if seen.replace(progress) != Some(progress) {
+                silence = Duration::ZERO;
+                ticks.reset();
+            } else if silence >= SILENCE_MAX {
+                return Err(InDoubt(format!("no answer within {SILENCE_MAX:?}")));
+            }
+            tokio::select! {
+                ready = events.readable() => ready.map_err(hung_up)?.clear_ready(),
+                () = self.unattended.notified() => {}
+                _ = ticks.tick() => silence += TICK,
+            }
+        }
+    }
+
+    /// Fails every outstanding work list, and destroys the connection. The first reason stays.
+    fn end(&self, why: InDoubt) {
+        self.node.end();
+        let mut state = self.state.borrow_mut();
+        if !matches!(*state, State::Ended(_))
+            && let State::Connected(requester) = mem::replace(&mut *state, State::Ended(why))
+        {
+            driver_thread::discard(requester.queue);
+        }
+    }
+}
+
+/// A copy of the completion queue's descriptor, so that the queue can be destroyed elsewhere.
+fn watch(requester: &Requester) -> io::Result<AsyncFd<OwnedFd>> {
+    let copy = requester.queue.completions().as_fd().try_clone_to_owned()?;
+    // SAFETY: an `OwnedFd` stays open, and the same, until it is dropped.
+    Ok(unsafe { AsyncFd::register_with_interest(copy, Interest::READABLE) }?)
+}
+
+/// Lets the thread's other tasks run. Unlike Tokio's `yield_now`, this makes no system call.
+async fn yield_to_tasks() {
+    let mut has_yielded = false;
+    poll_fn(|context| {
+        if mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
+}
+
+fn hung_up(error: io::Error) -> InDoubt {
+    InDoubt(match error.kind() {
+        io::ErrorKind::UnexpectedEof => "the memory node hung up".into(),
+        _ => error.to_string(),
+    })
+}
+
+impl Session for RdmaSession {
+    fn server_hello(&self) -> ServerHello {
+        self.server_hello
+    }
+
+    fn post(&self, _: Queue, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
+        // The device would refuse a bad verb too, but only after running those before it.
+        if let Err(fault) = check(&work, self.server_hello.region_len) {
+            self.end_because(InDoubt(format!("the client posted {fault}")));
+        }
+        self.post_checked(&work)
+    }
+
+    fn channels(&self) -> Option<Arc<dyn ChannelOpener>> {
+        Some(self.opener.clone())
+    }
+
+    fn token(&self) -> KeepAliveToken {
+        self.shared.node.token.get()
+    }
+
+    fn ack(&self, token: KeepAliveToken) {
+        self.shared.node.ack(token);
+    }
+
+    fn end(&self) {
+        self.end_because(InDoubt("the client ended the session".into()));
+    }
+}
+
+impl Drop for RdmaSession {
+    fn drop(&mut self) {
+        self.end();
+    }
+}
