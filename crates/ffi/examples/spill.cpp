@@ -44,7 +44,7 @@ static Spill spill(const keelring::Client& client, size_t seed) {
         std::sort(keys.begin(), keys.end());
         spill.sum = std::accumulate(keys.begin(), keys.end(), spill.sum);
         spill.runs[range] = client.grab_exact(pages_per_run, patience);
-        client.write(spill.runs[range], keys.data());
+        client.write(spill.runs[range], keys.data(), keys.size() * sizeof keys[0]);
     }
     return spill;
 }
@@ -107,10 +107,37 @@ static void use_scratch_pages(const keelring::Client& client) {
     });
     keelring::Pages pages = client.grab_up_to(100, patience);
     std::vector<char> written(pages.size() * keelring::page_size, 'k'), read(written.size());
-    client.write(pages, written.data());
-    client.read(pages, read.data());
+    client.write(pages, written.data(), written.size());
+    client.read(pages, read.data(), read.size());
     require(!pages.empty() && read == written, "pages keep what was written");
     client.return_confirmed(std::move(pages), patience);
+}
+
+// One thread keeps many small writes in flight, and then gathers them with one call.
+static void scatter_and_gather(const keelring::Client& client) {
+    keelring::Pages pages = client.grab_exact(100, patience);
+    std::vector<uint64_t> written(pages.size()), read(pages.size());
+    std::iota(written.begin(), written.end(), 1);
+    keelring::Registration registration(written.data(), written.size() * 8);
+    keelring::Queue queue;
+    keelring::Ranges ranges;
+    for (size_t at = 0; at < pages.size(); at++) {
+        client.submit_write(queue, {pages[at].range(at, &written[at], 8)}, patience, &pages[at]);
+        ranges.push_back(pages[at].range(at, &read[at], 8));
+    }
+    for (size_t left = pages.size(); left > 0;) {
+        for (const keelring_completion& completion : queue.complete(left, patience)) {
+            require(completion.status == KEELRING_OK, "a submitted write succeeds");
+            left--;
+        }
+    }
+    client.read(ranges, patience);
+    require(read == written, "ranges keep what was written");
+    try {
+        client.read(pages, read.data(), read.size() * 8);
+        require(false, "a short buffer is refused");
+    } catch (const std::length_error&) {
+    }
 }
 
 int main(int argc, char** argv) try {
@@ -120,6 +147,7 @@ int main(int argc, char** argv) try {
     keelring::Client client(argc > 1 ? argv[1] : "pool.toml", options);
     sort(client);
     use_scratch_pages(client);
+    scatter_and_gather(client);
 
     client.flush(patience);
     keelring_stats stats = client.stats();

@@ -61,6 +61,13 @@ typedef enum keelring_status {
 // KEELRING_FORKED and leaves the parent unharmed. The child may connect a client of its own.
 typedef struct keelring_client keelring_client;
 
+// Holds submitted transfers until their completions are collected. Any threads may share a queue,
+// and it may serve any clients.
+typedef struct keelring_queue keelring_queue;
+
+// Memory that has been registered for transfers.
+typedef struct keelring_registration keelring_registration;
+
 // How a client behaves. Start from keelring_default_options().
 typedef struct keelring_options {
   // The sizeof this struct.
@@ -73,6 +80,12 @@ typedef struct keelring_options {
   uint64_t reserve_us;
   // How long a returned page may wait for its batch to fill.
   uint64_t linger_us;
+  // How long a read or a write may take, if the call has no deadline of its own; or zero, for the
+  // default. A transfer fails much sooner than that if its server is silent.
+  uint64_t transfer_deadline_us;
+  // How many threads may transfer to one server at once, up to 24; or zero, to let the transport
+  // choose. Small and large transfers each have this many channels.
+  uint64_t channels;
 } keelring_options;
 
 // A page that this process holds. Copy it freely: once any copy has been returned, all are
@@ -89,6 +102,27 @@ typedef struct keelring_page {
   // Private: tells this grab from others that were recorded there.
   uint32_t serial;
 } keelring_page;
+
+// Bytes of one page, and the local memory that they are read into or written from. One list may
+// name a page many times. The buffers of a read must not overlap.
+typedef struct keelring_range {
+  // The page.
+  struct keelring_page page;
+  // Where the bytes start in the page.
+  uint32_t offset;
+  // The local memory. A write only reads it.
+  void *buffer;
+  // How many bytes move.
+  size_t len;
+} keelring_range;
+
+// How a submitted transfer ended.
+typedef struct keelring_completion {
+  // What was passed when it was submitted.
+  void *user_data;
+  // What keelring_read_ranges() or keelring_write_ranges() would have returned.
+  enum keelring_status status;
+} keelring_completion;
 
 // A client's figures since it connected. They are read one by one while work goes on.
 typedef struct keelring_stats {
@@ -128,6 +162,26 @@ typedef struct keelring_stats {
   uint64_t pages_reclaimed;
   // Batches and ledgers that failed their checksums. `keelring audit --repair` mends them.
   uint64_t spoiled;
+  // Reads that succeeded. One call is one read, however many pages it touches.
+  uint64_t reads;
+  // The bytes that they moved.
+  uint64_t read_bytes;
+  // The nanoseconds that they took in all.
+  uint64_t read_ns;
+  // The nanoseconds that the slowest of them took.
+  uint64_t read_ns_max;
+  // Reads that had valid arguments, and failed.
+  uint64_t reads_failed;
+  // Writes that succeeded.
+  uint64_t writes;
+  // The bytes that they moved.
+  uint64_t write_bytes;
+  // The nanoseconds that they took in all.
+  uint64_t write_ns;
+  // The nanoseconds that the slowest of them took.
+  uint64_t write_ns_max;
+  // Writes that had valid arguments, and failed.
+  uint64_t writes_failed;
 } keelring_stats;
 
 // How one server stands with a client.
@@ -194,6 +248,71 @@ enum keelring_status keelring_grab_up_to(const struct keelring_client *client,
 // Why this thread's last failed call failed, and the remedy. It is never null, and is good until
 // the thread's next failure.
 const char *keelring_last_error(void);
+
+// Makes an empty queue.
+enum keelring_status keelring_queue_open(struct keelring_queue **queue);
+
+// Starts keelring_read_ranges(), and returns at once. The array of ranges may then be reused.
+//
+// If this succeeds, the queue gets exactly one completion for the transfer, by its deadline at the
+// latest. Until that has been collected, leave the buffers alone. A return of one of the pages
+// fails with KEELRING_IN_USE meanwhile. Transfers that are in flight together are not ordered.
+enum keelring_status keelring_submit_read(const struct keelring_client *client,
+                                          const struct keelring_queue *queue,
+                                          uint64_t deadline_us,
+                                          const struct keelring_range *ranges,
+                                          size_t count,
+                                          void *user_data);
+
+// Starts keelring_write_ranges(), and returns at once, as keelring_submit_read() does. The buffers
+// may be read, but not changed, until the completion has been collected.
+enum keelring_status keelring_submit_write(const struct keelring_client *client,
+                                           const struct keelring_queue *queue,
+                                           uint64_t deadline_us,
+                                           const struct keelring_range *ranges,
+                                           size_t count,
+                                           void *user_data);
+
+// Collects up to `count` completions, and sets `*got` to how many. If there are none yet, it waits
+// up to `wait_us` for the first. Finding none is not a failure. If any of the transfers failed,
+// keelring_last_error() describes the last that did.
+enum keelring_status keelring_complete(const struct keelring_queue *queue,
+                                       uint64_t wait_us,
+                                       struct keelring_completion *completions,
+                                       size_t count,
+                                       size_t *got);
+
+// Waits for the transfers that are still in flight, discards all completions, and frees the queue.
+// No other call that was given this queue may be running.
+enum keelring_status keelring_queue_close(struct keelring_queue *queue);
+
+// Reads any byte ranges of any pages, from all their servers at once. At the deadline it fails
+// with KEELRING_BUSY, or with KEELRING_UNREACHABLE if a server has not answered lately. After a
+// failure the buffers may hold anything, but the library no longer touches them.
+enum keelring_status keelring_read_ranges(const struct keelring_client *client,
+                                          uint64_t deadline_us,
+                                          const struct keelring_range *ranges,
+                                          size_t count);
+
+// Writes any byte ranges of any pages, on all their servers at once. If it fails as
+// keelring_read_ranges() can, any part of the write may have happened. No part of it can land on
+// top of a later write, or after its page has been returned.
+enum keelring_status keelring_write_ranges(const struct keelring_client *client,
+                                           uint64_t deadline_us,
+                                           const struct keelring_range *ranges,
+                                           size_t count);
+
+// Registers memory for the transfers of all clients. Over RDMA, any part of it is then read and
+// written with no copy. Other memory works too, at the cost of one copy. Registering is slow, so
+// register a few large buffers and keep them. The memory must be writable, and must not overlap
+// memory that is registered already.
+enum keelring_status keelring_register_buffer(void *buffer,
+                                              size_t len,
+                                              struct keelring_registration **registration);
+
+// Ends a registration and frees it. Call this when no transfer uses the memory any more, and
+// before the memory is freed.
+enum keelring_status keelring_unregister_buffer(struct keelring_registration *registration);
 
 // The deferred return. It costs no round trip, and the page is in the ring within a second.
 enum keelring_status keelring_return(struct keelring_page page);

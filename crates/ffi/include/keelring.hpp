@@ -40,6 +40,18 @@ inline void check(keelring_status status) {
 }
 
 inline uint64_t us(Deadline deadline) { return std::max(deadline, Deadline::zero()).count(); }
+
+inline void check_length(size_t pages, size_t len) {
+    if (len != pages * page_size) {
+        throw std::length_error("the buffer has " + std::to_string(len) + " bytes; give " +
+                                std::to_string(pages * page_size));
+    }
+}
+
+template <class T, keelring_status (*close)(T*)>
+struct Closer {
+    void operator()(T* owned) const noexcept { close(owned); }
+};
 }  // namespace detail
 
 // Owns one page, or none. Destroying it is the deferred return.
@@ -71,11 +83,54 @@ class Page {
         detail::check(keelring_write(handle_, offset, from, len));
     }
 
+    // An element of a scatter or gather list. An offset that is too large is refused when it is used.
+    keelring_range range(size_t offset, void* buffer, size_t len) const noexcept {
+        return {handle_, static_cast<uint32_t>(std::min(offset, page_size + 1)), buffer, len};
+    }
+
   private:
     keelring_page handle_{};
 };
 
 using Pages = std::vector<Page>;
+using Ranges = std::vector<keelring_range>;
+
+// Keeps memory registered for transfers. Destroy it before the memory.
+class Registration {
+  public:
+    Registration(void* buffer, size_t len) {
+        keelring_registration* registration = nullptr;
+        detail::check(keelring_register_buffer(buffer, len, &registration));
+        owned_.reset(registration);
+    }
+
+  private:
+    std::unique_ptr<keelring_registration, detail::Closer<keelring_registration, keelring_unregister_buffer>>
+        owned_;
+};
+
+// Owns submitted transfers. Destroying it waits for them, so destroy it before their pages and buffers.
+class Queue {
+  public:
+    Queue() {
+        keelring_queue* queue = nullptr;
+        detail::check(keelring_queue_open(&queue));
+        owned_.reset(queue);
+    }
+
+    keelring_queue* get() const noexcept { return owned_.get(); }
+
+    // Up to `count` completions. If there are none yet, it waits up to `wait` for the first.
+    std::vector<keelring_completion> complete(size_t count, Deadline wait) const {
+        std::vector<keelring_completion> completions(count);
+        detail::check(keelring_complete(get(), detail::us(wait), completions.data(), count, &count));
+        completions.resize(count);
+        return completions;
+    }
+
+  private:
+    std::unique_ptr<keelring_queue, detail::Closer<keelring_queue, keelring_queue_close>> owned_;
+};
 
 inline keelring_options default_options() {
     keelring_options options{};
@@ -136,12 +191,38 @@ class Client {
 
     void flush(Deadline deadline) const { detail::check(keelring_flush(get(), detail::us(deadline))); }
 
-    // The buffer has pages.size() * page_size bytes.
-    void read(const Pages& pages, void* into) const {
+    // Whole pages. Unless `len` is pages.size() * page_size, these throw std::length_error.
+    void read(const Pages& pages, void* into, size_t len) const {
+        detail::check_length(pages.size(), len);
         detail::check(keelring_read_pages(get(), handles_of(pages).data(), pages.size(), into));
     }
-    void write(Pages& pages, const void* from) const {
+    void write(Pages& pages, const void* from, size_t len) const {
+        detail::check_length(pages.size(), len);
         detail::check(keelring_write_pages(get(), handles_of(pages).data(), pages.size(), from));
+    }
+    [[deprecated("pass the buffer's length too")]] void read(const Pages& pages, void* into) const {
+        read(pages, into, pages.size() * page_size);
+    }
+    [[deprecated("pass the buffer's length too")]] void write(Pages& pages, const void* from) const {
+        write(pages, from, pages.size() * page_size);
+    }
+
+    // Scatter and gather. See Page::range().
+    void read(const Ranges& ranges, Deadline deadline) const {
+        detail::check(keelring_read_ranges(get(), detail::us(deadline), ranges.data(), ranges.size()));
+    }
+    void write(const Ranges& ranges, Deadline deadline) const {
+        detail::check(keelring_write_ranges(get(), detail::us(deadline), ranges.data(), ranges.size()));
+    }
+
+    // The same, without waiting. Keep the pages and the buffers until the queue gives the completion.
+    void submit_read(const Queue& queue, const Ranges& ranges, Deadline deadline, void* user_data) const {
+        detail::check(keelring_submit_read(
+            get(), queue.get(), detail::us(deadline), ranges.data(), ranges.size(), user_data));
+    }
+    void submit_write(const Queue& queue, const Ranges& ranges, Deadline deadline, void* user_data) const {
+        detail::check(keelring_submit_write(
+            get(), queue.get(), detail::us(deadline), ranges.data(), ranges.size(), user_data));
     }
 
     keelring_stats stats() const {
@@ -177,10 +258,7 @@ class Client {
         return handles;
     }
 
-    struct Close {
-        void operator()(keelring_client* client) const noexcept { keelring_close(client); }
-    };
-    std::unique_ptr<keelring_client, Close> client_;
+    std::unique_ptr<keelring_client, detail::Closer<keelring_client, keelring_close>> client_;
 };
 
 }  // namespace keelring

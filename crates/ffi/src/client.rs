@@ -40,6 +40,12 @@ pub struct Options {
     pub reserve_us: u64,
     /// How long a returned page may wait for its batch to fill.
     pub linger_us: u64,
+    /// How long a read or a write may take, if the call has no deadline of its own; or zero, for the
+    /// default. A transfer fails much sooner than that if its server is silent.
+    pub transfer_deadline_us: u64,
+    /// How many threads may transfer to one server at once, up to 24; or zero, to let the transport
+    /// choose. Small and large transfers each have this many channels.
+    pub channels: u64,
 }
 
 // SAFETY: it has only words.
@@ -56,6 +62,8 @@ impl Default for Options {
             deadline_us: rust.deadline.as_micros() as u64,
             reserve_us: rust.policy.reserve.as_micros() as u64,
             linger_us: rust.policy.linger.as_micros() as u64,
+            transfer_deadline_us: rust.transfer_deadline.as_micros() as u64,
+            channels: 0,
         }
     }
 }
@@ -88,6 +96,10 @@ pub unsafe extern "C" fn keelring_connect(
             chosen.deadline = Duration::from_micros(options.deadline_us);
             chosen.policy.reserve = Duration::from_micros(options.reserve_us);
             chosen.policy.linger = Duration::from_micros(options.linger_us);
+            if options.transfer_deadline_us > 0 {
+                chosen.transfer_deadline = Duration::from_micros(options.transfer_deadline_us);
+            }
+            chosen.channels = Some(options.channels as usize).filter(|&count| count > 0);
         }
         chosen.on_refill = Some(table::prepare);
         message::prepare();

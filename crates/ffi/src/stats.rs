@@ -44,6 +44,26 @@ pub struct Stats {
     pub pages_reclaimed: u64,
     /// Batches and ledgers that failed their checksums. `keelring audit --repair` mends them.
     pub spoiled: u64,
+    /// Reads that succeeded. One call is one read, however many pages it touches.
+    pub reads: u64,
+    /// The bytes that they moved.
+    pub read_bytes: u64,
+    /// The nanoseconds that they took in all.
+    pub read_ns: u64,
+    /// The nanoseconds that the slowest of them took.
+    pub read_ns_max: u64,
+    /// Reads that had valid arguments, and failed.
+    pub reads_failed: u64,
+    /// Writes that succeeded.
+    pub writes: u64,
+    /// The bytes that they moved.
+    pub write_bytes: u64,
+    /// The nanoseconds that they took in all.
+    pub write_ns: u64,
+    /// The nanoseconds that the slowest of them took.
+    pub write_ns_max: u64,
+    /// Writes that had valid arguments, and failed.
+    pub writes_failed: u64,
 }
 
 // SAFETY: it has only words.
@@ -104,6 +124,16 @@ pub unsafe extern "C" fn keelring_get_stats(client: *const Client, stats: *mut S
             adoptions: now.adoptions,
             pages_reclaimed: now.pages_reclaimed,
             spoiled: now.spoiled,
+            reads: now.reads.completed,
+            read_bytes: now.reads.bytes,
+            read_ns: now.reads.total_ns,
+            read_ns_max: now.reads.max_ns,
+            reads_failed: now.reads.failed,
+            writes: now.writes.completed,
+            write_bytes: now.writes.bytes,
+            write_ns: now.writes.total_ns,
+            write_ns_max: now.writes.max_ns,
+            writes_failed: now.writes.failed,
         };
         figures.store(stats, "stats")
     })

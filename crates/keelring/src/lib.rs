@@ -45,6 +45,7 @@ mod pool;
 mod server_set;
 mod shared;
 mod stats;
+pub mod stream;
 mod warden;
 mod worker;
 

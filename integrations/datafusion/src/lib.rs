@@ -27,7 +27,7 @@ use datafusion_common::{DataFusionError, Result};
 use datafusion_execution::{SpillFile, SpillWriter, TempFileFactory};
 use futures_util::stream::{self, BoxStream};
 use keelring::Client;
-use keelring_stream::{PATIENCE, Reader, Stream};
+use keelring::stream::{PATIENCE, Reader, Stream};
 
 /// Makes spill files out of a pool's pages. Each returns its pages when DataFusion drops it.
 pub struct PoolSpill {
@@ -62,14 +62,17 @@ impl SpillFile for PoolFile {
         Some(self.0.len())
     }
 
-    /// It fetches only when polled. DataFusion reads some files while it still writes them, and a
-    /// reader that ran ahead would take the end so far for the end of the file.
+    /// It looks for the end only when polled. DataFusion reads some files while it still writes
+    /// them, and a task that ran ahead would take the end so far for the end of the file.
     fn read_stream(&self) -> Result<BoxStream<'static, Result<Bytes>>> {
         let fetch = |mut reader: Reader| {
             let chunk = reader.next_chunk().map_err(io::Error::from)?;
             Ok(chunk.map(|chunk| (chunk.into(), reader)))
         };
-        Ok(Box::pin(stream::try_unfold(self.0.reader(), move |reader| async move {
+        Ok(Box::pin(stream::try_unfold(self.0.reader(), move |mut reader| async move {
+            if let Some(chunk) = reader.try_next_chunk() {
+                return Ok(Some((chunk.into(), reader)));
+            }
             let fetched = tokio::task::spawn_blocking(move || fetch(reader)).await;
             fetched.map_err(|error| DataFusionError::ExecutionJoin(Box::new(error)))?
         })))

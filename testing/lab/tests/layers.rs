@@ -10,7 +10,6 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("protocol", &["verbs"]),
     ("keelring", &["verbs", "protocol"]),
     ("ffi", &["keelring"]),
-    ("stream", &["keelring"]),
     ("outsider", &["keelring"]),
     ("check", &[]),
     ("sim", &["verbs", "protocol", "check"]),

@@ -10,3 +10,4 @@ mod arguments;
 mod fixture;
 mod handles;
 mod races;
+mod transfers;

@@ -3,6 +3,10 @@
 mod bad_link;
 mod fixture;
 mod heap;
+mod relay;
+mod stream;
+mod transfer_faults;
+mod transfers;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;

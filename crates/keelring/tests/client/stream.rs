@@ -1,17 +1,13 @@
 //! Streams on real memory nodes.
 
-#[expect(dead_code, reason = "the library's own tests use the rest")]
-#[path = "../../keelring/tests/client/fixture.rs"]
-mod fixture;
-
-use std::io::{Read, Write};
+use std::io::{Read, Seek, SeekFrom, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use fixture::{Fixture, TIMEOUT, drain, eventually};
+use crate::fixture::{Fixture, TIMEOUT, drain, eventually};
 use keelring::admin::Geometry;
+use keelring::stream::{CHUNK_LEN, Error, Stream};
 use keelring::{Client, PAGE_SIZE, Page};
-use keelring_stream::{CHUNK_LEN, Error, Stream};
 
 const PAGES: u32 = 2048;
 
@@ -68,6 +64,46 @@ fn any_mix_of_calls_reads_like_a_vector() {
         assert_eq!(stream.len(), written.len() as u64, "seed {seed}");
         assert!(read == written && contents(&stream).unwrap() == written, "seed {seed}");
     }
+}
+
+#[test]
+fn a_reader_seeks_anywhere_while_the_stream_grows() {
+    let (_fixture, client) = pool(2);
+    let (stream, bytes) = (Stream::new(client, TIMEOUT), noise(12 * CHUNK_LEN));
+    let (mut reader, mut rng, mut len) = (stream.reader(), fastrand::Rng::with_seed(1), 0);
+    for part in bytes.chunks(70_001) {
+        stream.append(part).unwrap();
+        len += part.len();
+        let (from, to) = (reader.stream_position().unwrap() as i64, rng.usize(..len + 100));
+        let ways = [
+            SeekFrom::Start(to as u64),
+            SeekFrom::Current(to as i64 - from),
+            SeekFrom::End(to as i64 - len as i64),
+        ];
+        assert_eq!(reader.seek(rng.choice(ways).unwrap()).unwrap(), to as u64);
+        let (wanted, mut read) = (rng.choice([10, 3 * CHUNK_LEN]).unwrap(), Vec::new());
+        reader.by_ref().take(wanted as u64).read_to_end(&mut read).unwrap();
+        read.extend(reader.try_next_chunk().unwrap_or_default());
+        assert!(read.len() >= wanted.min(len.saturating_sub(to)));
+        assert!(bytes[to.min(len)..len].starts_with(&read), "{} bytes at {to}", read.len());
+    }
+    assert!(reader.seek(SeekFrom::End(-1 - len as i64)).is_err());
+}
+
+#[test]
+fn a_stream_writes_behind_and_reads_ahead() {
+    let fixture = Fixture::new(1, Geometry::new(PAGES).with_seats(8));
+    let (relay, client) = fixture.relayed_client(None);
+    let (stream, bytes) = (Stream::new(Arc::new(client), TIMEOUT), noise(2 * CHUNK_LEN));
+    // No channel gets through, so these appends cannot have waited for their writes.
+    relay.hold(1..usize::MAX);
+    stream.append(&bytes).unwrap();
+    relay.hold(0..0);
+    stream.trim().unwrap();
+
+    let mut reader = stream.reader();
+    let first = reader.next_chunk().unwrap().unwrap();
+    assert!([first, eventually(|| reader.try_next_chunk())].concat() == bytes);
 }
 
 #[test]
@@ -157,7 +193,7 @@ fn an_outage_is_waited_out_but_only_for_so_long() {
     fixture.stop(0);
 
     let hasty = Stream::new(client.clone(), Duration::from_millis(700));
-    assert!(matches!(hasty.append(&bytes), Err(Error::Stalled { .. })));
+    assert!(matches!(hasty.append(&bytes).and_then(|()| hasty.trim()), Err(Error::Stalled { .. })));
     std::thread::scope(|scope| {
         scope.spawn(|| assert!(contents(&patient).unwrap() == bytes));
         scope.spawn(|| assert!(contents(&stream_of(&client, &bytes, TIMEOUT)).unwrap() == bytes));

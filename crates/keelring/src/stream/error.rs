@@ -29,7 +29,7 @@ pub enum Error {
         /// How long the stream waited.
         waited: Duration,
         /// The last refusal.
-        why: keelring::Busy,
+        why: crate::Busy,
     },
     /// Pages hold something other than what was written to them.
     #[error(
@@ -42,7 +42,7 @@ pub enum Error {
     },
     /// The client refused for another reason.
     #[error(transparent)]
-    Pool(Arc<keelring::Error>),
+    Pool(Arc<crate::Error>),
 }
 
 impl From<Error> for io::Error {

@@ -1,0 +1,134 @@
+//! An append-only byte stream over borrowed pages: a temporary file that lives in the pool.
+//!
+//! ```
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! # let (_running, _, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+//! use std::io::{Read, Seek, SeekFrom};
+//! use std::sync::Arc;
+//! use keelring::stream::{PATIENCE, Stream};
+//!
+//! let client = Arc::new(keelring::Client::open(pool_file)?);
+//! let stream = Stream::new(client, PATIENCE);
+//! stream.append(b"spilled rows")?;
+//!
+//! let (mut reader, mut rows) = (stream.reader(), Vec::new());
+//! reader.seek(SeekFrom::Start(8))?;
+//! reader.read_to_end(&mut rows)?;
+//! assert_eq!(rows, b"rows");
+//! drop((stream, reader)); // The stream's pages go back to the pool.
+//! # Ok(()) }
+//! ```
+//!
+//! A stream is stored in chunks. An append returns while earlier chunks are still being written,
+//! and a reader that moves forward fetches the next chunks ahead of need.
+//!
+//! A reader gets exactly the bytes that were appended, or an error. It never gets other bytes, and
+//! never takes a failed stream for a short one.
+
+mod contents;
+mod error;
+mod reader;
+mod store;
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use std::{fmt, io};
+
+use contents::Contents;
+pub use error::{Error, Result};
+pub use reader::Reader;
+use store::Store;
+
+use crate::{Client, PAGE_SIZE};
+
+/// A patience that suits most streams: it outlasts the restart of a memory node.
+pub const PATIENCE: Duration = Duration::from_secs(30);
+
+/// The most bytes in one chunk. A stream that is being written keeps up to three chunks in local
+/// memory, and so does each reader.
+pub const CHUNK_LEN: usize = 128 * PAGE_SIZE;
+
+/// How many chunks a stream writes behind, and a reader reads ahead.
+const IN_FLIGHT_MAX: usize = 2;
+
+/// A handle to a stream. Its pages are returned when the last handle and the last reader are gone.
+#[derive(Clone)]
+pub struct Stream(Arc<Inner>);
+
+struct Inner {
+    /// Locked while an append waits for the pool, but not while a reader fetches a chunk.
+    contents: Mutex<Contents>,
+    len: AtomicU64,
+    /// Comes last, so that the pages are dropped while their client is open.
+    store: Store,
+}
+
+impl Stream {
+    /// An empty stream. Each transfer waits up to `patience` for a pool that is busy.
+    pub fn new(client: Arc<Client>, patience: Duration) -> Stream {
+        let store = Store { client, patience };
+        Stream(Arc::new(Inner { contents: Mutex::default(), len: 0.into(), store }))
+    }
+
+    /// Appends bytes, which readers see at once.
+    ///
+    /// # Errors
+    ///
+    /// These bytes or earlier ones could not be stored. All later use of the stream then fails too.
+    pub fn append(&self, bytes: &[u8]) -> Result<()> {
+        let mut contents = self.contents()?;
+        contents.append(bytes, &self.0.store)?;
+        self.0.len.fetch_add(bytes.len() as u64, Relaxed);
+        Ok(())
+    }
+
+    /// Moves every whole page to the pool and waits until it is there, which leaves less than a
+    /// page in local memory. Call this when nothing will be appended for a while.
+    ///
+    /// # Errors
+    ///
+    /// The same as for [`append`](Self::append).
+    pub fn trim(&self) -> Result<()> {
+        self.contents()?.trim(&self.0.store)
+    }
+
+    /// How many bytes have been appended.
+    pub fn len(&self) -> u64 {
+        self.0.len.load(Relaxed)
+    }
+
+    /// Whether nothing has been appended.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// A reader at the start of the stream.
+    pub fn reader(&self) -> Reader {
+        Reader::new(self.clone())
+    }
+
+    fn contents(&self) -> Result<MutexGuard<'_, Contents>> {
+        let contents = self.0.contents.lock().expect("nobody panics under this lock");
+        contents.failure.clone().map_or(Ok(contents), Err)
+    }
+}
+
+impl io::Write for Stream {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.append(bytes)?;
+        Ok(bytes.len())
+    }
+
+    /// Waits for the chunks that are being written. Readers see every append without this.
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(self.contents()?.settle(0, &self.0.store)?)
+    }
+}
+
+impl fmt::Debug for Stream {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Stream").field("len", &self.len()).finish_non_exhaustive()
+    }
+}

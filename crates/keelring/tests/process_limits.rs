@@ -1,0 +1,46 @@
+//! What transfers need from their process: files and threads. Those are counted for the whole
+//! process, so this has one test, and a program of its own.
+
+#[expect(dead_code, reason = "the other tests use the rest")]
+#[path = "client/fixture.rs"]
+mod fixture;
+
+use std::fs::{File, read_dir};
+use std::time::Duration;
+
+use fixture::{Fixture, TIMEOUT, eventually};
+use keelring::Error;
+use keelring::admin::Geometry;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+fn threads() -> usize {
+    read_dir("/proc/self/task").unwrap().count()
+}
+
+#[test]
+fn a_transfer_at_the_file_limit_costs_no_lease_and_an_idle_client_has_no_io_thread() {
+    let fixture = Fixture::new(1, Geometry::new(100).with_seats(4));
+    let (client, _watcher) = (fixture.client(), fixture.client());
+    let (mut page, idle_threads) = (client.grab().unwrap(), threads());
+
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: Some(128), ..limit }).unwrap();
+    let mut files = Vec::new();
+    let mut take_all = || files.extend(std::iter::from_fn(|| File::open("/dev/null").ok()));
+    take_all();
+    let refused = page.write(0, b"rows");
+    // Like a busy server, take each descriptor that comes free, for longer than a lease.
+    for _ in 0..1_000 {
+        take_all();
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    drop(files);
+    setrlimit(Resource::Nofile, limit).unwrap();
+    assert!(matches!(refused, Err(Error::Io { .. })), "{refused:?}");
+    page.write(0, b"rows").unwrap();
+    assert!(client.stats().leases_lost == 0 && threads() <= idle_threads);
+
+    let (result, (_, rows)) = client.submit_read([page], Some(0..4), [0; 4], TIMEOUT).wait();
+    assert_eq!((result.unwrap(), &rows), ((), b"rows"));
+    eventually(|| (threads() <= idle_threads).then_some(()));
+}
