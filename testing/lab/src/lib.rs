@@ -5,12 +5,15 @@
 //! pool. What the agents saw adds up to a [`Record`], and a [`Report`] measures and checks that.
 //! [`machines`] does the same with the clients spread over many machines.
 //!
+//! [`data`] is a benchmark of its own, of reading and writing the contents of pages.
+//!
 //! Clients are driven and checked only through the library's public interface, so that no verdict
 //! trusts the allocator's records.
 
 pub mod agent;
 mod clock;
 mod cluster;
+pub mod data;
 mod fleet;
 mod freezes;
 mod lines;

@@ -1,6 +1,7 @@
 //! The `keelring-lab` program, which measures and tests Keelring. Each subcommand has a file.
 
 mod bench;
+mod data;
 mod plot;
 mod sim;
 
@@ -14,12 +15,16 @@ use clap::Parser;
 enum Command {
     /// Run a workload on a cluster of its own, and check the promises
     Bench(Box<bench::Args>),
+    /// Time one client's reads and writes, beside plain sockets and memcached
+    Data(data::Args),
     /// Run the protocol in virtual time under faults, and check the promises
     Sim(sim::Args),
     /// Draw the benchmark's reports as SVG
     Plot(plot::Args),
     #[command(name = keelring_lab::agent::SUBCOMMAND, hide = true)]
     Agent,
+    #[command(name = keelring_lab::data::sockets::SUBCOMMAND, hide = true)]
+    SocketServer,
     /// Any command of the `keelring` program. A benchmark starts its memory nodes and wardens from
     /// this very file, so the file is all that a machine needs, and versions cannot be mixed.
     #[command(external_subcommand)]
@@ -29,6 +34,8 @@ enum Command {
 fn main() -> ExitCode {
     keelring_cli::run_program(|| match Command::parse() {
         Command::Bench(args) => bench::run(*args),
+        Command::Data(args) => data::run(args),
+        Command::SocketServer => keelring_lab::data::sockets::serve(),
         Command::Sim(args) => sim::run(args),
         Command::Plot(args) => plot::run(args),
         Command::Agent => keelring_lab::agent::main(),
@@ -39,7 +46,7 @@ fn main() -> ExitCode {
 fn run_operator_command(words: Vec<String>) -> anyhow::Result<()> {
     anyhow::ensure!(
         <keelring_cli::Command as clap::Subcommand>::has_subcommand(&words[0]),
-        "there is no command `{}`; choose bench, sim or plot",
+        "there is no command `{}`; choose bench, data, sim or plot",
         words[0]
     );
     keelring_cli::Command::parse_from(["keelring".into()].into_iter().chain(words)).run()
