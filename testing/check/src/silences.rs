@@ -17,6 +17,9 @@ impl Silences {
         let (mut own, mut freezes) = (HashMap::<_, Vec<_>>::new(), Vec::new());
         for fault in &history.faults {
             match fault.kind {
+                // Starvation is measured by the second, and a second's many short waits leave many
+                // chances to renew.
+                FaultKind::Starved(_) if fault.possible.seconds() < PAUSE / 2.0 => {}
                 FaultKind::Pause(client) | FaultKind::Starved(client) => {
                     own.entry(client).or_default().push((fault.possible, None))
                 }

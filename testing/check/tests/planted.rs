@@ -249,6 +249,9 @@ fn stalls_add_up_only_if_no_renewal_fits_between_them() {
     series(2, 2.0, 0.2).shows(&[Evicted]);
     series(40, 0.01, 0.09).shows(&[Evicted]);
     series(6, 0.45, 0.01).shows(&[]);
+    let starved =
+        |all: Timeline, from| all.suspected(from, from + 0.95, FaultKind::Starved(A.client));
+    [10.0, 11.0, 12.0, 13.0].into_iter().fold(lost(), starved).shows(&[Evicted]);
 }
 
 #[test]

@@ -48,8 +48,8 @@ enum Undo {
     ResumeServer,
     RestartServer,
     Plug(Unplugged),
-    /// With the client whose own link it is, if the delay is more than a lease survives.
-    SpeedUp(Slowed, Option<ClientId>),
+    /// With the clients that were behind the link when it became slow.
+    SpeedUp(Slowed, Vec<ClientId>),
     /// With the time at which the node is next killed or started.
     EndCrashLoop(f64),
     RaiseAgentLimit(Lowered, ClientId, Role),
@@ -132,6 +132,13 @@ impl Nemesis {
             .cloned()
         {
             self.begun += 1;
+            if injection.kind == Kind::Slow {
+                // A link stays slow while its agent is dead, and for the agent's replacement.
+                let undo =
+                    Undo::SpeedUp(self.relays.slow_down(&injection)?, behind(&injection, fleet));
+                self.lasting.push(Lasting { injection, undo, onset: Span::at(now) });
+                continue;
+            }
             if injection.target == Target::Server {
                 self.inject_into_server(injection, fleet, cluster.as_deref_mut())?;
                 continue;
@@ -188,10 +195,6 @@ impl Nemesis {
                 *self.pauses.entry(client).or_default() += 1;
                 Undo::Resume(client)
             }
-            Kind::Slow => {
-                let is_too_slow = injection.round_trip_s > terms::ROUND_TRIP;
-                Undo::SpeedUp(self.relays.slow_down(&injection)?, is_too_slow.then_some(client))
-            }
             Kind::NoFiles | Kind::NoMemory => {
                 if injection.kind == Kind::NoMemory {
                     fleet.allow_abort(client);
@@ -199,9 +202,7 @@ impl Nemesis {
                 let process = fleet.process(client).expect("it is a member");
                 Undo::RaiseAgentLimit(Lowered::new(injection.kind, process)?, client, role)
             }
-            Kind::CrashLoop | Kind::Flood | Kind::Garbage | Kind::IdleConnections => {
-                unreachable!("a valid workload has this only for a server")
-            }
+            kind => unreachable!("{kind:?} does not strike an agent's process"),
         };
         if injection.for_s.is_some() {
             self.lasting.push(Lasting {
@@ -247,7 +248,7 @@ impl Nemesis {
                 cluster.node(server).map(Process::pause);
                 Undo::ResumeServer
             }
-            Kind::Slow => Undo::SpeedUp(self.relays.slow_down(&injection)?, None),
+            Kind::Slow => unreachable!("a link is slowed without its server"),
             Kind::CrashLoop => Undo::EndCrashLoop(since),
             Kind::NoFiles | Kind::NoMemory => {
                 if injection.kind == Kind::NoMemory {
@@ -298,12 +299,17 @@ impl Nemesis {
                 drop(unplugged);
                 Some(FaultKind::Outage(injection.server))
             }
-            Undo::SpeedUp(slowed, client) => {
+            Undo::SpeedUp(slowed, mut clients) => {
                 drop(slowed);
                 // The last delayed bytes are still on their way.
                 let span = Span::new(onset.from, fleet.clock.now() + injection.round_trip_s);
-                let cut = client.map(|client| FaultKind::Cut(client, injection.server));
-                let kinds = cut.into_iter().chain([FaultKind::Slow(injection.server)]);
+                // A client that is this far away cannot be told from one that is cut off.
+                clients.extend(behind(&injection, fleet));
+                clients.dedup();
+                clients.retain(|_| injection.round_trip_s > terms::ROUND_TRIP);
+                let cuts =
+                    clients.into_iter().map(|client| FaultKind::Cut(client, injection.server));
+                let kinds = cuts.chain([FaultKind::Slow(injection.server)]);
                 fleet.record.history.faults.extend(kinds.map(|kind| Fault::suspected(kind, span)));
                 None
             }
@@ -379,6 +385,12 @@ fn role(injection: &Injection) -> Option<Role> {
         (Target::Warden, &Victim::Number(number)) => Some(Role::Warden(number)),
         _ => None,
     }
+}
+
+/// The running agent that an injection names, if there is one.
+fn behind(injection: &Injection, fleet: &Fleet) -> Vec<ClientId> {
+    let named = fleet.clients().filter(|&(_, other)| Some(other) == role(injection));
+    named.map(|(client, _)| client).collect()
 }
 
 /// Records that a server may have been out of service at any time from `since` until now.

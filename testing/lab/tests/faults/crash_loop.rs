@@ -20,3 +20,21 @@ fn no_lease_is_lost_and_a_dead_clients_pages_come_back() {
     assert_eq!(["server_crash_loop", "client_kill"].map(|kind| struck(&report, kind)), [1, 1]);
     assert_eq!(report.verdict.excused.evictions, 0);
 }
+
+#[test]
+fn clients_that_are_too_far_away_to_get_through_keep_their_leases() {
+    let workload = "
+        seconds = 22
+        pool = { servers = 1, pages_per_server = 262_144, held_share = 0.4 }
+        clients = { count = 16, threads = 1 }
+        load = { pages_per_s = 5_000, run = 16, sizes = { 1 = 9, 4 = 1 } }
+        data = { token_share = 0.001 }
+        fault = [
+            { kind = 'crash_loop', target = 'server', at_s = 1, for_s = 20, down_s = 0.1, up_s = 0.02 },
+            { kind = 'slow', at_s = 0, for_s = 21, round_trip_ms = 40, count = 4 },
+            { kind = 'kill', at_s = 3, for_s = 1 },
+        ]";
+    let report = check("crash-loop-from-afar", workload, &[Corrupt]);
+    assert_eq!(["server_crash_loop", "client_slow"].map(|kind| struck(&report, kind)), [1, 4]);
+    assert_eq!(report.verdict.excused.evictions, 0);
+}

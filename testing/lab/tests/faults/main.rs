@@ -27,3 +27,4 @@ mod whole_fleet;
 
 /// The program that runs the memory nodes and the operator's commands.
 pub const KEELRING: &str = env!("CARGO_BIN_EXE_keelring-lab");
+mod wrapping;

@@ -6,6 +6,19 @@ use keelring_check::Violation::Corrupt;
 use crate::fixture::{check_faults, struck};
 
 #[test]
+fn a_server_that_is_slow_for_everybody_costs_no_lease() {
+    let faults = "
+        { kind = 'slow', target = 'server', server = 0, at_s = 1, for_s = 5, round_trip_ms = 550 },
+        { kind = 'slow', target = 'server', server = 0, at_s = 6, for_s = 1, round_trip_ms = 1200 },
+        { kind = 'slow', target = 'server', server = 0, at_s = 7, for_s = 8, round_trip_ms = 550 },
+        { kind = 'slow', target = 'server', server = 1, at_s = 3, for_s = 12, round_trip_ms = 2500 },
+        { kind = 'kill', at_s = 4, for_s = 1 }";
+    let report = check_faults("slow-server", 16, faults, &[Corrupt]);
+    assert_eq!(struck(&report, "server_slow"), 4);
+    assert_eq!(report.verdict.excused.evictions, 0);
+}
+
+#[test]
 fn a_slow_link_of_its_own_costs_a_client_no_lease() {
     let faults = "
         { kind = 'slow', at_s = 1, for_s = 12, round_trip_ms = 200, count = 2 },
