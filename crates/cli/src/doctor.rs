@@ -146,7 +146,7 @@ impl Report {
         }
     }
 
-    fn check_speed(&mut self, Speed { round_trip, atomics_per_s }: Speed) {
+    fn check_speed(&mut self, Speed { round_trip, atomics_per_s, .. }: Speed) {
         self.check(
             round_trip * COLD_GRAB_TRIPS < Options::default().deadline,
             format!("a round trip takes {round_trip:.0?}"),

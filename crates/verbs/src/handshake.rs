@@ -5,7 +5,7 @@
 //!   preamble, hello, nonce, tags    ->
 //!                                   <-       preamble, which key, nonce, proof
 //!   proof                           ->
-//!                                   <-       verdict, server_hello, token
+//!                                   <-       verdict, server hello, token
 //! ```
 //!
 //! A tag is an HMAC of the hello under one of the client's keys. It lets the node tell a client

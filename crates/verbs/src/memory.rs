@@ -35,7 +35,7 @@ impl Registration {
     ///
     /// # Safety
     ///
-    /// The memory must stay mapped and writable until the incarnation is dropped, and no transfer
+    /// The memory must stay mapped and writable until the registration is dropped, and no transfer
     /// may be using the memory then.
     pub unsafe fn new(bytes: NonNull<[u8]>) -> Option<Registration> {
         let (start, len) = (bytes.cast::<u8>().as_ptr().expose_provenance(), bytes.len());
@@ -88,12 +88,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_range_is_registered_once_for_each_domain_and_released_with_its_incarnation() {
+    fn a_range_is_registered_once_for_each_domain_and_released_with_its_registration() {
         let (mut bytes, device) = ([0u8; 64], Arc::new(()));
         let (whole, first) = (NonNull::from(&mut bytes[8..40]), bytes.as_ptr());
         // SAFETY: `bytes` outlives the registrations, and nothing transfers.
-        let (incarnation, again) = unsafe { (Registration::new(whole), Registration::new(whole)) };
-        assert!(incarnation.is_some() && again.is_none());
+        let (registration, again) = unsafe { (Registration::new(whole), Registration::new(whole)) };
+        assert!(registration.is_some() && again.is_none());
         let key = |offset, len, domain| {
             local_key(first.wrapping_add(offset), len, domain, |range| {
                 assert_eq!(range, whole);
@@ -103,7 +103,7 @@ mod tests {
         assert_eq!([key(8, 32, 1), key(20, 1, 1), key(20, 1, 2)], [Some(1), Some(1), Some(2)]);
         assert_eq!([key(7, 2, 1), key(39, 2, 1)], [None, None]);
         assert_eq!(Arc::strong_count(&device), 3);
-        drop(incarnation);
+        drop(registration);
         assert_eq!((Arc::strong_count(&device), key(8, 1, 1)), (1, None));
     }
 }

@@ -23,6 +23,7 @@ pub enum Holder {
 
 /// What an audit found. Its figures are exact only if `quiet`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
 pub struct Audit {
     /// Whether nothing moved while it ran.
     pub quiet: bool,

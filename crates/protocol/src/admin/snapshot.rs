@@ -7,6 +7,7 @@ use crate::{Connection, Fault};
 
 /// How a server stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
 pub struct Snapshot {
     /// Its shape.
     pub geometry: Geometry,
@@ -27,6 +28,7 @@ pub struct Snapshot {
 
 /// How a seat stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
 pub struct SeatSnapshot {
     /// Its number.
     pub seat: u16,

@@ -12,6 +12,7 @@ const ROUND_TRIPS_MAX: usize = 101;
 
 /// What [`measure`] found.
 #[derive(Clone, Copy, Debug, PartialEq)]
+#[non_exhaustive]
 pub struct Speed {
     /// The median time of a small READ.
     pub round_trip: Duration,
