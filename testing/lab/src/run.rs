@@ -34,7 +34,7 @@ pub struct Progress {
     pub done: f64,
 }
 
-pub(crate) type Watcher<'a> = &'a mut dyn FnMut(Progress);
+pub(crate) type OnProgress<'a> = &'a mut dyn FnMut(Progress);
 
 /// Runs a workload on a cluster of its own. `program` is the `keelring-lab` binary.
 pub fn run(
@@ -115,7 +115,7 @@ pub fn run(
 fn account_for_every_page(
     fleet: &mut Fleet,
     workload: &Workload,
-    progress: Watcher<'_>,
+    progress: OnProgress<'_>,
 ) -> Result<()> {
     reaffirm(fleet, progress)?;
     // The clients keep their pages and their seats, so the drain must also get idle reserves.
@@ -132,7 +132,7 @@ fn account_for_every_page(
 }
 
 /// Has every client enter its pages in the table again. All must have stopped grabbing.
-pub(crate) fn reaffirm(fleet: &mut Fleet, progress: Watcher<'_>) -> Result<()> {
+pub(crate) fn reaffirm(fleet: &mut Fleet, progress: OnProgress<'_>) -> Result<()> {
     fleet.tell(Order::Reaffirm);
     await_agents(fleet, "counting", progress)
 }
@@ -143,7 +143,7 @@ fn time_returns(
     fleet: &mut Fleet,
     drainer: ClientId,
     pages: u32,
-    progress: Watcher<'_>,
+    progress: OnProgress<'_>,
 ) -> Result<u64> {
     let began = fleet.clock.now();
     for page in 0..pages {
@@ -180,7 +180,7 @@ pub(crate) fn load_progress(workload: &Workload, time: f64) -> Progress {
 pub(crate) fn await_agents(
     fleet: &mut Fleet,
     phase: &'static str,
-    progress: Watcher<'_>,
+    progress: OnProgress<'_>,
 ) -> Result<()> {
     let (mut least_busy, mut progressed) = (usize::MAX, 0.0);
     loop {
@@ -199,7 +199,7 @@ pub(crate) fn await_agents(
 
 /// Lets the drainer work until every page is accounted for or no more turn up, and the pool has
 /// been dry since. Records how many are missing, and returns that.
-pub(crate) fn drain(fleet: &mut Fleet, drainer: ClientId, progress: Watcher<'_>) -> Result<u64> {
+pub(crate) fn drain(fleet: &mut Fleet, drainer: ClientId, progress: OnProgress<'_>) -> Result<u64> {
     let at_first = fleet.missing();
     let (mut missing, mut progressed) = (at_first, fleet.clock.now());
     let mut count_at = progressed;

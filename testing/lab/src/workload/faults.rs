@@ -121,7 +121,7 @@ pub struct Probe {
     pub for_s: f64,
 }
 
-/// One blow to one victim.
+/// One fault, injected into one victim.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Injection {
     pub(crate) kind: Kind,
