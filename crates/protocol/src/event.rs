@@ -125,4 +125,6 @@ branches! {
     WaitedForArrivals,
     /// A batch passed its checksum only when it was read a second time.
     BodyReadAgain,
+    /// A lease was renewed while other round trips of its holder were under way.
+    RenewedAlongside,
 }

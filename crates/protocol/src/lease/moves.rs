@@ -60,7 +60,10 @@ impl Seat {
             return Ok(false);
         }
         let request = Request { until: self.lease.writable_until(), ..request };
-        self.transaction.claim(conn, self.lease.owner_tag(), request, &mut self.corrupt).await?;
+        let claims =
+            self.transaction.claim(conn, self.lease.owner_tag(), request, &mut self.corrupt);
+        let outcome = self.lease.keep_during(conn, claims).await?;
+        self.unless_lost(conn, outcome).await?;
         Ok(self.transaction.has_claims() && self.commit(conn, &[]).await?)
     }
 
@@ -123,18 +126,24 @@ impl Seat {
     /// Claims so many ledger segments, and renews the lease if it is too old for a WRITE. Says
     /// whether the segments were free.
     async fn prepare_to_write(&mut self, conn: &Connection, count: usize) -> Result<bool, Fault> {
-        let (owner_tag, until) = (self.lease.owner_tag(), self.lease.writable_until());
-        let mut has_room = self.segment_cache.ensure(conn, owner_tag, until, count).await?;
+        let until = self.lease.writable_until();
+        let mut has_room = self.claim_segments(conn, count).await?;
         if !has_room && conn.now() > until {
             // Only once: on a slow link, a search that finds nothing always runs out of time.
-            self.renew(conn).await?;
-            let until = self.lease.writable_until();
-            has_room = self.segment_cache.ensure(conn, owner_tag, until, count).await?;
+            self.renew_or_yield(conn).await?;
+            has_room = self.claim_segments(conn, count).await?;
         }
         while has_room && conn.now() > self.lease.writable_until() {
             self.renew(conn).await?;
         }
         Ok(has_room)
+    }
+
+    async fn claim_segments(&mut self, conn: &Connection, count: usize) -> Result<bool, Fault> {
+        let (owner_tag, until) = (self.lease.owner_tag(), self.lease.writable_until());
+        let claims = self.segment_cache.ensure(conn, owner_tag, until, count);
+        let outcome = self.lease.keep_during(conn, claims).await?;
+        self.unless_lost(conn, outcome).await
     }
 
     /// Step 4: removes the owner tags that are due. A crash here leaves the rest to our reclaimer.
@@ -175,8 +184,10 @@ impl Seat {
             }
             self.finish(conn).await?;
         }
-        let owner_tag = self.lease.owner_tag();
-        self.segment_cache.replenish(conn, owner_tag, self.lease.writable_until()).await
+        let (owner_tag, until) = (self.lease.owner_tag(), self.lease.writable_until());
+        let claims = self.segment_cache.replenish(conn, owner_tag, until);
+        let outcome = self.lease.keep_during(conn, claims).await?;
+        self.unless_lost(conn, outcome).await
     }
 }
 

@@ -50,7 +50,8 @@ impl Seat {
         // Reclaim 2: read the ledger. Had we been superseded meanwhile, its segments might have
         // been reused, so it counts only once a renewal has won.
         let (index, log_tail) = (self.index(), self.lease.word().log_tail);
-        let owned = segments_by_seat(conn, "adopt.read", |seat| seat == index).await?;
+        let owned = segments_by_seat(conn, "adopt.read", |seat| seat == index);
+        let owned = self.keep_during(conn, owned).await?;
         let segments = owned.into_values().next().unwrap_or_default();
         let read =
             Recovered::read(conn, log_tail, &segments, async || self.renew_or_yield(conn).await);
@@ -91,7 +92,8 @@ impl Seat {
     /// giving its pages back.
     pub(super) async fn make_room(&mut self, conn: &Connection) -> Result<(), Fault> {
         let ours = self.lease.owner_tag();
-        let (slot_refs, mut segments) = tagged(conn, |seat| seat == ours.seat).await?;
+        let tagged = tagged(conn, |seat| seat == ours.seat);
+        let (slot_refs, mut segments) = self.keep_during(conn, tagged).await?;
         // Had we been superseded, the owner tags might be those of a later generation.
         self.renew(conn).await?;
         segments.retain(|at| !self.ledger.lies_in(*at) && !self.segment_cache.ready.contains(at));

@@ -108,6 +108,16 @@ impl Seat {
         Ok(())
     }
 
+    /// Runs round trips that do not concern the seat, and keeps the lease meanwhile.
+    pub async fn keep_during<T>(
+        &mut self,
+        conn: &Connection,
+        work: impl Future<Output = Result<T, Fault>>,
+    ) -> Result<T, Fault> {
+        let outcome = self.lease.keep_during(conn, work).await?;
+        self.unless_lost(conn, outcome).await
+    }
+
     /// Does nothing but keep the lease until then.
     pub async fn renew_until(&mut self, conn: &Connection, until: Instant) -> Result<(), Fault> {
         while conn.now() < until {
@@ -130,11 +140,20 @@ impl Seat {
         to: LeaseWord,
     ) -> Result<Replies, Fault> {
         let before = self.lease.word();
-        let loss = match self.lease.cas(conn, work, to).await? {
-            Ok(replies) => {
-                self.follow_log_tail(conn, before);
-                return Ok(replies);
-            }
+        let outcome = self.lease.cas(conn, work, to).await?;
+        let replies = self.unless_lost(conn, outcome).await?;
+        self.follow_log_tail(conn, before);
+        Ok(replies)
+    }
+
+    /// Passes an outcome on, or gives the seat up if the lease was lost on the way.
+    pub(super) async fn unless_lost<T>(
+        &mut self,
+        conn: &Connection,
+        outcome: Result<T, Loss>,
+    ) -> Result<T, Fault> {
+        let loss = match outcome {
+            Ok(outcome) => return Ok(outcome),
             Err(loss) => loss,
         };
         if loss == Loss::Fenced {

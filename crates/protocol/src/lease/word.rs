@@ -5,8 +5,10 @@
 //! holder. A holder that is merely out of date, for however long and for whatever reason, can only
 //! have seen lower numbers than the server has now. A lower number on the server proves a rollback.
 
+use std::pin::pin;
 use std::time::Duration;
 
+use futures_util::future::{Either, select};
 use keelring_verbs::{Replies, WorkList};
 
 use crate::layout::{FORMAT_WORD, FORMAT_WORD_POISONED, LeaseWord, OwnerTag, SeatState};
@@ -145,6 +147,36 @@ impl Lease {
             conn.session.ack(if now - posted_at <= PROMPT_REPLY { newer_token } else { token });
         }
         Ok((replies, Ok(())))
+    }
+
+    /// Runs `work`, and renews the lease beside it whenever a renewal is a tick overdue. On a slow
+    /// link, a few round trips in a row would otherwise outlast the keep-alive.
+    pub async fn keep_during<T>(
+        &mut self,
+        conn: &Connection,
+        work: impl Future<Output = Result<T, Fault>>,
+    ) -> Result<Result<T, Loss>, Fault> {
+        let mut work = pin!(work);
+        loop {
+            let overdue = conn.runtime.sleep_until(self.renewal_at(conn) + TICK);
+            if let Either::Left((outcome, _)) = select(&mut work, overdue).await {
+                return outcome.map(Ok);
+            }
+            conn.took(Branch::RenewedAlongside);
+            let renewal = pin!(self.cas(conn, WorkList::labelled("renew"), self.word.renewed()));
+            // Neither is left half done, since the session goes on and nothing would be in doubt.
+            match select(&mut work, renewal).await {
+                Either::Left((outcome, renewal)) => {
+                    let outcome = outcome?;
+                    return Ok(renewal.await?.map(|_| outcome));
+                }
+                Either::Right((renewed, work)) => {
+                    if let Err(loss) = renewed? {
+                        return work.await.map(|_| Err(loss));
+                    }
+                }
+            }
+        }
     }
 
     /// Notes that one of our own CASes has written this word.
