@@ -55,6 +55,7 @@ impl Excuses {
                 FaultKind::Cut(..)
                 | FaultKind::Outage(_)
                 | FaultKind::Slow(_)
+                | FaultKind::SlowLink(..)
                 | FaultKind::Blind => (Span::new(from, to + OUTAGE), before(f64::MAX)),
             };
             Excuse { span, freed, is_stall: fault.is_stall() }
@@ -134,6 +135,8 @@ fn concerns(kind: FaultKind, server: u32) -> bool {
 fn stops_recovery(fault: &Fault) -> bool {
     match fault.kind {
         FaultKind::Outage(_) | FaultKind::Slow(_) | FaultKind::Wipe(_) | FaultKind::Blind => true,
+        // The client behind a slow link may be the one that is doing the recovery.
+        FaultKind::SlowLink(..) => true,
         FaultKind::Freeze => fault.possible.seconds() > PAUSE,
         _ => false,
     }

@@ -173,8 +173,10 @@ pub enum FaultKind {
     Cut(ClientId, u32),
     /// Nobody could reach the server.
     Outage(u32),
-    /// Round trips to the server were slowed, for some clients or for all.
+    /// Everybody's round trips to the server were slowed.
     Slow(u32),
+    /// The client's own round trips to the server took this many milliseconds more.
+    SlowLink(ClientId, u32, u32),
     /// The server lost its memory, and was formatted again by the span's end.
     Wipe(u32),
     /// No client was running, or none whose record we have.
@@ -188,6 +190,7 @@ impl FaultKind {
             Self::Cut(_, server)
             | Self::Outage(server)
             | Self::Slow(server)
+            | Self::SlowLink(_, server, _)
             | Self::Wipe(server) => Some(server),
             _ => None,
         }

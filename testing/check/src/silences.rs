@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use crate::terms::{HANG, PAUSE};
+use crate::terms::{HANG, PAUSE, RESUME_ROUND_TRIPS, ROUND_TRIP};
 use crate::{ClientId, FaultKind, History, Span};
 
 /// Every client's pauses, cuts and starvation.
@@ -29,6 +29,24 @@ impl Silences {
                 FaultKind::Freeze => freezes.push(fault.possible),
                 _ => {}
             }
+        }
+        for fault in &history.faults {
+            let FaultKind::SlowLink(client, server, round_trip_ms) = fault.kind else { continue };
+            let (own, round_trip) =
+                (own.entry(client).or_default(), f64::from(round_trip_ms) / 1e3);
+            let slow: Vec<Span> = if round_trip > ROUND_TRIP {
+                // A client that is this far away cannot be told from one that is cut off.
+                vec![fault.possible]
+            } else {
+                // A silence can break the session, and it is over only when the client has resumed.
+                let breaks = history.faults.iter().filter(|other| {
+                    [FaultKind::Pause(client), FaultKind::Cut(client, server)].contains(&other.kind)
+                });
+                let ends = breaks.map(|other| other.possible.to);
+                let ends = ends.filter(|&end| fault.possible.contains(Span::at(end)));
+                ends.map(|end| Span::new(end, end + RESUME_ROUND_TRIPS * round_trip)).collect()
+            };
+            own.extend(slow.into_iter().map(|span| (span, Some(server))));
         }
         Self { own, freezes }
     }

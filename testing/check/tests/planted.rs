@@ -334,3 +334,16 @@ fn the_verdict_says_how_much_was_excused() {
     let excused = check(&faulty.0).excused;
     assert_eq!((excused.late_pages, excused.time_share, excused.stall_time_share), (1, 0.3, 0.1));
 }
+
+#[test]
+fn a_slow_link_excuses_an_eviction_only_beyond_what_a_lease_survives() {
+    let slow = |ms| {
+        let link = FaultKind::SlowLink(A.client, 0, ms);
+        timeline().at(17.0, Seen::LeaseLost(A)).suspected(9.0, 17.0, link)
+    };
+    let cut = FaultKind::Cut(A.client, 0);
+    slow(500).shows(&[Evicted]);
+    slow(50).fault(11.0, 12.5, cut).shows(&[Evicted]);
+    slow(100).fault(11.0, 12.5, cut).shows(&[]);
+    slow(600).shows(&[]);
+}

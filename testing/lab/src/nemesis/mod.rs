@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use keelring_check::{ClientId, Fault, FaultKind, Span, terms};
+use keelring_check::{ClientId, Fault, FaultKind, Span};
 
 use hostile::Attack;
 use limits::Lowered;
@@ -303,13 +303,14 @@ impl Nemesis {
                 drop(slowed);
                 // The last delayed bytes are still on their way.
                 let span = Span::new(onset.from, fleet.clock.now() + injection.round_trip_s);
-                // A client that is this far away cannot be told from one that is cut off.
                 clients.extend(behind(&injection, fleet));
                 clients.dedup();
-                clients.retain(|_| injection.round_trip_s > terms::ROUND_TRIP);
-                let cuts =
-                    clients.into_iter().map(|client| FaultKind::Cut(client, injection.server));
-                let kinds = cuts.chain([FaultKind::Slow(injection.server)]);
+                let (server, ms) =
+                    (injection.server, (injection.round_trip_s * 1e3).round() as u32);
+                let own = clients.into_iter().map(|client| FaultKind::SlowLink(client, server, ms));
+                let common =
+                    (injection.target == Target::Server).then_some(FaultKind::Slow(server));
+                let kinds = own.chain(common);
                 fleet.record.history.faults.extend(kinds.map(|kind| Fault::suspected(kind, span)));
                 None
             }
