@@ -38,3 +38,20 @@ fn clients_that_are_too_far_away_to_get_through_keep_their_leases() {
     assert_eq!(["server_crash_loop", "client_slow"].map(|kind| struck(&report, kind)), [1, 4]);
     assert_eq!(report.verdict.excused.evictions, 0);
 }
+
+/// The loop outlasts the recovery, so this fails if each restart makes the watchers start over.
+#[test]
+fn a_node_that_never_runs_for_a_whole_lease_does_not_put_recovery_off() {
+    let workload = "
+        seconds = 26
+        pool = { servers = 1, pages_per_server = 65_536, held_share = 0.4 }
+        clients = { count = 6, threads = 1 }
+        load = { pages_per_s = 1_000, run = 16, sizes = { 1 = 9, 4 = 1 } }
+        fault = [
+            { kind = 'crash_loop', target = 'server', at_s = 1, for_s = 25, down_s = 0.1, up_s = 2 },
+            { kind = 'kill', at_s = 2 },
+        ]";
+    let report = check("crash-loop-recovery", workload, &[]);
+    // The lease expires at 6 s, and the loop ends 20 s after that.
+    assert!(report.seats_emptied_s_max.is_some_and(|after_expiry| after_expiry < 19.0));
+}
