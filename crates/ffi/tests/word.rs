@@ -2,7 +2,7 @@
 
 #![allow(dead_code, reason = "only the libraries use every part of these files")]
 
-#[path = "../../keelring/tests/handoff/sync.rs"]
+#[path = "../../keelring/tests/models/sync.rs"]
 mod sync;
 #[path = "../src/table/word.rs"]
 mod word;

@@ -30,7 +30,7 @@ pub use keelring_verbs::{NodeReport, ServerHello};
 use crate::Error;
 use crate::blocking::BlockingConnection;
 pub use crate::blocking::Observer;
-use crate::{Invalid, Pool, Result, background};
+use crate::{Invalid, Pool, Result, runtime};
 
 /// How often an audit starts again because pages moved under it.
 const AUDIT_ATTEMPTS: usize = 3;
@@ -46,7 +46,7 @@ pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
     format.geometry.check().map_err(Invalid::Geometry)?;
     BlockingConnection::new(pool, server)?.run(async |server| {
         // It computes for seconds. On full cores, at a worker's priority, its session would lapse.
-        background::raise_priority(20);
+        runtime::raise_priority(20);
         protocol::format(server, format).await
     })
 }

@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 use keelring_protocol::admin::{self as protocol, Snapshot};
 use keelring_protocol::{Connection, Fault, Server};
 
-use crate::background::{self, OsRuntime};
+use crate::runtime::{self, OsRuntime};
 use crate::{Error, Invalid, Options, Pool, Result};
 
 /// One server of a pool that has passed its checks.
@@ -46,7 +46,7 @@ impl BlockingConnection {
 
     /// Must be called inside an event loop.
     fn server(&self) -> Server {
-        background::server(&self.pool, self.index, &Options::default(), 0, Default::default())
+        runtime::server(&self.pool, self.index, &Options::default(), 0, Default::default())
     }
 }
 

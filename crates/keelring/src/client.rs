@@ -1,18 +1,21 @@
 //! A process's connection to a pool.
 
 use std::fmt;
+use std::mem::MaybeUninit;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, SeqCst};
+use std::sync::atomic::Ordering::Acquire;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use keelring_protocol::{Fault, Unusable};
+use keelring_protocol::Unusable;
+use keelring_protocol::cache::{Cache, Flush, Grab, Refusal, SERVERS_MAX, Sink};
 
 use crate::io::CHANNELS_MAX;
-use crate::page::Handle;
+use crate::platform::{Os, block_on};
 use crate::shared::Shared;
-use crate::{Error, Invalid, LeaseId, Options, Page, Pool, Result, Stats, background, clock, fork};
+use crate::sinks::{SliceSink, VecSink};
+use crate::{Error, Invalid, LeaseId, Options, Page, Pool, Result, Stats, clock, fork, runtime};
 
 /// A connection to a pool, for all the threads of a process. Dropping it closes it.
 ///
@@ -22,6 +25,8 @@ use crate::{Error, Invalid, LeaseId, Options, Page, Pool, Result, Stats, backgro
 pub struct Client {
     /// Its number in this process.
     number: usize,
+    /// The cache in `shared`, one pointer closer for the fast path.
+    cache: Arc<Cache<Os>>,
     shared: Arc<Shared>,
     deadline: Duration,
     thread: Option<JoinHandle<Result<()>>>,
@@ -66,37 +71,35 @@ impl Client {
             return Err(Invalid::Channels { limit: CHANNELS_MAX }.into());
         }
         let shared = Shared::register(pool, &options)?;
-        let (number, deadline) = (shared.lease(0).client(), options.deadline);
-        let mut client = Client { number, shared: shared.clone(), deadline, thread: None };
+        let (number, cache, deadline) = (shared.number(), shared.cache.clone(), options.deadline);
+        let mut client = Client { number, cache, shared: shared.clone(), deadline, thread: None };
         fork::opened(number)?;
-        client.thread = Some(background::start(shared.clone(), options)?);
+        client.thread = Some(runtime::start(shared.clone(), options)?);
+        let events = &shared.cache.platform().workers;
         loop {
-            let news = shared.news.count();
+            let seen = events.count();
             if shared.stopped.load(Acquire) {
                 return client.stop().and(Err(Error::Closed));
             }
-            if shared.shelves.iter().all(|shelf| shelf.tried.load(Acquire)) {
+            if shared.servers.iter().all(|server| server.is_tried.load(Acquire)) {
                 return client.first_complaint().map_or(Ok(client), Err);
             }
-            shared.news.wait(news, Duration::MAX);
+            events.wait(seen, Duration::MAX);
         }
     }
 
     fn first_complaint(&self) -> Option<Error> {
-        let shelves = &self.shared.shelves;
-        let none_works = !shelves.iter().any(|shelf| shelf.in_validity_window(clock::now()));
-        shelves.iter().enumerate().find_map(|(server, shelf)| {
-            let problem = shelf.counters.problem.load_full()?;
-            let Fault::Unusable(reason) = &*problem else { return None };
-            let our_mistake = matches!(reason, Unusable::Refused(_) | Unusable::Foreign { .. });
-            (our_mistake || none_works)
-                .then(|| self.shared.pool.explain(server, (*problem).clone()))
+        let none_works =
+            !self.cache.server_numbers().any(|at| self.cache.is_valid(at, clock::now()));
+        self.shared.first_unusable(|reason| {
+            none_works || matches!(reason, Unusable::Refused(_) | Unusable::Foreign { .. })
         })
     }
 
     /// Grabs a page, within the deadline in the [`Options`].
     ///
-    /// In a shortage, a deadline of 20 ms or less is not waited out if no page could come in time.
+    /// Once a grab has waited in vain, and for as long as that shortage lasts, a grab with a
+    /// deadline of under 50 ms is refused without waiting.
     ///
     /// # Errors
     ///
@@ -125,7 +128,7 @@ impl Client {
     /// ```
     #[inline]
     pub fn grab(&self) -> Result<Page> {
-        self.shared()?.grab_one(self.deadline)
+        self.grab_within(self.deadline)
     }
 
     /// Grabs a page, within `deadline`.
@@ -135,7 +138,53 @@ impl Client {
     /// Fails as [`grab`](Self::grab) does.
     #[inline]
     pub fn grab_within(&self, deadline: Duration) -> Result<Page> {
-        self.shared()?.grab_one(deadline)
+        fork::check(self.number)?;
+        match self.cache.try_grab() {
+            Some(page) => Ok(Page(page)),
+            None => self.grab_one_slowly(deadline),
+        }
+    }
+
+    #[inline(never)]
+    fn grab_one_slowly(&self, deadline: Duration) -> Result<Page> {
+        let mut place = [MaybeUninit::uninit()];
+        self.grab_into(1, deadline, &mut place)?;
+        // SAFETY: the grab has filled at least one place.
+        Ok(unsafe { place[0].assume_init_read() })
+    }
+
+    /// Fills the first places of `into` with at least `least` pages, or with none, and says how
+    /// many it filled. It allocates nothing. The caller owns those pages, and must drop them.
+    ///
+    /// # Errors
+    ///
+    /// As for [`grab_exact`](Self::grab_exact), and [`Invalid::BufferLength`] if `into` has fewer
+    /// than `least` places.
+    pub fn grab_into(
+        &self,
+        least: usize,
+        deadline: Duration,
+        into: &mut [MaybeUninit<Page>],
+    ) -> Result<usize> {
+        if least > into.len() {
+            let expected = least.saturating_mul(size_of::<Page>());
+            return Err(Invalid::BufferLength { expected, actual: size_of_val(into) }.into());
+        }
+        self.grab_many(least, into.len(), deadline, &mut SliceSink::new(into))
+    }
+
+    #[inline]
+    fn grab_many(
+        &self,
+        least: usize,
+        most: usize,
+        deadline: Duration,
+        sink: &mut impl Sink,
+    ) -> Result<usize> {
+        fork::check(self.number)?;
+        let mut grab = Grab::new(&*self.cache, least, most, deadline);
+        block_on(&self.cache.platform().workers, || grab.poll(sink))
+            .map_err(|refusal| self.shared.explain(refusal))
     }
 
     /// Appends `count` pages to `into`, or none.
@@ -157,7 +206,7 @@ impl Client {
     /// # Ok::<(), keelring::Error>(())
     /// ```
     pub fn grab_exact(&self, count: usize, deadline: Duration, into: &mut Vec<Page>) -> Result<()> {
-        self.shared()?.grab_many(count, count, deadline, into).map(drop)
+        self.grab_many(count, count, deadline, &mut VecSink(into)).map(drop)
     }
 
     /// Appends as many of `count` pages as are at hand to `into`, and says how many. It waits only
@@ -172,7 +221,7 @@ impl Client {
         deadline: Duration,
         into: &mut Vec<Page>,
     ) -> Result<usize> {
-        self.shared()?.grab_many(count.min(1), count, deadline, into)
+        self.grab_many(count.min(1), count, deadline, &mut VecSink(into))
     }
 
     /// Returns pages, and waits until they are in the ring, where they are safe whatever happens to
@@ -205,19 +254,16 @@ impl Client {
         deadline: Duration,
     ) -> Result<()> {
         fork::check(self.number)?;
-        let (mut leases, mut stale) = (Vec::new(), None);
+        let (mut leases, mut stale) = ([None; SERVERS_MAX], None);
         for page in pages {
-            let lease = page.lease();
-            if !leases.contains(&lease) {
-                if !self.shared.holds(lease) {
-                    stale.get_or_insert(lease);
-                    continue;
-                }
-                leases.push(lease);
+            if self.shared.holds(page.lease()) {
+                // If the server's lease changes meanwhile, the flush reports the older one as lost.
+                leases[page.server()].get_or_insert(page.lease().0);
+            } else {
+                stale.get_or_insert(page.lease());
             }
-            self.shared.send_back(Handle(page.into_raw()));
         }
-        self.shared.flush(&leases, deadline)?;
+        self.flush_leases(leases.into_iter().flatten(), deadline)?;
         stale.map_or(Ok(()), |lease| self.shared.check(lease))
     }
 
@@ -230,10 +276,18 @@ impl Client {
     /// - [`Error::Forked`]: the client belongs to the parent of this process.
     pub fn flush(&self, deadline: Duration) -> Result<()> {
         fork::check(self.number)?;
-        let leases: Vec<_> =
-            (0..self.shared.shelves.len()).map(|server| self.shared.lease(server)).collect();
-        self.shared.tell_loss()?;
-        self.shared.flush(&leases, deadline)
+        // A lease that is read here either is flushed, or has its predecessor's loss reported below.
+        let leases: [_; SERVERS_MAX] = std::array::from_fn(|server| self.cache.lease(server));
+        if let Some(lease) = self.cache.report_any_loss() {
+            return Err(self.shared.explain(Refusal::LeaseLost(lease)));
+        }
+        self.flush_leases(leases.into_iter().flatten(), deadline)
+    }
+
+    fn flush_leases(&self, leases: impl Iterator<Item = u32>, deadline: Duration) -> Result<()> {
+        let flush = Flush::new(&*self.cache, leases, clock::now() + deadline);
+        block_on(&self.cache.platform().workers, || flush.poll())
+            .map_err(|refusal| self.shared.explain(refusal))
     }
 
     /// Whether the pages of a lease belong to this client, as far as it knows.
@@ -282,8 +336,7 @@ impl Client {
 
     fn stop(&mut self) -> Result<()> {
         fork::check(self.number)?;
-        self.shared.closing.store(true, SeqCst);
-        self.shared.bell.ring();
+        self.shared.close();
         self.thread.take().map_or(Ok(()), |thread| thread.join().unwrap_or(Err(Error::Closed)))
     }
 }

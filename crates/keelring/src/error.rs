@@ -94,6 +94,9 @@ pub enum Busy {
     /// Some pages are free, but fewer than an all-or-nothing grab asked for.
     #[error("fewer pages are free than were asked for; ask for fewer, or use `grab_up_to`")]
     TooFew,
+    /// The grab would take this client beyond the most pages that the operator lets it hold.
+    #[error("this client is at its limit; return some pages, or raise it with `keelring limit`")]
+    OverLimit,
     /// These servers answer, but a closing client has long been unable to give them any page.
     #[error("servers {0:?} answer, but took no pages back for 30 s; run `keelring doctor`")]
     Stalled(ServerSet),
@@ -192,7 +195,7 @@ impl From<Error> for io::Error {
     fn from(error: Error) -> io::Error {
         use io::ErrorKind as Kind;
         let kind = match &error {
-            Error::Empty | Error::Busy(Busy::TooFew) => Kind::OutOfMemory,
+            Error::Empty | Error::Busy(Busy::TooFew | Busy::OverLimit) => Kind::OutOfMemory,
             Error::Busy(Busy::Unreachable(_)) | Error::NoAnswer { .. } => Kind::HostUnreachable,
             Error::Busy(_) => Kind::TimedOut,
             Error::LeaseLost { .. } => Kind::StaleNetworkFileHandle,

@@ -27,27 +27,28 @@
 #![warn(missing_debug_implementations, clippy::missing_errors_doc)]
 
 pub mod admin;
-mod background;
 mod blocking;
 mod client;
 mod clock;
 mod error;
 mod fork;
-#[allow(missing_debug_implementations, reason = "only the hidden `parts` are public")]
-mod handoff;
-mod headroom;
 mod io;
+mod lease_id;
 #[cfg(feature = "prometheus")]
 pub mod metrics;
 mod options;
 mod page;
+mod platform;
 mod pool;
+mod registry;
+mod runtime;
 mod server_set;
 mod shared;
+mod sinks;
 mod stats;
 pub mod stream;
+mod sync;
 mod warden;
-mod worker;
 
 pub use client::Client;
 pub use error::{Busy, Error, Invalid, Result};
@@ -56,10 +57,11 @@ pub use keelring_protocol::layout::PAGE_SIZE;
 pub use keelring_protocol::{Policy, Unusable};
 pub use keelring_verbs::RdmaDevice;
 pub use keelring_verbs::{ConnectError, Key};
+pub use lease_id::LeaseId;
 #[cfg(feature = "testing")]
 pub use options::Intercept;
 pub use options::Options;
-pub use page::{LeaseId, Page};
+pub use page::Page;
 pub use pool::{Pool, Transport};
 pub use server_set::ServerSet;
 pub use stats::{ServerStats, Stats};
@@ -68,7 +70,7 @@ pub use warden::Warden;
 /// Not for users: the benchmark puts these in front of Redis, so that the comparison is fair.
 #[doc(hidden)]
 pub mod parts {
-    pub use crate::clock::now;
-    pub use crate::handoff::{Reserve, Signal};
-    pub use crate::shared::RESERVE_LEN;
+    pub use crate::clock::{CycleCounter, now};
+    pub use crate::platform::{block_on, thread_hint};
+    pub use crate::sync::EventCount;
 }

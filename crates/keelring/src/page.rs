@@ -1,80 +1,29 @@
-//! A borrowed page, and the name of the lease that it is held under.
+//! A borrowed page, and the deferred return.
 
 use std::fmt;
 use std::mem::ManuallyDrop;
 
-use crate::shared::{self, Shared};
-use crate::{Error, Pool, Result, fork};
+use keelring_protocol::cache::{Handle, Platform, Pushed};
 
-/// One client's one lease on one server. A process repeats an id only after 131,072 later leases
-/// of the same client, or 134 million later clients.
-///
-/// The client's number in its process is in bits 31..22, the server in 21..17, and a serial number
-/// in 16..0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LeaseId(pub(crate) u32);
+use crate::platform::thread_hint;
+use crate::shared::Shared;
+use crate::{Error, LeaseId, Result, fork, registry};
 
 impl LeaseId {
-    /// The most clients that a process can have open.
-    pub const CLIENTS_MAX: usize = 1 << 10;
-    pub(crate) const SERIAL_MASK: u32 = (1 << 17) - 1;
-
-    pub(crate) fn new(client: usize, server: usize, serial: u32) -> LeaseId {
-        LeaseId((client as u32) << 22 | (server as u32) << 17 | serial & LeaseId::SERIAL_MASK)
-    }
-
-    /// The [number](crate::Client::number) of its client.
-    #[inline]
-    pub fn client(self) -> usize {
-        (self.0 >> 22) as usize
-    }
-
-    /// The server's place in the pool file.
-    pub fn server(self) -> usize {
-        (self.0 >> 17) as usize % Pool::SERVERS_MAX
-    }
-
-    /// The id as a number, to store or to pass through another language.
-    #[inline]
-    pub const fn to_raw(self) -> u32 {
-        self.0
-    }
-
-    /// The id that [`to_raw`](Self::to_raw) turned into this number. Any other number names a lease
-    /// too, but perhaps one that no client holds.
-    #[inline]
-    pub const fn from_raw(raw: u32) -> LeaseId {
-        LeaseId(raw)
-    }
-
-    /// Checks that the pages of this lease are still held.
+    /// Says whether the pages of this lease can be used. An error counts as being told of a loss.
     ///
     /// # Errors
     ///
-    /// Fails as a read of one of the pages would, with [`Error::LeaseLost`], [`Error::Closed`] or
-    /// [`Error::Forked`]. That counts as being told of the loss.
+    /// [`Error::LeaseLost`], [`Error::Closed`] or [`Error::Forked`], as a read of such a page would.
     #[inline]
     pub fn check(self) -> Result<()> {
         fork::check(self.client())?;
-        shared::client_of(self).as_ref().map_or(Err(Error::Closed), |shared| shared.check(self))
-    }
-}
-
-/// A page's name without its ownership: the lease in the high half and the index in the low.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Handle(pub u64);
-
-impl Handle {
-    pub fn new(lease: LeaseId, index: u32) -> Handle {
-        Handle(u64::from(lease.0) << 32 | u64::from(index))
+        if registry::is_current(self) { Ok(()) } else { self.explain() }
     }
 
-    pub fn lease(self) -> LeaseId {
-        LeaseId((self.0 >> 32) as u32)
-    }
-
-    pub fn index(self) -> u32 {
-        self.0 as u32
+    #[cold]
+    fn explain(self) -> Result<()> {
+        Shared::of(self).ok_or(Error::Closed)?.check(self)
     }
 }
 
@@ -104,17 +53,17 @@ impl Page {
     /// The lease that it is held under.
     #[inline]
     pub fn lease(&self) -> LeaseId {
-        self.0.lease()
+        LeaseId(self.0.lease())
     }
 
     /// Whether its client is open and has not learnt that the lease is lost.
     pub fn is_held(&self) -> bool {
-        self.shared().is_ok_and(|shared| shared.holds(self.lease()))
+        !fork::is_inherited(self.lease().client()) && registry::is_current(self.lease())
     }
 
     pub(crate) fn shared(&self) -> Result<std::sync::Arc<Shared>> {
         fork::check(self.lease().client())?;
-        shared::client_of(self.lease()).clone().ok_or(Error::Closed)
+        Shared::of(self.lease()).ok_or(Error::Closed)
     }
 
     /// Turns the page into a number, without returning it. The lease is its high half, and the
@@ -139,8 +88,24 @@ impl Page {
 impl Drop for Page {
     #[inline]
     fn drop(&mut self) {
-        if !fork::is_inherited(self.lease().client()) {
-            shared::with_client_of(self.lease(), |shared| shared.send_back(self.0));
+        if let Some(returns) = registry::return_set(self.lease()) {
+            match returns.push(self.0, thread_hint()) {
+                Pushed::Done => {}
+                pushed => self.finish_return(pushed),
+            }
+        }
+    }
+}
+
+impl Page {
+    /// Does what a return needs the client for. In a forked child the page has gone to a copy of
+    /// the return set, which nobody reads.
+    #[cold]
+    fn finish_return(&self, pushed: Pushed) {
+        match self.shared() {
+            Ok(shared) if pushed == Pushed::Full => shared.cache.give_back(self.0),
+            Ok(shared) => shared.cache.platform().wake_background(),
+            Err(_) => {}
         }
     }
 }

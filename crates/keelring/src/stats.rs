@@ -1,9 +1,9 @@
 //! What a client or a warden has done.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicBool;
 
 use arc_swap::ArcSwapOption;
+use keelring_protocol::cache::Counter;
 use keelring_protocol::{Event, Fault};
 use serde::Serialize;
 
@@ -23,7 +23,7 @@ pub struct Stats {
     pub reserved: u64,
     /// Returned pages that are not in the ring yet.
     pub outbox: u64,
-    /// Pages that workers have now. A return shows here within a quarter of a second.
+    /// Pages that workers have now. A return shows here within half a second.
     pub held: u64,
     /// Grabs that the reserve could not serve at once.
     pub cold_grabs: u64,
@@ -71,24 +71,6 @@ pub struct ServerStats {
     pub held: u64,
 }
 
-/// A figure that is only ever read for statistics.
-#[derive(Default)]
-pub(crate) struct Counter(AtomicU64);
-
-impl Counter {
-    pub fn add(&self, count: usize) {
-        self.0.fetch_add(count as u64, Relaxed);
-    }
-
-    pub fn set(&self, value: u64) {
-        self.0.store(value, Relaxed);
-    }
-
-    pub fn get(&self) -> u64 {
-        self.0.load(Relaxed)
-    }
-}
-
 /// What the protocol has reported about one server, to a client or a warden.
 #[derive(Default)]
 pub(crate) struct ServerCounters {
@@ -99,6 +81,8 @@ pub(crate) struct ServerCounters {
     spoiled: Counter,
     /// Rises while a closing client's pages are going back.
     pub releasing: Counter,
+    /// Whether the first session has begun or failed.
+    pub is_tried: AtomicBool,
     /// Why the server cannot be used, while it cannot.
     pub problem: ArcSwapOption<Fault>,
 }

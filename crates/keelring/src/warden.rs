@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 use keelring_protocol::run_warden;
 use tokio::sync::oneshot;
 
-use crate::background::{OsRuntime, outrank_workers, server};
+use crate::runtime::{OsRuntime, outrank_workers, server};
 use crate::stats::ServerCounters;
 use crate::{Error, Options, Pool, Result, ServerStats, Stats};
 

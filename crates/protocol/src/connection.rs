@@ -8,19 +8,11 @@ use keelring_verbs::{
     Bytes, Fabric, Queue, Replies, Session, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList,
 };
 
-use crate::flow::Flow;
 use crate::layout::{FORMAT_WORD, HEADER_LEN, Header, Layout, LeaseWord, SettingsWord};
-use crate::timing::TICK;
 use crate::{Branch, Event, Fault, Instant, Runtime, Unusable};
 
 /// The most bytes that one round trip of a long transfer carries.
 pub(crate) const CHUNK: usize = WORK_LIST_BYTES_MAX / 2;
-
-/// More clients than this are a large fleet.
-const LARGE_FLEET: usize = 64;
-
-/// Contenders get in each other's way when the lanes have fewer batches than this.
-const CONTENDED_BELOW: u64 = 4;
 
 /// A memory server as the pool file describes it, and the means to reach it.
 pub struct Server {
@@ -95,7 +87,6 @@ pub struct Connection {
     /// About how many clients the server has, as the failure detector last estimated.
     pub(crate) clients: Cell<usize>,
     lanes: RefCell<Vec<Lane>>,
-    pub(crate) flow: Cell<Flow>,
 }
 
 impl Connection {
@@ -117,7 +108,6 @@ impl Connection {
             opened_at: runtime.now(),
             own_seat: Cell::new(None),
             clients: Cell::new(0),
-            flow: Cell::default(),
             lanes: RefCell::new(vec![Lane::default(); header.geometry.lanes as usize]),
             runtime,
         })
@@ -127,9 +117,7 @@ impl Connection {
     pub(crate) async fn post(&self, work: WorkList) -> Result<Replies, Fault> {
         let atomics = work.verbs().iter().filter(|verb| verb.op.is_atomic()).count();
         self.runtime.report(Event::RoundTrip { atomics });
-        let posted_at = self.now();
         let replies = self.session.post(Queue::Control, work).await?;
-        self.flow.update(|flow| flow.timed(self.now() - posted_at));
         if self.own_seat.get().is_none() {
             self.session.ack(self.session.token());
         }
@@ -159,8 +147,6 @@ impl Connection {
         Header::check_format_word(self.layout.format_id, next())?;
         self.settings_word.set(SettingsWord::from_word(next()));
         self.lanes.borrow_mut().fill_with(|| Lane { head: next(), tail: next() });
-        let heads = self.lanes().iter().fold(0, |sum, lane| lane.head.wrapping_add(sum));
-        self.flow.update(|flow| flow.saw(self.now(), heads));
         Ok(())
     }
 
@@ -176,35 +162,6 @@ impl Connection {
     /// About how many batches the ring has.
     pub(crate) fn depth(&self) -> u64 {
         self.lanes().iter().map(|lane| lane.depth()).sum()
-    }
-
-    pub(crate) fn is_large_fleet(&self) -> bool {
-        self.clients.get() > LARGE_FLEET
-    }
-
-    /// In a large fleet, about how many other clients take from the ring in one tick. Otherwise
-    /// zero.
-    pub(crate) fn contenders(&self) -> usize {
-        self.taken_by_contenders_in(TICK).min(self.clients.get() as u64) as usize
-    }
-
-    /// In a large fleet, about how many batches the others take in `span`. Otherwise zero.
-    pub(crate) fn taken_by_contenders_in(&self, span: Duration) -> u64 {
-        if self.is_large_fleet() { self.flow.get().taken_by_others_in(span) } else { 0 }
-    }
-
-    /// Whether many others are after the same few batches.
-    pub(crate) fn is_contended(&self) -> bool {
-        let ready = self.depth().saturating_sub(self.flow.get().unfinished());
-        self.contenders() > LARGE_FLEET / 2 && ready < CONTENDED_BELOW * self.lanes().len() as u64
-    }
-
-    /// Whether the ring is so deep that tickets and owner tags may wait a few renewals: no head
-    /// will reach them meanwhile, and a few batches for each client make little difference to it.
-    pub(crate) fn can_pipeline(&self) -> bool {
-        let depth = self.depth();
-        depth >= 4 * (self.clients.get() + self.lanes().len()) as u64
-            && self.flow.get().taken_in(4 * TICK).is_some_and(|taken| depth > taken)
     }
 
     /// Whether a short batch has somewhere to go.

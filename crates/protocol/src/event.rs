@@ -69,9 +69,7 @@ branches! {
     GiverPassed,
     /// A sweep found a batch behind the head.
     SkippedBatchFound,
-    /// One of many contenders drew the duty to sweep.
-    SweptByLot,
-    /// One of a large fleet did not repeat a sweep, since nothing had moved.
+    /// One of many contenders left the sweep to the others.
     SweepSkipped,
     /// A sweep's scan start passed a slot that stays unsettled.
     UnsettledSlotNoted,

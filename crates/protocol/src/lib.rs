@@ -2,8 +2,8 @@
 //! lose nothing when they crash.
 //!
 //! There are no sockets, threads or clocks here. A [`Runtime`] supplies time and randomness, a
-//! [`Fabric`](keelring_verbs::Fabric) the verbs, and a [`Desk`] the workers, so the simulator runs
-//! exactly the code that ships.
+//! [`Fabric`](keelring_verbs::Fabric) the verbs, and a [`Platform`](cache::Platform) the workers' wake-ups,
+//! so the simulator runs exactly the code that ships.
 //!
 //! # The invariant
 //!
@@ -22,29 +22,31 @@
 //! |-----------|------|
 //! | [`timing`] | the periods on which the promises rest |
 //! | [`layout`] | what a server's memory holds, and how each word is packed |
-//! | `flow`    | how fast a ring's batches are taken |
 //! | `connection`  | one session with a formatted server |
 //! | [`settings`] | what an operator can change while the pool runs |
 //! | `ring`    | tickets, claims on slots, and the sweep for skipped batches |
 //! | `ledger`  | the log of what a seat holds |
 //! | `lease`    | the lease, and moving batches between the ring and a ledger |
 //! | `lease::detector`   | finding and reclaiming the seats of dead clients |
-//! | `refill`  | how many pages a client takes from which server, and when it gives |
+//! | [`policy`] | how many pages a client takes from which server, and when it gives |
+//! | [`cache`] | the reserves and outboxes between the workers and the background thread |
 //! | `data`    | when the contents of pages may be read and written |
 //! | `driver`    | one client's whole life on one server |
 //! | [`admin`] | format, snapshot, audit and repair |
 
+#![forbid(unsafe_code)]
+
 pub mod admin;
+pub mod cache;
 mod connection;
 mod data;
 mod driver;
 mod event;
 mod fault;
-mod flow;
 pub mod layout;
 mod lease;
 mod ledger;
-mod refill;
+pub mod policy;
 mod ring;
 mod runtime;
 pub mod settings;
@@ -52,8 +54,8 @@ pub mod timing;
 
 pub use connection::{Connection, Server};
 pub use data::{Closed, DataPath, Permit, Stall};
-pub use driver::{Availability, Desk, Driver, RefillHint, run_warden};
+pub use driver::{Driver, SessionListener, run_warden};
 pub use event::{Branch, Event};
 pub use fault::{Fault, Unusable};
-pub use refill::{CacheLevels, Plan, Planner, Policy, RingView};
+pub use policy::{Policy, RingView};
 pub use runtime::{Instant, Runtime};

@@ -83,13 +83,6 @@ pub const MISPLACED_LEASES: u32 = 4;
 /// How long a client waits before it connects again.
 pub const RECONNECT: Duration = ms(50);
 
-/// How long so many impatient clients take to visit a server in turn, at 4,000 visits a second.
-/// It is at most a renewal's period, or else a half or a quarter and so on, so it ends with a tick.
-pub(crate) fn back_off_period(clients: usize) -> Duration {
-    let turns = 4 * TICK.as_millis() as usize / clients.max(1);
-    TICK / (1 << turns.clamp(1, 128).ilog2())
-}
-
 /// How long to wait so that `span` passes on every other clock. Clocks agree to within 1%.
 pub(crate) const fn with_drift(span: Duration) -> Duration {
     Duration::from_nanos(span.as_nanos() as u64 / 100 * 101)

@@ -58,7 +58,7 @@ fn holdings(pool: &Pool) -> Result<()> {
 
 /// Times grabs that find the reserve empty, and so wait for a whole batch.
 fn cold_grabs(pool: &Pool) -> Result<()> {
-    let policy = Policy { reserve: Duration::ZERO, ..Policy::default() };
+    let policy = Policy::default().with_reserve(Duration::ZERO);
     let client = Client::connect(pool, Options::default().with_policy(policy))?;
     let (mut pages, mut times, mut timed) = (Vec::new(), Distribution::default(), 0);
     while timed < COLD_GRABS {

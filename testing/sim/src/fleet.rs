@@ -22,17 +22,16 @@ pub(crate) fn start_warden(world: &Rc<World>) -> Rc<Process> {
 /// Starts a client of the whole pool, with some refill policy and one to three workers.
 pub(crate) fn start_client(world: &Rc<World>) -> Rc<Client> {
     let rng = &world.rng;
-    let odd = Policy {
-        reserve: rng.pick(&[ms(0), ms(5), ms(1_000)]),
-        linger: rng.pick(&[ms(0), ms(30), LINGER_MAX]),
-        reuse: rng.percent(30),
-    };
+    let odd = Policy::default()
+        .with_reserve(rng.pick(&[ms(0), ms(5), ms(1_000)]))
+        .with_linger(rng.pick(&[ms(0), ms(30), LINGER_MAX]))
+        .with_reuse(rng.percent(30));
     let policy = rng.pick(&[Policy::default(), Policy::default(), Policy::PLAIN, odd]);
-    let desks = Client::start_on(&world.pool(), policy);
+    let servers = Client::start_on(&world.pool(), policy);
     for _ in 0..rng.within(1..=3) {
-        desks[0].process.spawn(work(desks.iter().map(Worker::new).collect()));
+        servers[0].process.spawn(work(servers.iter().map(Worker::new).collect()));
     }
-    desks[world.index].clone()
+    servers[world.index].clone()
 }
 
 /// Starts the clients and wardens that the fleet lacks, each with this chance in percent.

@@ -187,7 +187,7 @@ impl Process {
     }
 
     pub fn is_closing(&self) -> bool {
-        self.client.borrow().upgrade().is_some_and(|client| client.closing.get())
+        self.client.borrow().upgrade().is_some_and(|client| client.is_closing())
     }
 
     /// The server, as this process reaches it.

@@ -30,8 +30,6 @@ pub(crate) struct Scenario {
 
     pub clients: usize,
     pub wardens: usize,
-    /// The pages that a reserve has room for.
-    pub reserve_max: usize,
     /// Workers act at multiples of this.
     pub heartbeat: Duration,
     /// The most pages that a worker holds.
@@ -56,7 +54,6 @@ impl Scenario {
             lockstep: 0,
             clients: 2,
             wardens: 0,
-            reserve_max: 64 * batch as usize,
             heartbeat: ms(50),
             appetite: pages as usize,
         }

@@ -32,6 +32,7 @@ pub(crate) async fn work(mut servers: Vec<Worker>) {
     let world = servers[0].client.world().clone();
     let (rng, scenario) = (&world.rng, &world.scenario);
     let appetite = rng.within(1..=scenario.appetite);
+    let thread = rng.within(0..=2);
     let pace = rng.pick(&[1, 1, 3, 20]);
     loop {
         // Workers wake together, on a common period, so that their clients race.
@@ -39,9 +40,10 @@ pub(crate) async fn work(mut servers: Vec<Worker>) {
         let next: Time = scenario.heartbeat * (heartbeat + rng.within(1..=pace) as u32);
         world.executor.sleep_until(next + rng.up_to(4 * scenario.latency)).await;
         let is_quarantined = servers.iter().all(|at| at.client.world().quarantined.get());
-        if is_quarantined || servers[0].client.closing.get() {
+        if is_quarantined || servers[0].client.is_closing() {
             return;
         }
+        servers[0].client.cache.platform().thread.set(thread);
         servers.iter_mut().for_each(Worker::catch_up);
         let held: usize = servers.iter().map(|at| at.held.len()).sum();
         let turn = if servers.len() > 1 { rng.within(0..=servers.len() - 1) } else { 0 };
@@ -50,8 +52,10 @@ pub(crate) async fn work(mut servers: Vec<Worker>) {
             0..6 if held < appetite => {
                 let count = rng.within(1..=appetite - held);
                 let patience = rng.pick(&[ms(5), ms(5), ms(40), REFUSAL_LIMIT]);
-                if let Ok((server, pages)) = here.client.grab_anywhere(count, patience).await {
-                    servers[server].hold(pages);
+                let least = if rng.percent(20) { count } else { 1 };
+                let pages = here.client.grab_anywhere(least..=count, patience).await;
+                for page in pages.unwrap_or_default() {
+                    servers[page.server()].hold(vec![page.index()]);
                 }
             }
             _ if here.held.is_empty() => {}
@@ -67,13 +71,15 @@ pub(crate) async fn work(mut servers: Vec<Worker>) {
 
 impl Worker {
     pub fn new(client: &Rc<Client>) -> Worker {
-        Worker { client: client.clone(), lease: client.lease.get(), held: Vec::new() }
+        Worker { client: client.clone(), lease: client.lease(), held: Vec::new() }
     }
 
-    /// Forgets the pages of a lease that is lost.
+    /// Drops the pages of a lease that is lost, as a program would.
     fn catch_up(&mut self) {
-        if std::mem::replace(&mut self.lease, self.client.lease.get()) != self.lease {
-            self.held.clear();
+        let lease = std::mem::replace(&mut self.lease, self.client.lease());
+        if lease != self.lease {
+            let pages: Vec<u32> = self.held.drain(..).map(|held| held.page).collect();
+            self.client.give_back_under(lease, &pages);
         }
     }
 
@@ -90,7 +96,7 @@ impl Worker {
 
     pub fn give_back(&mut self, count: usize) {
         self.catch_up();
-        let count = if self.client.closing.get() { 0 } else { count.min(self.held.len()) };
+        let count = if self.client.is_closing() { 0 } else { count.min(self.held.len()) };
         self.client.world().rng.shuffle(&mut self.held);
         let pages: Vec<u32> = self.held.drain(..count).map(|held| held.page).collect();
         self.client.give_back(&pages);
@@ -101,7 +107,7 @@ impl Worker {
         self.catch_up();
         let (client, world) = (&self.client, self.client.world());
         let Some(path) =
-            client.path.borrow().clone().filter(|_| !self.held.is_empty() && !client.closing.get())
+            client.path.borrow().clone().filter(|_| !self.held.is_empty() && !client.is_closing())
         else {
             return;
         };

@@ -74,7 +74,7 @@ fn crowds_that_take_turns_break_no_promise() {
 #[test]
 fn pools_of_several_servers_break_no_promise_on_any() {
     let report = passes("pools");
-    for what in ["dealt_to_others", "served_by_another", "server_pause", "cut_both"] {
+    for what in ["grab_spanned_servers", "served_by_another", "server_pause", "cut_both"] {
         assert!(report.faults.contains_key(what), "no pool had {what}");
     }
 }
@@ -114,7 +114,7 @@ fn a_seed_replays_exactly() {
 fn a_cold_grab_takes_at_most_four_round_trips() {
     let geometry = Geometry::new(1 << 20).with_seats(64);
     let load = Load { geometry, clients: 10, pages_per_s: 1e5, ..Load::tidewell() };
-    let found = load.measure(Policy { reserve: Duration::ZERO, ..Policy::default() }).unwrap();
+    let found = load.measure(Policy::default().with_reserve(Duration::ZERO)).unwrap();
     assert!(found.cold_grabs > 300, "{found:?}");
     assert!(found.within_four_round_trips > Some(0.99), "{found:?}");
 }

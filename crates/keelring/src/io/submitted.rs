@@ -211,7 +211,7 @@ impl<T: Send + 'static> Transfer<T> {
             let plan = plan(lock(&state.owned).as_mut().expect("it was just put there"))?;
             plan.check(shared).map(|()| plan)
         });
-        let client = shared.lease(0).client();
+        let client = shared.number();
         let mut plan = match planned {
             Ok(plan) => plan,
             Err(error) => {

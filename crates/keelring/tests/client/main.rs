@@ -281,7 +281,7 @@ fn a_slow_grab_leaves_out_the_pages_of_a_server_that_has_since_gone() {
     let (client, mut pages) = (fixture.client(), Vec::new());
     std::thread::scope(|scope| {
         scope.spawn(|| client.grab_exact(101, Duration::from_secs(4), &mut pages));
-        eventually(|| (client.stats().grabbed == 100).then_some(()));
+        eventually(|| (client.stats().reserved == 100).then_some(()));
         fixture.stop(0);
         eventually(|| (!client.stats().servers[0].reachable).then_some(()));
         fixture.restart(1);

@@ -1,11 +1,10 @@
 //! One client's whole life on one server: connect, join or resume, serve the workers, and after
 //! any fault begin again.
 
-mod desk;
+mod listener;
 mod search;
 mod serve;
 
-use std::cell::RefCell;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::rc::Rc;
@@ -13,12 +12,13 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 
-pub use desk::{Availability, Desk, RefillHint};
+pub use listener::SessionListener;
 use serve::Service;
 
+use crate::cache::Refiller;
 use crate::lease::{FailureDetector, Seat};
 use crate::timing::{MISPLACED_LEASES, RECONNECT, SCAN_PERIOD, VALIDITY_WINDOW};
-use crate::{Connection, Fault, Planner, Server, Unusable};
+use crate::{Connection, Fault, Server, Unusable};
 
 /// A client's dealings with one server.
 pub struct Driver {
@@ -27,13 +27,13 @@ pub struct Driver {
     /// What operators see as the client's name.
     pub name: String,
     /// Says what to take and give. All of a client's drivers share it.
-    pub planner: Rc<RefCell<Planner>>,
-    /// The workers.
-    pub desk: Rc<dyn Desk>,
+    pub refiller: Rc<Refiller>,
+    /// Hears how the client stands with this server.
+    pub listener: Rc<dyn SessionListener>,
 }
 
 impl Driver {
-    /// Serves the desk until it is closing and the seat has been left. Dropping this is a crash.
+    /// Serves the workers until the client is closing and the seat has been left. Dropping this is a crash.
     pub async fn run(&self) {
         let (mut seat, mut detector) = (None, FailureDetector::default());
         // For how long other memory has answered since we last met our own.
@@ -49,12 +49,12 @@ impl Driver {
                     fault
                 }
             };
-            self.desk.shut(&fault);
+            self.shut(&fault);
             let patience = seat.as_ref().map(|seat| MISPLACED_LEASES * seat.lease_len());
             if fault.ends_lease() || patience.is_some_and(|patience| misplaced >= patience) {
                 self.lose(&mut seat);
             }
-            if seat.is_none() && self.desk.levels().closing {
+            if seat.is_none() && self.refiller.cache().is_closing() {
                 return;
             }
             pause_after(&self.server, &fault).await;
@@ -89,7 +89,7 @@ impl Driver {
         outcome
     }
 
-    /// Gets the seat, and serves the desk from it.
+    /// Gets the seat, and serves the workers from it.
     async fn hold(
         &self,
         conn: &Connection,
@@ -97,7 +97,7 @@ impl Driver {
         resumes: bool,
     ) -> Result<(), Fault> {
         // While every seat is taken, the failure detector goes on, and may free one.
-        while seat.is_none() && !self.desk.levels().closing {
+        while seat.is_none() && !self.refiller.cache().is_closing() {
             conn.sleep(SCAN_PERIOD).await;
             *seat = self.try_to_join(conn).await?;
         }
@@ -118,21 +118,31 @@ impl Driver {
 
     /// Takes a seat, unless none is free or the client is closing.
     async fn try_to_join(&self, conn: &Connection) -> Result<Option<Seat>, Fault> {
-        if self.desk.levels().closing {
+        if self.refiller.cache().is_closing() {
             return Ok(None);
         }
         match Seat::join(conn, &self.name).await {
             Err(full @ Fault::Unusable(Unusable::NoSeat(_))) => {
-                self.desk.shut(&full);
+                self.shut(&full);
                 Ok(None)
             }
             outcome => outcome.map(Some),
         }
     }
 
+    fn number(&self) -> usize {
+        self.server.index as usize
+    }
+
+    fn shut(&self, why: &Fault) {
+        self.refiller.shut(self.number());
+        self.listener.shut(why);
+    }
+
     fn lose(&self, seat: &mut Option<Seat>) {
         if seat.take().is_some() {
-            self.desk.lose_lease();
+            self.listener.lease_lost();
+            self.refiller.lose_lease(self.number());
         }
     }
 }

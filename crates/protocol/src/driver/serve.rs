@@ -1,55 +1,51 @@
-//! The loop that serves a client's workers from its seat.
+//! The loop that serves a client's workers from its seat: it carries out the refiller's plans, and
+//! keeps the lease in between.
 
-use std::cell::RefCell;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::future::select;
 
-use super::search::Search;
-use super::{Desk, Driver, RefillHint};
-use crate::layout::MOVES_MAX;
+use super::Driver;
+use super::search::{Search, Takes};
+use crate::cache::{Availability, Plan, Refiller};
 use crate::lease::Seat;
-use crate::ring::SlotRef;
-use crate::timing::{TICK, VALIDITY_WINDOW};
-use crate::{Branch, CacheLevels, Connection, DataPath, Fault, Instant, Plan, Planner, RingView};
-
-/// Skipped batches that a sweeper takes even if it needs fewer.
-const RESCUES: usize = 4;
-
-/// After a transaction that took this long, the next is half the size.
-const CONGESTED: Duration = Duration::from_millis(100);
-
-/// The pause after a transaction that moved nothing although it should have.
-const BACK_OFF: Duration = Duration::from_millis(1);
+use crate::policy::Backoff;
+use crate::timing::TICK;
+use crate::{Branch, Connection, DataPath, Fault, Instant, RingView};
 
 /// A seat at work under one session.
 pub(super) struct Service<'a> {
+    driver: &'a Driver,
+    refiller: &'a Refiller,
+    server: usize,
     conn: &'a Connection,
     seat: &'a mut Seat,
-    desk: &'a dyn Desk,
-    planner: &'a RefCell<Planner>,
-    server: usize,
     path: Arc<DataPath>,
     search: Search,
-    compacted_at: Instant,
-    /// The pages that were last collected from the outbox.
-    loaded: usize,
-    /// The most batches to move each way in one transaction.
-    window: usize,
+    /// Paces the attempts to give while the ring or the ledgers have no room.
+    give_backoff: Backoff,
+    /// The returns that were last collected from the outbox.
+    collected: usize,
+    /// Until when the last transaction's slots may stay unfinished.
+    finish_at: Instant,
+    /// The renewal that workers were last told of, and the one after which we last compacted.
+    announced: Instant,
+    compacted: Instant,
 }
 
 impl<'a> Service<'a> {
     pub fn new(driver: &'a Driver, conn: &'a Connection, seat: &'a mut Seat) -> Self {
         Service {
+            refiller: &driver.refiller,
+            server: driver.number(),
             path: DataPath::new(conn),
-            desk: &*driver.desk,
-            planner: &driver.planner,
-            server: driver.server.index as usize,
-            search: Search::new(),
-            compacted_at: Instant(0),
-            loaded: usize::MAX,
-            window: MOVES_MAX / 8,
+            search: Search::default(),
+            give_backoff: Backoff::default(),
+            collected: usize::MAX,
+            finish_at: Instant::default(),
+            announced: Instant::default(),
+            compacted: Instant::default(),
+            driver,
             conn,
             seat,
         }
@@ -59,187 +55,159 @@ impl<'a> Service<'a> {
     pub async fn run(mut self) -> Result<(), Fault> {
         let conn = self.conn;
         self.seat.renew(conn).await?;
-        self.desk.open(self.path.clone());
+        self.driver.listener.opened(self.path.clone());
         loop {
             self.hand_over();
-            if self.seat.leaving.is_empty() {
-                self.desk.delivered(if self.seat.is_finished() { 0 } else { self.loaded });
-            }
-            let levels = self.desk.levels();
-            if levels.closing {
+            if self.refiller.cache().is_closing() {
                 break;
             }
-            self.step(levels).await?;
+            self.step().await?;
         }
 
         // A write that is still on its way must land before its page changes hands.
         self.path.end();
+        let mut backoff = Backoff::default();
         while !self.path.is_idle() {
-            conn.sleep(BACK_OFF).await;
+            backoff.fail(conn.now(), conn.runtime.phase(), 1);
+            conn.runtime.sleep_until(backoff.until()).await;
             self.seat.renew_or_yield(conn).await?;
         }
         self.seat.release(conn).await
     }
 
     /// Does the next thing that needs doing, or waits for one.
-    async fn step(&mut self, levels: CacheLevels) -> Result<(), Fault> {
-        let (conn, now) = (self.conn, self.conn.now());
-        let plan = self.plan(now, &levels);
-        if self.seat.leaving.is_empty() {
-            self.load(&plan);
-        }
-        self.seat.has_spare = levels.reserve + levels.outbox + self.seat.leaving.len() > 0;
+    async fn step(&mut self) -> Result<(), Fault> {
+        let conn = self.conn;
+        let plan = self.plan();
+        let takes = if plan.takes > 0 { self.find(&plan).await? } else { Takes::default() };
 
-        let take_at = match plan.takes {
-            0 => Instant::NEVER,
-            _ => self.search.next_at(conn, self.seat, levels.wanted > 0),
+        let now = conn.now();
+        let give_at =
+            if self.seat.leaving.is_empty() { Instant::NEVER } else { self.give_backoff.until() };
+        let finish_at = match plan.pipeline_until {
+            _ if self.seat.is_finished() => Instant::NEVER,
+            Some(_) => self.finish_at,
+            None => now,
         };
-        let (takes, skipped_batches) =
-            if now >= take_at { self.find(&plan, &levels).await? } else { (0, Vec::new()) };
-        let availability = self
-            .search
-            .availability(self.seat.batches_in_sight(conn) > 0 || !skipped_batches.is_empty());
-        let Plan { refill_below, give_at, .. } = plan;
-        let takes_at = Some(self.search.soonest(conn, self.seat)).filter(|&at| take_at <= at);
-        self.desk.publish(RefillHint { availability, refill_below, give_at, takes_at });
-
-        // Reuse needs every collected page to be in the ring already.
-        let reuses = self.planner.borrow().policy().reuse;
-        let may_postpone = conn.can_pipeline() && !levels.flushing && !reuses;
-        if takes > 0 || !skipped_batches.is_empty() || !self.seat.leaving.is_empty() {
+        // Nobody can prove the pool empty while our lease word says that we have spare pages.
+        let renew_at = match self.seat.has_published_spare() && !plan.has_spare {
+            true => conn.runtime.next_tick(self.seat.renewed_at(), TICK),
+            false => self.seat.renewal_at(conn),
+        };
+        if takes.len() > 0 || now >= give_at {
             // A commit also renews the lease.
-            self.transact(takes, skipped_batches, may_postpone).await?;
+            self.transact(takes, &plan).await?;
             self.seat.renew_or_yield(conn).await
-        } else if !self.seat.is_finished() && !may_postpone {
-            self.seat.finish(conn).await
-        } else if conn.now() >= self.renewal_at() {
+        } else if now >= finish_at.min(renew_at) {
+            // A renewal also finishes the slots.
             self.seat.renew(conn).await
-        } else if self.compacted_at != self.seat.renewed_at() {
-            self.compacted_at = self.seat.renewed_at();
+        } else if self.compacted != self.seat.renewed_at() {
+            self.compacted = self.seat.renewed_at();
             self.seat.compact(conn).await
         } else {
-            if now < take_at {
-                let tick = conn.runtime.next_tick(now, TICK);
-                let wake_at = self.renewal_at().min(plan.review_at).min(take_at).min(tick);
-                select(self.desk.bell(), conn.runtime.sleep_until(wake_at)).await;
+            // A search has taken time and changed the plan, so we wait only if there was none.
+            if plan.takes == 0 {
+                let wake_at = renew_at.min(finish_at).min(give_at);
+                self.refiller.expect_reply(self.server, wake_at);
+                select(self.refiller.work(self.server), conn.runtime.sleep_until(wake_at)).await;
             }
             Ok(())
         }
     }
 
-    /// A renewal is due at the next tick if it has anything to tell the server.
-    fn renewal_at(&self) -> Instant {
-        if self.seat.is_finished() && self.seat.has_published_spare() {
-            return self.seat.renewal_at(self.conn);
-        }
-        self.conn.runtime.next_tick(self.seat.renewed_at() + TICK / 3, TICK)
-    }
-
-    /// The planner's advice, cut down to the window.
-    fn plan(&self, now: Instant, levels: &CacheLevels) -> Plan {
-        let conn = self.conn;
-        let (geometry, depth) = (conn.layout.geometry, self.seat.batches_in_sight(conn));
+    /// Gets the refiller's plan, and with it the pages to give.
+    fn plan(&mut self) -> Plan {
+        let (conn, geometry) = (self.conn, self.conn.layout.geometry);
         let ring = RingView {
             geometry,
-            depth,
+            depth: self.seat.batches_in_sight(conn),
             clients: conn.clients.get(),
-            renewed_at: self.seat.renewed_at(),
+            taken: conn.lanes().iter().fold(0, |sum, lane| lane.head.wrapping_add(sum)),
         };
-        let times = (now, conn.runtime.next_tick(now, TICK));
-        let plan = self.planner.borrow_mut().plan(self.server, times, levels, ring);
-        if plan.rouses {
-            self.desk.rouse_others();
+        if ring.depth > 0 {
+            self.refiller.set_availability(self.server, Availability::Unknown);
         }
-        let give = plan.give.min(self.window * geometry.batch as usize);
-        Plan { takes: plan.takes.min(self.window), give, ..plan }
-    }
-
-    /// What to take: so many batches by ticket, or else these skipped batches.
-    async fn find(
-        &mut self,
-        plan: &Plan,
-        levels: &CacheLevels,
-    ) -> Result<(usize, Vec<SlotRef>), Fault> {
-        let conn = self.conn;
-        if !self.search.is_needed(conn, self.seat) {
-            return Ok((plan.takes, Vec::new()));
+        let (was_empty, leaving) = (self.seat.leaving.is_empty(), &mut self.seat.leaving);
+        let (plan, returns) = self.refiller.plan(self.server, ring, leaving);
+        let planned = leaving.len();
+        if returns > 0 {
+            self.collected = returns;
         }
-        let mut skipped_batches = self.search.run(conn, self.seat, self.desk).await?;
-        // What we do not need is shed, and so is ahead of the heads again.
-        let room = levels.room.saturating_sub(plan.reuse) / conn.layout.geometry.batch as usize;
-        skipped_batches.truncate(plan.takes.max(RESCUES).min(room));
-        let by_ticket = skipped_batches.is_empty() && !self.search.is_needed(conn, self.seat);
-        Ok((if by_ticket { plan.takes } else { 0 }, skipped_batches))
-    }
-
-    /// Moves pages from the desk to the seat's list of those to give.
-    fn load(&mut self, plan: &Plan) {
-        let (conn, leaving) = (self.conn, &mut self.seat.leaving);
-        if plan.reuse > 0 {
-            self.desk.reuse(plan.reuse);
-        }
-        if plan.give > 0 {
-            self.desk.collect(plan.give, leaving);
-            self.loaded = plan.give;
-        }
-        if plan.shed > 0 {
+        if was_empty && planned > returns {
             conn.took(Branch::ReserveTrimmed);
-            self.desk.unstock(plan.shed, leaving);
         }
-        let (geometry, before) = (conn.layout.geometry, leaving.len());
-        if before > 0 && geometry.is_short(before) && !conn.has_shallow_lane() {
-            self.desk.unstock(geometry.batch.div_ceil(2) as usize - before, leaving);
-            if leaving.len() > before {
+        // Short batches in deep lanes would fill the ring.
+        if was_empty && planned > 0 && geometry.is_short(planned) && !conn.has_shallow_lane() {
+            self.refiller.trim(self.server, geometry.batch.div_ceil(2) as usize - planned, leaving);
+            if leaving.len() > planned {
                 conn.took(Branch::ToppedUp);
             }
         }
+        self.seat.has_spare = plan.has_spare;
+        plan
     }
 
-    async fn transact(
-        &mut self,
-        takes: usize,
-        skipped_batches: Vec<SlotRef>,
-        may_postpone: bool,
-    ) -> Result<(), Fault> {
-        let (conn, began) = (self.conn, self.conn.now());
-        self.seat.prefetches_tickets = true;
-        let batches = takes + skipped_batches.len();
-        let moved = self.seat.transact(conn, takes, skipped_batches).await?;
-        // If a whole fleet's large transactions queue at a server, its renewals queue behind them.
-        let congested = conn.now() - began > CONGESTED;
-        self.window = if congested { self.window / 2 } else { self.window + 1 }.clamp(1, MOVES_MAX);
-        let pages = self.seat.arrived.len();
-        if batches > 0 {
-            self.search.after_take(conn, takes > 0, pages > 0);
+    /// Finds the batches of a plan, and tells the workers if there are none.
+    async fn find(&mut self, plan: &Plan) -> Result<Takes, Fault> {
+        let (takes, mut availability) = self.search.find(self.conn, self.seat, plan).await?;
+        // The sweep leaves our own seat out, so our own returns must not be on their way.
+        if availability != Availability::Unknown
+            && (!self.seat.leaving.is_empty() || self.refiller.has_returns(self.server))
+        {
+            availability = Availability::Unknown;
         }
-        self.planner.borrow_mut().transacted(self.server, conn.now(), batches, pages);
+        self.refiller.set_availability(self.server, availability);
+        if takes.len() == 0 {
+            self.refiller.took(self.server, plan.takes, 0);
+        }
+        Ok(takes)
+    }
+
+    async fn transact(&mut self, takes: Takes, plan: &Plan) -> Result<(), Fault> {
+        let (conn, batches, leaving) = (self.conn, takes.len(), self.seat.leaving.len());
+        let was_by_ticket = takes.by_ticket > 0;
+        self.seat.prefetches_tickets = plan.pipeline_until.is_some();
+        let has_moved = self.seat.transact(conn, takes.by_ticket, takes.skipped).await?;
+        if leaving > 0 && self.seat.leaving.len() >= leaving {
+            self.give_backoff.fail(conn.now(), conn.runtime.phase(), 1);
+        } else {
+            self.give_backoff.reset();
+        }
+        if batches > 0 {
+            let pages = self.seat.arrived.len();
+            self.search.were_tickets_stale = was_by_ticket && pages == 0;
+            self.refiller.took(self.server, batches, pages);
+        }
         // The commit has won, so workers need not wait for the last round trip.
         self.hand_over();
-        if may_postpone && moved {
-            self.seat.finish_later(conn).await?;
-        } else {
-            self.seat.finish(conn).await?;
+        match plan.pipeline_until.filter(|_| has_moved) {
+            Some(tick_at) => {
+                self.finish_at = tick_at;
+                self.seat.finish_later(conn).await
+            }
+            None => self.seat.finish(conn).await,
         }
-        if !moved && (conn.depth() > 0 || !self.seat.leaving.is_empty()) {
-            conn.sleep(BACK_OFF).await;
-        }
-        Ok(())
     }
 
-    /// Passes the lease and the pages that have arrived on to the workers.
+    /// Passes on to the workers what the seat has achieved: its lease, its takes and its gives.
     fn hand_over(&mut self) {
-        self.path.renewed(self.seat.renewed_at());
-        self.desk.extend_validity(self.seat.renewed_at() + VALIDITY_WINDOW);
-        if !self.seat.arrived.is_empty() {
-            self.desk.stock(&self.seat.arrived);
-            self.seat.arrived.clear();
+        let (renewed_at, seat) = (self.seat.renewed_at(), &mut *self.seat);
+        if std::mem::replace(&mut self.announced, renewed_at) != renewed_at {
+            self.path.renewed(renewed_at);
+            self.refiller.renewed(self.server, renewed_at);
+            self.driver.listener.renewed(renewed_at);
         }
+        self.refiller.expect_reply(self.server, self.conn.now());
+        if seat.leaving.is_empty() {
+            self.refiller
+                .delivered(self.server, if seat.is_finished() { 0 } else { self.collected });
+        }
+        self.refiller.refill(self.server, &mut seat.arrived, &mut seat.leaving);
     }
 }
 
 impl Drop for Service<'_> {
     fn drop(&mut self) {
         self.path.end();
-        self.planner.borrow_mut().forget(self.server);
     }
 }

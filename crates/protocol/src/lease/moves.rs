@@ -113,7 +113,8 @@ impl Seat {
         // A crash leaves these tickets unused: a few skipped batches and holes.
         let claims = &self.transaction.claims;
         let (takes, gives) = (claims.taking.len(), claims.filling.len());
-        let ticket_requests = (self.prefetches_tickets && conn.can_pipeline())
+        let ticket_requests = self
+            .prefetches_tickets
             .then(|| self.transaction.tickets.next_tickets(conn, &mut work, takes, gives));
         let replies = self.cas_lease_word(conn, work, lease_word).await?;
         if let Some(ticket_requests) = ticket_requests {

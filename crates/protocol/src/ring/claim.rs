@@ -65,9 +65,11 @@ impl Attempt {
     fn take_at(conn: &Connection, pending: PendingTicket, owner_tag: OwnerTag) -> Attempt {
         let (slot, stamp) = conn.layout.locate(pending.ticket.lane, pending.ticket.number);
         let slot_ref = SlotRef { slot, word: Slot { state: SlotState::Full, stamp } };
-        // Among contenders, trying again at once would only slow the giver.
-        let extra_tries = if conn.contenders() > 0 { 0 } else { EXTRA_TRIES };
-        Attempt { extra_tries, pending: Some(pending), ..Attempt::take(slot_ref, owner_tag) }
+        Attempt {
+            extra_tries: EXTRA_TRIES,
+            pending: Some(pending),
+            ..Attempt::take(slot_ref, owner_tag)
+        }
     }
 
     fn give_at(conn: &Connection, ticket: Ticket, owner_tag: OwnerTag) -> Attempt {
@@ -203,19 +205,13 @@ impl Claims {
                 attempts.push(give(ticket));
             }
 
-            // Some success in each direction is enough: the caller comes back for more. Among
-            // contenders only the first draw is repeated, since it went by counters that were a
-            // tick old.
+            // Some success in each direction is enough: the caller comes back for more.
             let again = |is_take: bool, none_won: bool, count: usize| {
                 let none_left = attempts.iter().all(|attempt| attempt.is_take() != is_take);
                 if trip < TICKET_TRIPS_MAX && none_won && none_left { count } else { 0 }
             };
             lacking = (
-                again(
-                    true,
-                    self.taking.is_empty() && (trip == 1 || !conn.is_contended()),
-                    request.takes,
-                ),
+                again(true, self.taking.is_empty(), request.takes),
                 again(false, self.filling.is_empty(), request.gives),
             );
         }

@@ -13,7 +13,6 @@ use keelring_verbs::WorkList;
 use super::SlotRef;
 use crate::connection::{CHUNK, CasOp, Lane};
 use crate::layout::{LeaseWord, MOVES_MAX, SeatState, Slot, SlotState};
-use crate::timing::TICK;
 use crate::{Branch, Connection, Fault, Instant};
 
 /// A giver has this long to use its ticket before a sweep may close the slot.
@@ -75,9 +74,6 @@ struct Notes {
     corrupt: bool,
     /// Whether a batch is still ahead of its head, and so is left to a ticket.
     ahead: bool,
-    /// How far behind a head a batch may be, and yet be left to a contender that has its ticket.
-    spoken_for: u64,
-    is_spoken_for: bool,
 }
 
 impl Sweeper {
@@ -94,8 +90,7 @@ impl Sweeper {
             self.aged = std::mem::replace(&mut self.recent, (conn.now(), lanes.clone())).1;
         }
 
-        let spoken_for = conn.taken_by_contenders_in(2 * TICK) / lanes.len() as u64;
-        let mut notes = Notes { spoken_for, ..Notes::default() };
+        let mut notes = Notes::default();
         let mut stretches = self.stretches(conn, &lanes).into_iter().peekable();
         loop {
             let mut work = WorkList::new();
@@ -180,7 +175,6 @@ impl Sweeper {
                     .full
                     .extend((is_nearest && ticket - head >= STALE_TICKETS_MAX).then_some(slot_ref));
             }
-            SlotState::Full if head - ticket <= notes.spoken_for => notes.is_spoken_for = true,
             SlotState::Full => {
                 if notes.oldest.is_none_or(|(behind, _)| behind < head - ticket) {
                     notes.oldest = Some((head - ticket, slot_ref));
@@ -225,7 +219,6 @@ impl Sweeper {
             }
             Ok(Finding::SkippedBatches(notes.full))
         } else if notes.ahead
-            || notes.is_spoken_for
             || closed.len() < notes.tagged.len()
             || !self.seats_are_bare(conn, lanes).await?
         {

@@ -209,9 +209,6 @@ impl TicketRequest {
             // A batch behind the head would be a skipped batch from the start.
             Kind::Tail => first.max(seen.head)..end,
         };
-        if !matches!(self.kind, Kind::Tail) {
-            conn.flow.update(|flow| flow.drew(self.count));
-        }
         numbers.map(|number| Ticket { lane: self.lane, number })
     }
 }

@@ -1,32 +1,46 @@
 //! The workers' side of the peer: grabs, returns, and the contents of pages.
 
-use std::cell::Cell;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use keelring::parts::{Reserve, now};
+use keelring::parts::{block_on, now};
 use keelring::{Busy, Error, PAGE_SIZE, Policy, Pool, Result};
 use keelring_check::PageId;
-use keelring_protocol::Instant;
+use keelring_protocol::cache::{Cache, Counter, Flush, Grab, Handle, Sink};
 use redis::{Connection, FromRedisValue, Pipeline, RedisError, RedisResult};
 
 use super::connect;
-use super::front::{Front, Shelf};
 use super::link::{self, Link};
+use super::platform::{Threads, lease_on};
 use crate::agent::{Allocator, Counters};
 use crate::workload::PoolSpec;
 
-/// A thread grabs about this many pages from one server before it turns to the next.
-const RUN: usize = 512;
-
 /// One process's connection to the Redis servers, with one background thread.
 pub(crate) struct Client {
-    front: Arc<Front>,
+    cache: Arc<Cache<Threads>>,
+    round_trips: Arc<Counter>,
     thread: JoinHandle<()>,
     /// For pages' contents, so that they do not hold up refills.
     data: Vec<Mutex<Connection>>,
+}
+
+/// The end of a worker's list of pages.
+struct PageSink<'a>(&'a mut Vec<PageId>);
+
+impl Sink for PageSink<'_> {
+    fn append(&mut self, lease: u32, indices: &[u32]) {
+        let server = Handle::server_of(lease) as u32;
+        self.0.extend(indices.iter().map(|&index| PageId { server, index }));
+    }
+
+    fn remove_last(&mut self) -> Handle {
+        handle(self.0.pop().expect("a grab removes only what it appended"))
+    }
+}
+
+fn handle(page: PageId) -> Handle {
+    Handle::new(lease_on(page.server as usize), page.index)
 }
 
 impl Client {
@@ -37,21 +51,18 @@ impl Client {
         policy: Policy,
         on_failure: impl FnOnce(RedisError) + Send + 'static,
     ) -> RedisResult<Self> {
-        let (mut front, mut links, mut data) = (Front::default(), Vec::new(), Vec::new());
+        let (mut links, mut data) = (Vec::new(), Vec::new());
         for server in 0..pool.servers.len() {
             links.push(Link::join(connect(pool, server)?, server, spec.geometry())?);
             data.push(connect(pool, server)?.into());
-            front.shelves.push(Shelf::new());
         }
-        let front = Arc::new(front);
-        let shared = front.clone();
-        let thread = std::thread::Builder::new()
-            .spawn(move || link::serve(&shared, links, policy).unwrap_or_else(on_failure))?;
-        Ok(Self { front, thread, data })
-    }
-
-    fn ring(&self) {
-        self.thread.thread().unpark();
+        let cache = Arc::new(Cache::new(Threads::default(), Arc::default()));
+        let round_trips = Arc::<Counter>::default();
+        let (shared, counter) = (cache.clone(), round_trips.clone());
+        let thread = std::thread::Builder::new().spawn(move || {
+            link::serve(shared, links, policy, &counter).unwrap_or_else(on_failure)
+        })?;
+        Ok(Self { cache, round_trips, thread, data })
     }
 
     /// Appends from `least` to `most` pages to `into`, or none. It never knows the pool to be empty.
@@ -63,81 +74,14 @@ impl Client {
         deadline: Duration,
         into: &mut Vec<PageId>,
     ) -> Result<usize> {
-        let (began, start) = (now(), into.len());
-        let got = if most == 1 {
-            self.pop::<1>(began, 1, into)
-        } else {
-            self.pop::<64>(began, most, into)
-        };
-        if got < least {
-            self.wait(least - got, most - got, began + deadline, into)
-                .inspect_err(|_| self.return_deferred(into.drain(start..)))?;
+        let mut sink = PageSink(into);
+        if let Some(page) = (most == 1).then(|| self.cache.try_grab()).flatten() {
+            sink.append(page.lease(), &[page.index()]);
+            return Ok(1);
         }
-        Ok(into.len() - start)
-    }
-
-    /// Pops up to `most` pages from the reserves, `N` at a time.
-    #[inline]
-    fn pop<const N: usize>(&self, now: Instant, most: usize, into: &mut Vec<PageId>) -> usize {
-        thread_local!(static TURN: Cell<usize> = Cell::new(fastrand::usize(..1 << 30)));
-        let (shelves, mut popped, mut got) = (&self.front.shelves, [0; N], 0);
-        let first = TURN.get() / RUN % shelves.len();
-        for server in (first..shelves.len()).chain(0..first) {
-            let shelf = &shelves[server];
-            while got < most && now.0 < shelf.reach.load(Relaxed) {
-                let (count, left) = shelf.reserve.pop(&mut popped[..N.min(most - got)]);
-                let refill_below = &self.front.refill_below;
-                if Reserve::is_time_to_count(count, left)
-                    && left < refill_below.load(Relaxed)
-                    && self.front.reserves() < refill_below.load(Relaxed)
-                    && refill_below.swap(0, Relaxed) != 0
-                {
-                    self.ring();
-                }
-                if count == 0 {
-                    break;
-                }
-                let page = |&index| PageId { server: server as u32, index: index as u32 };
-                into.extend(popped[..count].iter().map(page));
-                got += count;
-            }
-        }
-        TURN.set(TURN.get() + got);
-        got
-    }
-
-    #[cold]
-    fn wait(
-        &self,
-        least: usize,
-        most: usize,
-        until: Instant,
-        into: &mut Vec<PageId>,
-    ) -> Result<()> {
-        let (front, mut got) = (&*self.front, 0);
-        let wish = most.div_ceil(front.shelves.len());
-        front.cold_grabs.fetch_add(1, Relaxed);
-        front.wanted.fetch_add(wish, SeqCst);
-        let outcome = self.await_news(until, || {
-            got += self.pop::<64>(now(), most - got, into);
-            got >= least
-        });
-        front.wanted.fetch_sub(wish, SeqCst);
-        outcome
-    }
-
-    fn await_news(&self, until: Instant, mut is_done: impl FnMut() -> bool) -> Result<()> {
-        loop {
-            let news = self.front.news.count();
-            if is_done() {
-                return Ok(());
-            }
-            if now() >= until {
-                return Err(Error::Busy(Busy::Contention));
-            }
-            self.ring();
-            self.front.news.wait(news, until - now());
-        }
+        let mut grab = Grab::new(&*self.cache, least, most, deadline);
+        block_on(&self.cache.platform().workers, || grab.poll(&mut sink))
+            .map_err(|_| Busy::Contention.into())
     }
 
     /// Runs one command for each page, pipelined to the pages' servers, and returns the replies.
@@ -209,15 +153,7 @@ impl Allocator for Client {
     }
 
     fn return_deferred(&self, pages: impl Iterator<Item = PageId>) {
-        let mut outboxes: Vec<_> = self.front.shelves.iter().map(Shelf::outbox).collect();
-        for outbox in outboxes.iter_mut().filter(|outbox| outbox.pages.is_empty()) {
-            outbox.since = now();
-        }
-        pages.for_each(|page| outboxes[page.server as usize].pages.push(page.index));
-        let is_due = outboxes.into_iter().any(|outbox| outbox.pages.len() >= outbox.give_at);
-        if is_due {
-            self.ring();
-        }
+        pages.for_each(|page| self.cache.give_back(handle(page)));
     }
 
     fn return_confirmed(
@@ -230,8 +166,9 @@ impl Allocator for Client {
     }
 
     fn flush(&self, deadline: Duration) -> Result<()> {
-        let flush = self.front.flushes_asked.fetch_add(1, SeqCst) + 1;
-        self.await_news(now() + deadline, || self.front.flushes_done.load(SeqCst) >= flush)
+        let flush = Flush::new(&*self.cache, (0..self.data.len()).map(lease_on), now() + deadline);
+        block_on(&self.cache.platform().workers, || flush.poll())
+            .map_err(|_| Busy::Contention.into())
     }
 
     fn write(&self, page: &mut PageId, from: &[u8]) -> Result<()> {
@@ -251,19 +188,18 @@ impl Allocator for Client {
     }
 
     fn counters(&self) -> Counters {
-        let front = &*self.front;
+        let cache = &*self.cache;
         Counters {
-            returned: front.returned.load(Relaxed),
+            returned: cache.returned(),
             atomics: 0,
-            round_trips: front.round_trips.load(Relaxed),
-            cold_grabs: front.cold_grabs.load(Relaxed),
-            reserved: front.reserves() as u64,
+            round_trips: self.round_trips.get(),
+            cold_grabs: cache.counters().cold_grabs.get(),
+            reserved: cache.server_numbers().map(|server| cache.levels(server).reserved).sum(),
         }
     }
 
     fn close(self) -> Result<()> {
-        self.front.closing.store(true, SeqCst);
-        self.ring();
+        self.cache.close();
         self.thread.join().map_err(|_| Error::Closed)
     }
 }

@@ -1,54 +1,59 @@
 //! The peer's background thread. One round trip to a server gives, takes, logs both and renews
 //! the lease, and the trips to all servers overlap.
 
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::time::Duration;
+use std::rc::Rc;
+use std::sync::Arc;
 
+use futures_util::FutureExt;
 use keelring::Policy;
 use keelring::admin::Geometry;
 use keelring::parts::now;
-use keelring_protocol::timing::{LEASE, TICK, VALIDITY_WINDOW};
-use keelring_protocol::{CacheLevels, Instant, Planner, RingView};
+use keelring_protocol::cache::{Cache, Counter, PageListener, Refiller};
+use keelring_protocol::timing::{LEASE, RENEWAL};
+use keelring_protocol::{Instant, RingView};
 use redis::{Connection, Direction, ErrorKind, Pipeline, RedisResult, Value, from_redis_value};
 
-use super::front::{Front, Shelf};
-use super::{FREE, HOLDERS, Holder, log};
+use super::platform::Threads;
+use super::{FREE, HOLDERS, Holder, TAKEN, log};
 use crate::process::{LINK_PRIORITY, promote};
-
-/// The time between looks at an empty list.
-const POLL: Duration = Duration::from_millis(10);
 
 /// The log is rewritten when it is this many times as long as it need be.
 const LOG_SLACK: usize = 4;
 
+struct Unheard;
+
+impl PageListener for Unheard {}
+
 /// Serves the workers until they close.
-pub(super) fn serve(front: &Front, mut links: Vec<Link>, policy: Policy) -> RedisResult<()> {
+pub(super) fn serve(
+    cache: Arc<Cache<Threads>>,
+    mut links: Vec<Link>,
+    policy: Policy,
+    round_trips: &Counter,
+) -> RedisResult<()> {
     promote(rustix::thread::gettid(), LINK_PRIORITY);
-    let (mut planner, phase) = (Planner::new(policy), fastrand::u64(..));
-    while !front.closing.load(SeqCst) {
-        let began = now();
-        let tick_at = began.next_tick(TICK, phase);
-        let flush = front.flushes_asked.load(SeqCst);
-        let flushing = flush > front.flushes_done.load(SeqCst);
+    let (phase, seed) = (fastrand::u64(..), fastrand::u64(..));
+    let refiller = Refiller::new(cache.clone(), Rc::new(Unheard), policy, phase, seed);
+    links.iter().for_each(|link| refiller.add_server(link.server));
+    loop {
+        let seen = cache.platform().background.count();
+        if cache.is_closing() {
+            break;
+        }
         let mut wake_at = Instant::NEVER;
         for link in &mut links {
-            wake_at = wake_at.min(link.post(front, &mut planner, (began, tick_at), flushing)?);
+            wake_at = wake_at.min(link.post(&refiller, phase)?);
         }
-        let mut is_news = flushing;
-        for (link, shelf) in links.iter_mut().zip(&front.shelves) {
+        for link in &mut links {
             if let Some(trip) = link.trip.take() {
-                let pages = link.complete(&trip, shelf)?;
-                planner.transacted(link.server, now(), trip.takes, pages);
-                front.round_trips.fetch_add(1, Relaxed);
-                front.returned.fetch_add(trip.returned as u64, Relaxed);
-                is_news = true;
+                link.complete(&trip, &refiller)?;
+                round_trips.add(1);
             }
         }
-        if is_news {
-            front.flushes_done.store(flush, SeqCst);
-            front.news.notify();
+        let wake_at = wake_at.min(refiller.review());
+        if !links.iter().any(|link| refiller.work(link.server).now_or_never().is_some()) {
+            cache.platform().background.wait(seen, wake_at - now());
         }
-        std::thread::park_timeout(wake_at - now());
     }
     links.into_iter().try_for_each(Link::leave)
 }
@@ -60,6 +65,7 @@ pub(super) struct Link {
     server: usize,
     batch: usize,
     view: RingView,
+    renewed_at: Instant,
     /// A copy of the log, and how many of its ids are held.
     logged: Vec<u32>,
     held: usize,
@@ -71,7 +77,6 @@ struct Trip {
     posted_at: Instant,
     commands: usize,
     takes: usize,
-    returned: usize,
 }
 
 impl Link {
@@ -90,7 +95,8 @@ impl Link {
             holder,
             batch: geometry.batch as usize,
             server,
-            view: RingView { geometry, depth: 0, clients: 1, renewed_at: Instant(0) },
+            view: RingView { geometry, depth: 0, clients: 1, taken: 0 },
+            renewed_at: Instant::default(),
             logged: Vec::new(),
             held: 0,
             trip: None,
@@ -98,55 +104,21 @@ impl Link {
     }
 
     /// Sends whatever is due, and says when to be called again.
-    fn post(
-        &mut self,
-        front: &Front,
-        planner: &mut Planner,
-        (now, tick_at): (Instant, Instant),
-        flushing: bool,
-    ) -> RedisResult<Instant> {
-        let shelf = &front.shelves[self.server];
-        let (reserve, mut outbox) = (&shelf.reserve, shelf.outbox());
-        let popped: u64 = front.shelves.iter().map(|shelf| shelf.reserve.popped()).sum();
-        let levels = CacheLevels {
-            reserve: reserve.len(),
-            room: reserve.room(),
-            reserves: front.reserves(),
-            handed_out: popped - front.shed.load(Relaxed),
-            wanted: front.wanted.load(SeqCst),
-            outbox: outbox.pages.len(),
-            outbox_since: outbox.since,
-            flushing,
-            closing: false,
-        };
-        let plan = planner.plan(self.server, (now, tick_at), &levels, self.view);
-        reserve.push(outbox.pages.drain(..plan.reuse).map(u64::from));
-        let returned = if flushing { levels.outbox } else { plan.give };
-        let mut given: Vec<u32> = outbox.pages.drain(..returned).collect();
-        outbox.give_at = plan.give_at;
-        drop(outbox);
-        front.refill_below.store(plan.refill_below, Relaxed);
-        let mut shed = vec![0; plan.shed];
-        let (count, _) = reserve.pop(&mut shed);
-        front.shed.fetch_add(count as u64, Relaxed);
-        given.extend(shed[..count].iter().map(|&id| id as u32));
-
-        let due_at = match (plan.takes, self.view.depth) {
-            (0, _) if self.view.renewed_at + TICK + TICK / 3 > tick_at => tick_at,
-            (1.., 0) => self.view.renewed_at + POLL,
-            _ => now,
-        };
-        if given.is_empty() && now < due_at {
-            return Ok(if plan.rouses { now } else { due_at.min(plan.review_at) });
+    fn post(&mut self, refiller: &Refiller, phase: u64) -> RedisResult<Instant> {
+        let mut given = Vec::new();
+        let (plan, _) = refiller.plan(self.server, self.view, &mut given);
+        let (now, renewal_at) = (now(), (self.renewed_at + RENEWAL / 10).next_tick(RENEWAL, phase));
+        if given.is_empty() && plan.takes == 0 && now < renewal_at {
+            refiller.expect_reply(self.server, renewal_at);
+            return Ok(renewal_at);
         }
         let pipe = self.trade(&given, plan.takes);
         self.connection.send_packed_command(&pipe.get_packed_pipeline())?;
-        self.trip =
-            Some(Trip { posted_at: now, commands: pipe.len(), takes: plan.takes, returned });
+        self.trip = Some(Trip { posted_at: now, commands: pipe.len(), takes: plan.takes });
         Ok(now)
     }
 
-    /// The transaction. Its last replies are the blobs taken, then three numbers.
+    /// The transaction. Its last replies are the blobs taken, then four numbers.
     fn trade(&mut self, given: &[u32], takes: usize) -> Pipeline {
         let (mut pipe, log) = (redis::pipe(), self.holder.log());
         pipe.atomic();
@@ -167,24 +139,27 @@ impl Link {
             pipe.lmove(FREE, &log, Direction::Left, Direction::Right);
         }
         pipe.pexpire(self.holder.lease(), LEASE.as_millis() as i64).llen(FREE).scard(HOLDERS);
+        pipe.incr(TAKEN, takes);
         pipe
     }
 
-    /// Reads the reply, and says how many pages it brought.
-    fn complete(&mut self, trip: &Trip, shelf: &Shelf) -> RedisResult<usize> {
+    /// Reads the reply, and passes what it brought on to the workers.
+    fn complete(&mut self, trip: &Trip, refiller: &Refiller) -> RedisResult<()> {
         // MULTI and each command are acknowledged first.
         for _ in 0..=trip.commands {
             self.connection.recv_response()?.extract_error()?;
         }
         let mut replies: Vec<Value> =
             from_redis_value(self.connection.recv_response()?.extract_error()?)?;
-        let numbers = Value::Array(replies.split_off(trip.commands - 3));
-        let (is_renewed, depth, clients): (bool, _, _) = from_redis_value(numbers)?;
+        let numbers = Value::Array(replies.split_off(trip.commands - 4));
+        let (is_renewed, depth, clients, taken): (bool, _, _, _) = from_redis_value(numbers)?;
         if !is_renewed {
             return Err((ErrorKind::Client, "the lease has expired").into());
         }
-        self.view = RingView { depth, clients, renewed_at: trip.posted_at, ..self.view };
-        shelf.reach.store((trip.posted_at + VALIDITY_WINDOW).0, Relaxed);
+        self.view = RingView { depth, clients, taken, ..self.view };
+        self.renewed_at = trip.posted_at;
+        refiller.renewed(self.server, trip.posted_at);
+        refiller.delivered(self.server, 0);
 
         let before = self.logged.len();
         for blob in &replies[replies.len() - trip.takes..] {
@@ -192,8 +167,14 @@ impl Link {
                 self.logged.extend(log::unpack(blob));
             }
         }
-        self.held += shelf.reserve.push(self.logged[before..].iter().map(|&id| id.into()));
-        Ok(self.logged.len() - before)
+        let mut arrived = self.logged[before..].to_vec();
+        self.held += arrived.len();
+        if trip.takes > 0 {
+            refiller.took(self.server, trip.takes, arrived.len());
+        }
+        // The peer's clients have no limit, so the reserve takes every page.
+        refiller.refill(self.server, &mut arrived, &mut Vec::new());
+        Ok(())
     }
 
     /// Gives back everything.

@@ -5,18 +5,19 @@
 //! | Key | |
 //! |---|---|
 //! | `free` | a list of blobs |
+//! | `taken` | how many blobs clients have asked for |
 //! | `holders` | the set of clients, each named by the id of its connection |
 //! | `lease:N` | exists while client N is live |
 //! | `log:N` | every blob that it has taken or given; see [`log`] |
 //! | `page:N` | what was written to a page |
 //!
-//! The reserve and the refill policy in front of it are the library's own code, so a comparison
+//! The cache and the refill policy in front of it are the library's own code, so a comparison
 //! measures only what is behind them. journal/redis.md has the reasons, and what is left out.
 
 mod client;
-mod front;
 mod link;
 mod log;
+mod platform;
 mod warden;
 
 use std::path::Path;
@@ -34,6 +35,7 @@ pub(crate) use warden::watch;
 use crate::Process;
 
 const FREE: &str = "free";
+const TAKEN: &str = "taken";
 const HOLDERS: &str = "holders";
 
 const START_TIMEOUT: Duration = Duration::from_secs(30);

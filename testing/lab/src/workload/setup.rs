@@ -200,11 +200,10 @@ impl Clients {
             |default, ms: Option<f64>| ms.map_or(default, |ms| Duration::from_secs_f64(ms / 1e3));
         let shipped = Options::default();
         let base = if self.plain { Policy::PLAIN } else { shipped.policy };
-        let policy = Policy {
-            reserve: or_ms(base.reserve, self.reserve_ms),
-            linger: or_ms(base.linger, self.linger_ms),
-            reuse: self.reuse.unwrap_or(base.reuse),
-        };
+        let policy = Policy::default()
+            .with_reserve(or_ms(base.reserve, self.reserve_ms))
+            .with_linger(or_ms(base.linger, self.linger_ms))
+            .with_reuse(self.reuse.unwrap_or(base.reuse));
         let deadline = or_ms(shipped.deadline, self.deadline_ms);
         shipped.with_deadline(deadline).with_policy(policy)
     }

@@ -49,6 +49,11 @@ struct Hand {
 }
 
 impl Hand {
+    fn is_return_of(&self, client: &Rc<Client>) -> bool {
+        Rc::ptr_eq(&self.client, client)
+            && matches!(self.stage, Stage::Returned | Stage::Leaving { returned: true })
+    }
+
     fn is_leaving(&self) -> bool {
         matches!(self.stage, Stage::Leaving { .. })
     }
@@ -124,7 +129,7 @@ impl Checker {
     /// Hears that pages have entered a client's reserve.
     pub fn stocked(&mut self, client: &Rc<Client>, pages: &[u32]) -> Verdict {
         let who = &client.process;
-        for &id in pages.iter().filter(|_| !client.closing.get()) {
+        for &id in pages.iter().filter(|_| !client.is_closing()) {
             let hands = &self.pages[id as usize].hands;
             if hands.iter().any(|hand| Rc::ptr_eq(&hand.client, client) && !hand.is_leaving()) {
                 return Err(("double_hold", format!("{who} got page {id}, which it has already")));
@@ -194,6 +199,26 @@ impl Checker {
         }
     }
 
+    /// Lists the pages that a client's workers have returned, and that are not in the ring yet.
+    pub fn list_returned(&mut self, client: &Rc<Client>, out: &mut Vec<usize>) -> Verdict {
+        let is_returned =
+            |&id: &usize| self.pages[id].hands.iter().any(|at| at.is_return_of(client));
+        out.extend((0..self.pages.len()).filter(is_returned));
+        Ok(())
+    }
+
+    /// Hears that a flush has succeeded, which began at `began` with these pages `returned`.
+    pub fn flushed(&mut self, client: &Rc<Client>, returned: &[usize], began: Time) -> Verdict {
+        let is_late = |hand: &Hand| hand.is_return_of(client) && hand.since <= began;
+        match returned.iter().find(|&&id| self.pages[id].hands.iter().any(is_late)) {
+            Some(id) if self.is_timely() => {
+                let who = &client.process;
+                Err(("late_return", format!("{who} flushed page {id}, which is not in the ring")))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Hears that a write has landed on a page. Only the keep-alive can stop a late one.
     pub fn written(&mut self, writer: &Rc<Process>, page: u32) -> Verdict {
         match self.rival(writer, page) {
@@ -231,7 +256,7 @@ impl Checker {
             || process.link_troubled_until.get().max(process.stalled_until.get()) >= renewed_at
             || self.is_forgotten(client)
             || self.rolled_back
-            || client.closing.get();
+            || client.is_closing();
         if !excused {
             let when = renewed_at.as_secs_f64();
             return Err(("evicted", format!("{process}, which last renewed at {when:.3} s")));

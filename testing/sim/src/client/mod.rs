@@ -1,72 +1,55 @@
-//! A simulated client: for each server the shipped driver, and a desk that keeps the real one's
-//! rules.
+//! A simulated client. The cache, the refiller and the drivers are the shipped ones. This module
+//! only starts them, makes the workers' calls, and tells the checker what happens.
 
 mod grab;
+mod listener;
+mod platform;
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
-use std::time::Duration;
 
-use keelring_protocol::timing::VALIDITY_WINDOW;
-use keelring_protocol::{
-    Availability, CacheLevels, DataPath, Desk, Driver, Fault, Instant, Planner, Policy, RefillHint,
-    Runtime,
-};
-use keelring_verbs::Pending;
+use keelring_protocol::cache::{self, Cache, Flush, Handle, Refiller};
+use keelring_protocol::{DataPath, Driver, Instant, Policy, Runtime};
 
 pub(crate) use grab::Refusal;
+use listener::Sessions;
+use platform::Simulated;
 
 use crate::checker::{Checker, Verdict};
-use crate::executor::{Signal, Time, ms};
+use crate::executor::Time;
 use crate::process::Process;
 use crate::trace::trace;
 use crate::world::World;
 
-/// A grab that was refused counts as a waiting worker for this long.
-const REFUSAL_AGE: Duration = ms(20);
-
-/// What the desks of one client share.
+/// One client as each of its servers sees it.
 #[derive(Default)]
-struct Shared {
-    desks: RefCell<Vec<Weak<Client>>>,
-    handed_out: Cell<u64>,
-    refill_below: Cell<usize>,
-    /// When the first grab began that was refused since pages last arrived.
-    starved_since: Cell<Option<Time>>,
-    news: Signal,
+struct Servers(RefCell<Vec<Weak<Client>>>);
+
+impl Servers {
+    fn all(&self) -> Vec<Rc<Client>> {
+        self.0.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    fn get(&self, server: usize) -> Option<Rc<Client>> {
+        self.0.borrow().iter().filter_map(Weak::upgrade).find(|at| at.world().index == server)
+    }
 }
 
-/// A client's desk for one server.
+/// A client, as one server sees it.
 pub(crate) struct Client {
     pub process: Rc<Process>,
-    this: Weak<Client>,
-    shared: Rc<Shared>,
-
-    reserve: RefCell<VecDeque<u32>>,
-    outbox: RefCell<VecDeque<(u32, Instant)>>,
-    wanted: Cell<usize>,
-    refused_at: Cell<Instant>,
-    /// Pages that workers have ever returned, and how many of them have got how far.
-    returned: Cell<usize>,
-    delivered: Cell<usize>,
-    last_collected: RefCell<Vec<u32>>,
-    flush_to: Cell<usize>,
-    pub closing: Cell<bool>,
-
-    hint: Cell<RefillHint>,
-    valid_until: Cell<Instant>,
+    pub cache: Arc<Cache<Simulated>>,
     pub path: RefCell<Option<Arc<DataPath>>>,
-    /// Rises when the pages are lost.
-    pub lease: Cell<u32>,
     /// When the last renewal that it knows of was posted, or when it began to wait for a seat.
     pub renewed_at: Cell<Time>,
     /// When the driver last got a seat, or got it back; `None` while it has none.
     pub opened_at: Cell<Option<Time>>,
-
-    rung: Cell<bool>,
-    bell: Signal,
+    this: Weak<Client>,
+    servers: Rc<Servers>,
+    last_collected: RefCell<Vec<u32>>,
+    /// Whether the lease was lost and no worker's call has said so yet.
+    is_loss_unreported: Cell<bool>,
 }
 
 impl Client {
@@ -75,54 +58,60 @@ impl Client {
         Client::start_on(std::slice::from_ref(world), policy).remove(0)
     }
 
-    /// Starts a client with a driver to each of these servers, and one planner for them all.
+    /// Starts a client with a driver for each of these servers.
     pub fn start_on(worlds: &[Rc<World>], policy: Policy) -> Vec<Rc<Client>> {
         let first = Process::new(&worlds[0], "client");
+        #[expect(clippy::arc_with_non_send_sync, reason = "the shipped cache is shared by an Arc")]
+        let cache = Arc::new(Cache::new(Simulated::new(first.clone()), Arc::default()));
+        let (servers, seed) = (Rc::<Servers>::default(), first.random(u64::MAX));
+        let refiller = Refiller::new(cache.clone(), servers.clone(), policy, first.phase(), seed);
+        let refiller = Rc::new(refiller);
+
+        let (timers, runtime) = (refiller.clone(), first.clone());
+        first.spawn(async move { timers.run(|until| runtime.sleep_until(until)).await });
+        let (woken, shared, world) = (refiller.clone(), cache.clone(), first.world.clone());
+        first.spawn(async move {
+            loop {
+                shared.platform().background_woken().await;
+                // A thread takes a moment to wake, in which workers go on.
+                world.sleep(world.rng.up_to(world.scenario.jitter)).await;
+                woken.review();
+            }
+        });
+
         let others = worlds[1..].iter().map(|world| first.facet_in(world));
-        let (shared, planner) = (Rc::default(), Rc::new(RefCell::new(Planner::new(policy))));
-        let start = |process| Client::start_driver(process, &shared, planner.clone());
-        let desks = std::iter::once(first.clone()).chain(others).map(start).collect();
+        let start = |process| Client::start_driver(process, &cache, &servers, &refiller);
+        let clients = std::iter::once(first.clone()).chain(others).map(start).collect();
         trace!(first.world, first, "{policy:?}");
-        desks
+        clients
     }
 
     fn start_driver(
         process: Rc<Process>,
-        shared: &Rc<Shared>,
-        planner: Rc<RefCell<Planner>>,
+        cache: &Arc<Cache<Simulated>>,
+        servers: &Rc<Servers>,
+        refiller: &Rc<Refiller>,
     ) -> Rc<Client> {
-        let world = &process.world;
         let client = Rc::new_cyclic(|this| Client {
             process: process.clone(),
-            this: this.clone(),
-            shared: shared.clone(),
-            reserve: RefCell::default(),
-            outbox: RefCell::default(),
-            wanted: Cell::new(0),
-            refused_at: Cell::default(),
-            returned: Cell::new(0),
-            delivered: Cell::new(0),
-            last_collected: RefCell::default(),
-            flush_to: Cell::new(0),
-            closing: Cell::new(false),
-            hint: Cell::new(RefillHint {
-                availability: Availability::Dry,
-                refill_below: 0,
-                give_at: 1,
-                takes_at: None,
-            }),
-            valid_until: Cell::default(),
+            cache: cache.clone(),
             path: RefCell::default(),
-            lease: Cell::new(0),
-            renewed_at: Cell::new(world.now()),
+            renewed_at: Cell::new(process.world.now()),
             opened_at: Cell::new(None),
-            rung: Cell::new(false),
-            bell: Signal::default(),
+            this: this.clone(),
+            servers: servers.clone(),
+            last_collected: RefCell::default(),
+            is_loss_unreported: Cell::new(false),
         });
-        shared.desks.borrow_mut().push(Rc::downgrade(&client));
+        servers.0.borrow_mut().push(Rc::downgrade(&client));
         process.client.replace(Rc::downgrade(&client));
-        let (server, name) = (process.server(), process.to_string());
-        let driver = Driver { server, name, planner, desk: client.clone() };
+        refiller.add_server(process.world.index);
+        let driver = Driver {
+            server: process.server(),
+            name: process.to_string(),
+            refiller: refiller.clone(),
+            listener: Rc::new(Sessions(client.clone())),
+        };
         process.start(async move { driver.run().await });
         client
     }
@@ -131,62 +120,54 @@ impl Client {
         &self.process.world
     }
 
-    pub fn is_in_validity_window(&self) -> bool {
-        self.process.now() < self.valid_until.get() && !self.closing.get()
+    /// The id of the current lease on this server.
+    pub fn lease(&self) -> u32 {
+        self.cache.lease(self.world().index).unwrap_or_default()
     }
 
-    /// The client's desks for its other servers, from the next one round.
-    fn others(&self) -> Vec<Rc<Client>> {
-        let desks = self.shared.desks.borrow();
-        let own = desks.iter().position(|desk| desk.ptr_eq(&self.this)).expect("it is listed");
-        desks[own + 1..].iter().chain(&desks[..own]).filter_map(Weak::upgrade).collect()
-    }
-
-    /// The pages in this reserve, and in the others that are in reach.
-    fn reserves(&self) -> usize {
-        let others = self.others().into_iter().filter(|desk| desk.is_in_validity_window());
-        self.reserve.borrow().len() + others.map(|desk| desk.reserve.borrow().len()).sum::<usize>()
+    pub fn is_closing(&self) -> bool {
+        self.cache.is_closing()
     }
 
     /// The deferred return.
     pub fn give_back(&self, pages: &[u32]) {
         trace!(self.world(), self.process, "returns {pages:?}");
         self.checker(|checker, this| checker.returned(this, pages));
-        let (mut outbox, now) = (self.outbox.borrow_mut(), self.process.now());
-        outbox.extend(pages.iter().map(|&page| (page, now)));
-        self.returned.update(|total| total + pages.len());
-        if outbox.len() >= self.hint.get().give_at {
-            self.ring();
-        }
+        self.give_back_under(self.lease(), pages);
+    }
+
+    /// Returns pages without telling the checker. If the lease is lost, that must do nothing.
+    pub fn give_back_under(&self, lease: u32, pages: &[u32]) {
+        pages.iter().for_each(|&page| self.cache.give_back(Handle::new(lease, page)));
     }
 
     /// Waits until every page returned so far is in the ring, or is lost.
     pub async fn flush(&self) {
-        let target = self.returned.get();
-        self.flush_to.set(target);
-        self.ring();
-        while self.delivered.get() < target {
-            self.shared.news.wait().await;
+        let (began, mut returned) = (self.world().now(), Vec::new());
+        self.checker(|checker, this| checker.list_returned(this, &mut returned));
+        let flush = Flush::new(&*self.cache, [self.lease()], Instant::NEVER);
+        match self.cache.platform().block_on(|| flush.poll()).await {
+            Ok(()) => self.checker(|checker, this| checker.flushed(this, &returned, began)),
+            Err(refusal) => self.note_loss(refusal),
         }
     }
 
+    /// Closes the client on all of its servers.
     pub fn close(&self) {
         trace!(self.world(), self.process, "closes");
-        self.closing.set(true);
-        self.checker(|checker, this| checker.closing(this));
-        self.ring();
-        self.shared.news.raise();
+        self.cache.close();
+        for client in self.servers.all() {
+            client.checker(|checker, this| checker.closing(this));
+        }
     }
 
-    /// The workers' bell, which every driver hears.
-    fn ring(&self) {
-        self.rouse();
-        self.others().iter().for_each(|desk| desk.rouse());
-    }
-
-    fn rouse(&self) {
-        self.rung.set(true);
-        self.bell.raise();
+    /// Notes that a worker has been told of a lost lease, if that is what the refusal says.
+    fn note_loss(&self, refusal: cache::Refusal) {
+        if let cache::Refusal::LeaseLost(lease) = refusal
+            && let Some(client) = self.servers.get(Handle::server_of(lease))
+        {
+            client.is_loss_unreported.set(false);
+        }
     }
 
     /// What a process does in the poll in which it is killed never happened.
@@ -194,119 +175,5 @@ impl Client {
         if let Some(this) = self.this.upgrade().filter(|_| !self.process.life.is_dead()) {
             self.world().checker(|checker| hear(checker, &this));
         }
-    }
-}
-
-impl Desk for Client {
-    fn levels(&self) -> CacheLevels {
-        self.hint.update(|hint| RefillHint { takes_at: None, ..hint });
-        let (reserve, outbox) = (self.reserve.borrow().len(), self.outbox.borrow());
-        let refused = self.process.now() - self.refused_at.get() < REFUSAL_AGE;
-        CacheLevels {
-            reserve,
-            room: self.world().scenario.reserve_max - reserve,
-            reserves: self.reserves(),
-            handed_out: self.shared.handed_out.get(),
-            wanted: self.wanted.get().max(refused.into()),
-            outbox: outbox.len(),
-            outbox_since: outbox.front().map_or(self.process.now(), |(_, since)| *since),
-            flushing: self.delivered.get() < self.flush_to.get(),
-            closing: self.closing.get(),
-        }
-    }
-
-    fn has_returns(&self) -> bool {
-        !self.outbox.borrow().is_empty()
-    }
-
-    fn bell(&self) -> Pending<'_, ()> {
-        Box::pin(async {
-            while !self.rung.take() {
-                self.bell.wait().await;
-            }
-        })
-    }
-
-    fn rouse_others(&self) {
-        self.world().count_fault("dealt_to_others");
-        self.others().iter().for_each(|desk| desk.rouse());
-    }
-
-    fn stock(&self, pages: &[u32]) {
-        let room = self.world().scenario.reserve_max - self.reserve.borrow().len();
-        assert!(pages.len() <= room, "the reserve overflows");
-        if let Some(page) = pages.iter().find(|&&page| page >= self.world().scenario.geometry.pages)
-        {
-            return self.world().fail("wrong_page", format!("page {page} does not exist"));
-        }
-        self.checker(|checker, this| checker.stocked(this, pages));
-        self.reserve.borrow_mut().extend(pages);
-        self.shared.starved_since.take();
-        self.shared.news.raise();
-    }
-
-    fn unstock(&self, count: usize, out: &mut Vec<u32>) {
-        let (mut reserve, from) = (self.reserve.borrow_mut(), out.len());
-        let count = count.min(reserve.len());
-        out.extend(reserve.drain(..count));
-        self.checker(|checker, this| checker.collected(this, &out[from..]));
-    }
-
-    fn collect(&self, count: usize, out: &mut Vec<u32>) {
-        let (mut outbox, from) = (self.outbox.borrow_mut(), out.len());
-        let count = count.min(outbox.len());
-        out.extend(outbox.drain(..count).map(|(page, _)| page));
-        self.last_collected.replace(out[from..].to_vec());
-        self.checker(|checker, this| checker.collected(this, &out[from..]));
-    }
-
-    fn delivered(&self, except: usize) {
-        let done = (self.returned.get() - self.outbox.borrow().len()).saturating_sub(except);
-        if self.delivered.get() < done {
-            self.delivered.set(done);
-            let last = self.last_collected.borrow();
-            let unconfirmed = &last[last.len().saturating_sub(except)..];
-            self.checker(|checker, this| checker.delivered(this, unconfirmed));
-            self.shared.news.raise();
-        }
-    }
-
-    fn publish(&self, hint: RefillHint) {
-        self.shared.refill_below.set(hint.refill_below);
-        if self.hint.replace(hint).availability != hint.availability {
-            self.shared.news.raise();
-        }
-    }
-
-    fn open(&self, path: Arc<DataPath>) {
-        trace!(self.world(), self.process, "has its seat");
-        self.path.replace(Some(path));
-        self.opened_at.set(Some(self.world().now()));
-    }
-
-    fn extend_validity(&self, until: Instant) {
-        if self.valid_until.replace(until) != until {
-            self.renewed_at
-                .set(self.process.time_of(Instant(until.0 - VALIDITY_WINDOW.as_nanos() as u64)));
-            self.shared.news.raise();
-        }
-    }
-
-    fn shut(&self, why: &Fault) {
-        trace!(self.world(), self.process, "cannot use the server: {why}");
-        self.valid_until.take();
-        self.path.take();
-    }
-
-    fn lose_lease(&self) {
-        trace!(self.world(), self.process, "is told that its pages are gone");
-        self.checker(|checker, this| checker.lost_lease(this));
-        self.reserve.take();
-        self.outbox.take();
-        self.delivered.set(self.returned.get());
-        self.lease.update(|lease| lease + 1);
-        self.opened_at.take();
-        self.renewed_at.set(self.process.time());
-        self.shared.news.raise();
     }
 }

@@ -41,7 +41,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         7 => {
             let mut scenario = pool(0, 2, 4);
             (scenario.geometry.pages, scenario.geometry.batch) = (10_000, 1_000);
-            (scenario.geometry.segment_len, scenario.reserve_max) = (8_192, 10_000);
+            scenario.geometry.segment_len = 8_192;
             ordeal(scenario, traced, recovery_from_afar)
         }
         8 => ordeal(pool(0, 1, 24), traced, endless_troubles),
@@ -84,7 +84,7 @@ async fn start_seated_holder(world: &Rc<World>) -> (Rc<Client>, u16) {
 }
 
 async fn expect_loss(world: &World, client: &Client) {
-    let is_told = || client.lease.get() > 0;
+    let is_told = || client.cache.counters().leases_lost.get() > 0;
     lifecycle::expect(world, "a stale client knows that it is", ms(4_000), is_told).await;
 }
 

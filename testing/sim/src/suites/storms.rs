@@ -132,7 +132,6 @@ pub(super) fn scenario(seed: u64, rng: &Rng) -> Scenario {
         lockstep: rng.pick(&[0, 100]),
         clients,
         wardens,
-        reserve_max: batch * rng.pick(&[4, 64]),
         heartbeat: rng.pick(&[ms(40), ms(100), ms(250)]),
         appetite: if batch == 32 {
             pages
@@ -177,7 +176,7 @@ fn targeted(rng: &Rng, scenario: &mut Scenario, storm: &mut Storm) -> Option<Tar
         // Takers whose view of a deep lane is stale.
         5 => {
             scenario.geometry = Geometry { pages: 24, batch: 1, lanes: 1, ..scenario.geometry };
-            (scenario.reserve_max, scenario.appetite, scenario.heartbeat) = (64, 24, ms(250));
+            (scenario.appetite, scenario.heartbeat) = (24, ms(250));
             ("take.draw", 0..=0, Kind::Pause, 0..=300, 30)
         }
         // Writes to pages that dawdle while their pages change hands.

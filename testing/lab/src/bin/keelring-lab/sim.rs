@@ -95,8 +95,7 @@ fn cold_grabs(json: bool) -> Result<()> {
          {round_trip:?} a round trip, {atomics_per_s} atomics/s. This takes a minute and 2 GiB.",
         geometry.pages
     );
-    let (none, shipped) =
-        (measure(Policy { reserve: Duration::ZERO, ..shipped })?, measure(shipped)?);
+    let (none, shipped) = (measure(shipped.with_reserve(Duration::ZERO))?, measure(shipped)?);
     if json {
         let report = serde_json::json!({ "simulated": true, "no_reserve": none, "shipped_reserve": shipped });
         println!("{report:#}");

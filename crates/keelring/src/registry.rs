@@ -1,0 +1,109 @@
+//! The process's clients by number, so that a page finds its client without holding a pointer.
+//!
+//! A return reads only what is here, and that memory is never freed. So a return needs no reference
+//! count, no lock and no thread-local variable, and is harmless while its client closes.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+
+use keelring_protocol::cache::{ReturnSet, SERVERS_MAX};
+
+use crate::{Invalid, LeaseId, Result};
+
+/// What is known of the client that has one number.
+#[repr(C, align(64))]
+struct Entry {
+    /// Which of [`RETURN_SETS`] the client uses.
+    return_set: AtomicUsize,
+    /// For each server, [`HELD`] plus the id of the current lease; or zero.
+    leases: [AtomicU64; SERVERS_MAX],
+    /// The serial number of the last lease that any client with this number had.
+    serial: AtomicU32,
+    is_taken: AtomicBool,
+}
+
+const HELD: u64 = 1 << 32;
+
+static ENTRIES: [Entry; LeaseId::CLIENTS_MAX] = [const {
+    Entry {
+        return_set: AtomicUsize::new(0),
+        leases: [const { AtomicU64::new(0) }; _],
+        serial: AtomicU32::new(0),
+        is_taken: AtomicBool::new(false),
+    }
+}; _];
+
+/// A client takes the first set that is free, so only as many exist as were ever in use at once.
+static RETURN_SETS: [(AtomicBool, OnceLock<Arc<ReturnSet>>); LeaseId::CLIENTS_MAX] =
+    [const { (AtomicBool::new(false), OnceLock::new()) }; _];
+
+/// Whether a lease is the current one of an open client.
+#[inline]
+pub(crate) fn is_current(lease: LeaseId) -> bool {
+    ENTRIES[lease.client()].leases[lease.server()].load(Acquire) == HELD | u64::from(lease.0)
+}
+
+/// Where the pages of a lease are returned to, if that lease is current.
+#[inline]
+pub(crate) fn return_set(lease: LeaseId) -> Option<&'static ReturnSet> {
+    let set = is_current(lease).then(|| ENTRIES[lease.client()].return_set.load(Relaxed))?;
+    RETURN_SETS[set % LeaseId::CLIENTS_MAX].1.get().map(|set| &**set)
+}
+
+/// A client's number. Dropping the registration frees the number.
+#[derive(Debug)]
+pub(crate) struct Registration {
+    pub number: usize,
+    /// The serial number just before that of this client's first lease.
+    serial_before: u32,
+}
+
+impl Registration {
+    /// Takes a free number, and gives the return set that goes with it.
+    pub fn new() -> Result<(Registration, Arc<ReturnSet>)> {
+        // Numbers are used in turn, so that each number's serial numbers last longest.
+        static NEXT: AtomicUsize = AtomicUsize::new(0);
+        let take = |flag: &AtomicBool| !flag.swap(true, Acquire);
+        let first = NEXT.fetch_add(1, Relaxed);
+        let number = (first..first + ENTRIES.len())
+            .map(|number| number % ENTRIES.len())
+            .find(|&number| take(&ENTRIES[number].is_taken))
+            .ok_or(Invalid::TooManyClients { limit: ENTRIES.len() })?;
+        let mut sets = (0..RETURN_SETS.len()).cycle();
+        let set = sets.find(|&set| take(&RETURN_SETS[set].0)).expect("the search is endless");
+        ENTRIES[number].return_set.store(set, Relaxed);
+        let registration =
+            Registration { number, serial_before: ENTRIES[number].serial.load(Relaxed) };
+        Ok((registration, RETURN_SETS[set].1.get_or_init(Arc::default).clone()))
+    }
+
+    /// Makes a new lease the current one on a server.
+    pub fn next_lease(&self, server: usize) -> LeaseId {
+        let entry = &ENTRIES[self.number];
+        let serial = entry.serial.fetch_add(1, Relaxed).wrapping_add(1);
+        let lease = LeaseId::new(self.number, server, serial);
+        entry.leases[server].store(HELD | u64::from(lease.0), Release);
+        lease
+    }
+
+    /// Whether a lease with this client's number is this client's, and not an earlier client's.
+    pub fn has_issued(&self, lease: LeaseId) -> bool {
+        let age = |serial: u32| serial.wrapping_sub(self.serial_before) & LeaseId::SERIAL_MASK;
+        (1..=age(ENTRIES[self.number].serial.load(Relaxed))).contains(&age(lease.0))
+    }
+
+    /// Ends all of the client's leases. Its pages do nothing from now on.
+    pub fn end_leases(&self) {
+        ENTRIES[self.number].leases.iter().for_each(|lease| lease.store(0, Release));
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        let entry = &ENTRIES[self.number];
+        self.end_leases();
+        RETURN_SETS[entry.return_set.load(Relaxed)].0.store(false, Release);
+        entry.is_taken.store(false, Release);
+    }
+}

@@ -1,0 +1,105 @@
+//! The real machine, as the protocol's runtime.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use keelring_protocol::{Event, Instant, Runtime, Server};
+use keelring_verbs::Pending;
+use rustix::process::{getpriority_process, setpriority_process};
+use tokio::task::LocalSet;
+
+use crate::stats::ServerCounters;
+use crate::{Error, Options, Pool, Result, clock};
+
+/// An event loop on the calling thread.
+pub(crate) struct OsRuntime {
+    // Tasks hold sockets, so they are dropped before the loop is.
+    tasks: LocalSet,
+    event_loop: tokio::runtime::Runtime,
+}
+
+impl OsRuntime {
+    pub fn new() -> Result<OsRuntime> {
+        let event_loop = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let event_loop = event_loop.map_err(Error::io("start an event loop"))?;
+        Ok(OsRuntime { tasks: LocalSet::new(), event_loop })
+    }
+
+    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        self.tasks.block_on(&self.event_loop, future)
+    }
+}
+
+/// Leases and refills should not wait behind workers that fill every core.
+pub(crate) fn outrank_workers() {
+    raise_priority(5);
+}
+
+/// Lowers the calling thread's nice value, where the process may (`CAP_SYS_NICE` or `RLIMIT_NICE`).
+pub(crate) fn raise_priority(by: i32) {
+    let thread = Some(rustix::thread::gettid());
+    _ = getpriority_process(thread).and_then(|nice| setpriority_process(thread, nice - by));
+}
+
+/// Waits until the lease clock shows `deadline`.
+pub(super) async fn sleep_until(deadline: Instant) {
+    while clock::now() < deadline {
+        tokio::time::sleep(deadline - clock::now()).await;
+    }
+}
+
+/// A number that differs between processes, also between those that were forked from one parent.
+pub(super) fn random() -> u64 {
+    getrandom::u64().unwrap_or_else(|_| fastrand::u64(..))
+}
+
+/// One server of a pool, for the protocol. Call this inside an [`OsRuntime`].
+pub(crate) fn server(
+    pool: &Pool,
+    index: usize,
+    options: &Options,
+    phase: u64,
+    counters: Arc<ServerCounters>,
+) -> Server {
+    let random = RefCell::new(fastrand::Rng::with_seed(random()));
+    Server {
+        pool: pool.name.clone(),
+        index: index as u32,
+        fabric: options.wrap(index, pool.fabric_of(index)),
+        runtime: Rc::new(Machine { server: index, phase, random, counters }),
+    }
+}
+
+struct Machine {
+    server: usize,
+    phase: u64,
+    random: RefCell<fastrand::Rng>,
+    counters: Arc<ServerCounters>,
+}
+
+impl Runtime for Machine {
+    fn now(&self) -> Instant {
+        clock::now()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> Pending<'_, ()> {
+        Box::pin(sleep_until(deadline))
+    }
+
+    fn yield_now(&self) -> Pending<'_, ()> {
+        Box::pin(tokio::task::yield_now())
+    }
+
+    fn random(&self, bound: u64) -> u64 {
+        self.random.borrow_mut().u64(..bound)
+    }
+
+    fn phase(&self) -> u64 {
+        self.phase
+    }
+
+    fn report(&self, event: Event) {
+        self.counters.record(self.server, event);
+    }
+}

@@ -1,0 +1,137 @@
+//! The background thread: a driver for each server, and the refiller that plans for them all. Each
+//! is a task of its own, so a silent server holds up no other.
+
+mod event_loop;
+mod headroom;
+mod listener;
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Release;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use futures_util::future::{Either, join_all, select};
+use keelring_protocol::Driver;
+use keelring_protocol::cache::Refiller;
+use tokio::task::spawn_local;
+
+pub(crate) use event_loop::{OsRuntime, outrank_workers, raise_priority, server};
+use event_loop::{random, sleep_until};
+use headroom::Headroom;
+use listener::{RefillHook, ServerListener};
+
+use crate::shared::Shared;
+use crate::stats::ServerCounters;
+use crate::{Busy, Error, Options, Result, clock};
+
+/// A closing client waits this long for a server that does not answer.
+const CLOSE_SILENCE: Duration = Duration::from_secs(1);
+
+/// It waits this long for one that does, but takes no pages. Whatever it leaves behind is
+/// reclaimed. A close that is moving has no limit, since a reclaimer would have to do the same
+/// work.
+const CLOSE_STALL: Duration = Duration::from_secs(30);
+
+/// Starts a client's thread. It ends once the client is closing, and says how that went.
+pub(crate) fn start(shared: Arc<Shared>, options: Options) -> Result<JoinHandle<Result<()>>> {
+    let body = move || {
+        let _stopped = Stopped(&shared);
+        outrank_workers();
+        let _headroom = Headroom::reserve();
+        OsRuntime::new()?.block_on(run(shared.clone(), options))
+    };
+    let builder = std::thread::Builder::new().name("keelring-links".into());
+    builder.spawn(body).map_err(Error::io("start the background thread"))
+}
+
+async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
+    let wake_ups = shared.cache.platform().background.listen();
+    let wake_ups = wake_ups.map_err(Error::io("listen to an eventfd"))?;
+    let hook = RefillHook { shared: shared.clone(), hook: options.on_refill };
+    let (phase, seed) = (random(), random());
+    let refiller =
+        Refiller::new(shared.cache.clone(), Rc::new(hook.clone()), options.policy, phase, seed);
+    let refiller = Rc::new(refiller);
+
+    let (mut drivers, mut listeners) = (Vec::new(), Vec::new());
+    for (index, counters) in shared.servers.iter().enumerate() {
+        refiller.add_server(index);
+        let listener = Rc::new(ServerListener::new(hook.clone(), index));
+        let driver = Driver {
+            server: server(&shared.pool, index, &options, phase, counters.clone()),
+            name: options.name.clone(),
+            refiller: refiller.clone(),
+            listener: listener.clone(),
+        };
+        drivers.push(spawn_local(async move { driver.run().await }));
+        listeners.push(listener);
+    }
+
+    let timers = refiller.clone();
+    spawn_local(async move { timers.run(sleep_until).await });
+    while !shared.cache.is_closing()
+        && let Ok(mut ready) = wake_ups.readable().await
+    {
+        ready.clear_ready();
+        refiller.review();
+    }
+    refiller.review();
+
+    let closings = drivers.into_iter().zip(&shared.servers).map(|(driver, counters)| async move {
+        match select(driver, pin!(patience(counters))).await {
+            Either::Left((Ok(()), _)) => Ending::Left,
+            // The driver has panicked, so nothing of ours reaches the server.
+            Either::Left((Err(_), _)) => Ending::Silent,
+            Either::Right((ending, _)) => ending,
+        }
+    });
+    let endings = join_all(closings).await;
+    let abandoned = |ending| {
+        let is_so = |&at: &usize| endings[at] == ending && listeners[at].is_seated();
+        Some((0..endings.len()).filter(is_so).collect::<crate::ServerSet>())
+            .filter(|all| !all.is_empty())
+    };
+    let silent = abandoned(Ending::Silent).map(Busy::Unreachable);
+    let stalled = abandoned(Ending::Stalled).map(Busy::Stalled);
+    silent.or(stalled).map_or(Ok(()), |why| Err(Error::Busy(why)))
+}
+
+/// How a close went on one server.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    Left,
+    Silent,
+    Stalled,
+}
+
+/// Ends when a closing client should give a server up.
+async fn patience(counters: &ServerCounters) -> Ending {
+    let (mut answered, mut moved, mut seen) = (clock::now(), clock::now(), 0);
+    loop {
+        tokio::time::sleep(CLOSE_SILENCE / 10).await;
+        let (now, releasing) = (clock::now(), counters.releasing.get());
+        if counters.problem.load().is_none() {
+            answered = now;
+        }
+        if std::mem::replace(&mut seen, releasing) != releasing {
+            moved = now;
+        }
+        if now >= answered + CLOSE_SILENCE {
+            return Ending::Silent;
+        } else if now >= moved + CLOSE_STALL {
+            return Ending::Stalled;
+        }
+    }
+}
+
+/// Tells waiting workers that the thread has ended, however it did.
+struct Stopped<'a>(&'a Shared);
+
+impl Drop for Stopped<'_> {
+    fn drop(&mut self) {
+        self.0.stopped.store(true, Release);
+        self.0.close();
+    }
+}

@@ -1,0 +1,158 @@
+//! What a client's handle, its pages and its background thread share.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, PoisonError, RwLock};
+
+use keelring_protocol::cache::{Cache, Refusal};
+use keelring_protocol::{Fault, Unusable};
+
+use crate::io::Io;
+use crate::platform::Os;
+use crate::registry::Registration;
+use crate::stats::ServerCounters;
+use crate::sync::EventFd;
+use crate::{
+    Busy, Error, Invalid, LeaseId, Options, Pool, Result, ServerSet, ServerStats, Stats, clock,
+};
+
+/// The open clients, by number. Only opening and closing a client write here.
+static CLIENTS: [RwLock<Option<Arc<Shared>>>; LeaseId::CLIENTS_MAX] =
+    [const { RwLock::new(None) }; _];
+
+pub(crate) struct Shared {
+    pub pool: Pool,
+    pub cache: Arc<Cache<Os>>,
+    /// What the drivers have reported, by server.
+    pub servers: Box<[Arc<ServerCounters>]>,
+    /// Whether the background thread has ended.
+    pub stopped: AtomicBool,
+    /// The channels that page data travels on.
+    pub io: Io,
+}
+
+impl Shared {
+    /// Makes a client's state, and gives it a number in this process.
+    pub fn register(pool: &Pool, options: &Options) -> Result<Arc<Shared>> {
+        let background = EventFd::new().map_err(Error::io("make an eventfd"))?;
+        let (registration, returns) = Registration::new()?;
+        let (cycles, workers) = Default::default();
+        let os = Os { cycles, registration, background, workers };
+        let shared = Arc::new(Shared {
+            pool: pool.clone(),
+            cache: Arc::new(Cache::new(os, returns)),
+            servers: pool.servers.iter().map(|_| Arc::default()).collect(),
+            stopped: AtomicBool::new(false),
+            io: Io::new(pool.servers.len(), options),
+        });
+        shared.set_entry(Some(shared.clone()));
+        Ok(shared)
+    }
+
+    /// Makes the client's pages find no client.
+    pub fn unregister(&self) {
+        self.set_entry(None);
+    }
+
+    fn set_entry(&self, entry: Option<Arc<Shared>>) {
+        *CLIENTS[self.number()].write().unwrap_or_else(PoisonError::into_inner) = entry;
+    }
+
+    /// The client that has, or had, the number in a lease.
+    pub fn of(lease: LeaseId) -> Option<Arc<Shared>> {
+        CLIENTS[lease.client()].read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub fn number(&self) -> usize {
+        self.cache.platform().registration.number
+    }
+
+    /// Ends all calls on the client and its pages, and tells the background thread to close.
+    pub fn close(&self) {
+        self.cache.close();
+        self.cache.platform().registration.end_leases();
+    }
+
+    /// Whether the pages of a lease are still this client's.
+    #[inline]
+    pub fn holds(&self, lease: LeaseId) -> bool {
+        lease.client() == self.number() && self.cache.holds(lease.0)
+    }
+
+    /// Says why the pages of a lease are not this client's, unless they are.
+    pub fn check(&self, lease: LeaseId) -> Result<()> {
+        if self.holds(lease) {
+            return Ok(());
+        } else if lease.client() != self.number() {
+            return Err(Invalid::ForeignPage.into());
+        } else if self.cache.is_closing() || !self.cache.platform().registration.has_issued(lease) {
+            return Err(Error::Closed);
+        }
+        self.cache.report_loss(lease.0);
+        Err(Error::LeaseLost { server: lease.server(), lease })
+    }
+
+    /// The error for a refusal. It allocates only if no server can be used at all.
+    #[cold]
+    pub fn explain(&self, refusal: Refusal) -> Error {
+        match refusal {
+            Refusal::Empty => Error::Empty,
+            Refusal::Corrupt(server) => self.pool.explain(server, Unusable::CorruptBatches.into()),
+            Refusal::TooFew => Busy::TooFew.into(),
+            Refusal::OverLimit => Busy::OverLimit.into(),
+            Refusal::Contention => Busy::Contention.into(),
+            Refusal::Unreachable(bits) => {
+                let servers: ServerSet =
+                    self.cache.server_numbers().filter(|at| bits >> at & 1 == 1).collect();
+                let is_all = self.cache.server_numbers().all(|server| servers.contains(server));
+                let unusable = is_all.then(|| self.first_unusable(|_| true)).flatten();
+                unusable.unwrap_or(Busy::Unreachable(servers).into())
+            }
+            Refusal::LeaseLost(lease) => {
+                Error::LeaseLost { server: LeaseId(lease).server(), lease: LeaseId(lease) }
+            }
+            Refusal::Closed => Error::Closed,
+        }
+    }
+
+    /// The error of the first server that answers but cannot be used, for a reason that `matters`.
+    pub fn first_unusable(&self, matters: impl Fn(&Unusable) -> bool) -> Option<Error> {
+        self.servers.iter().enumerate().find_map(|(server, counters)| {
+            let problem = counters.problem.load_full()?;
+            let is_meant = matches!(&*problem, Fault::Unusable(reason) if matters(reason));
+            is_meant.then(|| self.pool.explain(server, (*problem).clone()))
+        })
+    }
+
+    pub fn stats(&self) -> Stats {
+        let (cache, counters) = (&self.cache, self.cache.counters());
+        let [reads, writes] = self.io.stats();
+        let mut stats = Stats {
+            reads,
+            writes,
+            grabbed: cache.grabbed(),
+            returned: cache.returned(),
+            reused: counters.reused.get(),
+            cold_grabs: counters.cold_grabs.get(),
+            refused_empty: counters.refused_empty.get(),
+            refused_contention: counters.refused_contention.get(),
+            refused_unreachable: counters.refused_unreachable.get(),
+            refused_too_few: counters.refused_too_few.get(),
+            leases_lost: counters.leases_lost.get(),
+            ..Stats::default()
+        };
+        for (server, (counters, address)) in self.servers.iter().zip(&self.pool.servers).enumerate()
+        {
+            let levels = cache.levels(server);
+            stats.outbox += levels.outbox;
+            let server = ServerStats {
+                address: address.clone(),
+                reachable: cache.is_valid(server, clock::now()),
+                problem: None,
+                reserved: levels.reserved,
+                held: levels.held,
+            };
+            counters.add_to(&mut stats, server);
+        }
+        stats
+    }
+}

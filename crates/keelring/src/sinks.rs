@@ -1,0 +1,50 @@
+//! The callers' buffers that a grab can put its pages in.
+
+use std::mem::MaybeUninit;
+
+use keelring_protocol::cache::{Handle, Sink};
+
+use crate::Page;
+
+/// The end of a vector.
+pub(crate) struct VecSink<'a>(pub &'a mut Vec<Page>);
+
+impl Sink for VecSink<'_> {
+    #[inline]
+    fn append(&mut self, lease: u32, indices: &[u32]) {
+        self.0.extend(indices.iter().map(|&index| Page(Handle::new(lease, index))));
+    }
+
+    fn remove_last(&mut self) -> Handle {
+        Handle(self.0.pop().expect("a grab removes only what it appended").into_raw())
+    }
+}
+
+/// A slice, of which the first `len` places have been filled.
+pub(crate) struct SliceSink<'a> {
+    places: &'a mut [MaybeUninit<Page>],
+    len: usize,
+}
+
+impl<'a> SliceSink<'a> {
+    #[inline]
+    pub fn new(places: &'a mut [MaybeUninit<Page>]) -> Self {
+        SliceSink { places, len: 0 }
+    }
+}
+
+impl Sink for SliceSink<'_> {
+    #[inline]
+    fn append(&mut self, lease: u32, indices: &[u32]) {
+        for (place, &index) in self.places[self.len..][..indices.len()].iter_mut().zip(indices) {
+            place.write(Page(Handle::new(lease, index)));
+        }
+        self.len += indices.len();
+    }
+
+    fn remove_last(&mut self) -> Handle {
+        self.len -= 1;
+        // SAFETY: `append` filled this place, and it is not read again until it is filled again.
+        Handle(unsafe { self.places[self.len].assume_init_read() }.into_raw())
+    }
+}

@@ -1,0 +1,289 @@
+//! A grab that the fast path could not serve: it looks in every reserve, and then waits for the
+//! background thread or is refused.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
+use std::time::Duration;
+
+use super::handle::{Handle, SERVERS_MAX};
+use super::platform::Platform;
+use super::server_cache::Availability;
+use super::state::{Cache, POP_MAX, bits};
+use crate::Instant;
+use crate::timing::EMPTY_AGE_MAX;
+
+/// Why a call got no result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// No server has a free page.
+    Empty,
+    /// The only free pages are in batches of this server that fail their checksums.
+    Corrupt(usize),
+    /// Some pages are free, but fewer than the grab needs.
+    TooFew,
+    /// The grab would take the client beyond its limit.
+    OverLimit,
+    /// The background thread did not finish in time.
+    Contention,
+    /// These servers, one bit for each, have not answered lately.
+    Unreachable(u32),
+    /// This lease is lost.
+    LeaseLost(u32),
+    /// The client is closing.
+    Closed,
+}
+
+/// Where a call stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Step<T> {
+    /// The call has ended.
+    Done(Result<T, Refusal>),
+    /// Poll again at this time, or after a [`Platform::wake_workers`] that follows the poll's start.
+    Wait(Instant),
+}
+
+/// Where a grab puts its pages.
+pub trait Sink {
+    /// Appends pages of one lease.
+    fn append(&mut self, lease: u32, indices: &[u32]);
+
+    /// Removes the page that was appended last.
+    fn remove_last(&mut self) -> Handle;
+}
+
+impl Sink for Vec<Handle> {
+    fn append(&mut self, lease: u32, indices: &[u32]) {
+        self.extend(indices.iter().map(|&index| Handle::new(lease, index)));
+    }
+
+    fn remove_last(&mut self) -> Handle {
+        self.pop().expect("a grab removes only what it appended")
+    }
+}
+
+/// A grab of at least `least` pages and at most `most`, or of none.
+///
+/// The grab takes no page until the reserves have enough for it. So the pages for a large grab
+/// gather in the reserves, where other threads can have them and the policy can give them back.
+#[derive(Debug)]
+pub struct Grab<'a, P: Platform + ?Sized> {
+    cache: &'a Cache<P>,
+    least: usize,
+    most: usize,
+    deadline: Duration,
+    /// When the grab was first polled.
+    began: Option<Instant>,
+    /// The pages in the sink. A grab waits with some only if other threads raced it for the rest.
+    got: usize,
+    /// A bit for each server that those pages are from, and the client's lost leases before then.
+    sources: u32,
+    leases_lost: u64,
+    /// This grab's part of the pages that the background thread sees as wanted.
+    wanted: usize,
+}
+
+impl<'a, P: Platform + ?Sized> Grab<'a, P> {
+    /// A grab that has not begun.
+    #[inline]
+    pub fn new(cache: &'a Cache<P>, least: usize, most: usize, deadline: Duration) -> Self {
+        let (began, got, sources, leases_lost, wanted) = (None, 0, 0, 0, 0);
+        Grab { cache, least, most, deadline, began, got, sources, leases_lost, wanted }
+    }
+
+    /// Does what can be done now. The result is the number of pages that were put in the sink.
+    pub fn poll(&mut self, sink: &mut impl Sink) -> Step<usize> {
+        let (cache, now) = (self.cache, self.cache.platform().now());
+        let is_first = self.began.is_none();
+        let began = *self.began.get_or_insert(now);
+        if let Some(lease) = cache.report_any_loss() {
+            return self.refuse(Refusal::LeaseLost(lease), sink);
+        } else if cache.is_closing() {
+            return self.refuse(Refusal::Closed, sink);
+        }
+        self.gather(now, sink);
+        if self.got >= self.least {
+            return Step::Done(Ok(self.got));
+        }
+
+        if is_first {
+            cache.counters.cold_grabs.add(1);
+        }
+        let deferral = cache.shortage.deferral();
+        let is_deferred = deferral.covers(self.least, now);
+        if is_deferred {
+            self.put_back(sink);
+        }
+        let lacking = if is_deferred { 0 } else { self.least - self.got };
+
+        // A finding that every server is empty ends the wait, if it was made during this very call.
+        let empty_since = self.empty_since(now);
+        if now >= began + self.deadline
+            || empty_since.is_some_and(|since| since >= began)
+            || is_first && cache.shortage.should_fail_fast(now, self.deadline)
+        {
+            self.leave_demand(lacking, began);
+            return self.refuse(self.explain(now, empty_since.is_some()), sink);
+        }
+        self.want(lacking);
+        if lacking > 0 && cache.shortage.claim_wake_up() {
+            cache.platform().wake_background();
+        }
+        Step::Wait((began + self.deadline).min(if is_deferred {
+            deferral.until
+        } else {
+            Instant::NEVER
+        }))
+    }
+
+    /// Pops as many pages as the grab may have, if the reserves have all that it needs.
+    fn gather(&mut self, now: Instant, sink: &mut impl Sink) {
+        let cache = self.cache;
+        // The pages of an earlier poll may have come long ago, and their server or lease gone since.
+        let leases_lost = cache.counters.leases_lost.get();
+        if self.got > 0
+            && (self.sources & cache.unreachable(now) != 0 || self.leases_lost != leases_lost)
+        {
+            self.put_back(sink);
+        }
+        self.leases_lost = leases_lost;
+        if !self.has_enough(now) {
+            return;
+        }
+
+        // A suspect server's pages are still good, but are a last resort.
+        let cycles = cache.platform().cycles();
+        for is_answering in [true, false] {
+            for number in self.rotation() {
+                let server = &cache.servers[number];
+                if server.is_valid(now) && server.is_answering(cycles) == is_answering {
+                    self.pop_from(number, sink);
+                }
+                if self.got == self.most {
+                    return;
+                }
+            }
+            if self.got >= self.least {
+                return;
+            }
+        }
+    }
+
+    fn pop_from(&mut self, number: usize, sink: &mut impl Sink) {
+        let (cache, mut indices, before) = (self.cache, [0; POP_MAX], self.got);
+        while let Some((lease, count)) =
+            cache.pop(&cache.servers[number], &mut indices[..POP_MAX.min(self.most - self.got)])
+        {
+            sink.append(lease, &indices[..count]);
+            self.got += count;
+        }
+        if self.got > before {
+            self.sources |= 1 << number;
+            if usize::from(cache.choice().load(Relaxed)) != number {
+                cache.choice().store(number as u8, Relaxed);
+            }
+        }
+    }
+
+    /// The servers of the pool, starting with the one that this thread used last.
+    fn rotation(&self) -> impl Iterator<Item = usize> + use<P> {
+        let first = usize::from(self.cache.choice().load(Relaxed));
+        let members = self.cache.members.load(Acquire).rotate_right(first as u32);
+        bits(members).map(move |offset| (first + offset) % SERVERS_MAX)
+    }
+
+    fn has_enough(&self, now: Instant) -> bool {
+        let mut pages = self.got;
+        self.rotation().map(|number| &self.cache.servers[number]).any(|server| {
+            pages += if server.is_valid(now) { server.reserve.len() } else { 0 };
+            pages >= self.least
+        })
+    }
+
+    /// Tells the background thread how many pages this grab is waiting for.
+    fn want(&mut self, pages: usize) {
+        let pages = pages.min(u32::MAX as usize);
+        let before = std::mem::replace(&mut self.wanted, pages);
+        if pages != before {
+            self.cache.shortage.wanted.fetch_add(pages.wrapping_sub(before), SeqCst);
+        }
+    }
+
+    /// Tells the background thread of a refusal, so that a caller whose deadline is shorter than a
+    /// refill finds pages, or the truth, when it tries again.
+    fn leave_demand(&self, pages: usize, began: Instant) {
+        let shortage = &self.cache.shortage;
+        shortage.note_refusal(began);
+        // A caller that repeats a large grab is not asking for more each time.
+        shortage.refused.add(pages.min(POP_MAX));
+        if pages > shortage.refused_max.load(SeqCst) {
+            shortage.refused_max.fetch_max(pages.min(u32::MAX as usize), SeqCst);
+            if shortage.claim_wake_up() {
+                self.cache.platform().wake_background();
+            }
+        }
+    }
+
+    /// When the oldest of the servers' findings was made, if all are recent and say "no pages".
+    fn empty_since(&self, now: Instant) -> Option<Instant> {
+        let mut lenders = self.cache.members().filter(|(_, server)| server.lends.load(Relaxed));
+        lenders.try_fold(now, |oldest, (_, server)| match server.availability() {
+            Availability::Empty(at) | Availability::Corrupt(at) => {
+                (now - at < EMPTY_AGE_MAX && server.is_valid(now)).then_some(oldest.min(at))
+            }
+            Availability::Unknown => None,
+        })
+    }
+
+    /// The most useful true reason for a refusal.
+    fn explain(&self, now: Instant, are_rings_empty: bool) -> Refusal {
+        let cache = self.cache;
+        if self.least - self.got > cache.allowance() {
+            return Refusal::OverLimit;
+        } else if !are_rings_empty {
+            return match cache.unreachable_lenders(now) {
+                0 => Refusal::Contention,
+                servers => Refusal::Unreachable(servers),
+            };
+        }
+        let has_some = self.got > 0 || cache.reserved() > 0;
+        let mut members = cache.members();
+        match members.find(|(_, server)| matches!(server.availability(), Availability::Corrupt(_)))
+        {
+            Some((number, _)) => Refusal::Corrupt(number),
+            None if has_some && self.least > 1 => Refusal::TooFew,
+            None if has_some => Refusal::Contention,
+            None => Refusal::Empty,
+        }
+    }
+
+    #[cold]
+    fn refuse(&mut self, refusal: Refusal, sink: &mut impl Sink) -> Step<usize> {
+        self.put_back(sink);
+        let counters = &self.cache.counters;
+        match refusal {
+            Refusal::Empty => counters.refused_empty.add(1),
+            Refusal::TooFew => counters.refused_too_few.add(1),
+            Refusal::OverLimit => counters.refused_over_limit.add(1),
+            Refusal::Contention => counters.refused_contention.add(1),
+            Refusal::Unreachable(_) => counters.refused_unreachable.add(1),
+            Refusal::Corrupt(_) | Refusal::LeaseLost(_) | Refusal::Closed => {}
+        }
+        Step::Done(Err(refusal))
+    }
+
+    /// Returns the pages that the grab has so far. No caller has seen them.
+    fn put_back(&mut self, sink: &mut impl Sink) {
+        if self.got > 0 {
+            self.cache.counters.put_back.add(self.got);
+            (0..self.got).for_each(|_| self.cache.give_back(sink.remove_last()));
+            (self.got, self.sources) = (0, 0);
+        }
+    }
+}
+
+impl<P: Platform + ?Sized> Drop for Grab<'_, P> {
+    #[inline]
+    fn drop(&mut self) {
+        self.want(0);
+    }
+}

@@ -1,0 +1,44 @@
+//! The cache between a client's worker threads and its background thread. The library, the
+//! simulator and the benchmark's Redis peer all run this code, each with its own [`Platform`].
+//!
+//! ```text
+//!           try_grab, Grab     +-----------+    refill
+//! workers <------------------- |  reserves | <----------- drivers, one for each server,
+//!                              +-----------+              as the Refiller plans
+//!           give_back          +-----------+    gather    +----------+    plan
+//! workers -------------------> | ReturnSet | -----------> | outboxes | ---------> drivers
+//!                              +-----------+              +----------+
+//! ```
+//!
+//! Two rules hold throughout, because any worker can lose its processor for seconds.
+//!
+//! - No thread waits for a worker. There is no lock, and no cell that is claimed but unfilled.
+//! - A worker allocates nothing and keeps no state of its own. Only the background thread makes
+//!   memory grow, and it does so before workers need the room.
+
+mod counters;
+mod flush;
+mod flushes;
+mod grab;
+mod handle;
+mod lease_state;
+mod notify;
+mod outbox;
+mod platform;
+mod refiller;
+mod reserve;
+mod return_set;
+mod server_cache;
+mod shortage;
+mod state;
+mod sync;
+
+pub use counters::{Counter, Counters, ServerLevels};
+pub use flush::Flush;
+pub use grab::{Grab, Refusal, Sink, Step};
+pub use handle::{Handle, SERVERS_MAX};
+pub use platform::Platform;
+pub use refiller::{PageListener, Plan, Refiller};
+pub use return_set::{Pushed, ReturnSet};
+pub use server_cache::Availability;
+pub use state::Cache;

@@ -1,0 +1,100 @@
+//! One server's returned pages on their way to the ring, and the flushes that wait for them.
+
+use std::collections::VecDeque;
+
+use crate::Instant;
+
+/// A flush's number, and the count of delivered pages that finishes it.
+#[derive(Clone, Copy, Debug, Default)]
+struct FlushMark {
+    number: u64,
+    end: u64,
+}
+
+/// Only the background thread uses an outbox.
+#[derive(Debug, Default)]
+pub(super) struct Outbox {
+    /// The pages that no transaction has collected, oldest first.
+    pub pages: VecDeque<u32>,
+    /// The oldest of those pages was returned no earlier than this.
+    pub since: Instant,
+    /// The pages that were ever collected, and how many of those have reached the ring.
+    collected: u64,
+    delivered: u64,
+    /// The oldest flush in progress, and the newest flush. Those in between finish with the newest,
+    /// so an outage of any length takes no more memory.
+    oldest_flush: Option<FlushMark>,
+    newest_flush: FlushMark,
+}
+
+impl Outbox {
+    /// The pages that are not in the ring yet.
+    pub fn undelivered(&self) -> u64 {
+        self.pages.len() as u64 + self.collected - self.delivered
+    }
+
+    pub fn is_flushing(&self) -> bool {
+        self.oldest_flush.is_some()
+    }
+
+    /// Hears that the flushes up to `number` cover the pages that the outbox has now.
+    pub fn cover(&mut self, number: u64) {
+        if number > self.newest_flush.number {
+            self.newest_flush = FlushMark { number, end: self.collected + self.pages.len() as u64 };
+            self.oldest_flush.get_or_insert(self.newest_flush);
+        }
+    }
+
+    /// Moves up to `count` of the oldest pages to `out`.
+    pub fn collect(&mut self, count: usize, out: &mut Vec<u32>) {
+        let count = count.min(self.pages.len());
+        out.extend(self.pages.drain(..count));
+        self.collected += count as u64;
+    }
+
+    /// Hears that the collected pages are in the ring, except for the last `except`. Says how many
+    /// pages that adds.
+    pub fn deliver(&mut self, except: usize) -> usize {
+        let delivered = self.collected.saturating_sub(except as u64).max(self.delivered);
+        (delivered - std::mem::replace(&mut self.delivered, delivered)) as usize
+    }
+
+    /// Forgets the pages of a lease that is lost. That ends the flushes which waited for them.
+    pub fn abandon(&mut self) {
+        self.collected += self.pages.len() as u64;
+        self.pages.clear();
+        self.delivered = self.collected;
+    }
+
+    /// The newest flush that has finished since the last call, if one has.
+    pub fn take_finished_flush(&mut self) -> Option<u64> {
+        let oldest = self.oldest_flush.take_if(|oldest| oldest.end <= self.delivered)?;
+        if self.newest_flush.end <= self.delivered {
+            return Some(self.newest_flush.number);
+        }
+        self.oldest_flush = Some(self.newest_flush);
+        Some(oldest.number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flushes_that_pile_up_finish_only_with_their_pages_and_the_oldest_is_not_held_back() {
+        let mut outbox = Outbox::default();
+        for number in 1..=100_000 {
+            outbox.pages.push_back(number as u32);
+            outbox.cover(number);
+        }
+        assert_eq!(outbox.take_finished_flush(), None);
+        outbox.collect(usize::MAX, &mut Vec::new());
+        outbox.deliver(1);
+        assert_eq!(outbox.take_finished_flush(), Some(1));
+        assert_eq!(outbox.take_finished_flush(), None);
+        outbox.deliver(0);
+        assert_eq!(outbox.take_finished_flush(), Some(100_000));
+        assert!(!outbox.is_flushing());
+    }
+}

@@ -1,0 +1,34 @@
+//! What the cache needs from the machine. The library and the simulator each provide it.
+
+use crate::Instant;
+
+/// Clocks and wake-ups. No method may block, allocate or take a lock.
+pub trait Platform {
+    /// The time on the clock of the [`Runtime`](crate::Runtime).
+    fn now(&self) -> Instant;
+
+    /// A counter that is cheaper to read than [`now`](Self::now), and rises at a steady rate of
+    /// at most a few billion a second. It may jump when the machine wakes from being suspended.
+    #[inline]
+    fn cycles(&self) -> u64 {
+        self.now().0
+    }
+
+    /// A value that [`cycles`](Self::cycles) reaches at `instant`, or sooner.
+    fn cycles_at(&self, instant: Instant) -> u64 {
+        instant.0
+    }
+
+    /// A number that tends to differ between threads, and to stay the same for one thread.
+    fn thread_hint(&self) -> usize;
+
+    /// Makes the background thread call [`Refiller::review`](super::Refiller::review) soon.
+    fn wake_background(&self);
+
+    /// Makes every waiting [`Grab`](super::Grab) and [`Flush`](super::Flush) poll again.
+    fn wake_workers(&self);
+
+    /// The id of a server's next lease: one that has not been used lately, and in which
+    /// [`Handle::server_of`](super::Handle::server_of) finds `server`.
+    fn next_lease(&self, server: usize) -> u32;
+}

@@ -1,0 +1,448 @@
+//! The background thread's side of the cache. It gathers returns, has the planner review the
+//! levels, and tells each server's driver what to take and give.
+
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
+
+use futures_util::future::select;
+
+use super::handle::SERVERS_MAX;
+use super::notify::Notify;
+use super::outbox::Outbox;
+use super::platform::Platform;
+use super::server_cache::Availability;
+use super::state::Cache;
+use crate::Instant;
+use crate::layout::MOVES_MAX;
+use crate::policy::{Demand, Planner, Policy, RingView, Source, Stock, Work, tuning};
+use crate::timing::VALIDITY_WINDOW;
+
+/// Hears of pages that pass between the cache and the drivers. It runs on the background thread.
+pub trait PageListener {
+    /// These pages are about to enter a server's reserve.
+    fn refilling(&self, _server: usize, _pages: &[u32]) {}
+
+    /// These pages have left a server's outbox or reserve, to be given.
+    fn giving(&self, _server: usize, _pages: &[u32], _are_returns: bool) {}
+
+    /// The returns that were collected so far are in the ring, except for the last `except`.
+    fn delivered(&self, _server: usize, _except: usize) {}
+}
+
+/// What a server's driver should do now, besides giving the pages that it was handed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Plan {
+    /// The batches to take. The driver reports the outcome with [`Refiller::took`].
+    pub takes: usize,
+    /// Whether the driver may sweep the ring if tickets find no batch.
+    pub may_sweep: bool,
+    /// The next tick, if the driver may draw tickets for then, and finish its slots only then.
+    pub pipeline_until: Option<Instant>,
+    /// Whether the client has pages of this server that no worker is using.
+    pub has_spare: bool,
+}
+
+/// Keeps a [`Cache`] filled. All of a client's drivers share one refiller.
+pub struct Refiller {
+    cache: Arc<Cache<dyn Platform>>,
+    listener: Rc<dyn PageListener>,
+    planner: RefCell<Planner>,
+    servers: [ServerSide; SERVERS_MAX],
+    gathered_at: Cell<Instant>,
+    review_at: Cell<Instant>,
+    /// Tells [`run`](Self::run) that `review_at` has moved closer.
+    timer: Notify,
+}
+
+/// What the background thread alone keeps for one server.
+#[derive(Default)]
+struct ServerSide {
+    outbox: RefCell<Outbox>,
+    /// When the server becomes suspect, unless its driver hears from it before then.
+    answers_until: Cell<Instant>,
+    /// Whether the server has ever been in the pool. Its lease id outlasts its membership.
+    has_lease: Cell<bool>,
+    /// Wakes the server's driver.
+    work: Notify,
+}
+
+impl std::fmt::Debug for Refiller {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.debug_struct("Refiller").field("planner", &self.planner).finish_non_exhaustive()
+    }
+}
+
+/// The calls of the client's runtime.
+impl Refiller {
+    /// A refiller for a cache that has none. `phase` is that of the client's [`Runtime`](crate::Runtime).
+    pub fn new(
+        cache: Arc<Cache<dyn Platform>>,
+        listener: Rc<dyn PageListener>,
+        policy: Policy,
+        phase: u64,
+        seed: u64,
+    ) -> Refiller {
+        Refiller {
+            gathered_at: Cell::new(cache.platform().now()),
+            planner: RefCell::new(Planner::new(policy, phase, seed)),
+            servers: Default::default(),
+            review_at: Cell::new(Instant::NEVER),
+            timer: Notify::default(),
+            cache,
+            listener,
+        }
+    }
+
+    /// The cache that this refiller fills.
+    pub fn cache(&self) -> &Cache<dyn Platform> {
+        &self.cache
+    }
+
+    /// Adds a server to the pool. It lends pages once its driver has a session.
+    pub fn add_server(&self, server: usize) {
+        let entry = &self.cache.servers[server];
+        assert!(self.cache.lease(server).is_none(), "server {server} is in the pool already");
+        if !self.servers[server].has_lease.replace(true) {
+            entry.lease.begin(self.cache.platform().next_lease(server));
+        }
+        entry.lends.store(true, Relaxed);
+        self.cache.members.fetch_or(1 << server, Release);
+    }
+
+    /// Makes a server lend no more pages and give its reserve back, or undoes that.
+    pub fn set_draining(&self, server: usize, is_draining: bool) {
+        if self.cache.servers[server].lends.swap(!is_draining, Relaxed) == is_draining {
+            self.review();
+        }
+    }
+
+    /// Removes a server whose driver has ended. If workers still have its pages, their lease is lost.
+    pub fn retire_server(&self, server: usize) {
+        self.shut(server);
+        if self.cache.servers[server].held() > 0 {
+            self.lose_lease(server);
+        }
+        self.forget_pages(server);
+        self.cache.members.fetch_and(!(1 << server), Release);
+        self.cache.platform().wake_workers();
+    }
+
+    /// Sets the most pages that the client's workers and reserves may have together.
+    pub fn set_limit(&self, pages: Option<u64>) {
+        let limit = pages.unwrap_or(u64::MAX);
+        if self.cache.limit.swap(limit, Relaxed) != limit {
+            self.review();
+        }
+    }
+
+    /// Reviews the levels whenever a timer calls for that, until the client is closing.
+    pub async fn run<F: Future<Output = ()>>(&self, sleep_until: impl Fn(Instant) -> F) {
+        while !self.cache.is_closing() {
+            select(self.timer.notified(), pin!(sleep_until(self.review_at.get()))).await;
+            if self.cache.platform().now() >= self.review_at.get() {
+                self.review();
+            }
+        }
+    }
+
+    /// Gathers the returns, decides what each server's driver does, and wakes those that have work.
+    /// Says when it should be called again, unless the platform is told to wake this thread sooner.
+    pub fn review(&self) -> Instant {
+        let cache = &*self.cache;
+        if cache.is_closing() {
+            self.servers
+                .iter()
+                .map(|server| &server.work)
+                .chain([&self.timer])
+                .for_each(Notify::notify);
+            return Instant::NEVER;
+        }
+        // From here on a worker that begins to wait wakes us, so none is overlooked.
+        cache.shortage.is_listening.store(true, SeqCst);
+        let now = self.gather();
+        let mut planner = self.planner.borrow_mut();
+        let mut before = [(Work::default(), false); SERVERS_MAX];
+        for (server, _) in cache.members() {
+            if let Some(source) = planner.source(server) {
+                before[server] = (source.work, source.stock.is_flushing);
+                source.stock = self.stock(server, now);
+            }
+        }
+        let handed_out: u64 = cache.members().map(|(_, server)| server.handed_out()).sum();
+        let demand = Demand {
+            asked: handed_out + cache.shortage.refused.get(),
+            waiting: cache.shortage.wanted.load(SeqCst),
+            refused: cache.shortage.refused_max.swap(0, SeqCst),
+            allowance: cache.allowance(),
+        };
+        let outlook = planner.review(now, demand, |server, pages| self.reuse(server, pages));
+
+        for (server, _) in cache.members() {
+            // Only new work wakes a driver. Two drivers that cannot do their work yet would
+            // otherwise wake each other for ever.
+            let (work, was_flushing) = before[server];
+            let has_news = |source: &mut Source| {
+                source.work.exceeds(work) || source.stock.is_flushing && !was_flushing
+            };
+            if planner.source(server).is_some_and(has_news) {
+                self.servers[server].work.notify();
+            }
+        }
+        cache.wake_below.store(outlook.wake_below, Relaxed);
+        cache.shortage.is_dry.store(outlook.is_dry, Relaxed);
+        if !outlook.is_listening {
+            cache.shortage.is_listening.store(false, Relaxed);
+        }
+        if !outlook.has_unmet_demand {
+            cache.shortage.end();
+        }
+        if cache.shortage.deferral() != outlook.deferral {
+            cache.shortage.set_deferral(outlook.deferral);
+            cache.platform().wake_workers();
+        }
+        let has_missed_a_return = cache.returns.wake_after(outlook.wake_after_returns);
+        let review_at = if has_missed_a_return { now } else { outlook.review_at };
+        if review_at < self.review_at.replace(review_at) {
+            self.timer.notify();
+        }
+        review_at
+    }
+
+    /// Moves the returned pages to their servers' outboxes, and gives the time from just before.
+    fn gather(&self) -> Instant {
+        let (cache, now) = (&*self.cache, self.cache.platform().now());
+        let since = self.gathered_at.replace(now);
+        // A flush covers what was returned before it was asked for, so read the requests first.
+        let mut targets = [const { None }; SERVERS_MAX];
+        for (server, entry) in cache.members() {
+            let outbox = self.servers[server].outbox.borrow_mut();
+            let asked = entry.flushes.last_asked();
+            targets[server] = Some((entry.lease.current(), asked, outbox.pages.len(), outbox));
+        }
+        cache.returns.drain(|page| {
+            // A page of any other lease belongs to somebody else by now.
+            if let Some((lease, .., outbox)) = &mut targets[page.server()]
+                && *lease == page.lease()
+            {
+                outbox.pages.push_back(page.index());
+            }
+        });
+        for (server, entry) in cache.members() {
+            let (_, asked, before, mut outbox) = targets[server].take().expect("it is a member");
+            entry.released.add(outbox.pages.len() - before);
+            if before == 0 {
+                outbox.since = since;
+            }
+            outbox.cover(asked);
+            drop(outbox);
+            self.settle_flushes(server);
+        }
+        now
+    }
+
+    fn stock(&self, server: usize, now: Instant) -> Stock {
+        let (entry, side) = (&self.cache.servers[server], &self.servers[server]);
+        let outbox = side.outbox.borrow();
+        Stock {
+            popped: entry.reserve.popped(),
+            pushed: entry.reserve.pushed(),
+            outbox: outbox.pages.len(),
+            outbox_since: outbox.since,
+            is_flushing: outbox.is_flushing(),
+            is_answering: now < side.answers_until.get(),
+            answers_until: side.answers_until.get(),
+            is_draining: !entry.lends.load(Relaxed),
+        }
+    }
+
+    /// Moves the newest pages of an outbox to the reserve. No flush is waiting for them.
+    fn reuse(&self, server: usize, count: usize) {
+        let mut outbox = self.servers[server].outbox.borrow_mut();
+        let kept = outbox.pages.len() - count;
+        let pages: Vec<u32> = outbox.pages.drain(kept..).collect();
+        self.listener.giving(server, &pages, false);
+        self.push(server, &pages);
+        self.cache.counters.reused.add(count);
+    }
+
+    fn push(&self, server: usize, pages: &[u32]) {
+        if pages.is_empty() {
+            return;
+        }
+        let cache = &*self.cache;
+        let held: u64 = cache.members().map(|(_, server)| server.held()).sum();
+        cache.returns.provide(held as usize + cache.reserved() + pages.len());
+        self.listener.refilling(server, pages);
+        cache.servers[server].reserve.push(pages);
+        if !cache.shortage.is_dry.load(Relaxed) {
+            cache.shortage.end();
+        }
+        cache.platform().wake_workers();
+    }
+
+    fn settle_flushes(&self, server: usize) {
+        let (entry, mut outbox) =
+            (&self.cache.servers[server], self.servers[server].outbox.borrow_mut());
+        entry.outbox.set(outbox.undelivered());
+        if let Some(flush) = outbox.take_finished_flush() {
+            entry.flushes.finish(flush);
+            self.cache.platform().wake_workers();
+        }
+    }
+
+    /// Empties a server's reserve and outbox, and counts nothing as held there.
+    fn forget_pages(&self, server: usize) {
+        let entry = &self.cache.servers[server];
+        self.pop(server, usize::MAX, |_| {});
+        entry.released.set(entry.handed_out());
+        self.servers[server].outbox.borrow_mut().abandon();
+    }
+
+    fn pop(&self, server: usize, mut count: usize, mut receive: impl FnMut(&[u32])) {
+        let (entry, mut indices) = (&self.cache.servers[server], [0; 1024]);
+        while let Some(popped) = entry.reserve.pop(&mut indices[..count.min(1024)], || Some(())) {
+            entry.trimmed.add(popped.count);
+            receive(&indices[..popped.count]);
+            count -= popped.count;
+        }
+    }
+}
+
+/// The calls of one server's driver.
+impl Refiller {
+    /// Hears when the server's last successful renewal was posted, which opens its validity window.
+    pub fn renewed(&self, server: usize, posted_at: Instant) {
+        let (entry, now) = (&self.cache.servers[server], self.cache.platform().now());
+        let was_valid = entry.is_valid(now);
+        entry.set_valid_until(posted_at + VALIDITY_WINDOW);
+        self.expect_reply(server, now);
+        if !was_valid {
+            self.cache.shortage.end();
+            self.cache.platform().wake_workers();
+        }
+    }
+
+    /// Hears when the driver will next post verbs, at the latest. If the driver does not call again
+    /// soon after that, the server is suspect, and workers prefer the other servers' pages.
+    pub fn expect_reply(&self, server: usize, posts_at: Instant) {
+        let entry = &self.cache.servers[server];
+        let until = entry.valid_until().min(posts_at + tuning::OVERDUE_AFTER);
+        self.servers[server].answers_until.set(until);
+        entry.set_answers_until(self.cache.platform().cycles_at(until));
+        // `close` may have run in between, and its zero must stand.
+        if self.cache.is_closing() {
+            entry.set_answers_until(0);
+        }
+    }
+
+    /// Reviews the levels with a fresh view of the server's ring, and says what its driver should
+    /// do. If `leaving` is empty, pages to give are put there, and the number of returns among them
+    /// is given as well. The returns come first.
+    pub fn plan(&self, server: usize, ring: RingView, leaving: &mut Vec<u32>) -> (Plan, usize) {
+        let now = self.cache.platform().now();
+        self.planner.borrow_mut().observe(server, now, ring);
+        self.review();
+        self.servers[server].work.clear();
+
+        let mut planner = self.planner.borrow_mut();
+        let source = *planner.source(server).expect("it was just observed");
+        let Source { work, stock, .. } = source;
+        let (batch, mut returns) = (ring.geometry.batch as usize, 0);
+        if leaving.is_empty() {
+            // An outbox that makes a batch of a fair size shares the round trips of a take.
+            if work.gives || work.quota > 0 && ring.depth > 0 && 2 * stock.outbox >= batch {
+                self.servers[server].outbox.borrow_mut().collect(MOVES_MAX * batch, leaving);
+                self.listener.giving(server, leaving, true);
+                returns = leaving.len();
+            }
+            self.trim(server, work.trim.min(MOVES_MAX * batch), leaving);
+            let left = &mut planner.source(server).expect("it was just observed").work;
+            (left.gives, left.trim) = (work.gives && returns < stock.outbox, 0);
+        }
+        let plan = Plan {
+            takes: work.quota,
+            may_sweep: work.quota > 0 && planner.may_sweep(&source),
+            pipeline_until: planner.pipeline_until(&source),
+            has_spare: stock.reserved() + stock.outbox + leaving.len() > 0,
+        };
+        (plan, returns)
+    }
+
+    /// Waits until the server's driver may have work.
+    pub fn work(&self, server: usize) -> impl Future<Output = ()> + Unpin {
+        self.servers[server].work.notified()
+    }
+
+    /// Moves up to `count` pages from the server's reserve to `leaving`.
+    pub fn trim(&self, server: usize, count: usize, leaving: &mut Vec<u32>) {
+        self.pop(server, count, |pages| {
+            self.listener.giving(server, pages, false);
+            leaving.extend_from_slice(pages);
+        });
+    }
+
+    /// Moves pages whose take has committed to the reserve. Those that the client's limit has no
+    /// room for go to `leaving` instead.
+    pub fn refill(&self, server: usize, arrived: &mut Vec<u32>, leaving: &mut Vec<u32>) {
+        if !arrived.is_empty() {
+            // A page that a worker grabs between these two readings counts twice, never not at all.
+            let reserved = self.cache.reserved();
+            let room = self.cache.allowance().saturating_sub(reserved).min(arrived.len());
+            self.push(server, &arrived[..room]);
+            leaving.extend_from_slice(&arrived[room..]);
+            arrived.clear();
+        }
+    }
+
+    /// Hears that the driver has tried for the `batches` of its plan, and got so many pages.
+    pub fn took(&self, server: usize, batches: usize, pages: usize) {
+        self.planner.borrow_mut().took(server, self.cache.platform().now(), batches, pages);
+    }
+
+    /// Hears that the returns collected so far are in the ring, except for the last `except`.
+    pub fn delivered(&self, server: usize, except: usize) {
+        let count = self.servers[server].outbox.borrow_mut().deliver(except);
+        if count > 0 {
+            self.listener.delivered(server, except);
+            self.cache.counters.delivered.add(count);
+            self.settle_flushes(server);
+        }
+    }
+
+    /// Whether the server's outbox has pages, counting every return up to this moment.
+    pub fn has_returns(&self, server: usize) -> bool {
+        self.gather();
+        !self.servers[server].outbox.borrow().pages.is_empty()
+    }
+
+    /// Tells workers what is known of the server's ring.
+    pub fn set_availability(&self, server: usize, availability: Availability) {
+        let entry = &self.cache.servers[server];
+        if entry.availability() != availability {
+            entry.set_availability(availability);
+            self.cache.platform().wake_workers();
+        }
+    }
+
+    /// Hears that the server cannot be used for now. Its validity window ends at once.
+    pub fn shut(&self, server: usize) {
+        let entry = &self.cache.servers[server];
+        entry.set_valid_until(Instant::default());
+        self.expect_reply(server, Instant::default());
+        entry.set_availability(Availability::Unknown);
+        self.planner.borrow_mut().forget(server);
+        // The other servers take over what this one was to supply.
+        self.review();
+    }
+
+    /// Hears that every page of the server is gone: held, reserved and returned pages alike.
+    pub fn lose_lease(&self, server: usize) {
+        self.forget_pages(server);
+        self.cache.replace_lease(server);
+        self.settle_flushes(server);
+        self.cache.platform().wake_workers();
+    }
+}

@@ -1,0 +1,119 @@
+//! The pages of one server that wait to be grabbed: a ring that one thread pushes and any thread
+//! pops, and that grows when the producer needs more room.
+
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use super::sync::{AtomicU32, AtomicU64, RESERVE_LEN_MIN, zeroed};
+
+/// A ring can double so often. The largest ring has room for all the pages of a server.
+const LEVELS: usize = 18;
+
+/// A queue of page indices.
+///
+/// A consumer copies indices out first, and then claims them with one CAS on the head. If the
+/// producer has overwritten those cells meanwhile, the head has moved, so the CAS loses and the
+/// copy is thrown away. A consumer that stalls therefore holds up no other thread.
+#[derive(Default)]
+#[repr(C)]
+pub struct Reserve {
+    /// The number of indices that were ever popped.
+    head: AtomicU64,
+    /// The number of indices that were ever pushed.
+    tail: AtomicU64,
+    /// The ring in use. Smaller rings are kept, because a slow consumer may still read them.
+    level: AtomicU32,
+    rings: [OnceLock<Box<[AtomicU32]>>; LEVELS],
+}
+
+impl Reserve {
+    /// The number of indices that were ever popped.
+    pub fn popped(&self) -> u64 {
+        // Pairs with the CAS in `pop`: a consumer has read a cell before the producer reuses it.
+        self.head.load(Acquire)
+    }
+
+    /// The number of indices that were ever pushed.
+    pub fn pushed(&self) -> u64 {
+        self.tail.load(Relaxed)
+    }
+
+    /// The number of indices in the queue.
+    pub fn len(&self) -> usize {
+        let head = self.popped();
+        (self.pushed() - head) as usize
+    }
+
+    /// Appends indices. Only one thread may push.
+    pub fn push(&self, indices: &[u32]) {
+        let tail = self.pushed();
+        let ring = self.ring_for(tail + indices.len() as u64);
+        for (position, &index) in (tail..).zip(indices) {
+            cell(ring, position).store(index, Relaxed);
+        }
+        // Pairs with the load in `pop`, which then sees the cells and their ring.
+        self.tail.store(tail + indices.len() as u64, Release);
+    }
+
+    /// A ring that has room up to the position `end`. Positions keep their meaning in a new ring.
+    fn ring_for(&self, end: u64) -> &[AtomicU32] {
+        let (head, level) = (self.popped(), self.level.load(Relaxed) as usize);
+        let rings_needed = ((end - head) as usize).div_ceil(RESERVE_LEN_MIN).next_power_of_two();
+        let new_level = level.max(rings_needed.ilog2() as usize);
+        let ring = self.rings[new_level].get_or_init(|| zeroed(RESERVE_LEN_MIN << new_level));
+        if new_level > level {
+            for position in head..self.pushed() {
+                let index = cell(self.ring(level), position).load(Relaxed);
+                cell(ring, position).store(index, Relaxed);
+            }
+            // Pairs with the load in `pop`, which then sees the copied cells.
+            self.level.store(new_level as u32, Release);
+        }
+        ring
+    }
+
+    #[inline]
+    fn ring(&self, level: usize) -> &[AtomicU32] {
+        self.rings[level].get().expect("a ring exists before an index is pushed to it")
+    }
+
+    /// Pops the oldest indices into `out`, unless `admit` objects by giving `None`.
+    ///
+    /// `admit` runs after the indices were pushed and before they are claimed. So if the producer
+    /// empties the queue before it changes what `admit` reads, the result belongs to the indices.
+    #[inline]
+    pub fn pop<T>(&self, out: &mut [u32], admit: impl Fn() -> Option<T>) -> Option<Popped<T>> {
+        // Acquiring the head shows us the tail that its last mover saw, so the tail is never behind.
+        let mut head = self.head.load(Acquire);
+        loop {
+            let len = (self.tail.load(Acquire) - head) as usize;
+            let count = len.min(out.len());
+            if count == 0 {
+                return None;
+            }
+            let (admitted, ring) = (admit()?, self.ring(self.level.load(Acquire) as usize));
+            for (position, index) in (head..).zip(&mut out[..count]) {
+                *index = cell(ring, position).load(Relaxed);
+            }
+            match self.head.compare_exchange(head, head + count as u64, Release, Acquire) {
+                Ok(_) => return Some(Popped { count, left: len - count, admitted }),
+                Err(moved) => head = moved,
+            }
+        }
+    }
+}
+
+/// The result of a pop that got at least one index.
+pub struct Popped<T> {
+    /// The number of indices that were popped.
+    pub count: usize,
+    /// The number of indices that stayed in the queue.
+    pub left: usize,
+    /// What `admit` gave.
+    pub admitted: T,
+}
+
+#[inline]
+fn cell(ring: &[AtomicU32], position: u64) -> &AtomicU32 {
+    &ring[position as usize & (ring.len() - 1)]
+}

@@ -1,0 +1,199 @@
+//! Where workers leave returned pages for the background thread.
+//!
+//! The order of returns does not matter, so this is a set and not a queue. A worker puts a handle
+//! in any vacant cell with one CAS. No cell is ever claimed but unfilled, so a worker that stalls
+//! hides no other worker's page.
+//!
+//! Before the background thread lets workers have a page, it provides a cell for that page's
+//! return. So a return allocates nothing, touches no fresh memory, and finds room even if the
+//! process returns all that it holds at once.
+
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+
+use crossbeam_utils::CachePadded;
+
+use super::handle::Handle;
+use super::sync::{AtomicU64, AtomicUsize, CHUNK_LEN, CURSORS, fence, zeroed};
+
+/// The chunks that one word of a dirty map covers. Level `n` has `2^n` such words.
+const WORD_CHUNKS: usize = u64::BITS as usize;
+/// Enough levels for all the pages of the largest pool.
+const LEVELS: usize = 23;
+/// A cell stores its handle inverted. No page has the highest index, so zero is free to mean this.
+const VACANT: u64 = 0;
+
+/// A set of returned pages, which any thread adds to and one thread drains.
+pub struct ReturnSet {
+    /// The cell that the threads with one hint try next. A cursor is only advice, so threads that
+    /// share a cursor need no more than plain loads and stores.
+    cursors: [CachePadded<AtomicUsize>; CURSORS],
+    /// The chunks that cursors have moved into since the last drain, which also names the next one.
+    chunks_begun: CachePadded<AtomicUsize>,
+    /// A return asks for a wake-up once `chunks_begun` has reached this.
+    wake_at: AtomicUsize,
+    /// The chunks that may be used.
+    chunks: AtomicUsize,
+    levels: [OnceLock<Level>; LEVELS],
+}
+
+/// A range of chunks. Each level is twice as large as the one before.
+struct Level {
+    cells: Box<[AtomicU64]>,
+    /// A bit for each chunk that may have handles.
+    dirty: Box<[AtomicU64]>,
+}
+
+/// What a return's caller must do next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Pushed {
+    /// Nothing.
+    Done,
+    /// Wake the background thread, which has asked to hear of this return.
+    Wake,
+    /// Wake the background thread and try again. This happens only if pages of lost leases have
+    /// taken the cells that were provided for other pages.
+    Full,
+}
+
+impl Default for ReturnSet {
+    fn default() -> ReturnSet {
+        let set = ReturnSet {
+            cursors: std::array::from_fn(|_| CachePadded::default()),
+            chunks_begun: CachePadded::default(),
+            wake_at: AtomicUsize::new(usize::MAX),
+            chunks: AtomicUsize::new(0),
+            levels: Default::default(),
+        };
+        set.provide(0);
+        set
+    }
+}
+
+impl std::fmt::Debug for ReturnSet {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.debug_struct("ReturnSet").field("chunks", &self.chunks).finish_non_exhaustive()
+    }
+}
+
+impl ReturnSet {
+    /// Adds a page. `thread_hint` should differ between threads that run at the same time.
+    #[inline]
+    pub fn push(&self, page: Handle, thread_hint: usize) -> Pushed {
+        let cursor = &self.cursors[thread_hint % CURSORS];
+        let position = cursor.load(Relaxed);
+        if !position.is_multiple_of(CHUNK_LEN)
+            && let Some(is_first) = self.put(page, position)
+        {
+            cursor.store(position + 1, Relaxed);
+            return if is_first { self.announce() } else { Pushed::Done };
+        }
+        self.push_elsewhere(page, cursor, position)
+    }
+
+    /// Looks for a vacant cell in the rest of the cursor's chunk, and then in further chunks.
+    #[inline(never)]
+    fn push_elsewhere(&self, page: Handle, cursor: &AtomicUsize, mut position: usize) -> Pushed {
+        let mut has_wrapped = false;
+        loop {
+            if position.is_multiple_of(CHUNK_LEN) {
+                if has_wrapped {
+                    return Pushed::Full;
+                }
+                // Pairs with the store in `provide`, so that we see the chunk's level.
+                let chunks = self.chunks.load(Acquire);
+                let chunk = self.chunks_begun.fetch_add(1, Relaxed);
+                (position, has_wrapped) = (chunk % chunks * CHUNK_LEN, chunk >= chunks);
+            }
+            if self.put(page, position).is_some() {
+                cursor.store(position + 1, Relaxed);
+                return self.announce();
+            }
+            position += 1;
+        }
+    }
+
+    /// Fills a cell if it is vacant, and says whether that made its chunk dirty.
+    #[inline]
+    fn put(&self, page: Handle, position: usize) -> Option<bool> {
+        let (level, chunk) = locate(position / CHUNK_LEN);
+        // Another thread's cursor can name a level that this thread cannot see yet.
+        let level = self.levels[level].get()?;
+        let cell = &level.cells[chunk * CHUNK_LEN + position % CHUNK_LEN];
+        cell.compare_exchange(VACANT, !page.0, SeqCst, Relaxed).ok()?;
+        // Pairs with the fence in `drain`: either that drain sees the cell, or we see that it has
+        // cleared the bit. A stall just here delays only our own page, whose return has not ended.
+        super::sync::fence_after_cas();
+        let (dirty, bit) = (&level.dirty[chunk / WORD_CHUNKS], 1 << (chunk % WORD_CHUNKS));
+        Some(dirty.load(SeqCst) & bit == 0 && dirty.fetch_or(bit, SeqCst) & bit == 0)
+    }
+
+    fn announce(&self) -> Pushed {
+        // Pairs with the fence in `wake_after`: either we see the request, or it sees our chunk.
+        super::sync::fence_after_cas();
+        let is_wanted = self.chunks_begun.load(Relaxed) >= self.wake_at.load(SeqCst)
+            && self.wake_at.swap(usize::MAX, Relaxed) != usize::MAX;
+        if is_wanted { Pushed::Wake } else { Pushed::Done }
+    }
+
+    /// Makes sure that there is room for `pages`. Only the draining thread may call this.
+    pub fn provide(&self, pages: usize) {
+        // Each cursor may leave one chunk partly filled.
+        let (have, need) = (self.chunks.load(Relaxed), pages.div_ceil(CHUNK_LEN) + CURSORS);
+        for (level, chunk) in (have..need).map(locate) {
+            let level = self.levels[level].get_or_init(|| Level {
+                cells: zeroed((WORD_CHUNKS * CHUNK_LEN) << level),
+                dirty: zeroed(1 << level),
+            });
+            // These writes change nothing, but take the page faults that a worker would get.
+            level.cells[(chunk + 1) * CHUNK_LEN - 1].store(VACANT, Relaxed);
+            level.dirty[chunk / WORD_CHUNKS].fetch_or(0, Relaxed);
+        }
+        self.chunks.store(have.max(need), Release);
+    }
+
+    /// Removes at least the pages whose pushes have ended. Only one thread may drain.
+    pub fn drain(&self, mut receive: impl FnMut(Handle)) {
+        for (dirty, cells) in self.words().filter(|(dirty, _)| dirty.load(Acquire) != 0) {
+            let mut bits = dirty.swap(0, Acquire);
+            fence(SeqCst);
+            while bits != 0 {
+                for cell in &cells[bits.trailing_zeros() as usize * CHUNK_LEN..][..CHUNK_LEN] {
+                    let value = cell.load(Acquire);
+                    if value != VACANT {
+                        cell.store(VACANT, Relaxed);
+                        receive(Handle(!value));
+                    }
+                }
+                bits &= bits - 1;
+            }
+        }
+        // Starting again from the first chunk keeps the cells in use few, and so in the CPU's cache.
+        self.chunks_begun.store(0, Relaxed);
+    }
+
+    /// Asks for [`Pushed::Wake`] once about `pages` have been pushed since the last drain, or with
+    /// zero, at the first push. Says whether that push may have happened already.
+    pub fn wake_after(&self, pages: usize) -> bool {
+        let chunks = pages.div_ceil(CHUNK_LEN);
+        self.wake_at.store(chunks, Relaxed);
+        fence(SeqCst);
+        chunks == 0 && self.words().any(|(dirty, _)| dirty.load(Relaxed) != 0)
+    }
+
+    /// Each word of the dirty maps that is in use, with the cells that it covers.
+    fn words(&self) -> impl Iterator<Item = (&AtomicU64, &[AtomicU64])> {
+        let levels = self.levels.iter().map_while(OnceLock::get);
+        levels
+            .flat_map(|level| level.dirty.iter().zip(level.cells.chunks(WORD_CHUNKS * CHUNK_LEN)))
+            .take(self.chunks.load(Relaxed).div_ceil(WORD_CHUNKS))
+    }
+}
+
+/// A chunk's level, and its number within that level.
+#[inline]
+fn locate(chunk: usize) -> (usize, usize) {
+    let level = (chunk / WORD_CHUNKS + 1).ilog2() as usize;
+    (level, chunk - WORD_CHUNKS * ((1 << level) - 1))
+}

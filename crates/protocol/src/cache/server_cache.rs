@@ -1,0 +1,101 @@
+//! One server's part of the cache.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use super::counters::Counter;
+use super::flushes::Flushes;
+use super::lease_state::LeaseState;
+use super::reserve::Reserve;
+use crate::Instant;
+
+/// What a sweep of a server's ring has proved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Availability {
+    /// Pages may be free.
+    Unknown,
+    /// No page was free at some moment after this instant. Workers may be told so for
+    /// [`EMPTY_AGE_MAX`](crate::timing::EMPTY_AGE_MAX).
+    Empty(Instant),
+    /// The same, except for batches that fail their checksums.
+    Corrupt(Instant),
+}
+
+/// A server's reserve, and what the background thread tells workers about that server.
+///
+/// The fields that a warm grab reads come first, so that they share a cache line.
+#[derive(Default)]
+#[repr(C, align(128))]
+pub(super) struct ServerCache {
+    /// The platform's cycles at which the server becomes suspect, unless it answers before then.
+    /// That is never later than `valid_until`.
+    answers_until: AtomicU64,
+    /// The end of the validity window. No page of this server is handed out from then on.
+    valid_until: AtomicU64,
+    pub lease: LeaseState,
+    pub reserve: Reserve,
+    availability: AtomicU64,
+    /// Whether the server is in the pool and is not being drained.
+    pub lends: AtomicBool,
+    pub flushes: Flushes,
+    /// The pages that the background thread itself took out of the reserve.
+    pub trimmed: Counter,
+    /// The pages that left the reserve for a worker, and are no longer with a worker.
+    pub released: Counter,
+    /// The returned pages that are not in the ring yet.
+    pub outbox: Counter,
+}
+
+impl ServerCache {
+    /// Whether the server has answered as soon as it should have.
+    #[inline]
+    pub fn is_answering(&self, cycles: u64) -> bool {
+        // The range is closed on both sides, so a counter that jumps either way fails the test.
+        self.answers_until.load(Relaxed).wrapping_sub(cycles).wrapping_sub(1) < u32::MAX.into()
+    }
+
+    pub fn set_answers_until(&self, cycles: u64) {
+        self.answers_until.store(cycles, Relaxed);
+    }
+
+    #[inline]
+    pub fn is_valid(&self, now: Instant) -> bool {
+        now < self.valid_until()
+    }
+
+    pub fn valid_until(&self) -> Instant {
+        Instant(self.valid_until.load(Acquire))
+    }
+
+    pub fn set_valid_until(&self, until: Instant) {
+        self.valid_until.store(until.0, Release);
+    }
+
+    /// The pages that workers have ever taken from the reserve.
+    pub fn handed_out(&self) -> u64 {
+        self.reserve.popped().saturating_sub(self.trimmed.get())
+    }
+
+    /// The pages that workers have. A return shows once the background thread has gathered it.
+    pub fn held(&self) -> u64 {
+        self.handed_out().saturating_sub(self.released.get())
+    }
+
+    pub fn availability(&self) -> Availability {
+        let word = self.availability.load(Acquire);
+        match word & 3 {
+            1 => Availability::Empty(Instant(word >> 2)),
+            2 => Availability::Corrupt(Instant(word >> 2)),
+            _ => Availability::Unknown,
+        }
+    }
+
+    pub fn set_availability(&self, availability: Availability) {
+        let word = match availability {
+            Availability::Unknown => 0,
+            Availability::Empty(at) => at.0 << 2 | 1,
+            Availability::Corrupt(at) => at.0 << 2 | 2,
+        };
+        self.availability.store(word, Release);
+    }
+}

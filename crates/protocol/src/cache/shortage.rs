@@ -1,0 +1,71 @@
+//! What workers and the background thread tell each other while the reserves fall short.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use super::counters::Counter;
+use crate::Instant;
+use crate::policy::{Deferral, tuning};
+
+#[derive(Default)]
+pub(super) struct Shortage {
+    /// The pages that waiting grabs lack, in all.
+    pub wanted: AtomicUsize,
+    /// The largest grab that was refused since the background thread last looked.
+    pub refused_max: AtomicUsize,
+    /// The pages that refused grabs have ever asked for. Unmet demand is demand too.
+    pub refused: Counter,
+    /// Whether the background thread would act on a new waiter or refusal, and so should be woken.
+    pub is_listening: AtomicBool,
+    /// Whether no server can be expected to have pages for us before its back-off ends.
+    pub is_dry: AtomicBool,
+    /// When the first refused grab of this shortage began, or zero if there has been none.
+    since: AtomicU64,
+    deferred_until: AtomicU64,
+    deferred_above: AtomicUsize,
+}
+
+impl Shortage {
+    /// Whether the caller should wake the background thread. Only one caller is told to.
+    pub fn claim_wake_up(&self) -> bool {
+        // The background thread sets this and then reads `wanted`, so one of us sees the other.
+        self.is_listening.load(SeqCst) && self.is_listening.swap(false, SeqCst)
+    }
+
+    /// Notes that a grab which began at `began` was refused.
+    pub fn note_refusal(&self, began: Instant) {
+        if self.since.load(Relaxed) == 0 {
+            self.since.store(began.0, Relaxed);
+        }
+    }
+
+    /// Notes that grabs are worth waiting for again.
+    pub fn end(&self) {
+        self.since.store(0, Relaxed);
+    }
+
+    /// Whether a grab should be refused without waiting.
+    ///
+    /// Once a grab has waited in vain, the next is likely to do so too. If every worker slept out
+    /// its deadline, call after call, the wake-ups alone would take the processors from the threads
+    /// that could end the shortage. A caller with a long deadline has chosen to wait.
+    pub fn should_fail_fast(&self, now: Instant, deadline: Duration) -> bool {
+        let since = self.since.load(Relaxed);
+        deadline < tuning::OVERDUE_AFTER
+            && since != 0
+            && (self.is_dry.load(Relaxed) || now - Instant(since) >= tuning::OVERDUE_AFTER)
+    }
+
+    pub fn deferral(&self) -> Deferral {
+        Deferral {
+            until: Instant(self.deferred_until.load(Relaxed)),
+            above: self.deferred_above.load(Relaxed),
+        }
+    }
+
+    pub fn set_deferral(&self, deferral: Deferral) {
+        self.deferred_above.store(deferral.above, Relaxed);
+        self.deferred_until.store(deferral.until.0, Relaxed);
+    }
+}

@@ -1,0 +1,376 @@
+//! The planner: one review decides what every server's driver takes and gives.
+
+use std::time::Duration;
+
+use super::options::Policy;
+use super::rate::Rate;
+use super::source::{RingView, Source};
+use super::tuning::{GATHER_MAX, PIGGYBACK_WEIGHT, PIPELINE_DEPTH, SWEEPERS, UNUSED_AGE};
+use super::watermarks::Watermarks;
+use crate::Instant;
+use crate::layout::MOVES_MAX;
+use crate::timing::RENEWAL;
+
+/// What the workers have asked for.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Demand {
+    /// The pages that grabs have ever got or been refused.
+    pub asked: u64,
+    /// The pages that waiting grabs lack.
+    pub waiting: usize,
+    /// The largest grab that was refused since the last review.
+    pub refused: usize,
+    /// How many more pages the client's limit lets workers have.
+    pub allowance: usize,
+}
+
+/// A time in which no pages are gathered for large grabs, because the last attempt kept pages from
+/// other clients in vain. Its length is random, so of two such clients one gets all that it needs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Deferral {
+    pub until: Instant,
+    /// Grabs of more pages than this are deferred.
+    pub above: usize,
+}
+
+impl Deferral {
+    pub fn covers(&self, pages: usize, now: Instant) -> bool {
+        pages > self.above && now < self.until
+    }
+}
+
+/// The part of a review's result that concerns the whole client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Outlook {
+    /// Review again at this time,
+    pub review_at: Instant,
+    /// or when the reserves fall below this,
+    pub wake_below: usize,
+    /// or after so many returns, of which zero means the first,
+    pub wake_after_returns: usize,
+    /// or, if this is set, when a grab begins to wait or is refused.
+    pub is_listening: bool,
+    /// Whether waiting for a few milliseconds is unlikely to get a grab its pages.
+    pub is_dry: bool,
+    /// Whether a grab is waiting, or was refused lately.
+    pub has_unmet_demand: bool,
+    pub deferral: Deferral,
+}
+
+/// Follows one client's demand and its servers' rings. It only does arithmetic.
+#[derive(Debug)]
+pub(crate) struct Planner {
+    policy: Policy,
+    /// Sets this client's ticks apart from those of other clients.
+    phase: u64,
+    random: fastrand::Rng,
+    /// The servers, by number.
+    sources: Vec<Option<Source>>,
+    demand: Rate,
+    /// The largest grab that was refused lately, and until when pages are fetched for its retry.
+    refused: (usize, Instant),
+    /// The period of the ticks, and the next tick.
+    tick: (Duration, Instant),
+    /// When the reserved pages are next aged.
+    age_at: Instant,
+    /// Since when pages have been gathering at dry rings for a grab that they do not suffice for.
+    gathering_since: Option<Instant>,
+    deferral: Deferral,
+    is_dry: bool,
+}
+
+impl Planner {
+    /// A planner that has seen no demand and no server yet.
+    pub fn new(policy: Policy, phase: u64, seed: u64) -> Planner {
+        Planner {
+            policy,
+            phase,
+            random: fastrand::Rng::with_seed(seed),
+            sources: Vec::new(),
+            demand: Rate::default(),
+            refused: Default::default(),
+            tick: (RENEWAL, Instant::default()),
+            age_at: Instant::default(),
+            gathering_since: None,
+            deferral: Deferral::default(),
+            is_dry: false,
+        }
+    }
+
+    /// Hears what a server's counters show. The first view of a session adds the server.
+    pub fn observe(&mut self, server: usize, now: Instant, ring: RingView) {
+        self.sources.resize(self.sources.len().max(server + 1), None);
+        let source = self.sources[server].get_or_insert_with(|| Source::new(ring));
+        source.ring = ring;
+        source.others.observe(now, ring.taken.wrapping_sub(source.own_takes));
+    }
+
+    /// Hears that a server's session has ended.
+    pub fn forget(&mut self, server: usize) {
+        self.sources.get_mut(server).map(Option::take);
+    }
+
+    /// Hears that a driver has tried for `tried` batches of its quota, and got so many pages.
+    pub fn took(&mut self, server: usize, now: Instant, tried: usize, pages: usize) {
+        let phase = self.phase;
+        let Some(source) = self.source(server) else { return };
+        if pages == 0 {
+            source.work.quota = 0;
+            source.backoff.fail(now, phase, source.ring.clients);
+        } else {
+            source.work.quota = source.work.quota.saturating_sub(tried);
+            source.own_takes += tried as u64;
+            source.backoff.reset();
+        }
+    }
+
+    /// A server that has a session.
+    pub fn source(&mut self, server: usize) -> Option<&mut Source> {
+        self.sources.get_mut(server)?.as_mut()
+    }
+
+    fn sources(&self) -> impl Iterator<Item = &Source> + Clone {
+        self.sources.iter().flatten()
+    }
+
+    /// The next tick, if the server may leave the last step of a transaction until then, and draw
+    /// its tickets for then.
+    pub fn pipeline_until(&self, source: &Source) -> Option<Instant> {
+        let (period, tick_at) = self.tick;
+        let own =
+            self.demand.per_second() * PIPELINE_DEPTH.as_secs_f64() / source.ring.batch() as f64;
+        let taken = source.taken_by_others_in(PIPELINE_DEPTH) + own as usize;
+        let is_deep = source.ring.spare_batches() > taken + source.ring.clients;
+        (is_deep && period < RENEWAL && !source.stock.is_flushing).then_some(tick_at)
+    }
+
+    /// Draws lots for whether this client sweeps a ring that has no batch for it.
+    pub fn may_sweep(&mut self, source: &Source) -> bool {
+        let contenders = source.taken_by_others_in(RENEWAL / 2).min(source.ring.clients);
+        self.random.usize(..=contenders) <= SWEEPERS
+    }
+
+    /// Decides each server's [`Work`](super::source::Work). `reuse` is called to move pages from a
+    /// server's outbox to its reserve.
+    pub fn review(
+        &mut self,
+        now: Instant,
+        demand: Demand,
+        reuse: impl FnMut(usize, usize),
+    ) -> Outlook {
+        self.demand.observe(now, demand.asked);
+        let mut marks = Watermarks::new(&self.policy, self.demand.per_second(), self.sources());
+        marks.high = marks.high.min(demand.allowance);
+        marks.low = marks.low.min(marks.high.div_ceil(2));
+        let is_tick = now >= self.tick.1;
+        self.tick = (marks.tick, now.next_tick(marks.tick, self.phase));
+        self.is_dry = marks.is_dry;
+
+        let mut outlook = Outlook { review_at: self.tick.1, ..Outlook::default() };
+        let wanted = self.wanted(now, demand);
+        self.plan_trims(now, &marks, wanted, demand.allowance, &mut outlook);
+        self.plan_gives(now, &marks, is_tick, &mut outlook);
+        self.plan_takes(now, &marks, (wanted, demand.allowance), is_tick, reuse, &mut outlook);
+
+        let is_over_limit = demand.waiting.max(self.refused.0) > demand.allowance;
+        if is_over_limit && demand.waiting > 0 {
+            outlook.wake_after_returns = 0;
+        }
+        outlook.is_dry = marks.is_dry || is_over_limit;
+        outlook.has_unmet_demand = demand.waiting > 0 || now < self.refused.1;
+        outlook.deferral = self.deferral;
+        outlook
+    }
+
+    /// The pages that must be in the reserves for the waiting grabs, or for a refused grab's retry.
+    fn wanted(&mut self, now: Instant, demand: Demand) -> usize {
+        if now >= self.refused.1 || self.reserved() >= self.refused.0 {
+            self.refused.0 = 0;
+        }
+        if demand.refused > 0 {
+            self.refused = (self.refused.0.max(demand.refused), now + RENEWAL / 2);
+        }
+        let refused = Some(self.refused.0).filter(|&pages| pages <= demand.allowance);
+        demand.waiting.min(demand.allowance).max(refused.unwrap_or(0))
+    }
+
+    /// The reserved pages that workers can count on. Those of suspect servers count only if every
+    /// server is suspect, since the delay is then probably this machine's.
+    fn reserved(&self) -> usize {
+        let has_lender = self.sources().any(Source::lends);
+        let counted = self.sources().filter(|source| source.lends() || !has_lender);
+        counted.map(|source| source.stock.reserved()).sum()
+    }
+
+    /// Plans to give back the reserved pages that workers have no use for.
+    fn plan_trims(
+        &mut self,
+        now: Instant,
+        marks: &Watermarks,
+        wanted: usize,
+        allowance: usize,
+        outlook: &mut Outlook,
+    ) {
+        if now >= self.age_at {
+            // After a whole period without a review, all pages from before it are old.
+            self.age_at = (now + UNUSED_AGE / 2).next_tick(UNUSED_AGE, self.phase);
+            for source in self.sources.iter_mut().flatten() {
+                source.ages = [source.ages[1], source.stock.pushed];
+            }
+        }
+        let reserved: usize = self.sources().map(|source| source.stock.reserved()).sum();
+        let is_gathering = wanted > reserved && self.sources().any(|source| source.unused() > 0);
+        self.gathering_since =
+            self.gathering_since.or(marks.is_dry.then_some(now)).filter(|_| is_gathering);
+        if self.gathering_since.is_some_and(|since| now >= since + GATHER_MAX) {
+            let until = now + GATHER_MAX.mul_f64(1.0 + 2.0 * self.random.f64());
+            (self.deferral, self.refused.0) = (Deferral { until, above: reserved.div_ceil(2) }, 0);
+            self.gathering_since = None;
+        }
+
+        let is_too_many = reserved > marks.trim_above + wanted;
+        let mut surplus = if is_too_many { reserved - marks.high - wanted } else { 0 };
+        let mut forbidden = reserved.saturating_sub(allowance);
+        for source in self.sources.iter_mut().flatten() {
+            let must = if source.stock.is_draining { usize::MAX } else { forbidden };
+            // Another client may be unable to reach any ring but this dry one.
+            let is_needed_elsewhere = source.ring.spare_batches() == 0 && wanted == 0;
+            let unused =
+                source.unused().min(if is_needed_elsewhere { usize::MAX } else { surplus });
+            source.work.trim = unused.max(source.stock.reserved().min(must));
+            surplus = surplus.saturating_sub(source.work.trim);
+            forbidden = forbidden.saturating_sub(source.work.trim);
+        }
+        if surplus > 0 || is_gathering {
+            outlook.review_at = outlook.review_at.min(self.age_at);
+        }
+    }
+
+    /// Plans to give the outboxes that are large, old or waited for.
+    fn plan_gives(
+        &mut self,
+        now: Instant,
+        marks: &Watermarks,
+        is_tick: bool,
+        outlook: &mut Outlook,
+    ) {
+        // At dry rings others are waiting for these pages, but each give is a visit too.
+        let linger =
+            if marks.is_dry { self.policy.linger.min(marks.backoff) } else { self.policy.linger };
+        let servers = self.sources().count().max(1);
+        let large = (marks.high / servers).max(marks.batch);
+        let (tick_at, mut has_timer) = (self.tick.1, false);
+        for Source { stock, work, .. } in self.sources.iter_mut().flatten() {
+            let due_at = stock.outbox_since + linger;
+            let joins_tick = is_tick && (due_at <= tick_at || stock.outbox >= marks.batch);
+            let is_due = stock.is_flushing || stock.outbox >= large || now >= due_at || joins_tick;
+            work.gives = stock.outbox > 0 && (work.gives || is_due);
+            if stock.outbox > 0 && !work.gives {
+                outlook.review_at = outlook.review_at.min(due_at);
+                has_timer = true;
+            }
+        }
+        // The next review dates the returns that it finds to this review, so it must come in time.
+        let needs_first_return = !has_timer && now + linger < tick_at;
+        outlook.wake_after_returns = if needs_first_return { 0 } else { large * servers };
+    }
+
+    /// Plans to fill the reserves, if a tick has come or they cannot wait for one.
+    fn plan_takes(
+        &mut self,
+        now: Instant,
+        marks: &Watermarks,
+        (wanted, allowance): (usize, usize),
+        is_tick: bool,
+        reuse: impl FnMut(usize, usize),
+        outlook: &mut Outlook,
+    ) {
+        let reserved = self.reserved();
+        let lenders = self.sources().filter(|source| source.lends());
+        let level = reserved + lenders.map(|at| at.work.quota * at.ring.batch()).sum::<usize>();
+        let is_hungry = level < wanted;
+        let goal = if is_hungry && !self.policy.reserve.is_zero() {
+            // At dry rings the budget is zero, but a client that comes seldom must take enough.
+            let until_next_visit = self.demand.per_second() * marks.backoff.as_secs_f64();
+            marks.high.max(until_next_visit as usize) + wanted
+        } else {
+            marks.high + wanted
+        };
+        let missing = goal.min(allowance).saturating_sub(level);
+        let is_urgent = is_hungry || level < marks.low;
+        if is_urgent || is_tick {
+            let missing = missing - self.reuse(missing, reuse);
+            let rounding = if is_urgent { 0 } else { marks.batch / 2 };
+            self.distribute(now, missing.saturating_sub(rounding), is_hungry);
+        }
+
+        // A refill that is under way needs no reminder, unless it is so slow that the reserves halve.
+        outlook.wake_below = if reserved >= marks.low { marks.low } else { reserved / 2 };
+        if reserved < marks.low.max(wanted) {
+            // If a server turns out to be silent, the others must take over its quota in time.
+            let busy = self.sources().filter(|source| source.lends() && source.work.quota > 0);
+            outlook.review_at =
+                busy.map(|at| at.stock.answers_until).fold(outlook.review_at, Ord::min);
+        }
+        let backoffs = self.sources().filter(|at| at.lends()).map(|at| at.backoff.until());
+        outlook.is_listening = backoffs.clone().any(|until| until <= now);
+        if is_urgent || !outlook.is_listening {
+            let next = backoffs.filter(|&until| until > now).min();
+            outlook.review_at = outlook.review_at.min(next.unwrap_or(Instant::NEVER));
+        }
+    }
+
+    /// Refills reserves from their own outboxes if the user allows that, and says by how many pages.
+    fn reuse(&mut self, missing: usize, mut reuse: impl FnMut(usize, usize)) -> usize {
+        let mut reused = 0;
+        for (server, source) in self.sources.iter_mut().enumerate() {
+            if let Some(source) = source
+                && self.policy.reuse
+                && source.lends()
+                && source.ring.spare_batches() > 0
+                && !source.stock.is_flushing
+            {
+                let pages = source.stock.outbox.min(missing - reused);
+                reuse(server, pages);
+                source.stock.outbox -= pages;
+                source.work.gives &= source.stock.outbox >= source.ring.batch();
+                reused += pages;
+            }
+        }
+        reused
+    }
+
+    /// Raises the servers' quotas by `pages` in all. Each batch goes to a random server, weighted
+    /// by depth, which evens the rings out without sending the whole fleet to the deepest.
+    fn distribute(&mut self, now: Instant, mut pages: usize, is_hungry: bool) {
+        let is_open = |source: &Source| source.lends() && now >= source.backoff.until();
+        let weight = |source: &Source| {
+            let Source { ring, work, .. } = source;
+            let depth = if is_hungry { ring.depth } else { ring.spare_batches() };
+            let has_room = is_open(source) && work.quota < MOVES_MAX;
+            let bonus = if work.gives || work.quota > 0 { PIGGYBACK_WEIGHT } else { 1 };
+            if has_room { depth.saturating_sub(work.quota) as u64 * bonus } else { 0 }
+        };
+        while pages > 0 {
+            let total: u64 = self.sources().map(weight).sum();
+            if total == 0 {
+                break;
+            }
+            let mut lot = self.random.u64(..total);
+            let mut sources = self.sources.iter_mut().flatten();
+            let is_chosen =
+                |at: &&mut Source| lot.checked_sub(weight(at)).map(|rest| lot = rest).is_none();
+            let chosen = sources.find(is_chosen).expect("the lot is below the total");
+            chosen.work.quota += 1;
+            pages = pages.saturating_sub(chosen.ring.batch());
+        }
+
+        // What no ring seems to have, the drivers of the rings that seem empty must search for.
+        let is_empty = |source: &Source| is_open(source) && source.ring.depth == 0;
+        let searchers = self.sources().filter(|source| is_empty(source)).count();
+        for source in self.sources.iter_mut().flatten().filter(|at| is_hungry && is_empty(at)) {
+            let part = pages.div_ceil(searchers * source.ring.batch());
+            source.work.quota = (source.work.quota + part).min(MOVES_MAX);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Every number that shapes performance, with its unit and its reason.
+//!
+//! No promise about safety rests on these numbers. The periods that the promises rest on are in
+//! [`timing`](crate::timing).
+
+use std::time::Duration;
+
+use crate::timing::RENEWAL;
+
+// How many pages a client keeps.
+
+/// The share of the pool that the whole fleet keeps in reserve while it is idle, so that a step in
+/// the load finds pages at hand. A busy fleet keeps up to [`BUSY_MULTIPLE`] times as much on top.
+pub const IDLE_SHARE_OF_POOL: f64 = 0.015;
+
+/// The same as a share of the free pages, which is the tighter bound in a pool that is nearly full.
+/// A larger share would make the fleet swing between hoarding and starving, because every client
+/// reacts to a depth that the others' reactions then change.
+pub const IDLE_SHARE_OF_FREE: f64 = 0.25;
+
+/// The most batches that an idle client keeps for each server. Without this bound, the first
+/// client of a large pool would take millions of pages when it connects.
+pub const IDLE_BATCHES_MAX: usize = 8;
+
+/// What the fleet keeps for its recent demand, at most, as a multiple of what it keeps when idle.
+pub const BUSY_MULTIPLE: f64 = 2.0;
+
+/// The low watermark as a share of the high watermark. It is what workers live on while a refill
+/// is under way.
+pub const LOW_WATERMARK_SHARE: f64 = 1.0 / 3.0;
+
+/// The time constant of the estimates of demand. It spans a few ticks of a busy client.
+pub const RATE_MEMORY: Duration = Duration::from_millis(300);
+
+/// A reserved page may be trimmed once it has lain unused for this long. With a shorter time, pages
+/// pass from reserve to reserve at a dry ring, and reach no worker.
+pub const UNUSED_AGE: Duration = Duration::from_nanos(RENEWAL.as_nanos() as u64 / 2);
+
+// Which server a client turns to.
+
+/// A transaction costs its round trips however little it moves. So a server that gets a
+/// transaction anyway is this many times as likely to be asked for the next batch.
+pub const PIGGYBACK_WEIGHT: u64 = 8;
+
+/// A reply or a refill that is this late is overdue. Its server is then suspect, and grabs with a
+/// shorter deadline stop waiting for it. A busy machine's scheduler causes shorter delays.
+pub const OVERDUE_AFTER: Duration = Duration::from_millis(50);
+
+/// Tickets are drawn ahead and slots finished late only while a ring has batches for this long.
+/// No head then reaches a slot whose giver is still waiting for its next tick.
+pub const PIPELINE_DEPTH: Duration = RENEWAL;
+
+// What a client does at a dry ring.
+
+/// A ring is dry with fewer batches than one for each lane, and one for each so many clients.
+/// Its counters include the batches that are still being given, which a large fleet has many of.
+pub const CLIENTS_PER_DRY_BATCH: usize = 16;
+
+/// The time that a dry ring gets between two clients' visits. The first back-off is this times the
+/// number of clients, so a dry ring costs its server the same for any size of fleet.
+pub const VISIT_GAP: Duration = Duration::from_micros(250);
+
+/// The longest back-off of a fleet that is small enough to start below this.
+pub const BACKOFF_MAX: Duration = Duration::from_nanos(RENEWAL.as_nanos() as u64 / 8);
+
+/// About how many clients sweep a ring from which many are taking. More would find the same batches.
+pub const SWEEPERS: usize = 32;
+
+/// How long a client gathers pages at dry rings for a grab that they do not suffice for. That is
+/// long enough for every other client to notice the shortage and to give up its reserves.
+pub const GATHER_MAX: Duration = Duration::from_nanos(2 * RENEWAL.as_nanos() as u64);

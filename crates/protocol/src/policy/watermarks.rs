@@ -1,0 +1,75 @@
+//! How many pages a client keeps, and how often it refills.
+//!
+//! The fleet has one *budget* for its reserves: a small share of the pool, or of the free pages if
+//! that is less. The budget is the policy's only measure of pressure. Every client keeps an equal
+//! part of the budget even when idle, and more in proportion to its part of the fleet's demand. As
+//! the rings run dry the budget falls to zero, and with it every reserve.
+
+use std::time::Duration;
+
+use super::backoff::{first_backoff, periods};
+use super::options::Policy;
+use super::source::Source;
+use super::tuning::{
+    BUSY_MULTIPLE, IDLE_BATCHES_MAX, IDLE_SHARE_OF_FREE, IDLE_SHARE_OF_POOL, LOW_WATERMARK_SHARE,
+};
+use crate::timing::RENEWAL;
+
+/// Levels for all of a client's reserves together, in pages, and the periods that go with them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Watermarks {
+    /// Each tick fills the reserves to this.
+    pub high: usize,
+    /// Below this, the reserves are filled without waiting for the tick.
+    pub low: usize,
+    /// Above this, unused pages are given back.
+    pub trim_above: usize,
+    /// The size of a batch.
+    pub batch: usize,
+    /// The time between refills. It follows the volume.
+    pub tick: Duration,
+    /// The first back-off at a dry ring.
+    pub backoff: Duration,
+    /// Whether the budget is zero, because no ring has a batch to spare.
+    pub is_dry: bool,
+}
+
+impl Watermarks {
+    /// The levels for a client whose workers ask for `demand` pages a second.
+    pub fn new<'a>(
+        policy: &Policy,
+        demand: f64,
+        sources: impl Iterator<Item = &'a Source>,
+    ) -> Watermarks {
+        let (mut pool, mut free, mut fleet_demand) = (0.0, 0.0, demand);
+        let (mut clients, mut batch, mut idle_max) = (1, 1, 0);
+        for Source { ring, others, .. } in sources.filter(|source| !source.stock.is_draining) {
+            pool += f64::from(ring.geometry.pages);
+            free += (ring.spare_batches() * ring.batch()) as f64;
+            fleet_demand += others.per_second() * ring.batch() as f64;
+            (clients, batch) = (clients.max(ring.clients), batch.max(ring.batch()));
+            idle_max += IDLE_BATCHES_MAX * ring.batch();
+        }
+        let budget = (pool * IDLE_SHARE_OF_POOL).min(free * IDLE_SHARE_OF_FREE);
+
+        // Pages come by the batch, so a share of under half a batch would be far overdrawn.
+        let idle = (budget as usize / clients).min(idle_max);
+        let idle = if 2 * idle < batch || policy.reserve.is_zero() { 0 } else { idle };
+        let horizon_s =
+            policy.reserve.as_secs_f64().min(BUSY_MULTIPLE * budget / fleet_demand.max(1.0));
+        let high = idle + (demand * horizon_s) as usize;
+        let low = (high as f64 * LOW_WATERMARK_SHARE).ceil() as usize;
+
+        // A refill rounds up to a batch. That much is not given back while there is one for everybody.
+        let rounding = if high > 0 && free >= (clients * batch) as f64 { batch } else { 0 };
+        let backoff = first_backoff(clients);
+        let lasts =
+            |period: &Duration| demand * period.as_secs_f64() <= (high - low).max(batch) as f64;
+        let tick = match high {
+            0 => RENEWAL,
+            _ => periods().find(lasts).or(periods().last()).unwrap_or(RENEWAL),
+        };
+        let trim_above = high + high.max(rounding);
+        Watermarks { high, low, trim_above, batch, tick, backoff, is_dry: free == 0.0 }
+    }
+}
