@@ -1,5 +1,8 @@
 //! `keelring doctor`
 
+#[cfg(feature = "rdma")]
+mod rdma;
+
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
@@ -24,14 +27,28 @@ const ATOMICS_PER_S_MIN: f64 = 300_000.0;
 pub struct Args {
     #[command(flatten)]
     pool: PoolFile,
+    /// Also try out the RDMA devices at both ends: atomics, ordering, revocation and timeouts
+    #[arg(long)]
+    rdma: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let pool = args.pool.load()?;
+    ensure!(
+        !args.rdma || matches!(pool.transport, Transport::Rdma(_)),
+        "--rdma needs `transport = \"rdma\"` in the pool file"
+    );
     let view = PoolView::take(&pool);
     let mut reports = vec![this_machine(&pool, &args.pool.path)?];
     reports.extend(at_once(&view.servers, |view| {
         let mut report = Report::new(format!("server {} ({})", view.server, view.address));
+        // This comes first, because it needs no format.
+        #[cfg(feature = "rdma")]
+        match args.rdma.then(|| admin::preflight(&pool, view.server)) {
+            Some(Ok(found)) => report.judge_devices(&found),
+            Some(Err(error)) => report.fail(problem(&error)),
+            None => {}
+        }
         if let Err(error) = report.examine(&pool, view.server, view.usage.as_ref()) {
             report.fail(problem(&error));
         }

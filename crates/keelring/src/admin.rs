@@ -24,6 +24,8 @@ use keelring_protocol::admin as protocol;
 pub use keelring_protocol::admin::{Audit, Format, SeatSnapshot, Snapshot, Speed};
 pub use keelring_protocol::layout::{Geometry, SeatState};
 use keelring_verbs::Dialer;
+#[cfg(feature = "rdma")]
+pub use keelring_verbs::ibverbs::Preflight;
 pub use keelring_verbs::{NodeReport, ServerHello};
 
 #[cfg(doc)]
@@ -97,6 +99,26 @@ pub fn node_report(pool: &Pool, server: usize) -> Result<NodeReport> {
 pub fn measure(pool: &Pool, server: usize) -> Result<Speed> {
     BlockingConnection::new(pool, server)?
         .run(async |server| protocol::measure(&server.open().await?).await)
+}
+
+/// Tries out what the protocol assumes of the RDMA devices on this machine and on a server. This
+/// takes about a second. The server need not be formatted, and may be in use.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](self#errors). A pool over TCP is [`Invalid::Pool`].
+#[cfg(feature = "rdma")]
+pub fn preflight(pool: &Pool, server: usize) -> Result<Preflight> {
+    let crate::Transport::Rdma(device) = &pool.transport else {
+        return Err(Invalid::Pool("a preflight needs `transport = \"rdma\"`".into()).into());
+    };
+    BlockingConnection::new(pool, server)?.run(async |_| {
+        let fabric = || {
+            let address = pool.servers[server].clone();
+            keelring_verbs::ibverbs::RdmaFabric::new(address, pool.key.clone(), device.clone())
+        };
+        Ok(fabric().preflight(fabric).await?)
+    })
 }
 
 /// Accounts for every page of a server by id. See [`Audit::quiet`] and [`Audit::is_sound`].

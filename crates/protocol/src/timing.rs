@@ -103,7 +103,7 @@ const _: () = assert!(sum(&[WRITE_AGE_MAX]) < sum(&[LEASE]));
 // with the last renewal, and names the reply to the renewal before that.
 const _: () = assert!(sum(&[RENEWAL, RENEWAL, RENEWAL_GAP_MIN, PAUSE]) < sum(&[KEEP_ALIVE]));
 // On RDMA, a reclaimer's verbs rest on a ping that the node answered after revoking that session.
-const _: () = assert!(sum(&[with_drift(KEEP_ALIVE), VOUCHED]) < sum(&[LEASE]));
+const _: () = assert!(sum(&[PROMPT_REPLY, with_drift(KEEP_ALIVE), VOUCHED]) < sum(&[LEASE]));
 // An idle client's validity window stays open although a renewal is a tick late.
 const _: () = assert!(sum(&[RENEWAL, RENEWAL_GAP_MIN, TICK]) < sum(&[VALIDITY_WINDOW]));
 

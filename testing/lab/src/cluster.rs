@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
-use keelring::Pool;
 use keelring::admin::{self, Format};
+use keelring::{Pool, Transport};
 use keelring_cli::launch::{PAGE_ROOM, Scratch, free_address};
 
 use crate::process::Process;
@@ -35,15 +35,19 @@ impl Cluster {
     /// Starts and formats the servers. `program` is `keelring` or `keelring-lab`, and `seed` shuffles the
     /// ids of an aged pool. It starts no warden; see [`Cluster::start_warden`].
     pub fn start(program: &Path, spec: &PoolSpec, seed: u64) -> Result<Self> {
-        let scratch =
-            Scratch::new(spec.geometry().metadata_len() * spec.servers as u64 + PAGE_ROOM)?;
+        let transport = spec.transport();
+        let bytes_per_server = match &transport {
+            Transport::Rdma(device) if !device.on_demand => spec.geometry().region_len(),
+            _ => spec.geometry().metadata_len(),
+        };
+        let scratch = Scratch::new(bytes_per_server * spec.servers as u64 + PAGE_ROOM)?;
         let mut hosts = spec.hosts.iter().copied().cycle();
         let addresses = (0..spec.servers)
             .map(|_| free_address(hosts.next()))
             .collect::<Result<_>>()
             .context("check pool.hosts")?;
         let mut pool = Pool::new("local", addresses);
-        pool.transport = spec.transport();
+        pool.transport = transport;
         let mut cluster = Self {
             nodes: (0..spec.servers).map(|_| None).collect(),
             wardens: Vec::new(),

@@ -13,6 +13,7 @@
 pub mod agent;
 mod clock;
 mod cluster;
+pub mod cold_grab;
 pub mod data;
 mod fleet;
 mod freezes;
@@ -25,6 +26,7 @@ mod record;
 mod recovery;
 mod redis;
 mod report;
+pub mod restart;
 mod run;
 mod server_cpu;
 mod service;

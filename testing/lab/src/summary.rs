@@ -20,11 +20,7 @@ impl Display for Report {
 impl Report {
     fn setting(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let (pool, load) = (&self.workload.pool, &self.workload.load);
-        let fabric = match pool.rdma {
-            Some(_) => "RDMA",
-            None if pool.redis => "Redis",
-            None => "RDMA emulated over TCP",
-        };
+        let fabric = pool.fabric_name();
         let fabric = match self.workload.clients.interface {
             Interface::Rust => fabric.into(),
             Interface::C => format!("{fabric}, through C"),

@@ -32,7 +32,7 @@ const ROUNDS: u64 = 1000;
 const TIMED_READS: usize = 200;
 
 /// What [`RdmaFabric::preflight`] found.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 #[non_exhaustive]
 pub struct Preflight {
     /// The local device and port, in words.

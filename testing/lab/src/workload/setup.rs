@@ -97,8 +97,23 @@ impl PoolSpec {
         self.rdma.is_some() && !self.keep_alive
     }
 
+    /// What carries the verbs, as reports label it.
+    pub(crate) fn fabric_name(&self) -> &'static str {
+        match self.rdma {
+            Some(_) if std::env::var_os("STAND_IN_DIRECTORY").is_some() => "a STAND-IN for a NIC",
+            Some(_) => "RDMA",
+            None if self.redis => "Redis",
+            None => "RDMA emulated over TCP",
+        }
+    }
+
+    /// Regions that would take over a quarter of this machine's memory are not pinned.
     pub(crate) fn transport(&self) -> Transport {
-        self.rdma.clone().map_or(Transport::Tcp, Transport::Rdma)
+        let Some(mut device) = self.rdma.clone() else { return Transport::Tcp };
+        let machine = rustix::system::sysinfo();
+        let memory = machine.totalram * u64::from(machine.mem_unit);
+        device.on_demand |= self.servers as u64 * self.geometry().region_len() > memory / 4;
+        Transport::Rdma(device)
     }
 
     pub(super) fn validate(&self) -> Result<()> {
@@ -112,6 +127,7 @@ impl PoolSpec {
             within(key, value.unwrap_or(1), 1.0, 65_536.0)?;
         }
         ensure!(!(self.redis && self.rdma.is_some()), "choose pool.redis or pool.rdma, not both");
+        self.rdma.iter().try_for_each(RdmaDevice::check).map_err(Error::msg)?;
         self.geometry().check().map_err(Error::msg)
     }
 }

@@ -1,10 +1,13 @@
 //! The `keelring-lab` program, which measures and tests Keelring. Each subcommand has a file.
 
 mod bench;
+mod cold_grab;
 mod data;
 mod plot;
+mod restart;
 mod sim;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -17,6 +20,10 @@ enum Command {
     Bench(Box<bench::Args>),
     /// Time one client's reads and writes, beside plain sockets and memcached
     Data(data::Args),
+    /// Time grabs that find nothing reserved
+    ColdGrab(cold_grab::Args),
+    /// Time how long a fleet takes to be served again after its server restarts
+    Restart(restart::Args),
     /// Run the protocol in virtual time under faults, and check the promises
     Sim(sim::Args),
     /// Draw the benchmark's reports as SVG
@@ -25,6 +32,8 @@ enum Command {
     Agent,
     #[command(name = keelring_lab::data::sockets::SUBCOMMAND, hide = true)]
     SocketServer,
+    #[command(name = keelring_lab::restart::SUBCOMMAND, hide = true)]
+    RestartClients { pool_file: PathBuf, count: usize },
     /// Any command of the `keelring` program. A benchmark starts its memory nodes and wardens from
     /// this very file, so the file is all that a machine needs, and versions cannot be mixed.
     #[command(external_subcommand)]
@@ -36,6 +45,11 @@ fn main() -> ExitCode {
         Command::Bench(args) => bench::run(*args),
         Command::Data(args) => data::run(args),
         Command::SocketServer => keelring_lab::data::sockets::serve(),
+        Command::ColdGrab(args) => cold_grab::run(args),
+        Command::Restart(args) => restart::run(args),
+        Command::RestartClients { pool_file, count } => {
+            keelring_lab::restart::run_clients(&pool_file, count)
+        }
         Command::Sim(args) => sim::run(args),
         Command::Plot(args) => plot::run(args),
         Command::Agent => keelring_lab::agent::main(),
@@ -46,7 +60,7 @@ fn main() -> ExitCode {
 fn run_operator_command(words: Vec<String>) -> anyhow::Result<()> {
     anyhow::ensure!(
         <keelring_cli::Command as clap::Subcommand>::has_subcommand(&words[0]),
-        "there is no command `{}`; choose bench, data, sim or plot",
+        "there is no command `{}`; choose bench, data, cold-grab, restart, sim or plot",
         words[0]
     );
     keelring_cli::Command::parse_from(["keelring".into()].into_iter().chain(words)).run()

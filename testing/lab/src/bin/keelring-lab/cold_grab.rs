@@ -1,0 +1,57 @@
+//! `keelring-lab cold-grab`
+
+use std::time::Duration;
+
+use anyhow::Result;
+use keelring_lab::Percentiles;
+use keelring_lab::cold_grab::{self, ColdGrabs, Plan};
+use keelring_lab::workload::PoolSpec;
+
+#[derive(clap::Args)]
+#[command(after_help = "On the stand-in for a NIC: \
+                        STAND_IN_PREFAULT=1 scripts/stand-in keelring-lab cold-grab --rdma")]
+pub struct Args {
+    /// Run over RDMA, on the first device that fits
+    #[arg(long)]
+    rdma: bool,
+    /// The server's pages; the default is one of Tidewell's servers
+    #[arg(long, default_value_t = 1 << 26)]
+    pages: u32,
+    /// The pages that the client holds; the default is one of Tidewell's clients on one server
+    #[arg(long, default_value_t = 86_000)]
+    held: usize,
+    /// How many grabs to time
+    #[arg(long, default_value_t = 3000)]
+    grabs: usize,
+    /// How long the client rests before each, in microseconds
+    #[arg(long, default_value_t = 1000)]
+    rest_us: u64,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let plan = Plan {
+        pool: PoolSpec {
+            servers: 1,
+            pages_per_server: args.pages,
+            rdma: args.rdma.then(Default::default),
+            ..PoolSpec::default()
+        },
+        held: args.held,
+        grabs: args.grabs,
+        rest: Duration::from_micros(args.rest_us),
+    };
+    keelring_lab::catch_interrupts()?;
+    let found = cold_grab::run(&std::env::current_exe()?, &plan)?;
+    if args.json {
+        println!("{}", serde_json::to_string(&found)?);
+        return Ok(());
+    }
+    let ColdGrabs { fabric, cold_grabs, min_us, round_trips, .. } = found;
+    let Percentiles { p50, p99, max, .. } = found.grab_us;
+    println!("{cold_grabs} cold grabs on {fabric}, with {round_trips:.1} round trips each");
+    println!("best {min_us:.1} us, p50 {p50:.1} us, p99 {p99:.1} us, max {max:.1} us");
+    Ok(())
+}

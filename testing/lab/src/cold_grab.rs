@@ -1,0 +1,92 @@
+//! Times grabs that find nothing reserved, in real time, with one client and one server.
+//!
+//! The client keeps no reserve. Before each timed grab it uses up what is left of the last batch,
+//! returns as many older pages, and rests. So each timed grab has to wake the background thread,
+//! and waits for a whole take.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use keelring::{Client, Options, Page, Policy};
+use serde::Serialize;
+
+use crate::workload::PoolSpec;
+use crate::{Cluster, Distribution, Percentiles, check_interrupt};
+
+const DEADLINE: Duration = Duration::from_secs(10);
+
+/// What to measure.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The pool.
+    pub pool: PoolSpec,
+    /// How many pages the client holds throughout, which sets the size of its ledger.
+    pub held: usize,
+    /// How many grabs are timed.
+    pub grabs: usize,
+    /// How long the client does nothing before each of them.
+    pub rest: Duration,
+}
+
+/// What was measured.
+#[derive(Clone, Debug, Serialize)]
+pub struct ColdGrabs {
+    /// What carried the verbs.
+    pub fabric: &'static str,
+    /// How many timed grabs the library counted as cold. Only those are in the times.
+    pub cold_grabs: usize,
+    /// The fastest of them, in microseconds.
+    pub min_us: f64,
+    /// Their times, in microseconds.
+    pub grab_us: Percentiles,
+    /// The round trips that the client had begun when such a grab returned, on average.
+    pub round_trips: f64,
+}
+
+/// Starts a pool and measures. `program` is `keelring-lab`.
+pub fn run(program: &Path, plan: &Plan) -> Result<ColdGrabs> {
+    let pages = plan.pool.pages();
+    ensure!(2 * plan.held as u64 <= pages, "hold at most half of the pool's {pages} pages");
+    let cluster = Cluster::start(program, &plan.pool, 1)?;
+    let mut options = Options::default();
+    options.policy.reserve = Duration::ZERO;
+    let client = Client::connect(cluster.pool(), options)?;
+    let mut held = Vec::new();
+    client.grab_exact(plan.held, DEADLINE, &mut held)?;
+
+    let (mut times, mut cold_grabs, mut round_trips) = (Distribution::default(), 0, 0);
+    for _ in 0..plan.grabs {
+        check_interrupt()?;
+        empty_reserve(&client, &mut held, plan.held)?;
+        std::thread::sleep(plan.rest);
+        let (before, began) = (client.stats(), Instant::now());
+        let page = client.grab_within(DEADLINE)?;
+        let (took, after) = (began.elapsed(), client.stats());
+        held.push(page);
+        if after.cold_grabs > before.cold_grabs {
+            *times.0.entry(took.as_nanos() as u64).or_default() += 1;
+            cold_grabs += 1;
+            round_trips += after.round_trips - before.round_trips;
+        }
+    }
+    ensure!(cold_grabs > 0, "no grab was cold");
+    Ok(ColdGrabs {
+        fabric: plan.pool.fabric_name(),
+        cold_grabs,
+        min_us: times.quantile_us(0.0),
+        grab_us: Percentiles::from(&times),
+        round_trips: round_trips as f64 / cold_grabs as f64,
+    })
+}
+
+/// Grabs whatever is reserved, and returns pages at random until `keep` are held.
+fn empty_reserve(client: &Client, held: &mut Vec<Page>, keep: usize) -> Result<()> {
+    while let reserved @ 1.. = client.stats().reserved {
+        client.grab_up_to(reserved as usize, DEADLINE, held)?;
+    }
+    while held.len() > keep {
+        held.swap_remove(fastrand::usize(..held.len()));
+    }
+    Ok(client.flush(DEADLINE)?)
+}
