@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use keelring::{Client, Options, Page, Policy};
+use keelring::{Client, Options, Page};
 use serde::Serialize;
 
 use crate::workload::PoolSpec;

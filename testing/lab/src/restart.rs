@@ -111,6 +111,8 @@ fn receive<T: DeserializeOwned>(output: &mut BufReader<ChildStdout>) -> Result<T
 /// The body of a process of clients. It says when they are ready, is told when the server
 /// restarted, and then reports what each client saw.
 pub fn run_clients(pool_file: &Path, count: usize) -> Result<()> {
+    // Otherwise every client would report the outage.
+    log::set_max_level(log::LevelFilter::Error);
     let restart = OnceLock::<Clock>::new();
     thread::scope(|scope| {
         let connect = |_| -> Result<_> {

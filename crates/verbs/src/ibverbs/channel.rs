@@ -1,8 +1,10 @@
 //! A channel: a connection of its own, which the calling thread posts to and polls.
 
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, TryRecvError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 use std::{io, mem};
 
@@ -20,7 +22,7 @@ use crate::channel::{
     Channel, ChannelError, ChannelOpener, Class, Direction, Extent, Progress, Readiness,
 };
 
-/// Opens the channels of one session.
+/// What a channel needs from its session.
 #[derive(Clone, Debug)]
 pub(super) struct Opener {
     pub nic: Arc<Nic>,
@@ -51,9 +53,8 @@ impl Opener {
         queue.pair.connect(&theirs, retries)?;
         Ok(Connection { queue, remote })
     }
-}
 
-impl ChannelOpener for Opener {
+    /// Gives a channel at once, and connects it on another thread.
     fn open(&self, class: Class) -> Result<Box<dyn Channel>, ChannelError> {
         if self.node.gate.has_ended() {
             return Err(session_ended());
@@ -74,6 +75,37 @@ impl ChannelOpener for Opener {
             unreported: Progress::default(),
             failure: None,
         }))
+    }
+}
+
+/// Which classes of channel a client has used, in any of its sessions with a node.
+#[derive(Debug, Default)]
+pub(super) struct ClassesUsed([AtomicBool; 2]);
+
+/// A session's channels. A client that has used a class before will probably use it again, so one
+/// channel of that class is opened ahead of need. After a node's restart, the whole fleet then
+/// gets its queue pairs while it is waiting to resume anyway.
+#[derive(Debug)]
+pub(super) struct Channels {
+    opener: Opener,
+    used: Arc<ClassesUsed>,
+    spares: Mutex<[Option<Box<dyn Channel>>; 2]>,
+}
+
+impl Channels {
+    pub fn new(opener: Opener, used: Arc<ClassesUsed>) -> Self {
+        let spares = [Class::Small, Class::Bulk]
+            .map(|class| used.0[class as usize].load(Relaxed).then(|| opener.open(class).ok())?);
+        Self { opener, used, spares: Mutex::new(spares) }
+    }
+}
+
+impl ChannelOpener for Channels {
+    fn open(&self, class: Class) -> Result<Box<dyn Channel>, ChannelError> {
+        self.used.0[class as usize].store(true, Relaxed);
+        let spare =
+            self.spares.lock().unwrap_or_else(PoisonError::into_inner)[class as usize].take();
+        spare.map_or_else(|| self.opener.open(class), Ok)
     }
 
     /// Every queue pair takes room in the node's NIC, and time when the node restarts.
@@ -191,10 +223,12 @@ impl Channel for RdmaChannel {
 
 impl Drop for RdmaChannel {
     fn drop(&mut self) {
-        let State::Connected(connection) = mem::replace(&mut self.state, State::Dropped) else {
-            return;
+        let Connection { queue, mut remote } = match mem::replace(&mut self.state, State::Dropped) {
+            State::Connected(connection) => *connection,
+            // The connection may have been made meanwhile.
+            State::Connecting { outcome, .. } => return driver_thread::discard(outcome),
+            State::Dropped => return,
         };
-        let Connection { queue, mut remote } = *connection;
         remote.may_be_writing = self.transfers.outstanding() == Some(Direction::Write);
         drop(remote);
         // The device lets go of the caller's memory only when the queue pair has been destroyed.

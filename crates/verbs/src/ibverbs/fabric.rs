@@ -4,10 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Instant;
 
 use tokio::sync::oneshot;
 
-use super::channel::Opener;
+use super::channel::{Channels, ClassesUsed, Opener};
 use super::driver_thread;
 use super::error::Error;
 use super::nic::{DeviceList, Nic};
@@ -36,13 +37,20 @@ pub struct RdmaFabric {
     /// Kept between sessions, and with it the registrations of the user's buffers.
     nic: RefCell<Option<Arc<Nic>>>,
     has_found_device: Cell<bool>,
+    classes_used: Arc<ClassesUsed>,
 }
 
 impl RdmaFabric {
     /// For the node that listens at `host:port`. Nothing is opened yet.
     pub fn new(address: String, keyring: impl Into<Keyring>, device: RdmaDevice) -> Self {
         let dialer = Dialer::new(address, keyring);
-        Self { dialer, device, nic: RefCell::default(), has_found_device: false.into() }
+        Self {
+            dialer,
+            device,
+            nic: RefCell::default(),
+            has_found_device: false.into(),
+            classes_used: Arc::default(),
+        }
     }
 
     pub(super) async fn open(&self) -> Result<RdmaSession, ConnectError> {
@@ -55,6 +63,7 @@ impl RdmaFabric {
         }
         let id = self.dialer.next_session();
         let (mut stream, server_hello, token) = self.dialer.dial(Purpose::Rdma, id).await?;
+        let greeted = Instant::now();
         let offer: Offer = patiently(receive(&mut stream)).await??;
         let mut queue = self.send_queue(stream.local_addr()?.ip()).await?;
 
@@ -66,7 +75,7 @@ impl RdmaFabric {
             window: offer.region,
             window_len: server_hello.region_len,
         };
-        let session = RdmaSession::start((node, socket), server_hello, offer, opener);
+        let mut session = RdmaSession::start((node, socket), server_hello, offer, opener);
         let theirs = wait_in_queue(&session, answer).await;
         let connect = move || -> Result<SendQueue, Error> {
             queue.pair.connect(&theirs?, RETRIES).map(|()| queue)
@@ -74,6 +83,10 @@ impl RdmaFabric {
         session.attach(Requester::new(driver_thread::run(connect).await?, offer.scratch));
         probe(&session).await?;
         session.aim(offer.region);
+        let channels = Channels::new(session.opener.clone(), self.classes_used.clone());
+        session.channels = Some(Arc::new(channels));
+        // The session begins only now, and the node has been up for the wait in its queue too.
+        session.server_hello.uptime += greeted.elapsed();
         Ok(session)
     }
 

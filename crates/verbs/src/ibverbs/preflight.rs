@@ -78,7 +78,7 @@ impl RdmaFabric {
         drop(others);
 
         let session = open_on_scratch(self).await?;
-        let opener = Opener { window: session.offer.scratch, ..(*session.opener).clone() };
+        let opener = Opener { window: session.offer.scratch, ..session.opener.clone() };
         let (device, revoked) = driver_thread::run(move || {
             (opener.nic.to_string(), write_after_revocation(&opener, area))
         })

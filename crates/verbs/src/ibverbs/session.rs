@@ -17,7 +17,7 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::channel::Opener;
+use super::channel::{Channels, Opener};
 use super::driver_thread;
 use super::error::Error;
 use super::node_stream::{NodeStream, Socket};
@@ -41,8 +41,10 @@ const TICK: Duration = Duration::from_millis(100);
 
 pub(super) struct RdmaSession {
     pub offer: Offer,
-    pub opener: Arc<Opener>,
-    server_hello: ServerHello,
+    pub opener: Opener,
+    /// `None` until the session has been let in.
+    pub channels: Option<Arc<Channels>>,
+    pub server_hello: ServerHello,
     shared: Rc<Shared>,
     task: AbortHandle,
 }
@@ -78,7 +80,7 @@ impl RdmaSession {
             };
             driven.end(why);
         });
-        Self { offer, opener: Arc::new(opener), server_hello, shared, task: task.abort_handle() }
+        Self { offer, opener, channels: None, server_hello, shared, task: task.abort_handle() }
     }
 
     /// Gives the session its connection.
@@ -268,7 +270,7 @@ impl Session for RdmaSession {
     }
 
     fn channels(&self) -> Option<Arc<dyn ChannelOpener>> {
-        Some(self.opener.clone())
+        Some(self.channels.clone()?)
     }
 
     fn token(&self) -> KeepAliveToken {
