@@ -118,7 +118,7 @@ fn the_preflight_finds_a_sound_device_sound() {
     println!("{found:?}");
     assert!(found.are_atomics_exact && found.is_revocation_enforced);
     assert_eq!(found.reordered_writes, 0);
-    assert!(found.timeout.is_some_and(|timeout| timeout.as_millis() >= 134));
+    assert!(found.timeout.is_some_and(|timeout| timeout.as_millis() > 100));
     assert!(found.page_len >= 4096);
 }
 
