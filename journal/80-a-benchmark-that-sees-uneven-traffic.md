@@ -61,6 +61,6 @@ shuffle would change the order of the ids for every seed, and with that the faul
   `large.toml` has nothing but 16 MiB grabs.
 - The first meter told workers from background threads at the start of the first measured second. All 640 processes
   then read 49 files of `/proc` at once. We suspected this when, with the allocator that does nothing, one run in a
-  thousand began 29 ms late. The meter now does that work before the load.
+  thousand began 29 ms late. The meter now does that work before the load; we did not measure the tail again.
 - The ownership table could name 32,767 leases, and 10,000 clients have 40,000. Each server now has names of its own.
 - A run of 10,000 clients takes over 30 s more than its load. They are started one after another, and we left it so.

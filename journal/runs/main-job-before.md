@@ -102,3 +102,5 @@ idle-wide nothing  0.0M  .73us m.025/.098/100  l0    r0    c0/-/.72    res0
 - In a dry pool, one refusal in a thousand takes over 11 ms, and a page stayed free for 4.8 s while clients were refused.
 - The run of `idle-wide` on Keelring did not finish in the half minute that it was given. It could hardly have: a client
   then had two connections to each server, and the machine allows a process 20,000 file descriptors.
+- `lives`, `large`, `crashes`, `wide`, `skew`, `bursts`, `dry` through C and the random workloads have no run here. The
+  commands above still measure them on the same commits.

@@ -385,5 +385,5 @@ fn a_bad_workload_file_or_command_is_explained() {
     fails(&["bench", "workload.toml"], "workload.toml");
     fs::write(directory.path().join("workload.toml"), "[pool]\nserverz = 4").unwrap();
     fails(&["bench", "workload.toml"], "serverz");
-    fails(&["bnech"], "choose bench, sim or plot");
+    fails(&["bnech"], "there is no command `bnech`; choose bench, ");
 }
