@@ -32,7 +32,7 @@ pub struct Options {
     pub transfer_deadline: Duration,
     /// How many threads may transfer to one server at once, from 1 to 24. Each needs a channel, and
     /// small and large transfers each have this many. A channel is opened only when all the others
-    /// are busy. By default the transport chooses, and TCP chooses four.
+    /// are busy. By default the transport chooses, and TCP chooses eight small and four large.
     pub channels: Option<usize>,
     /// How much to keep at hand.
     pub policy: Policy,

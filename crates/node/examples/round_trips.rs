@@ -9,9 +9,9 @@ use std::error::Error;
 use std::time::{Duration, Instant};
 
 use keelring_node::{Config, Node};
+use keelring_verbs::Fabric;
 use keelring_verbs::conformance::{KEY, run, work_list_of};
 use keelring_verbs::tcp::TcpFabric;
-use keelring_verbs::{Fabric, Queue};
 use rustix::time::{ClockId, clock_gettime};
 
 const RUN: Duration = Duration::from_secs(5);
@@ -72,7 +72,7 @@ async fn client(
     while start.elapsed() < RUN {
         let posted = Instant::now();
         session.ack(session.token());
-        session.post(Queue::Control, work.clone()).await.expect("the node stays up");
+        session.post(work.clone()).await.expect("the node stays up");
         times.push(posted.elapsed());
         if !pause.is_zero() {
             tokio::time::sleep(pause).await;

@@ -8,13 +8,13 @@ use std::net::TcpStream;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 
-use keelring_verbs::Queue;
 use keelring_verbs::channel::Direction;
 use keelring_verbs::keep_alive::now;
 use keelring_verbs::tcp::channel_wire::{self, ChannelId, HEAD_LEN_MIN, Head, REPLY_LEN};
 use keelring_verbs::tcp::vectored::IoVectors;
 use keelring_verbs::tcp::wire::Fault;
 
+use crate::Contents;
 use crate::barrier::Session;
 use crate::node::Machine;
 use crate::peer::{Close, Peer, Turn};
@@ -124,7 +124,9 @@ impl Channel {
 
     fn begin_write(&mut self, machine: &Machine) {
         let (region, head) = (&machine.region, parsed(&self.head));
-        if head.extents().any(|(address, len)| region.allocate(address, len, Queue::Data).is_err())
+        if head
+            .extents()
+            .any(|(address, len)| region.allocate(address, len, Contents::Pages).is_err())
         {
             self.phase = Phase::Discarding(self.len);
             return;

@@ -1,13 +1,13 @@
-//! One queue's socket: requests come in, wait until the NIC model says so, and are executed.
+//! A session's own socket: requests come in, wait until the NIC model says so, and are executed.
 
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 
+use keelring_verbs::KeepAliveToken;
 use keelring_verbs::keep_alive::now;
 use keelring_verbs::tcp::wire::{self, Fault, Request};
-use keelring_verbs::{KeepAliveToken, Queue};
 
 use crate::Credential;
 use crate::barrier::Session;
@@ -27,7 +27,6 @@ const IDLE_BYTES_MAX: usize = 4 << 10;
 pub(crate) struct Connection {
     socket: TcpStream,
     session: Arc<Session>,
-    queue: Queue,
     credential: Credential,
     /// The whole requests that are waiting, then the start of the next.
     inbound: Buffer,
@@ -39,17 +38,11 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub(crate) fn new(
-        socket: TcpStream,
-        session: Arc<Session>,
-        queue: Queue,
-        credential: Credential,
-    ) -> Self {
+    pub(crate) fn new(socket: TcpStream, session: Arc<Session>, credential: Credential) -> Self {
         let (inbound, waiting, outbound) = Default::default();
         Self {
             socket,
             session,
-            queue,
             credential,
             inbound,
             waiting,
@@ -104,7 +97,7 @@ impl Peer for Connection {
             if let Some(channel) = request.revoke {
                 self.session.revoke(channel);
             }
-            allocate(&request, self.queue, &machine.region).map_err(|_| Fault::NoSpace)?;
+            allocate(&request, &machine.region).map_err(|_| Fault::NoSpace)?;
             let replies = self.outbound.append();
             self.executed += 1;
             let reads = Reads::of_request(self.executed);
@@ -136,7 +129,7 @@ impl Peer for Connection {
         if is_over { Err(Fault::Dead.into()) } else { Ok(()) }
     }
 
-    /// Ends the whole session, since its queues end together.
+    /// Ends the session, and so its channels.
     fn close(mut self: Box<Self>, why: Close) {
         self.session.session_deadline.cut();
         why.log(&self.socket);

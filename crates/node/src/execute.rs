@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 
 use keelring_verbs::tcp::wire::Request;
-use keelring_verbs::{Op, Queue, Verb};
+use keelring_verbs::{Op, Verb};
 
-use crate::{NoSpace, Region};
+use crate::{Contents, NoSpace, Region};
 
 /// When a request's READs look at the memory.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,15 +25,11 @@ impl Reads {
 }
 
 /// Gets memory for all that a request may change, so that it runs either whole or not at all.
-pub(crate) fn allocate(
-    request: &Request<'_>,
-    queue: Queue,
-    region: &Region,
-) -> Result<(), NoSpace> {
+pub(crate) fn allocate(request: &Request<'_>, region: &Region) -> Result<(), NoSpace> {
     request.verbs().try_for_each(|Verb { address, op, .. }| match op {
         Op::Read { .. } => Ok(()),
-        Op::Write { len } => region.allocate(address, len as usize, queue),
-        Op::Cas { .. } | Op::Faa { .. } => region.allocate(address, 8, queue),
+        Op::Write { len } => region.allocate(address, len as usize, Contents::Metadata),
+        Op::Cas { .. } | Op::Faa { .. } => region.allocate(address, 8, Contents::Metadata),
     })
 }
 

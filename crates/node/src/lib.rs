@@ -32,7 +32,7 @@ use keelring_verbs::Keyring;
 pub use listener::{Admitted, Listener};
 pub use node::Node;
 pub use region::{Origin, Region};
-pub use space::NoSpace;
+pub use space::{Contents, NoSpace};
 
 /// What a node offers, and to whom.
 #[derive(Clone, Debug)]

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::select;
 use keelring_verbs::handshake::{self, Hello, Purpose, Verdict};
 use keelring_verbs::keep_alive::{SessionDeadline, SessionTable, now};
-use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, Queue, ServerHello};
+use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, ServerHello};
 use rustix::process::{Resource, getpriority_process, getrlimit, setpriority_process};
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
@@ -165,12 +165,11 @@ impl Acceptor {
     async fn admit(&mut self, client: Admitted) -> io::Result<()> {
         let Admitted { mut stream, hello, credential } = client;
         let token = KeepAliveToken(now());
-        let (session, queue) = match hello.purpose {
-            Purpose::TcpControl => (self.begin(hello, token), Queue::Control),
-            Purpose::TcpData => (self.session_table.get(hello.session).cloned(), Queue::Data),
+        let session = match hello.purpose {
+            Purpose::TcpControl => self.begin(hello, token),
             Purpose::TcpSmallChannel | Purpose::TcpBulkChannel => {
                 let session = self.session_table.get(hello.session);
-                (session.filter(|session| self.has_room_for_channel(session)).cloned(), Queue::Data)
+                session.filter(|session| self.has_room_for_channel(session)).cloned()
             }
             _ => return handshake::answer(&mut stream, Verdict::WrongTransport).await,
         };
@@ -186,7 +185,7 @@ impl Acceptor {
         let (kind, workers, peer): (_, _, Box<dyn Peer>) = match hello.purpose {
             Purpose::TcpSmallChannel => (0, ordinary, channel(socket, session)),
             Purpose::TcpBulkChannel => (1, bulk, channel(socket, session)),
-            _ => (2, ordinary, Box::new(Connection::new(socket, session, queue, credential))),
+            _ => (2, ordinary, Box::new(Connection::new(socket, session, credential))),
         };
         self.admitted[kind] += 1;
         workers[self.admitted[kind] % workers.len()].hand(peer);

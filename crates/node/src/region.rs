@@ -4,13 +4,12 @@ use std::path::Path;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 use std::sync::atomic::{AtomicU64, fence};
 
-use keelring_verbs::Queue;
 use memmap2::MmapRaw;
 
 use crate::huge_pages::{HUGE_PAGE_LEN, size_and_label};
 use crate::identity::{self, IdentityFile, LABEL_LEN, REGION_LEN};
 use crate::space::Space;
-use crate::{Error, NoSpace};
+use crate::{Contents, Error, NoSpace};
 
 const LEN_MAX: u64 = 64 << 40;
 
@@ -124,11 +123,11 @@ impl Region {
     ///
     /// # Errors
     ///
-    /// Fails if the file system is full. The control queue can still draw on some space that was
+    /// Fails if the file system is full. Metadata can still draw on some space that was
     /// put by, so that clients keep their leases and can return pages.
-    pub fn allocate(&self, address: u64, len: usize, queue: Queue) -> Result<(), NoSpace> {
+    pub fn allocate(&self, address: u64, len: usize, contents: Contents) -> Result<(), NoSpace> {
         let start = (LABEL_LEN + address) as usize;
-        self.space.allocate(&self.map, start..start + len, queue)
+        self.space.allocate(&self.map, start..start + len, contents)
     }
 
     /// How many bytes of the region have memory, and how many more its file system can provide.
@@ -145,7 +144,7 @@ impl Region {
     /// On a tmpfs, even reading a page that was never written takes memory. A page for which
     /// there is none was never written, and so reads as zeros.
     pub(crate) fn read(&self, mut address: u64, mut into: &mut [u8]) {
-        if self.allocate(address, into.len(), Queue::Data).is_ok() {
+        if self.allocate(address, into.len(), Contents::Pages).is_ok() {
             return self.read_allocated(address, into);
         }
         let page_len = self.space.page_len();
@@ -153,7 +152,7 @@ impl Region {
             let part;
             (part, into) =
                 into.split_at_mut(into.len().min(page_len - address as usize % page_len));
-            match self.allocate(address, part.len(), Queue::Data) {
+            match self.allocate(address, part.len(), Contents::Pages) {
                 Ok(()) => self.read_allocated(address, part),
                 Err(NoSpace) => part.fill(0),
             }
@@ -171,13 +170,13 @@ impl Region {
     ) {
         static ZEROS: [u8; 4096] = [0; _];
         let inside = |address: u64| self.as_ptr().wrapping_add(address as usize).cast_const();
-        if self.allocate(address, len, Queue::Data).is_ok() {
+        if self.allocate(address, len, Contents::Pages).is_ok() {
             return each(inside(address), len);
         }
         let end = address + len as u64;
         while address < end {
             let len = ((end - address) as usize).min(ZEROS.len() - address as usize % ZEROS.len());
-            let has_memory = self.allocate(address, len, Queue::Data).is_ok();
+            let has_memory = self.allocate(address, len, Contents::Pages).is_ok();
             each(if has_memory { inside(address) } else { ZEROS.as_ptr() }, len);
             address += len as u64;
         }

@@ -12,20 +12,28 @@ use std::path::Path;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{PoisonError, RwLock};
 
-use keelring_verbs::Queue;
 use memmap2::{Advice, MmapOptions, MmapRaw};
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 
 use crate::huge_pages::hugetlb_page_len;
 use crate::identity::words;
 
-/// The most space that is put by for the control queue.
+/// The most space that is put by for metadata.
 const BALLAST_MAX: u64 = 64 << 20;
 
 /// The file system under a region is full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the region's file system is full")]
 pub struct NoSpace;
+
+/// What a range of the region holds, as the kind of connection that writes it shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Contents {
+    /// The allocator's state, which a session writes.
+    Metadata,
+    /// The contents of pages, which a channel writes.
+    Pages,
+}
 
 #[derive(Debug)]
 pub(crate) struct Space {
@@ -34,8 +42,8 @@ pub(crate) struct Space {
     page_shift: u32,
     /// A bit for each page of the file, set when the page is known to have memory.
     allocated: MmapRaw,
-    /// An unnamed file that holds some of the file system's space for the control queue. Data
-    /// writes hold the lock for reading, so that they cannot take what the control queue frees.
+    /// An unnamed file that holds some of the file system's space for metadata. Writes of
+    /// pages hold the lock for reading, so that they cannot take what is freed for metadata.
     ballast: RwLock<Option<File>>,
 }
 
@@ -70,7 +78,7 @@ impl Space {
         &self,
         map: &MmapRaw,
         bytes: Range<usize>,
-        queue: Queue,
+        contents: Contents,
     ) -> Result<(), NoSpace> {
         let pages = bytes.start >> self.page_shift..bytes.end.div_ceil(self.page_len());
         let bitmap = words(&self.allocated);
@@ -78,7 +86,7 @@ impl Space {
         if bytes.is_empty() || pages.clone().all(is_allocated) {
             return Ok(());
         }
-        self.provide(map, pages.start << self.page_shift..bytes.end, queue)?;
+        self.provide(map, pages.start << self.page_shift..bytes.end, contents)?;
         pages.for_each(|page| _ = bitmap[page / 64].fetch_or(1 << (page % 64), Release));
         Ok(())
     }
@@ -111,13 +119,18 @@ impl Space {
     }
 
     #[cold]
-    fn provide(&self, map: &MmapRaw, bytes: Range<usize>, queue: Queue) -> Result<(), NoSpace> {
+    fn provide(
+        &self,
+        map: &MmapRaw,
+        bytes: Range<usize>,
+        contents: Contents,
+    ) -> Result<(), NoSpace> {
         let shared = self.ballast.read().unwrap_or_else(PoisonError::into_inner);
         if self.populate(map, &bytes).is_ok() {
             return Ok(());
         }
         drop(shared);
-        if queue == Queue::Control
+        if contents == Contents::Metadata
             && let Some(ballast) = &*self.ballast.write().unwrap_or_else(PoisonError::into_inner)
         {
             while let Ok(left @ 1..) = ballast.metadata().map(|metadata| metadata.len()) {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_verbs::{
-    Bytes, Fabric, Queue, Replies, Session, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList,
+    Bytes, Fabric, Replies, Session, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList,
 };
 
 use crate::layout::{FORMAT_WORD, HEADER_LEN, Header, Layout, LeaseWord, SettingsWord};
@@ -53,7 +53,7 @@ pub(crate) async fn read_header(session: &dyn Session) -> Result<(Header, u64), 
     }
     let mut work = WorkList::new();
     let (header, format_word) = (work.read(0, HEADER_LEN), work.read_word(FORMAT_WORD));
-    let replies = session.post(Queue::Control, work).await?;
+    let replies = session.post(work).await?;
     Ok((Header::decode(replies.bytes(header))?, replies.word(format_word)))
 }
 
@@ -117,7 +117,7 @@ impl Connection {
     pub(crate) async fn post(&self, work: WorkList) -> Result<Replies, Fault> {
         let atomics = work.verbs().iter().filter(|verb| verb.op.is_atomic()).count();
         self.runtime.report(Event::RoundTrip { atomics });
-        let replies = self.session.post(Queue::Control, work).await?;
+        let replies = self.session.post(work).await?;
         if self.own_seat.get().is_none() {
             self.session.ack(self.session.token());
         }

@@ -38,10 +38,8 @@ const NO_KEY: u8 = u8::MAX;
 /// Why a client connects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
-    /// To begin a TCP session, whose control queue this stream becomes.
+    /// To begin a TCP session, whose verbs this stream then carries.
     TcpControl = 0,
-    /// To add the data queue to a TCP session.
-    TcpData = 1,
     /// To begin an RDMA session, whose queue pairs are then set up over this stream.
     Rdma = 2,
     /// To get a [`NodeReport`](crate::NodeReport), which comes in place of a verdict.
@@ -229,7 +227,6 @@ impl Opening {
         let mut fields = &bytes[..];
         let purpose = match fields.read_u8().await? {
             0 => Purpose::TcpControl,
-            1 => Purpose::TcpData,
             2 => Purpose::Rdma,
             3 => Purpose::Report,
             4 => Purpose::TcpSmallChannel,

@@ -1,11 +1,12 @@
 //! The four one-sided verbs: READ, WRITE, 8-byte CAS and FAA.
 //!
 //! A [`Fabric`] leads to one memory node. It opens [`Session`]s, and a session carries
-//! [`WorkList`]s of verbs. Nothing here knows what the bytes mean.
+//! [`WorkList`]s of verbs. The contents of pages go over the session's [`channel`]s instead.
+//! Nothing here knows what the bytes mean.
 //!
 //! # Ordering
 //!
-//! The rules are those of an RDMA reliable connection, and no stronger. Within one [`Queue`], in
+//! The rules are those of an RDMA reliable connection, and no stronger. Within one session, in
 //! the order of posting:
 //!
 //! | earlier \ later | WRITE       | READ        | atomic      |
@@ -14,7 +15,7 @@
 //! | READ            | if [fenced] | if [fenced] | if [fenced] |
 //! | atomic          | if [fenced] | if [fenced] | if [fenced] |
 //!
-//! Different queues and sessions are unordered. A READ or WRITE longer than one aligned word is
+//! Different sessions are unordered. A READ or WRITE longer than one aligned word is
 //! not a snapshot: its words are touched one by one, in any order. A verb runs whether or not a
 //! CAS before it won. Words are little-endian.
 //!
@@ -51,8 +52,8 @@ pub use rdma_device::RdmaDevice;
 #[cfg(feature = "tcp")]
 pub use report::NodeReport;
 pub use session::{
-    ConnectError, Fabric, InDoubt, KEEP_ALIVE, KeepAliveToken, Pending, Queue, SILENCE_MAX,
-    ServerHello, Session, VOUCHED,
+    ConnectError, Fabric, InDoubt, KEEP_ALIVE, KeepAliveToken, Pending, SILENCE_MAX, ServerHello,
+    Session, VOUCHED,
 };
 pub use work_list::{
     Bytes, Op, Replies, Verb, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, Word, WorkList,

@@ -13,7 +13,7 @@ use crate::{Replies, WorkList};
 /// newest [`KeepAliveToken`] that was acked, or the [`ServerHello`] if none was.
 pub const KEEP_ALIVE: Duration = Duration::from_secs(3);
 
-/// A session ends when one of its queues has had verbs outstanding, and no progress, for this
+/// A session ends when it has had verbs outstanding, and no progress, for this
 /// long. Time in which the client itself was not running does not count.
 pub const SILENCE_MAX: Duration = Duration::from_secs(1);
 
@@ -34,25 +34,16 @@ pub trait Fabric {
     fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>>;
 }
 
-/// A session's two queues, so that small verbs never wait behind bulk transfers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Queue {
-    /// For the allocator's own verbs.
-    Control,
-    /// For the contents of pages.
-    Data,
-}
-
-/// A connection to a memory node. Its queues live and end together, and dropping it ends it.
+/// A connection to a memory node. Dropping it ends it, and its channels with it.
 pub trait Session {
     /// What the node said when the session began.
     fn server_hello(&self) -> ServerHello;
 
-    /// Posts a work list now, behind the queue's earlier work lists. Many may be outstanding.
+    /// Posts a work list now, behind the session's earlier work lists. Many may be outstanding.
     ///
     /// Dropping the result does not recall the verbs. After one [`InDoubt`] the session has ended,
     /// and every outstanding and later work list fails too.
-    fn post(&self, queue: Queue, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>>;
+    fn post(&self, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>>;
 
     /// Opens this session's [channels](crate::channel). `None` if it has none, as when the node
     /// is simulated.

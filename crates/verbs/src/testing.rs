@@ -9,8 +9,7 @@ use crate::channel::{
     Channel, ChannelError, ChannelOpener, Class, Direction, Extent, Progress, Readiness,
 };
 use crate::{
-    ConnectError, Fabric, InDoubt, KeepAliveToken, Pending, Queue, Replies, ServerHello, Session,
-    WorkList,
+    ConnectError, Fabric, InDoubt, KeepAliveToken, Pending, Replies, ServerHello, Session, WorkList,
 };
 
 /// What a test does to the traffic between one client and one memory node.
@@ -31,7 +30,6 @@ pub trait Interceptor: 'static {
         &'a self,
         state: &'a Self::SessionState,
         inner: &'a dyn Session,
-        queue: Queue,
         work: WorkList,
     ) -> Pending<'a, Result<Replies, InDoubt>>;
 
@@ -83,8 +81,8 @@ impl<I: Interceptor> Session for InterceptedSession<I> {
         self.inner.server_hello()
     }
 
-    fn post(&self, queue: Queue, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
-        self.interceptor.post(&self.state, &*self.inner, queue, work)
+    fn post(&self, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
+        self.interceptor.post(&self.state, &*self.inner, work)
     }
 
     fn channels(&self) -> Option<Arc<dyn ChannelOpener>> {

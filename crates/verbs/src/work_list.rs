@@ -56,7 +56,7 @@ pub struct Verb {
     pub address: u64,
     /// What happens there.
     pub op: Op,
-    /// Whether it waits for the queue's earlier READs and atomics.
+    /// Whether it waits for the session's earlier READs and atomics.
     pub fenced: bool,
 }
 

@@ -4,10 +4,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::timing::RENEWAL;
-use keelring_verbs::Queue;
 use keelring_verbs::SILENCE_MAX;
 
 use crate::executor::{extend, ms};
+use crate::fabric::Queue;
 use crate::failpoints::Failpoint;
 use crate::fleet;
 use crate::process::Process;

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use keelring::{Client, Options, Page, Policy, Pool};
 use keelring_lab::workload::PoolSpec;
 use keelring_lab::{Cluster, Process};
+use keelring_verbs::WorkList;
 use keelring_verbs::conformance::{run, work_list_of};
-use keelring_verbs::{Queue, WorkList};
 use serde_json::Value;
 
 pub use crate::KEELRING;
@@ -80,7 +80,7 @@ pub fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
 pub fn tamper<T>(pool: &Pool, server: usize, fill: impl FnOnce(&mut WorkList) -> T) -> Vec<u8> {
     run(async {
         let session = pool.fabric(server).connect().await.unwrap();
-        session.post(Queue::Control, work_list_of(fill)).await.unwrap().0
+        session.post(work_list_of(fill)).await.unwrap().0
     })
 }
 

@@ -7,7 +7,10 @@ use std::process::Command;
 use std::time::Duration;
 
 use keelring::Pool;
-use keelring_verbs::Queue::{Control, Data};
+use keelring_verbs::channel::Class::Small;
+use keelring_verbs::channel::Direction::Write;
+use keelring_verbs::channel::Extent;
+use keelring_verbs::conformance::channels::{open, put};
 use keelring_verbs::conformance::{load, run, store};
 use keelring_verbs::{ConnectError, KEEP_ALIVE};
 use tempfile::TempDir;
@@ -34,16 +37,20 @@ fn a_write_that_waited_in_a_stopped_node_past_the_keep_alive_never_lands() {
     let fabric = cluster.pool().fabric(0);
     run(async {
         let session = fabric.connect().await.unwrap();
-        load(&*session, Data, last_word()).await.unwrap();
+        let mut channel = put(open(&*session, Small), last_word(), 0).await.unwrap();
         cluster.node(0).unwrap().pause();
         tokio::time::sleep(Duration::from_millis(500)).await;
-        assert!(session.post(Data, store(last_word(), 1)).await.is_err());
+        let late = Extent { address: last_word(), local: b"too late".as_ptr().cast_mut(), len: 8 };
+        // SAFETY: the bytes are a constant, and a WRITE only reads them.
+        unsafe { channel.post(Write, &[late]) };
+        channel.poll().unwrap();
+        assert!(session.post(store(last_word(), 1)).await.is_err());
         assert!(matches!(fabric.connect().await, Err(ConnectError::Unreachable(_))));
         tokio::time::sleep(KEEP_ALIVE / 2).await;
         cluster.node(0).unwrap().resume();
         tokio::time::sleep(Duration::from_millis(300)).await;
         let session = fabric.connect().await.unwrap();
-        assert_eq!(load(&*session, Control, last_word()).await, Ok(0));
+        assert_eq!(load(&*session, last_word()).await, Ok(0));
     });
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelring::Options;
 use keelring_verbs::testing::{Interceptor, intercepted};
-use keelring_verbs::{ConnectError, InDoubt, Pending, Queue, Replies, Session, WorkList};
+use keelring_verbs::{ConnectError, InDoubt, Pending, Replies, Session, WorkList};
 use tokio::time::sleep;
 
 /// Longer than a closing client waits for a silent server, as a close with many pages is.
@@ -48,7 +48,6 @@ impl Interceptor for BadLink {
         &'a self,
         (): &'a (),
         inner: &'a dyn Session,
-        queue: Queue,
         work: WorkList,
     ) -> Pending<'a, Result<Replies, InDoubt>> {
         let is_at = |step| work.labels().contains(&step);
@@ -61,9 +60,9 @@ impl Interceptor for BadLink {
             }
             Trouble::Crawl(delay) if is_at("give.commit") => Box::pin(async move {
                 sleep(delay).await;
-                inner.post(queue, work).await
+                inner.post(work).await
             }),
-            _ => inner.post(queue, work),
+            _ => inner.post(work),
         }
     }
 }

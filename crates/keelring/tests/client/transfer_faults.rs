@@ -9,7 +9,7 @@ use std::time::Duration;
 use keelring::{Busy, Client, Error, Intercept, Page, ReadRange, Result, WriteRange};
 use keelring_verbs::channel::{Channel, ChannelError, ChannelOpener, Direction, Progress};
 use keelring_verbs::testing::{ChannelInterceptor, Interceptor, intercepted, intercepted_channels};
-use keelring_verbs::{InDoubt, Pending, Queue, Replies, Session, WorkList};
+use keelring_verbs::{InDoubt, Pending, Replies, Session, WorkList};
 
 use crate::fixture::{Fixture, TIMEOUT, eventually};
 use crate::small;
@@ -184,10 +184,9 @@ impl Interceptor for Hooked {
         &'a self,
         (): &'a (),
         inner: &'a dyn Session,
-        queue: Queue,
         work: WorkList,
     ) -> Pending<'a, Result<Replies, InDoubt>> {
-        inner.post(queue, work)
+        inner.post(work)
     }
 
     fn channels(&self, (): &(), inner: &dyn Session) -> Option<Arc<dyn ChannelOpener>> {

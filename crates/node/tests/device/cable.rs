@@ -4,7 +4,6 @@
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use keelring_verbs::Queue::{Control, Data};
 use keelring_verbs::conformance::{Fixture, KEY, connect, load, run, store, work_list_of};
 use keelring_verbs::{ConnectError, SILENCE_MAX, Session, WorkList};
 
@@ -43,7 +42,7 @@ async fn overtaken(session: &dyn Session, read_len: usize, fenced: bool) -> usiz
             work.fence();
         }
         work.write(last, &[1]);
-        let replies = session.post(Control, work).await.unwrap();
+        let replies = session.post(work).await.unwrap();
         count += usize::from(replies.words(read).last() != Some(0));
     }
     count
@@ -74,9 +73,9 @@ fn an_atomic_runs_once_however_often_it_is_sent() {
         let _acking = Damage::at("client0", "delay 200us duplicate 5%");
         let mut work = WorkList::new();
         let tickets: Vec<_> = (0..2000).map(|_| work.faa(0, 1)).collect();
-        let replies = session.post(Control, work).await.unwrap();
+        let replies = session.post(work).await.unwrap();
         assert!(tickets.into_iter().map(|ticket| replies.word(ticket)).eq(0..2000));
-        assert_eq!(load(&*session, Control, 0).await, Ok(2000));
+        assert_eq!(load(&*session, 0).await, Ok(2000));
     });
 }
 
@@ -87,12 +86,12 @@ fn an_atomic_behind_a_write_is_answered_truly_or_not_at_all() {
         let fixture = RdmaFixture::start(false);
         for _ in 0..3 {
             let session = connect(&fixture).await;
-            let first = load(&*session, Control, 0).await.unwrap();
+            let first = load(&*session, 0).await.unwrap();
             let _lossy = Damage::at("memnode0", "delay 200us loss 25%");
             for count in first..first + 100 {
                 let mut work = store(8, count);
                 let ticket = work.faa(0, 1);
-                match session.post(Control, work).await {
+                match session.post(work).await {
                     Ok(replies) => assert_eq!(replies.word(ticket), count),
                     Err(why) => {
                         println!("after {} tries: {why}", count - first);
@@ -113,13 +112,13 @@ fn a_cut_link_is_in_doubt_within_the_silence() {
             let fabric = fixture.fabric(KEY);
             let session = fabric.connect().await.unwrap();
             let (cut, posted) = (Damage::at(end, "loss 100%"), Instant::now());
-            let why = session.post(Control, work_list_of(|work| work.faa(0, 1))).await.unwrap_err();
+            let why = session.post(work_list_of(|work| work.faa(0, 1))).await.unwrap_err();
             println!("cut at {end}, after {:?}: {why}", posted.elapsed());
             assert!(posted.elapsed() < SILENCE_MAX + Duration::from_millis(200));
-            assert!(session.post(Data, store(0, 9)).await.is_err());
+            assert!(session.post(store(0, 9)).await.is_err());
             assert!(matches!(fabric.connect().await, Err(ConnectError::Unreachable(_))));
             drop(cut);
-            assert_eq!(load(&*fabric.connect().await.unwrap(), Control, 0).await, Ok(ran));
+            assert_eq!(load(&*fabric.connect().await.unwrap(), 0).await, Ok(ran));
         }
     });
 }
@@ -130,11 +129,11 @@ fn a_short_cut_only_delays() {
         let fixture = RdmaFixture::start(true);
         let session = connect(&fixture).await;
         let cut = Damage::at("memnode0", "loss 100%");
-        let added = session.post(Control, work_list_of(|work| work.faa(0, 1)));
+        let added = session.post(work_list_of(|work| work.faa(0, 1)));
         tokio::time::sleep(SILENCE_MAX / 3).await;
         drop(cut);
         added.await.unwrap();
-        assert_eq!(load(&*session, Control, 0).await, Ok(1));
+        assert_eq!(load(&*session, 0).await, Ok(1));
     });
 }
 
@@ -147,11 +146,11 @@ fn the_keep_alive_stops_a_write_that_the_network_held_back() {
             let fabric = fixture.fabric(KEY);
             let earlier = fabric.connect().await.unwrap();
             let slow = Damage::at("client0", "delay 600ms");
-            drop(earlier.post(Data, store(0, 1)));
+            drop(earlier.post(store(0, 1)));
             drop(slow);
             let later = fabric.connect().await.unwrap();
             tokio::time::sleep(SILENCE_MAX).await;
-            assert_eq!(load(&*later, Control, 0).await, Ok(landed));
+            assert_eq!(load(&*later, 0).await, Ok(landed));
         }
     });
 }

@@ -12,7 +12,6 @@ use std::ptr::NonNull;
 
 use futures_util::future::join_all;
 use keelring_node::{Config, Node};
-use keelring_verbs::Queue::Control;
 use keelring_verbs::channel::{Class, Direction};
 use keelring_verbs::conformance::channels::{open, transfer};
 use keelring_verbs::conformance::{Fixture, KEY, REGION_LEN, connect, load, run, work_list_of};
@@ -66,7 +65,6 @@ fn device_with(change: fn(&mut RdmaDevice)) -> RdmaDevice {
 }
 
 mod conformance {
-    keelring_verbs::channel_conformance_tests!(super::RdmaFixture);
     keelring_verbs::conformance_tests!(super::RdmaFixture);
 }
 
@@ -131,13 +129,13 @@ fn a_crowd_connects_at_once() {
             let fabric = fixture.fabric(KEY);
             for _ in 0..5 {
                 if let Ok(session) = fabric.connect().await {
-                    session.post(Control, work_list_of(|work| work.faa(0, 1))).await.unwrap();
+                    session.post(work_list_of(|work| work.faa(0, 1))).await.unwrap();
                     return session;
                 }
             }
             panic!("a client never got in");
         });
         let sessions = join_all(clients).await;
-        assert_eq!(load(&*sessions[0], Control, 0).await, Ok(64));
+        assert_eq!(load(&*sessions[0], 0).await, Ok(64));
     });
 }

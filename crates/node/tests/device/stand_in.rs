@@ -6,7 +6,6 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join, join_all};
-use keelring_verbs::Queue::Control;
 use keelring_verbs::channel::{Class, Direction, LIST_BYTES_MAX};
 use keelring_verbs::conformance::channels::{open, put, transfer};
 use keelring_verbs::conformance::{Fixture, KEY, connect, load, run, store};
@@ -35,7 +34,7 @@ async fn keep_working(session: &dyn Session, is_done: &Cell<bool>) {
     while !is_done.get() {
         round += 1;
         channel = put(channel, 0, round).await.unwrap();
-        assert_eq!(load(session, Control, 0).await, Ok(round));
+        assert_eq!(load(session, 0).await, Ok(round));
         sleep(PAUSE).await;
     }
 }
@@ -44,7 +43,7 @@ async fn keep_working(session: &dyn Session, is_done: &Cell<bool>) {
 async fn outlive(session: &dyn Session, fabric: &RdmaFabric) -> Rc<dyn Session> {
     let began = Instant::now();
     let is_in_time = || began.elapsed() < 10 * KEEP_ALIVE;
-    while load(session, Control, 0).await.is_ok() {
+    while load(session, 0).await.is_ok() {
         assert!(is_in_time(), "the session outlived the reset");
     }
     loop {
@@ -97,7 +96,7 @@ fn a_fleet_waits_in_the_queue_of_a_slow_node_and_is_let_in_at_the_first_try() {
             // They arrive six times as fast as the node lets them in.
             sleep(Duration::from_millis(client)).await;
             let session = node.fabric().connect().await.unwrap();
-            load(&*session, Control, 0).await.unwrap();
+            load(&*session, 0).await.unwrap();
             session
         }));
         let fleet = async { (fleet.await, is_done.set(true)) };
@@ -118,7 +117,7 @@ fn a_client_survives_the_reset_of_its_device() {
         reset_devices(std::process::id());
         let after = outlive(&*before, &fabric).await;
         assert!(put(channel, 0, 8).await.is_err());
-        assert_eq!(load(&*after, Control, 0).await, Ok(7));
+        assert_eq!(load(&*after, 0).await, Ok(7));
         put(open(&*after, Class::Small), 0, 9).await.unwrap();
     });
 }
@@ -134,7 +133,7 @@ fn a_node_reopens_its_device_after_a_reset_and_keeps_the_bytes() {
             reset_devices(node.process.id());
             let successor = outlive(&*session, &fabric).await;
             assert_ne!(successor.server_hello().incarnation, session.server_hello().incarnation);
-            assert_eq!(load(&*successor, Control, 0).await, Ok(round));
+            assert_eq!(load(&*successor, 0).await, Ok(round));
             session = successor;
         }
     });
@@ -148,11 +147,11 @@ fn one_retransmission_fails_nothing() {
         let channel = put(open(&*session, Class::Small), 8, 1).await.unwrap();
         let began = Instant::now();
         lose_our_next_packet();
-        session.post(Control, store(0, 2)).await.unwrap();
+        session.post(store(0, 2)).await.unwrap();
         lose_our_next_packet();
         put(channel, 8, 3).await.unwrap();
         assert!(began.elapsed() > 2 * Duration::from_millis(536), "a packet was not lost");
-        assert_eq!(load(&*session, Control, 8).await, Ok(3));
+        assert_eq!(load(&*session, 8).await, Ok(3));
     });
 }
 
@@ -180,7 +179,7 @@ fn only_a_fence_keeps_a_read_behind_an_atomic() {
                     work.fence();
                 }
                 let after = work.read_word(0);
-                let replies = session.post(Control, work).await.unwrap();
+                let replies = session.post(work).await.unwrap();
                 overtaken += usize::from(replies.word(after) == replies.word(before));
             }
             assert_eq!(overtaken == 0, is_fenced, "{overtaken} READs overtook");

@@ -2,7 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-use keelring_verbs::Queue::{Control, Data};
 use keelring_verbs::conformance::{load, run, store};
 use keelring_verbs::{ConnectError, Fabric, KEEP_ALIVE};
 use tokio::time::sleep;
@@ -18,8 +17,8 @@ fn without_the_keep_alive_only_new_sessions_need_the_node() {
         assert!(matches!(node.fabric().connect().await, Err(ConnectError::Unreachable(_))));
         for round in 1..=10 {
             sleep(KEEP_ALIVE / 6).await;
-            session.post(Data, store(0, round)).await.unwrap();
-            assert_eq!(load(&*session, Control, 0).await, Ok(round));
+            session.post(store(0, round)).await.unwrap();
+            assert_eq!(load(&*session, 0).await, Ok(round));
         }
     });
 }
@@ -34,16 +33,16 @@ fn with_the_keep_alive_nobody_gets_past_an_overdue_session() {
         let due = Instant::now() + KEEP_ALIVE;
         let reclaimer = node.fabric().connect().await.unwrap();
         while Instant::now() + Duration::from_millis(300) < due {
-            load(&*reclaimer, Control, 0).await.unwrap();
+            load(&*reclaimer, 0).await.unwrap();
             sleep(Duration::from_millis(50)).await;
         }
         node.process.stop();
         sleep(due + Duration::from_millis(500) - Instant::now()).await;
-        assert!(reclaimer.post(Control, store(0, 1)).await.is_err());
+        assert!(reclaimer.post(store(0, 1)).await.is_err());
 
         node.process.resume();
         let later = node.fabric().connect().await.unwrap();
-        assert!(frozen.post(Data, store(0, 2)).await.is_err());
-        assert_eq!(load(&*later, Control, 0).await, Ok(0));
+        assert!(frozen.post(store(0, 2)).await.is_err());
+        assert_eq!(load(&*later, 0).await, Ok(0));
     });
 }

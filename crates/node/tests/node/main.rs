@@ -50,5 +50,4 @@ impl Fixture for TcpFixture {
 
 mod conformance {
     keelring_verbs::conformance_tests!(super::TcpFixture);
-    keelring_verbs::channel_conformance_tests!(super::TcpFixture);
 }

@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::{join_all, try_join_all};
-use keelring_verbs::Queue::{Control, Data};
+use keelring_verbs::channel::Class::Small;
+use keelring_verbs::channel::Direction::Read;
+use keelring_verbs::conformance::channels::{open, put, transfer};
 use keelring_verbs::conformance::{connect, load, run, store, work_list_of};
 use keelring_verbs::{SILENCE_MAX, WorkList};
 
@@ -21,7 +23,7 @@ fn a_round_trip_takes_the_latency_and_pipelined_ones_share_it() {
     run(async {
         let session = connect(&fixture).await;
         let start = Instant::now();
-        try_join_all((0..100).map(|_| session.post(Control, store(0, 1)))).await.unwrap();
+        try_join_all((0..100).map(|_| session.post(store(0, 1)))).await.unwrap();
         assert!((latency..50 * latency).contains(&start.elapsed()));
     });
 }
@@ -32,9 +34,9 @@ fn the_cap_on_atomics_is_for_the_whole_node() {
     run(async {
         let sessions = join_all((0..4).map(|_| connect(&fixture))).await;
         let start = Instant::now();
-        try_join_all(sessions.iter().map(|one| one.post(Control, atomics(1000)))).await.unwrap();
+        try_join_all(sessions.iter().map(|one| one.post(atomics(1000)))).await.unwrap();
         assert!(start.elapsed() >= Duration::from_millis(400));
-        assert_eq!(load(&*sessions[0], Control, 0).await, Ok(4000));
+        assert_eq!(load(&*sessions[0], 0).await, Ok(4000));
     });
 }
 
@@ -43,12 +45,14 @@ fn a_queued_atomic_holds_up_its_own_queue_and_no_other() {
     let fixture = TcpFixture::with(|config| (config.atomics_per_s, config.threads) = (1000, 1));
     run(async {
         let session = connect(&fixture).await;
-        load(&*session, Data, 0).await.unwrap();
-        let mut queued = session.post(Control, atomics(700));
+        let (channel, mut word) = (put(open(&*session, Small), 0, 0).await.unwrap(), [1; 8]);
+        let mut queued = session.post(atomics(700));
         let mut behind = WorkList::new();
         let counter = behind.read_word(0);
-        let behind = session.post(Control, behind);
-        assert_eq!(load(&*session, Data, 0).await, Ok(0));
+        let behind = session.post(behind);
+        tokio::task::yield_now().await;
+        transfer(channel, Read, 0, &mut word).await.unwrap();
+        assert_eq!(word, [0; 8]);
         assert!((&mut queued).now_or_never().is_none());
         assert_eq!(behind.await.unwrap().word(counter), 700);
     });
@@ -62,11 +66,11 @@ fn a_silent_node_ends_the_session_although_posting_goes_on() {
     run(async {
         let session = connect(&fixture).await;
         let start = Instant::now();
-        let mut first = session.post(Control, store(0, 1));
+        let mut first = session.post(store(0, 1));
         let outcome = loop {
             match tokio::time::timeout(Duration::from_millis(50), &mut first).await {
                 Ok(outcome) => break outcome,
-                Err(_) => drop(session.post(Control, store(0, 1))),
+                Err(_) => drop(session.post(store(0, 1))),
             }
         };
         assert!(outcome.unwrap_err().to_string().contains("no answer"));
@@ -88,7 +92,7 @@ fn a_missing_fence_shows() {
                     work.fence();
                 }
                 work.write(0, &[1]);
-                overtaken += session.post(Control, work).await.unwrap().word(read);
+                overtaken += session.post(work).await.unwrap().word(read);
             }
             assert_eq!(overtaken == 0, fenced);
         }

@@ -4,7 +4,6 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use keelring_node::{Config, Error, Node, Origin};
-use keelring_verbs::Queue::Control;
 use keelring_verbs::conformance::{Fixture, connect, load, run, store};
 
 use crate::TcpFixture;
@@ -18,12 +17,12 @@ impl TcpFixture {
     }
 
     fn store(&self, value: u64) {
-        run(async { connect(self).await.post(Control, store(0, value)).await.unwrap() });
+        run(async { connect(self).await.post(store(0, value)).await.unwrap() });
     }
 
     fn resumed(&mut self) -> (Origin, u64) {
         self.resume();
-        let word = run(async { load(&*connect(self).await, Control, 0).await.unwrap() });
+        let word = run(async { load(&*connect(self).await, 0).await.unwrap() });
         (self.node.as_ref().unwrap().origin(), word)
     }
 }
@@ -153,6 +152,6 @@ fn somebody_elses_file_is_left_alone() {
 #[test]
 fn a_huge_region_takes_only_the_memory_that_is_touched() {
     let fixture = TcpFixture::with(|config| config.region_len = 256 << 30);
-    run(async { connect(&fixture).await.post(Control, store((256 << 30) - 8, 1)).await.unwrap() });
+    run(async { connect(&fixture).await.post(store((256 << 30) - 8, 1)).await.unwrap() });
     assert!(fs::metadata(&fixture.config.region_path).unwrap().blocks() * 512 < 16 << 20);
 }

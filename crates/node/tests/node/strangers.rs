@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::join;
-use keelring_verbs::Queue::Control;
 use keelring_verbs::conformance::{Fixture, KEY, connect, load, run, store, work_list_of};
 use keelring_verbs::handshake::{self, Hello, Purpose, SessionId};
 use keelring_verbs::tcp::{TcpFabric, wire};
@@ -27,7 +26,7 @@ impl TcpFixture {
     }
 
     async fn assert_unharmed(&self) {
-        assert_eq!(load(&*connect(self).await, Control, 0).await, Ok(0));
+        assert_eq!(load(&*connect(self).await, 0).await, Ok(0));
     }
 }
 
@@ -108,7 +107,7 @@ fn a_request_may_come_a_byte_at_a_time() {
             stream.write_u8(byte).await.unwrap();
         }
         stream.read_exact(&mut [0; wire::HEADER_LEN]).await.unwrap();
-        assert_eq!(load(&*connect(&fixture).await, Control, 0).await, Ok(1));
+        assert_eq!(load(&*connect(&fixture).await, 0).await, Ok(1));
     });
 }
 
@@ -137,7 +136,7 @@ fn an_overtaken_handshake_does_not_end_the_newer_session() {
         let (older, newer) = (dialer.next_session(), dialer.next_session());
         let (mut stream, ..) = dialer.dial(Purpose::TcpControl, newer).await.unwrap();
         assert!(dialer.dial(Purpose::TcpControl, older).await.is_err());
-        assert!(dialer.dial(Purpose::TcpData, older).await.is_err());
+        assert!(dialer.dial(Purpose::TcpSmallChannel, older).await.is_err());
         stream.write_all(&a_write_request()).await.unwrap();
         let mut header = [0; wire::HEADER_LEN];
         stream.read_exact(&mut header).await.unwrap();

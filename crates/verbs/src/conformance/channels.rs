@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use tokio::time::{sleep, sleep_until};
 
 use super::{Fixture, KEY, REGION_LEN, connect, load};
-use crate::Queue::Control;
 use crate::channel::Class::{Bulk, Small};
 use crate::channel::Direction::{Read, Write};
 use crate::channel::{
@@ -97,7 +96,7 @@ pub async fn a_channel_fails_alone<R: Fixture>() {
         assert!(transfer(open(&*session, Bulk), Read, address, &mut [0; 8]).await.is_err());
         drop(open(&*session, Small));
         sibling = put(sibling, 0, address).await.unwrap();
-        assert_eq!(load(&*session, Control, 0).await, Ok(address));
+        assert_eq!(load(&*session, 0).await, Ok(address));
     }
 }
 
@@ -119,14 +118,14 @@ pub async fn dropping_a_channel_revokes_its_writes<R: Fixture>() {
         drop(doomed);
         let has_written = match round % 2 {
             0 => put(sibling, last, round).await.is_ok(),
-            _ => session.post(Control, super::store(last, round)).await.is_ok(),
+            _ => session.post(super::store(last, round)).await.is_ok(),
         };
         let session = if has_written { session } else { fabric.connect().await.unwrap() };
         if !has_written {
-            session.post(Control, super::store(last, round)).await.unwrap();
+            session.post(super::store(last, round)).await.unwrap();
         }
         sleep(PAUSE / 10).await;
-        assert_eq!(load(&*session, Control, last).await, Ok(round));
+        assert_eq!(load(&*session, last).await, Ok(round));
     }
 }
 
@@ -138,7 +137,7 @@ pub async fn a_new_session_fences_the_old_channels<R: Fixture>() {
     let channel = put(open(&*earlier, Small), 0, 1).await.unwrap();
     let later = fabric.connect().await.unwrap();
     assert!(put(channel, 0, 2).await.is_err());
-    assert_eq!(load(&*later, Control, 0).await, Ok(1));
+    assert_eq!(load(&*later, 0).await, Ok(1));
 }
 
 /// The session's acks keep an idle channel alive.
@@ -148,7 +147,7 @@ pub async fn acks_keep_a_channel_alive<R: Fixture>() {
     let channel = put(open(&*session, Bulk), 0, 1).await.unwrap();
     let began = Instant::now();
     while began.elapsed() < KEEP_ALIVE + 5 * PAUSE {
-        load(&*session, Control, 0).await.unwrap();
+        load(&*session, 0).await.unwrap();
         sleep(PAUSE).await;
     }
     put(channel, 0, 2).await.unwrap();
@@ -170,6 +169,6 @@ pub async fn a_busy_channel_keeps_nothing_alive<R: Fixture>() {
         assert!(put(channel, 0, 1).await.is_err());
     }
     let bystander = connect(&fixture).await;
-    assert_eq!(load(&*bystander, Control, 8).await, Ok(1));
-    assert_eq!(load(&*bystander, Control, 0).await, Ok(0));
+    assert_eq!(load(&*bystander, 8).await, Ok(1));
+    assert_eq!(load(&*bystander, 0).await, Ok(0));
 }

@@ -2,8 +2,9 @@
 
 use std::time::{Duration, Instant};
 
+use super::channels::{open, put};
 use super::{Fixture, KEY, REGION_LEN, connect, load, store, work_list_of};
-use crate::Queue::{Control, Data};
+use crate::channel::Class::Small;
 use crate::{ConnectError, SILENCE_MAX, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList};
 
 /// And the node goes on serving the right one.
@@ -12,7 +13,7 @@ pub async fn a_wrong_key_is_refused<R: Fixture>() {
     let mut key = KEY;
     key.0[31] ^= 1;
     assert_eq!(fixture.fabric(key).connect().await.err(), Some(ConnectError::WrongKey));
-    assert_eq!(load(&*connect(&fixture).await, Control, 0).await, Ok(0));
+    assert_eq!(load(&*connect(&fixture).await, 0).await, Ok(0));
 }
 
 /// Also when its end wraps around the address space.
@@ -44,21 +45,19 @@ pub async fn an_oversized_work_list_ends_only_its_session<R: Fixture>() {
     .await;
 }
 
-/// Nothing behind a bad work list runs, its session's other queue ends too, and nobody else
+/// Nothing behind a bad work list runs, its session's channels end too, and nobody else
 /// notices.
 async fn each_ends_only_its_session<R: Fixture>(bad: impl IntoIterator<Item = WorkList>) {
     let fixture = R::start(false);
     let bystander = connect(&fixture).await;
     for work in bad {
-        for (queue, other) in [(Control, Data), (Data, Control)] {
-            let session = connect(&fixture).await;
-            assert_eq!(load(&*session, other, 0).await, Ok(0));
-            let refused = session.post(queue, work.clone());
-            let behind = session.post(queue, store(0, 1));
-            assert!(refused.await.is_err() && behind.await.is_err());
-            assert!(session.post(other, store(0, 2)).await.is_err());
-            assert_eq!(load(&*bystander, Control, 0).await, Ok(0));
-        }
+        let session = connect(&fixture).await;
+        let channel = put(open(&*session, Small), 0, 0).await.unwrap();
+        let refused = session.post(work);
+        let behind = session.post(store(0, 1));
+        assert!(refused.await.is_err() && behind.await.is_err());
+        assert!(put(channel, 0, 2).await.is_err());
+        assert_eq!(load(&*bystander, 0).await, Ok(0));
     }
 }
 
@@ -66,13 +65,12 @@ async fn each_ends_only_its_session<R: Fixture>(bad: impl IntoIterator<Item = Wo
 pub async fn ending_a_session_fails_all_its_work_lists<R: Fixture>() {
     let fixture = R::start(true);
     let session = connect(&fixture).await;
-    let outstanding = [session.post(Control, store(8, 1)), session.post(Data, store(16, 1))];
+    let channel = put(open(&*session, Small), 16, 1).await.unwrap();
+    let outstanding = session.post(store(8, 1));
     session.end();
-    let later = [session.post(Control, store(0, 1)), session.post(Data, store(0, 1))];
-    for result in outstanding.into_iter().chain(later) {
-        assert!(result.await.is_err());
-    }
-    assert_eq!(load(&*connect(&fixture).await, Control, 0).await, Ok(0));
+    assert!(put(channel, 0, 1).await.is_err());
+    assert!(outstanding.await.is_err() && session.post(store(0, 1)).await.is_err());
+    assert_eq!(load(&*connect(&fixture).await, 0).await, Ok(0));
 }
 
 /// Neither answer takes long.
@@ -82,7 +80,7 @@ pub async fn a_stopped_node_is_in_doubt_and_then_unreachable<R: Fixture>() {
     let session = fabric.connect().await.unwrap();
     fixture.stop();
     let stopped = Instant::now();
-    assert!(load(&*session, Control, 0).await.is_err());
+    assert!(load(&*session, 0).await.is_err());
     assert!(matches!(fabric.connect().await, Err(ConnectError::Unreachable(_))));
     assert!(stopped.elapsed() < 5 * SILENCE_MAX);
 }
@@ -92,13 +90,14 @@ pub async fn a_restart_keeps_the_bytes_and_changes_the_incarnation<R: Fixture>()
     let mut fixture = R::start(true);
     let fabric = fixture.fabric(KEY);
     let before = fabric.connect().await.unwrap();
-    before.post(Data, store(REGION_LEN - 8, 77)).await.unwrap();
+    let channel = put(open(&*before, Small), REGION_LEN - 8, 77).await.unwrap();
     fixture.stop();
     let stopped = Instant::now();
     fixture.resume();
-    assert!(before.post(Data, store(REGION_LEN - 8, 78)).await.is_err());
+    assert!(put(channel, REGION_LEN - 8, 78).await.is_err());
+    assert!(before.post(store(REGION_LEN - 8, 78)).await.is_err());
     let after = fabric.connect().await.unwrap();
-    assert_eq!(load(&*after, Control, REGION_LEN - 8).await, Ok(77));
+    assert_eq!(load(&*after, REGION_LEN - 8).await, Ok(77));
     assert_ne!(after.server_hello().incarnation, before.server_hello().incarnation);
     assert!(after.server_hello().uptime <= stopped.elapsed());
 }
@@ -108,7 +107,7 @@ pub async fn a_pause_of_the_client_is_not_silence<R: Fixture>() {
     let fixture = R::start(false);
     let session = connect(&fixture).await;
     for has_left in [false, true] {
-        let outstanding = [session.post(Control, store(0, 1)), session.post(Data, store(8, 1))];
+        let outstanding = [session.post(store(0, 1)), session.post(store(8, 1))];
         if has_left {
             tokio::task::yield_now().await;
         }

@@ -5,24 +5,23 @@ use std::time::{Duration, Instant};
 use tokio::time::{sleep, sleep_until};
 
 use super::{Fixture, KEY, connect, load, store, work_list_of};
-use crate::Queue::{Control, Data};
 use crate::{KEEP_ALIVE, KeepAliveToken, Session};
 
 const BEAT: Duration = Duration::from_millis(100);
 
-/// An ack on the control queue covers the idle data queue as well.
-pub async fn acks_keep_both_queues_alive<R: Fixture>() {
+/// For longer than the keep-alive itself.
+pub async fn acks_keep_a_session_alive<R: Fixture>() {
     let fixture = R::start(true);
     let session = connect(&fixture).await;
     assert!(session.server_hello().keep_alive);
-    session.post(Data, store(0, 1)).await.unwrap();
+    session.post(store(0, 1)).await.unwrap();
     let (start, first) = (Instant::now(), session.token());
     while start.elapsed() < KEEP_ALIVE + 10 * BEAT {
-        load(&*session, Control, 0).await.unwrap();
+        load(&*session, 0).await.unwrap();
         sleep(BEAT).await;
     }
     assert!(session.token() > first);
-    session.post(Data, store(0, 2)).await.unwrap();
+    session.post(store(0, 2)).await.unwrap();
 }
 
 /// Nor does an ack that comes too late revive the session.
@@ -36,7 +35,7 @@ pub async fn traffic_without_acks_keeps_nothing_alive<R: Fixture>() {
 pub async fn an_ack_counts_from_when_it_was_issued<R: Fixture>() {
     let fixture = R::start(true);
     let session = connect(&fixture).await;
-    session.post(Control, store(8, 1)).await.unwrap();
+    session.post(store(8, 1)).await.unwrap();
     let (received, token) = (Instant::now(), session.token());
     sleep(KEEP_ALIVE / 2).await;
     session.ack(token);
@@ -55,30 +54,25 @@ pub async fn a_token_that_was_never_issued_counts_for_nothing<R: Fixture>() {
 /// Keeps a session busy until shortly before `deadline`, and checks that nothing runs after it.
 async fn dies_by(deadline: Instant, fixture: &impl Fixture, session: &dyn Session) {
     while Instant::now() + 2 * BEAT < deadline {
-        let _ = session.post(Data, store(8, 1)).await;
+        let _ = session.post(store(8, 1)).await;
         sleep(BEAT).await;
     }
     sleep_until(deadline.into()).await;
     session.ack(session.token());
-    let late = [session.post(Data, store(0, 1)), session.post(Control, store(0, 1))];
-    for result in late {
-        assert!(result.await.is_err());
-    }
-    assert_eq!(load(&*connect(fixture).await, Control, 0).await, Ok(0));
+    assert!(session.post(store(0, 1)).await.is_err());
+    assert_eq!(load(&*connect(fixture).await, 0).await, Ok(0));
 }
 
 /// Other fabrics' sessions go on.
 pub async fn a_new_session_ends_its_predecessor<R: Fixture>() {
     let fixture = R::start(true);
     let (fabric, bystander) = (fixture.fabric(KEY), connect(&fixture).await);
-    for queue in [Control, Data] {
-        let earlier = fabric.connect().await.unwrap();
-        assert_eq!(load(&*earlier, queue, 0).await, Ok(0));
-        let later = fabric.connect().await.unwrap();
-        assert!(earlier.post(queue, store(0, 1)).await.is_err());
-        assert_eq!(load(&*later, queue, 0).await, Ok(0));
-        assert_eq!(load(&*bystander, queue, 0).await, Ok(0));
-    }
+    let earlier = fabric.connect().await.unwrap();
+    assert_eq!(load(&*earlier, 0).await, Ok(0));
+    let later = fabric.connect().await.unwrap();
+    assert!(earlier.post(store(0, 1)).await.is_err());
+    assert_eq!(load(&*later, 0).await, Ok(0));
+    assert_eq!(load(&*bystander, 0).await, Ok(0));
 }
 
 /// Whatever it had in flight has run by the time of the server hello, or never will.
@@ -86,15 +80,15 @@ pub async fn a_predecessor_has_nothing_left_to_run<R: Fixture>() {
     let fixture = R::start(true);
     let fabric = fixture.fabric(KEY);
     let earlier = fabric.connect().await.unwrap();
-    load(&*earlier, Data, 0).await.unwrap();
+    load(&*earlier, 0).await.unwrap();
     let count = work_list_of(|work| (0..1000).map(|_| work.faa(0, 1)).last());
     for _ in 0..300 {
-        drop(earlier.post(Data, count.clone()));
+        drop(earlier.post(count.clone()));
     }
     let later = fabric.connect().await.unwrap();
-    let counted = load(&*later, Control, 0).await.unwrap();
+    let counted = load(&*later, 0).await.unwrap();
     sleep(3 * BEAT).await;
-    assert_eq!(load(&*later, Control, 0).await, Ok(counted));
+    assert_eq!(load(&*later, 0).await, Ok(counted));
 }
 
 /// Neither time nor a successor ends them.
@@ -105,6 +99,6 @@ pub async fn sessions_live_on_without_the_keep_alive<R: Fixture>() {
     assert!(!earlier.server_hello().keep_alive);
     let later = fabric.connect().await.unwrap();
     sleep(KEEP_ALIVE + 5 * BEAT).await;
-    earlier.post(Data, store(0, 1)).await.unwrap();
-    assert_eq!(load(&*later, Control, 0).await, Ok(1));
+    earlier.post(store(0, 1)).await.unwrap();
+    assert_eq!(load(&*later, 0).await, Ok(1));
 }

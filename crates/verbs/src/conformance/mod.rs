@@ -10,7 +10,7 @@ pub mod ordering;
 
 use std::rc::Rc;
 
-use crate::{Fabric, InDoubt, Key, Queue, Session, WorkList};
+use crate::{Fabric, InDoubt, Key, Session, WorkList};
 
 /// The size of the region that a fixture's node offers.
 pub const REGION_LEN: u64 = 8 << 20;
@@ -45,11 +45,11 @@ pub async fn connect(fixture: &impl Fixture) -> Rc<dyn Session> {
 }
 
 /// Reads a word, and acks the newest token to stay alive on a slow machine.
-pub async fn load(session: &dyn Session, queue: Queue, address: u64) -> Result<u64, InDoubt> {
+pub async fn load(session: &dyn Session, address: u64) -> Result<u64, InDoubt> {
     session.ack(session.token());
     let mut work = WorkList::new();
     let word = work.read_word(address);
-    Ok(session.post(queue, work).await?.word(word))
+    Ok(session.post(work).await?.word(word))
 }
 
 /// A work list that writes one word.
@@ -91,7 +91,7 @@ macro_rules! conformance_tests {
             a_pause_of_the_client_is_not_silence
         );
         $crate::conformance_tests!($fixture, keep_alive:
-            acks_keep_both_queues_alive
+            acks_keep_a_session_alive
             traffic_without_acks_keeps_nothing_alive
             an_ack_counts_from_when_it_was_issued
             a_token_that_was_never_issued_counts_for_nothing
@@ -99,19 +99,6 @@ macro_rules! conformance_tests {
             a_predecessor_has_nothing_left_to_run
             sessions_live_on_without_the_keep_alive
         );
-    };
-    ($fixture:ty, $group:ident: $($case:ident)*) => {$(
-        #[test]
-        fn $case() {
-            $crate::conformance::run($crate::conformance::$group::$case::<$fixture>());
-        }
-    )*};
-}
-
-/// Makes a `#[test]` of every case for channels, for the given [`Fixture`].
-#[macro_export]
-macro_rules! channel_conformance_tests {
-    ($fixture:ty) => {
         $crate::conformance_tests!($fixture, channels:
             scattered_bytes_come_back
             a_channel_fails_alone
@@ -121,4 +108,10 @@ macro_rules! channel_conformance_tests {
             a_busy_channel_keeps_nothing_alive
         );
     };
+    ($fixture:ty, $group:ident: $($case:ident)*) => {$(
+        #[test]
+        fn $case() {
+            $crate::conformance::run($crate::conformance::$group::$case::<$fixture>());
+        }
+    )*};
 }

@@ -3,7 +3,6 @@
 use futures_util::future::{join, join_all, try_join_all};
 
 use super::{Fixture, REGION_LEN, connect, load, store, work_list_of};
-use crate::Queue::{Control, Data};
 use crate::{WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList};
 
 /// A WRITE changes its own bytes and no others, up to the region's last.
@@ -24,7 +23,7 @@ pub async fn bytes_come_back_at_any_alignment<R: Fixture>() {
             expected.push((work.read(base + start as u64, len), bytes));
             expected.push((work.read(base, 32), model.to_vec()));
         }
-        let replies = session.post(Control, work).await.unwrap();
+        let replies = session.post(work).await.unwrap();
         for (read, bytes) in expected {
             assert_eq!(replies.bytes(read), bytes);
         }
@@ -40,7 +39,7 @@ pub async fn atomics_fetch_the_old_word<R: Fixture>() {
     work.fence();
     let added = work.faa(8, 0x0403);
     let left = work.read(8, 8);
-    let replies = connect(&fixture).await.post(Control, work).await.unwrap();
+    let replies = connect(&fixture).await.post(work).await.unwrap();
     assert_eq!((replies.word(won), replies.word(added)), (0x0201, u64::MAX));
     assert_eq!(replies.bytes(left), [2, 4, 0, 0, 0, 0, 0, 0]);
 }
@@ -53,7 +52,7 @@ pub async fn a_verb_runs_after_a_lost_cas<R: Fixture>() {
     work.fence();
     work.write(8, &[9]);
     let words = work.read(0, 16);
-    let replies = connect(&fixture).await.post(Control, work).await.unwrap();
+    let replies = connect(&fixture).await.post(work).await.unwrap();
     assert_eq!(replies.word(lost), 5);
     assert_eq!(replies.words(words).collect::<Vec<_>>(), [5, 9]);
 }
@@ -66,7 +65,7 @@ pub async fn nothing_overtakes_a_write<R: Fixture>() {
         for round in 1..=200 {
             let mut work = work_list_of(|work| work.write(4096, &[round; 16 << 10]));
             work.faa(0, 1);
-            writer.post(Control, work).await.unwrap();
+            writer.post(work).await.unwrap();
         }
     };
     let read = async {
@@ -74,7 +73,7 @@ pub async fn nothing_overtakes_a_write<R: Fixture>() {
         while published < 200 {
             let mut work = WorkList::new();
             let (count, body) = (work.read_word(0), work.read(4096, 16 << 10));
-            let replies = reader.post(Data, work).await.unwrap();
+            let replies = reader.post(work).await.unwrap();
             published = replies.word(count) as u8;
             assert!(replies.bytes(body).iter().all(|round| *round >= published));
         }
@@ -92,7 +91,7 @@ pub async fn a_fence_waits_for_reads_and_atomics<R: Fixture>() {
         let (read, counted) = (work.read(0, LEN as usize), work.faa(LEN, 1000));
         work.fence();
         work.write(LEN - 8, [round + 1; 2].map(u64::to_le_bytes).as_flattened());
-        let replies = session.post(Control, work).await.unwrap();
+        let replies = session.post(work).await.unwrap();
         assert_eq!((replies.words(read).last(), replies.word(counted)), (Some(round), round));
     }
 }
@@ -101,14 +100,12 @@ pub async fn a_fence_waits_for_reads_and_atomics<R: Fixture>() {
 pub async fn work_lists_run_in_the_order_of_posting<R: Fixture>() {
     let fixture = R::start(false);
     let session = connect(&fixture).await;
-    for (queue, address) in [(Control, 0), (Data, 8)] {
-        let mut work = WorkList::new();
-        work.fence();
-        let ticket = work.faa(address, 1);
-        let posted: Vec<_> = (0..3000).map(|_| session.post(queue, work.clone())).collect();
-        for (position, result) in posted.into_iter().enumerate().rev() {
-            assert_eq!(result.await.unwrap().word(ticket), position as u64);
-        }
+    let mut work = WorkList::new();
+    work.fence();
+    let ticket = work.faa(0, 1);
+    let posted: Vec<_> = (0..3000).map(|_| session.post(work.clone())).collect();
+    for (position, result) in posted.into_iter().enumerate().rev() {
+        assert_eq!(result.await.unwrap().word(ticket), position as u64);
     }
 }
 
@@ -116,9 +113,9 @@ pub async fn work_lists_run_in_the_order_of_posting<R: Fixture>() {
 pub async fn a_dropped_result_recalls_nothing<R: Fixture>() {
     let fixture = R::start(true);
     let session = connect(&fixture).await;
-    drop(session.post(Control, work_list_of(|work| work.faa(0, 41))));
-    assert!(session.post(Control, WorkList::new()).await.unwrap().0.is_empty());
-    assert_eq!(load(&*session, Control, 0).await, Ok(41));
+    drop(session.post(work_list_of(|work| work.faa(0, 41))));
+    assert!(session.post(WorkList::new()).await.unwrap().0.is_empty());
+    assert_eq!(load(&*session, 0).await, Ok(41));
 }
 
 /// Several of them at once, far more than any buffer on the way holds.
@@ -138,7 +135,7 @@ pub async fn the_largest_work_lists_fit<R: Fixture>() {
         (bytes, work)
     });
     let (expected, lists): (Vec<_>, Vec<_>) = rounds.unzip();
-    let replies = try_join_all(lists.into_iter().map(|work| session.post(Data, work))).await;
+    let replies = try_join_all(lists.into_iter().map(|work| session.post(work))).await;
     assert!(replies.unwrap().into_iter().map(|replies| replies.0).eq(expected));
 }
 
@@ -151,7 +148,7 @@ pub async fn atomics_of_many_sessions_are_atomic<R: Fixture>() {
         for _ in 0..10 {
             let mut work = WorkList::new();
             let tickets: Vec<_> = (0..500).map(|_| work.faa(0, 1)).collect();
-            let replies = session.post(Control, work).await.unwrap();
+            let replies = session.post(work).await.unwrap();
             drawn.extend(tickets.into_iter().map(|ticket| replies.word(ticket)));
         }
         drawn
@@ -173,8 +170,7 @@ pub async fn an_aligned_word_never_tears<R: Fixture>() {
         })
         .collect();
     for _ in 0..20 {
-        let (written, read) =
-            join(writer.post(Control, writes.clone()), reader.post(Control, reads.clone())).await;
+        let (written, read) = join(writer.post(writes.clone()), reader.post(reads.clone())).await;
         let (_, replies) = (written.unwrap(), read.unwrap());
         for word in words.iter().map(|word| replies.bytes(*word)) {
             assert_eq!(word, [word[0]; 8]);

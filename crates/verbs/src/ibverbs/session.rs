@@ -26,7 +26,7 @@ use super::wire::{Offer, Window};
 use crate::channel::ChannelOpener;
 use crate::tcp::wire::check;
 use crate::{
-    InDoubt, KeepAliveToken, Pending, Queue, Replies, SILENCE_MAX, ServerHello, Session, WorkList,
+    InDoubt, KeepAliveToken, Pending, Replies, SILENCE_MAX, ServerHello, Session, WorkList,
 };
 
 /// How long a thread polls for a completion before it sleeps. A round trip takes a few
@@ -261,7 +261,7 @@ impl Session for RdmaSession {
         self.server_hello
     }
 
-    fn post(&self, _: Queue, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
+    fn post(&self, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
         // The device would refuse a bad verb too, but only after running those before it.
         if let Err(fault) = check(&work, self.server_hello.region_len) {
             self.end_because(InDoubt(format!("the client posted {fault}")));

@@ -90,8 +90,13 @@ impl ChannelOpener for Opener {
         }))
     }
 
-    fn suggested(&self, _: Class) -> usize {
-        4
+    /// A small transfer holds its channel for a whole round trip and hardly uses it, so more
+    /// threads need more channels. Four bulk channels already keep a node's threads busy.
+    fn suggested(&self, class: Class) -> usize {
+        match class {
+            Class::Small => 8,
+            Class::Bulk => 4,
+        }
     }
 }
 

@@ -1,7 +1,8 @@
 //! The verbs over TCP, for machines without an RDMA NIC. This is the client's end.
 //!
-//! Each queue of a session has a socket, and a task that moves its bytes. Posting only queues a
-//! work list and wakes that task, so all work lists of one executor turn leave in one system call.
+//! A session has a socket, and a task that moves its bytes. Posting only queues a work list and
+//! wakes that task, so all work lists of one executor turn leave in one system call. Each of the
+//! session's channels is a further socket, which no task watches.
 
 mod channel;
 mod channel_dial;
@@ -19,26 +20,25 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tokio::net::TcpStream;
 use tokio::task::{AbortHandle, spawn_local};
 
 use crate::channel::ChannelOpener;
-use crate::handshake::{Purpose, SessionId};
+use crate::handshake::Purpose;
 use crate::{
-    ConnectError, Dialer, Fabric, InDoubt, KeepAliveToken, Keyring, Pending, Queue, Replies,
-    ServerHello, Session, WorkList,
+    ConnectError, Dialer, Fabric, InDoubt, KeepAliveToken, Keyring, Pending, Replies, ServerHello,
+    Session, WorkList,
 };
 use channel::{Channels, Opener};
 use pipeline::Pipeline;
 
 /// The way to one memory node over TCP. It must be used inside a [`tokio::task::LocalSet`].
 #[derive(Debug)]
-pub struct TcpFabric(Rc<Dialer>);
+pub struct TcpFabric(Dialer);
 
 impl TcpFabric {
     /// For the node at `host:port`. Nothing is sent yet.
     pub fn new(address: String, keyring: impl Into<Keyring>) -> Self {
-        Self(Rc::new(Dialer::new(address, keyring)))
+        Self(Dialer::new(address, keyring))
     }
 }
 
@@ -49,71 +49,47 @@ impl Fabric for TcpFabric {
             let (stream, server_hello, token) = self.0.dial(Purpose::TcpControl, id).await?;
             let channels =
                 Arc::new(Channels::new(stream.peer_addr()?, self.0.keyring().clone(), id));
-            let (pipelines, pumps, ended) = Default::default();
-            let shared =
-                Rc::new(Shared { pipelines, token: Cell::new(token), pumps, ended, channels });
-            shared.spawn_pump(Queue::Control, async { Ok(stream) });
-            let (ack, has_data_socket, revocations_sent) = Default::default();
-            let dialer = self.0.clone();
-            Ok(Rc::new(TcpSession {
-                dialer,
-                id,
-                server_hello,
-                ack,
-                has_data_socket,
-                revocations_sent,
-                shared,
-            }) as _)
+            let (pipeline, ended) = Default::default();
+            let shared = Rc::new(Shared { channels, pipeline, token: Cell::new(token), ended });
+            let pumped = shared.clone();
+            let pump = spawn_local(async move {
+                pumped.end(pump::run(stream, &pumped.pipeline, &pumped.token).await);
+            });
+            let (pump, ack, revocations_sent) =
+                (pump.abort_handle(), Cell::default(), RefCell::new(0));
+            Ok(Rc::new(TcpSession { server_hello, ack, revocations_sent, shared, pump }) as _)
         })
     }
 }
 
 struct TcpSession {
-    dialer: Rc<Dialer>,
-    id: SessionId,
     server_hello: ServerHello,
     ack: Cell<KeepAliveToken>,
-    /// Many clients never touch a page's contents, so that socket is opened on first use.
-    has_data_socket: Cell<bool>,
-    revocations_sent: RefCell<[u64; 2]>,
+    revocations_sent: RefCell<u64>,
     shared: Rc<Shared>,
+    pump: AbortHandle,
 }
 
-/// What a session shares with the tasks of its sockets.
+/// What a session shares with the task of its socket.
 struct Shared {
     channels: Arc<Channels>,
-    pipelines: [RefCell<Pipeline>; 2],
+    pipeline: RefCell<Pipeline>,
     token: Cell<KeepAliveToken>,
-    pumps: RefCell<Vec<AbortHandle>>,
     ended: RefCell<Option<InDoubt>>,
 }
 
 impl Shared {
-    fn spawn_pump(
-        self: &Rc<Self>,
-        queue: Queue,
-        stream: impl Future<Output = Result<TcpStream, ConnectError>> + 'static,
-    ) {
-        let shared = self.clone();
-        let task = spawn_local(async move {
-            let why = match stream.await {
-                Ok(stream) => {
-                    pump::run(stream, &shared.pipelines[queue as usize], &shared.token).await
-                }
-                Err(error) => InDoubt(error.to_string()),
-            };
-            shared.end(why);
-        });
-        self.pumps.borrow_mut().push(task.abort_handle());
-    }
-
     fn end(&self, why: InDoubt) {
         self.ended.borrow_mut().get_or_insert(why);
         self.channels.end();
-        self.pumps.take().iter().for_each(AbortHandle::abort);
-        for pipeline in &self.pipelines {
-            pipeline.take();
-        }
+        self.pipeline.take();
+    }
+}
+
+impl TcpSession {
+    fn end_because(&self, why: String) {
+        self.shared.end(InDoubt(why));
+        self.pump.abort();
     }
 }
 
@@ -122,19 +98,15 @@ impl Session for TcpSession {
         self.server_hello
     }
 
-    fn post(&self, queue: Queue, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
+    fn post(&self, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
         let shared = &*self.shared;
         let head = wire::request_head(&work, self.ack.get())
-            .inspect_err(|fault| shared.end(InDoubt(format!("the client posted {fault}"))));
+            .inspect_err(|fault| self.end_because(format!("the client posted {fault}")));
         let replies = head.ok().filter(|_| shared.ended.borrow().is_none()).map(|head| {
-            if queue == Queue::Data && !self.has_data_socket.replace(true) {
-                let (dialer, id) = (self.dialer.clone(), self.id);
-                let stream = async move { Ok(dialer.dial(Purpose::TcpData, id).await?.0) };
-                self.shared.spawn_pump(queue, stream);
-            }
-            let mut pipeline = shared.pipelines[queue as usize].borrow_mut();
-            let sent = &mut self.revocations_sent.borrow_mut()[queue as usize];
-            for channel in shared.channels.revocations.unsent(sent) {
+            let mut pipeline = shared.pipeline.borrow_mut();
+            for channel in
+                shared.channels.revocations.unsent(&mut self.revocations_sent.borrow_mut())
+            {
                 drop(pipeline.post(wire::revoke_request(channel), WorkList::new()));
             }
             pipeline.post(head, work)
@@ -162,7 +134,7 @@ impl Session for TcpSession {
     }
 
     fn end(&self) {
-        self.shared.end(InDoubt("the client ended the session".into()));
+        self.end_because("the client ended the session".into());
     }
 }
 

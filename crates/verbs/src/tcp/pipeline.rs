@@ -1,4 +1,4 @@
-//! One queue's outstanding work lists: which bytes go out next, and whose bytes come in. No I/O.
+//! One session's outstanding work lists: which bytes go out next, and whose bytes come in. No I/O.
 
 use std::cell::Cell;
 use std::collections::VecDeque;

@@ -1,4 +1,4 @@
-//! The task that moves one queue's bytes through its socket.
+//! The task that moves one session's bytes through its socket.
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -14,7 +14,7 @@ use super::pipeline::Pipeline;
 use super::silence::Silence;
 use crate::{InDoubt, KeepAliveToken, SILENCE_MAX};
 
-/// A queue moves this much each way before the thread's other tasks get a turn.
+/// A session moves this much each way before the thread's other tasks get a turn.
 const TURN_BYTES: usize = 128 << 10;
 const TURN_PIECES: usize = 64;
 

@@ -1,4 +1,4 @@
-//! The bytes on a queue's socket after the handshake. Numbers are little-endian.
+//! The bytes on a session's own socket after the handshake. Numbers are little-endian.
 //!
 //! ```text
 //! request   ack: u64, verbs_len: u32, payload_len: u32, verbs, payload
@@ -38,7 +38,7 @@ pub enum Fault {
     /// An atomic's address is not a multiple of eight.
     #[error("a misaligned atomic")]
     Misaligned = 4,
-    /// The keep-alive ran out, a newer session took over, or the other queue broke.
+    /// The keep-alive ran out, a newer session took over, or the channel was revoked.
     #[error("a session that had expired or was replaced")]
     Dead = 5,
     /// The file system under the region has no room for a page that the work list would change.

@@ -16,9 +16,7 @@ use keelring_verbs::channel::{Channel, ChannelError, ChannelOpener, Direction, P
 use keelring_verbs::testing::{
     ChannelInterceptor, Interceptor, intercepted, intercepted_channels, step_of,
 };
-use keelring_verbs::{
-    ConnectError, InDoubt, Op, Pending, Queue, Replies, SILENCE_MAX, Session, WorkList,
-};
+use keelring_verbs::{ConnectError, InDoubt, Op, Pending, Replies, SILENCE_MAX, Session, WorkList};
 use rustix::process::{Signal, getpid, kill_process};
 
 use super::{Agent, Message, Role};
@@ -136,7 +134,6 @@ impl Interceptor for Link {
         &'a self,
         session: &'a SessionFaults,
         inner: &'a dyn Session,
-        queue: Queue,
         work: WorkList,
     ) -> Pending<'a, Result<Replies, InDoubt>> {
         if session.is_dying.get() {
@@ -145,7 +142,7 @@ impl Interceptor for Link {
         if let Some(cut) = session.cut.get().or_else(|| self.cut()) {
             session.cut.set(Some(cut));
             if cut.one_way {
-                drop(inner.post(queue, work));
+                drop(inner.post(work));
             }
             return Box::pin(async move {
                 self.sleep_until(cut.fails_at).await;
@@ -154,11 +151,11 @@ impl Interceptor for Link {
             });
         }
         match self.aimed_at(work.labels()) {
-            None => inner.post(queue, work),
+            None => inner.post(work),
             Some((injection, Kind::Kill)) => {
                 session.is_dying.set(true);
-                let posted = inner
-                    .post(queue, prefix(&work, fastrand::usize(1..=work.verbs().len().max(1))));
+                let posted =
+                    inner.post(prefix(&work, fastrand::usize(1..=work.verbs().len().max(1))));
                 Box::pin(async move {
                     let _ = posted.await;
                     self.hit(injection, Signal::KILL);
@@ -166,7 +163,7 @@ impl Interceptor for Link {
                 })
             }
             Some((injection, _)) => {
-                let posted = inner.post(queue, work);
+                let posted = inner.post(work);
                 Box::pin(async move {
                     let replies = posted.await;
                     self.hit(injection, Signal::STOP);

@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use keelring_verbs::keep_alive::SessionDeadline;
 use keelring_verbs::{
-    ConnectError, Fabric, InDoubt, KeepAliveToken, Pending, Queue, Replies, SILENCE_MAX,
-    ServerHello, Session, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList,
+    ConnectError, Fabric, InDoubt, KeepAliveToken, Pending, Replies, SILENCE_MAX, ServerHello,
+    Session, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList,
 };
 
 use super::pipeline::Pipeline;
@@ -76,6 +76,15 @@ async fn shakes_hands(process: &Process) -> bool {
         world.sleep(process.delay() / 2).await;
     }
     incarnation == node.incarnation.get()
+}
+
+/// The two ways along which a session's verbs travel.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Queue {
+    /// The session itself.
+    Control,
+    /// Its channels.
+    Data,
 }
 
 /// Both ends of a session, and what is on its way between them.
@@ -216,7 +225,7 @@ impl Session for Handle {
         self.0.server_hello
     }
 
-    fn post(&self, queue: Queue, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
+    fn post(&self, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
         let connection = &*self.0;
         assert!(
             work.verbs().len() <= WORK_LIST_VERBS_MAX
@@ -224,7 +233,7 @@ impl Session for Handle {
             "a batch is too large"
         );
         connection.check(&work);
-        Box::pin(connection.pipelines[queue as usize].post(connection, work, None))
+        Box::pin(connection.pipelines[Queue::Control as usize].post(connection, work, None))
     }
 
     fn token(&self) -> KeepAliveToken {

@@ -6,8 +6,7 @@ use std::rc::Rc;
 use futures_util::FutureExt;
 use keelring_protocol::{Event, Instant, Runtime, Server};
 use keelring_verbs::{
-    ConnectError, Fabric, InDoubt, KeepAliveToken, Pending, Queue, Replies, ServerHello, Session,
-    WorkList,
+    ConnectError, Fabric, InDoubt, KeepAliveToken, Pending, Replies, ServerHello, Session, WorkList,
 };
 
 use super::node::{len, with_offsets};
@@ -41,7 +40,7 @@ impl Session for Direct {
         self.0.node.server_hello(self.0.now(), false)
     }
 
-    fn post(&self, _: Queue, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
+    fn post(&self, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
         let (node, mut replies) = (&self.0.node, vec![0; work.reply_len()]);
         for (verb, payload, reply) in with_offsets(work.verbs()) {
             node.execute(verb, 0..len(verb), &work.payload()[payload..], &mut replies[reply..]);

@@ -5,6 +5,6 @@ mod direct;
 mod node;
 mod pipeline;
 
-pub(crate) use connection::{Connection, Port};
+pub(crate) use connection::{Connection, Port, Queue};
 pub(crate) use direct::{Direct, at_once};
 pub(crate) use node::Node;
