@@ -80,7 +80,9 @@ impl Handle {
     #[inline(always)]
     pub(crate) fn redeem(&self) -> Result<Page> {
         let table = self.vet_lease(None)?;
-        self.slot(table)?.claim(State::Vacant).map_err(|refusal| self.refused(refusal))?;
+        let slot = self.slot(table)?;
+        slot.word.prefetch_for_write();
+        slot.claim(State::Vacant).map_err(|refusal| self.refused(refusal))?;
         // SAFETY: `issue` gave up this page, and only one call can vacate its slot.
         Ok(unsafe { Page::from_raw(self.raw()) })
     }
@@ -156,7 +158,9 @@ fn view(raw: u64) -> ManuallyDrop<Page> {
 pub(crate) fn vet(client: Option<&Client>, handles: &[Handle]) -> Result {
     for handle in handles {
         let table = handle.vet_lease(client)?;
-        if !handle.slot(table)?.are_occupied() {
+        let slot = handle.slot(table)?;
+        slot.word.prefetch_for_write();
+        if !slot.are_occupied() {
             return Err(handle.refused(Refusal::Gone));
         }
     }

@@ -80,6 +80,17 @@ impl Word {
         self.0.store(u64::from(generation) << 32 | ((1 << SLOTS) - 1), Relaxed);
     }
 
+    /// Asks for the word's cache line in order to change it. If another core changed the line last,
+    /// a load and then a CAS would fetch it twice: first to share it, and then to own it.
+    #[inline]
+    pub fn prefetch_for_write(&self) {
+        // SAFETY: a prefetch changes nothing. An x86-64 that lacks this one treats it as a no-op.
+        #[cfg(target_arch = "x86_64")]
+        unsafe {
+            std::arch::asm!("prefetchw [{}]", in(reg) self, options(nostack, preserves_flags));
+        }
+    }
+
     /// Vacates every slot, whatever its state. A listed word stays as it is.
     pub fn clear(&self) {
         let clear = |word: u64| (word & LISTED == 0 && word as u32 != 0).then_some(0);
