@@ -23,7 +23,7 @@
 
 #include "keelring.h"
 
-enum { MS = 1000000, PATIENCE_US = 20000000 };
+enum { MS = 1000000, DEADLINE_US = 20000000 };
 
 // ---- The library, or calls that do nothing
 
@@ -213,7 +213,7 @@ static void turn(uint64_t *random, size_t step, bool is_timed) {
     uint64_t returned = now();
     for (size_t at = 0; at < TURN; at += step) {
         if (step == 1 && grab(client, &pages[at]) == KEELRING_OK) continue;
-        require(grab_exact(client, PATIENCE_US, &pages[at], step) == KEELRING_OK, "grab");
+        require(grab_exact(client, DEADLINE_US, &pages[at], step) == KEELRING_OK, "grab");
     }
     uint64_t grabbed = now();
     size_t sample = is_timed ? fleet->turns++ : TURNS_MAX;
@@ -245,7 +245,7 @@ static void aged_process(const char *library, const char *pool) {
     held = resident(held_count * sizeof *held, MAP_PRIVATE), is_taken = resident(held_count, MAP_PRIVATE);
     size_t before = resident_kib();
     connect_client(library, pool);
-    require(grab_exact(client, PATIENCE_US, held, held_count) == KEELRING_OK, "fill");
+    require(grab_exact(client, DEADLINE_US, held, held_count) == KEELRING_OK, "fill");
     uint64_t random = now();
     for (size_t done = 0; done < AGEING_LAPS * held_count; done += TURN) turn(&random, TURN, false);
     pthread_barrier_wait(&fleet->aged);

@@ -14,12 +14,12 @@ use std::cell::Cell;
 use std::ffi::{CString, c_char, c_void};
 use std::ptr::{null, null_mut};
 
-use fixture::{Fixture, PATIENCE};
+use fixture::{Fixture, TIMEOUT};
 use keelring::admin::Geometry;
 use keelring_ffi::Status::{KEELRING_EMPTY, KEELRING_OK};
 use keelring_ffi::{Client, Handle, Options, Status};
 
-const PATIENCE_US: u64 = PATIENCE.as_micros() as u64;
+const TIMEOUT_US: u64 = TIMEOUT.as_micros() as u64;
 const THREADS: usize = 16;
 const HELD: usize = 1 << 15;
 const BATCH: usize = 64;
@@ -110,7 +110,7 @@ impl Library {
     }
 
     fn grab(&self, page: &mut Handle) -> Status {
-        unsafe { (self.grab)(self.client, PATIENCE_US, page) }
+        unsafe { (self.grab)(self.client, TIMEOUT_US, page) }
     }
 
     /// Grabs half of the pages one at a time, and half in batches.
@@ -119,7 +119,7 @@ impl Library {
         singles.iter_mut().for_each(|page| assert_eq!(self.grab(page), KEELRING_OK));
         for batch in batches.chunks_mut(BATCH) {
             let (into, len) = (batch.as_mut_ptr(), batch.len());
-            let status = unsafe { (self.grab_exact)(self.client, PATIENCE_US, into, len) };
+            let status = unsafe { (self.grab_exact)(self.client, TIMEOUT_US, into, len) };
             assert_eq!(status, KEELRING_OK);
         }
     }

@@ -2,8 +2,8 @@
 //!
 //! A return only clears a slot. The client's background thread scans for vacant words before pages
 //! enter the reserve, and lists enough for all of those pages. So that thread takes the page faults
-//! when the table grows. A worker scans for itself only if it outruns the list, which takes a grab
-//! that is larger than the reserve.
+//! when the table grows. A worker scans for itself only if it outruns the list, which takes grabs
+//! of many thousands of pages while a refill is under way.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64};
@@ -55,6 +55,16 @@ impl FreeList {
     /// Lists words until there are so many, or until there is no memory for more.
     pub fn fill(&self, memory: &Memory, words: usize) {
         while self.len() < words && self.scan(memory).is_some() {}
+    }
+
+    /// Takes up to `most` words off the list while it has more than `words`, so that their blocks
+    /// can be given back. The list is that long after a very large grab was refused.
+    pub fn shrink(&self, memory: &Memory, words: usize, most: usize) {
+        for _ in 0..self.len().saturating_sub(words).min(most) {
+            if let Some(word) = self.pop(memory).and_then(|(number, _)| memory.word(number)) {
+                word.clear();
+            }
+        }
     }
 
     pub fn len(&self) -> usize {

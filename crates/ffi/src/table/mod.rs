@@ -42,6 +42,9 @@ static TABLES: [[AtomicPtr<Table>; Pool::SERVERS_MAX]; LeaseId::CLIENTS_MAX] =
 /// yet taken slots.
 const SPARE_WORDS: usize = BLOCK_LEN as usize;
 
+/// Words that may stay listed beyond that, so that a reserve whose length swings causes no work.
+const SURPLUS_WORDS: usize = 16 * BLOCK_LEN as usize;
+
 /// One round of upkeep looks at this share of a table for memory to give back: one part in 64.
 const TRIM_ROUNDS: u32 = 64;
 
@@ -84,8 +87,9 @@ pub(crate) fn prepare(lease: LeaseId, reserved: usize) {
 /// already, and `is_over` tells the leases of the two apart.
 pub(crate) fn release(client: usize, is_over: impl Fn(LeaseId) -> bool) {
     for table in TABLES[client].iter().filter_map(Table::at) {
-        let mut upkeep = table.upkeep();
-        if upkeep.lease.take_if(|lease| is_over(*lease)).is_some() {
+        let upkeep = table.upkeep();
+        if upkeep.lease.is_some_and(&is_over) {
+            table.free.shrink(&table.memory, 0, usize::MAX);
             table.clear();
             table
                 .resident_blocks()
@@ -141,7 +145,9 @@ impl Table {
             self.clear();
             self.key.draw();
         }
-        self.free.fill(&self.memory, reserved.div_ceil(SLOTS as usize) + SPARE_WORDS);
+        let words = reserved.div_ceil(SLOTS as usize) + SPARE_WORDS;
+        self.free.fill(&self.memory, words);
+        self.free.shrink(&self.memory, words + SURPLUS_WORDS, TRIM_BLOCKS_MAX * BLOCK_LEN as usize);
         self.trim(&mut upkeep);
     }
 

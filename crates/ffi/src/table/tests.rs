@@ -85,10 +85,12 @@ fn memory_follows_the_pages_that_are_held() {
     assert!(resident_len(&table) <= 3 * HELD, "{} bytes", resident_len(&table));
 
     held.into_iter().for_each(|grab| vacate(&table, grab).unwrap());
+    // The reserve grows for a very large grab, which is refused.
+    table.prepare(LEASE, 10_000_000);
     (0..2 * TRIM_ROUNDS).for_each(|_| table.prepare(LEASE, 0));
     // The first chunk stays, and so do the blocks of listed words.
     let can_shrink = rustix::param::page_size() == 4096;
-    assert!(!can_shrink || resident_len(&table) <= 32 * 4096, "{} bytes", resident_len(&table));
+    assert!(!can_shrink || resident_len(&table) <= 48 * 4096, "{} bytes", resident_len(&table));
 }
 
 #[test]
@@ -178,6 +180,6 @@ fn closing_gives_the_memory_back_unless_a_later_client_has_the_table() {
     release(LEASE.client(), |_| false);
     vacate(table, held[0]).unwrap();
     release(LEASE.client(), |_| true);
+    assert!(rustix::param::page_size() > 4096 || resident_len(table) == 0);
     assert_eq!(vacate(table, held[1]), Err(Refusal::Gone));
-    assert!(rustix::param::page_size() > 4096 || resident_len(table) <= 2 * 4096);
 }
