@@ -1,6 +1,9 @@
 //! Grabs.
 
+use std::ptr::NonNull;
 use std::time::Duration;
+
+use keelring::Page;
 
 use crate::handle::Handle;
 use crate::status::{Result, Status, call};
@@ -36,7 +39,8 @@ pub unsafe extern "C" fn keelring_grab_within(
     })
 }
 
-/// Grabs `count` pages, or none.
+/// Grabs `count` pages, or none. The array is the call's working space, so a grab that is refused
+/// after a race with other threads may have overwritten it. It leaves no new handle there.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn keelring_grab_exact(
     client: *const Client,
@@ -47,9 +51,7 @@ pub unsafe extern "C" fn keelring_grab_exact(
     // SAFETY: the header's rules for pointers.
     call(|| unsafe {
         let (client, pages) = (Client::open(client)?, args::array(pages, count, "pages")?);
-        let (deadline, mut grabbed) = (Duration::from_micros(deadline_us), Vec::new());
-        client.grab_exact(count, deadline, &mut grabbed)?;
-        issue(grabbed, pages.as_ptr().cast())
+        grab_array(client, count, deadline_us, pages).map(drop)
     })
 }
 
@@ -67,20 +69,28 @@ pub unsafe extern "C" fn keelring_grab_up_to(
     call(|| unsafe {
         let (client, pages) = (Client::open(client)?, args::array(pages, count, "pages")?);
         let got = args::not_null(got, "got")?;
-        let (deadline, mut grabbed) = (Duration::from_micros(deadline_us), Vec::new());
-        let count = client.grab_up_to(count, deadline, &mut grabbed)?;
-        issue(grabbed, pages.as_ptr().cast()).map(|()| got.write(count))
+        grab_array(client, count.min(1), deadline_us, pages).map(|count| got.write(count))
     })
 }
 
+/// Grabs at least `least` pages, and at most as many as `out` has room for. A page is smaller than
+/// its handle, so the pages are grabbed into `out` itself and then turned into handles in place.
+///
 /// # Safety
 ///
-/// `out` has room for a handle for each page.
-unsafe fn issue(mut pages: Vec<keelring::Page>, out: *mut Handle) -> Result {
-    let count = pages.len();
-    // SAFETY: the caller's promise, and the vector no longer owns the pages.
+/// `out` is valid for writes.
+unsafe fn grab_array(
+    client: &keelring::Client,
+    least: usize,
+    deadline_us: u64,
+    out: NonNull<[Handle]>,
+) -> Result<usize> {
+    let (most, out) = (out.len(), out.as_ptr().cast::<Handle>());
+    let pages = out.map_addr(|start| start.next_multiple_of(align_of::<Page>())).cast::<Page>();
+    // SAFETY: the caller's promise. Aligning skips at most 4 bytes, and each handle has 12 to spare.
     unsafe {
-        pages.set_len(0);
-        Handle::issue_all(pages.as_mut_ptr(), count, out)
+        let room = std::slice::from_raw_parts_mut(pages.cast(), most);
+        let count = client.grab_into(least, Duration::from_micros(deadline_us), room)?;
+        Handle::issue_all(pages, count, out).map(|()| count)
     }
 }

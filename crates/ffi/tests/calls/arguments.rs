@@ -110,3 +110,25 @@ fn a_program_may_be_newer_than_the_library() {
     assert_eq!(fill(size_of::<Stats>()), (KEELRING_OK, 2, 7));
     assert_eq!(fill(size_of::<Newer<Stats>>()), (KEELRING_OK, 2, 0));
 }
+
+#[test]
+fn an_array_grab_writes_only_the_handles_that_it_got_at_either_alignment() {
+    const UNTOUCHED: Handle = Handle { server: 1, index: 2, lease: 3, entry: 4, serial: 5 };
+    let fixture = pool_of(2, 1000);
+    let client = C::connect(&fixture);
+    for (first, count) in [1, 2].into_iter().flat_map(|at| [0, 1, 2, 17, 1500].map(|n| (at, n))) {
+        let mut array = vec![UNTOUCHED; count + 3];
+        let into = array[first..].as_mut_ptr();
+        ok(unsafe { keelring_grab_exact(client.0, TIMEOUT_US, into, count) });
+        ok(client.return_confirmed(array.drain(first..first + count).as_slice()));
+        assert_eq!(array, [UNTOUCHED; 3]);
+    }
+    let (mut array, mut got) = (vec![UNTOUCHED; 3000], 0);
+    ok(unsafe {
+        keelring_grab_up_to(client.0, TIMEOUT_US, array[1..].as_mut_ptr(), 2999, &mut got)
+    });
+    ok(return_pages(array.drain(1..=got).as_slice()));
+    assert!(array.iter().all(|&handle| handle == UNTOUCHED));
+    drop(client);
+    fixture.assert_all_free();
+}
