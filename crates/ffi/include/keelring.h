@@ -231,7 +231,8 @@ enum keelring_status keelring_grab_within(const struct keelring_client *client,
                                           uint64_t deadline_us,
                                           struct keelring_page *page);
 
-// Grabs `count` pages, or none.
+// Grabs `count` pages, or none. The array is the call's working space, so a grab that is refused
+// after a race with other threads may have overwritten it. It leaves no new handle there.
 enum keelring_status keelring_grab_exact(const struct keelring_client *client,
                                          uint64_t deadline_us,
                                          struct keelring_page *pages,

@@ -8,6 +8,9 @@ use crate::status::Status::{KEELRING_BAD_HANDLE, KEELRING_IN_USE, KEELRING_SYSTE
 use crate::status::{Failure, Result};
 use crate::table::{self, Refusal, SERIAL_BIT, SLOTS, Slots, State, Table};
 
+/// A batch asks for this many words at once, so that their cache misses overlap.
+const PREFETCHED: usize = 64;
+
 const NEVER_GRABBED: &str = "was never grabbed; pass a handle on unchanged";
 const NOT_HELD: &str = "is not held: it was returned before, or never grabbed";
 
@@ -79,12 +82,20 @@ impl Handle {
     /// Spends the handle, and gives its page.
     #[inline(always)]
     pub(crate) fn redeem(&self) -> Result<Page> {
+        self.prefetch();
         let table = self.vet_lease(None)?;
-        let slot = self.slot(table)?;
-        slot.word.prefetch_for_write();
-        slot.claim(State::Vacant).map_err(|refusal| self.refused(refusal))?;
+        self.slot(table)?.claim(State::Vacant).map_err(|refusal| self.refused(refusal))?;
         // SAFETY: `issue` gave up this page, and only one call can vacate its slot.
         Ok(unsafe { Page::from_raw(self.raw()) })
+    }
+
+    /// Asks for the handle's word, if there is one, ahead of the checks.
+    #[inline(always)]
+    fn prefetch(&self) {
+        let table = Table::of(LeaseId::from_raw(self.lease));
+        if let Some(slot) = table.and_then(|table| table.slot(self.entry, 0)) {
+            slot.word.prefetch_for_write();
+        }
     }
 
     /// What `Page::into_raw` gave.
@@ -156,12 +167,13 @@ fn view(raw: u64) -> ManuallyDrop<Page> {
 /// words into the cache, many at a time.
 #[inline]
 pub(crate) fn vet(client: Option<&Client>, handles: &[Handle]) -> Result {
-    for handle in handles {
-        let table = handle.vet_lease(client)?;
-        let slot = handle.slot(table)?;
-        slot.word.prefetch_for_write();
-        if !slot.are_occupied() {
-            return Err(handle.refused(Refusal::Gone));
+    for handles in handles.chunks(PREFETCHED) {
+        handles.iter().for_each(Handle::prefetch);
+        for handle in handles {
+            let table = handle.vet_lease(client)?;
+            if !handle.slot(table)?.are_occupied() {
+                return Err(handle.refused(Refusal::Gone));
+            }
         }
     }
     Ok(())

@@ -30,13 +30,10 @@ pub(super) struct UsedUp(u64);
 pub(super) struct Cursors([Cursor; STRIPES]);
 
 impl Cursors {
-    /// The calling thread's cursor. The address of its stack tells it from other threads. A
-    /// thread-local variable would not do: after `dlopen`, a thread's first use of one calls `malloc`.
+    /// The calling thread's cursor, which is found without a thread-local variable.
     #[inline(always)]
     pub fn own(&self) -> &Cursor {
-        let on_stack = std::mem::MaybeUninit::<u8>::uninit();
-        let hash = (on_stack.as_ptr().addr() as u64 >> 16).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        &self.0[(hash >> 32) as usize % STRIPES]
+        &self.0[keelring::parts::thread_hint() % STRIPES]
     }
 
     /// Uses up every cursor. Each gets a new value, so that a `replace` that is under way fails.

@@ -18,6 +18,9 @@ const WORDS_PER_VACANCY: i64 = 3;
 /// bounds the words that a call looks at, however many pages are held.
 const FULL_BLOCKS_MAX: usize = 64;
 
+/// The words in a cache line.
+const LINE_LEN: u32 = 8;
+
 /// A lock-free stack (Treiber's) that is linked through the words themselves.
 #[derive(Default)]
 pub(super) struct FreeList {
@@ -43,6 +46,10 @@ impl FreeList {
                 self.scan(memory)?;
                 continue;
             };
+            // The list runs through a block in rising order, so later pops need the next lines.
+            for ahead in [0, LINE_LEN, 2 * LINE_LEN] {
+                memory.word(head as u32 + ahead).inspect(|word| word.prefetch_for_write());
+            }
             let (generation, next) = word.link();
             let popped = (head >> 32).wrapping_add(1) << 32 | u64::from(next);
             if self.head.compare_exchange(head, popped, Relaxed, Relaxed).is_ok() {
