@@ -2,18 +2,20 @@
 
 use std::ffi::{OsStr, c_char};
 use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use keelring::Pool;
 
 use crate::args::{self, Versioned};
 use crate::status::{Result, Status, call};
-use crate::{handle, message, table};
+use crate::table::Tables;
+use crate::{handle, message};
 
 /// A connection to a pool, for all the threads of a process. It has one background thread, which
 /// does not survive a fork(). In the child, every call on the client or its pages fails with
 /// KEELRING_FORKED and leaves the parent unharmed. The child may connect a client of its own.
-pub struct Client(keelring::Client);
+pub struct Client(keelring::Client, Arc<Tables>);
 
 impl Client {
     /// # Safety
@@ -101,10 +103,13 @@ pub unsafe extern "C" fn keelring_connect(
             }
             chosen.channels = Some(options.channels as usize).filter(|&count| count > 0);
         }
-        chosen.on_refill = Some(table::prepare);
+        let pool = Pool::load(pool_file)?;
+        let tables = Arc::new(Tables::new(pool.servers.len()).ok_or_else(handle::no_memory)?);
+        let prepared = tables.clone();
+        chosen.on_refill = Some(Arc::new(move |lease, pages| prepared.prepare(lease, pages)));
         message::prepare();
-        let connected = keelring::Client::connect(&Pool::load(pool_file)?, chosen)?;
-        client.write(Box::into_raw(Box::new(Client(connected))));
+        let connected = keelring::Client::connect(&pool, chosen)?;
+        client.write(Box::into_raw(Box::new(Client(connected, tables))));
         Ok(())
     })
 }
@@ -119,11 +124,11 @@ pub unsafe extern "C" fn keelring_close(client: *mut Client) -> Status {
     call(|| {
         // SAFETY: the header's rules for pointers.
         let client = unsafe { Box::from_raw(args::not_null(client, "client")?.as_ptr()) };
-        let (number, is_inherited) = (client.0.number(), client.0.is_inherited());
-        let outcome = client.0.close();
-        if !is_inherited {
-            handle::forget_client(number);
+        let Client(client, tables) = *client;
+        if client.is_inherited() {
+            // A thread of the parent may have been changing them at the fork.
+            std::mem::forget(tables);
         }
-        Ok(outcome?)
+        Ok(client.close()?)
     })
 }

@@ -6,7 +6,7 @@ use keelring::{Client, LeaseId, Page};
 
 use crate::status::Status::{KEELRING_BAD_HANDLE, KEELRING_IN_USE, KEELRING_SYSTEM};
 use crate::status::{Failure, Result};
-use crate::table::{self, Refusal, SERIAL_BIT, SLOTS, Slots, State, Table};
+use crate::table::{Refusal, SERIAL_BIT, SLOTS, Slots, State, Table};
 
 /// A batch asks for this many words at once, so that their cache misses overlap.
 const PREFETCHED: usize = 64;
@@ -152,8 +152,8 @@ fn table_for(lease: LeaseId) -> &'static Table {
 }
 
 #[cold]
-fn no_memory() -> Failure {
-    KEELRING_SYSTEM.because("no memory for another handle; return some pages")
+pub(crate) fn no_memory() -> Failure {
+    KEELRING_SYSTEM.because("no memory for handles; return some pages, or raise `ulimit -v`")
 }
 
 /// A look at a page, without its ownership.
@@ -256,9 +256,4 @@ impl Drop for PinGuard {
     fn drop(&mut self) {
         self.slots.iter().for_each(|&(table, slot)| table.pins.unpin(slot));
     }
-}
-
-/// Forgets the handles of a client that has closed.
-pub(crate) fn forget_client(number: usize) {
-    table::release(number, |lease| !view(u64::from(lease.to_raw()) << 32).is_held());
 }

@@ -136,7 +136,7 @@ impl Client {
     /// # Errors
     ///
     /// Fails as [`grab`](Self::grab) does.
-    #[inline]
+    #[inline(always)]
     pub fn grab_within(&self, deadline: Duration) -> Result<Page> {
         fork::check(self.number)?;
         match self.cache.try_grab() {
@@ -293,12 +293,6 @@ impl Client {
     /// Whether the pages of a lease belong to this client, as far as it knows.
     pub fn holds(&self, lease: LeaseId) -> bool {
         !self.is_inherited() && self.shared.holds(lease)
-    }
-
-    /// The client's number in this process, which is below [`LeaseId::CLIENTS_MAX`]. A later client
-    /// may get the same number once this client has closed.
-    pub fn number(&self) -> usize {
-        self.number
     }
 
     /// Whether this process got the client through a `fork`, so that every call on it fails.

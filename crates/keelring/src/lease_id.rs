@@ -20,7 +20,7 @@ impl LeaseId {
         LeaseId((client as u32) << 22 | server | serial & LeaseId::SERIAL_MASK)
     }
 
-    /// The client's number in its process; see [`Client::number`](crate::Client::number).
+    /// The client's number in its process. A later client may get it once this one has closed.
     #[inline]
     pub fn client(self) -> usize {
         (self.0 >> 22) as usize

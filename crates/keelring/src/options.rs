@@ -14,6 +14,9 @@ use crate::{LeaseId, Policy};
 pub type Intercept =
     std::sync::Arc<dyn Fn(usize, Box<dyn Fabric>) -> Box<dyn Fabric> + Send + Sync>;
 
+/// The type of [`Options::on_refill`].
+pub(crate) type OnRefill = std::sync::Arc<dyn Fn(LeaseId, usize) + Send + Sync>;
+
 /// How a client or a warden behaves.
 ///
 /// ```
@@ -43,7 +46,7 @@ pub struct Options {
     /// The background thread calls it before pages enter a server's reserve, and now and then while
     /// idle. The arguments are that server's lease, and the reserve's length after the refill.
     #[doc(hidden)]
-    pub on_refill: Option<fn(LeaseId, usize)>,
+    pub on_refill: Option<OnRefill>,
 }
 
 impl Options {

@@ -14,15 +14,23 @@ pub(super) const BLOCK_LEN: u32 = 512;
 
 /// Blocks are mapped in chunks. The chunk that begins at block `n` has `n` blocks, so a few chunks
 /// hold any table. Numbering starts here, which also leaves word 0 to mean "none".
-pub(super) const FIRST_BLOCK: u32 = 16;
+///
+/// The first chunk is 32 MiB of address space, which serves over ten million pages of random
+/// lifetimes. So most tables never need a second call to `mmap`.
+pub(super) const FIRST_BLOCK: u32 = 1 << 13;
 
 /// Enough chunks for 2^28 words, whose slots use up the 32 bits of a handle's `entry`.
-const CHUNKS: usize = 15;
+const CHUNKS: usize = 6;
 
 /// Chunks are never unmapped, so any handle can be checked at any time. Each chunk has its words
 /// first, and then a header for each of its blocks.
 #[derive(Default)]
-pub(super) struct Memory([AtomicPtr<Word>; CHUNKS]);
+#[repr(C)]
+pub(super) struct Memory {
+    chunks: [AtomicPtr<Word>; CHUNKS],
+    /// No block from this number on has been used.
+    end: AtomicU32,
+}
 
 /// What is known of a block, even while its words are given back. It begins as zeros.
 struct Header {
@@ -63,28 +71,36 @@ impl Memory {
         })
     }
 
-    /// The numbers of the blocks that are mapped.
-    pub fn mapped(&self) -> Range<u32> {
-        let chunks = self.0.iter().rposition(|chunk| !chunk.load(Relaxed).is_null());
-        FIRST_BLOCK..chunks.map_or(FIRST_BLOCK, |last| FIRST_BLOCK << (last + 1))
+    /// The numbers of the blocks that may have been used.
+    pub fn used(&self) -> Range<u32> {
+        FIRST_BLOCK..self.end.load(Relaxed)
     }
 
     /// The block with a number. It is mapped first if need be, unless there is no memory for that.
     pub fn map(&self, number: u32) -> Option<Block> {
         let (chunk, blocks) = self.chunk_of(number)?;
         if chunk.load(Relaxed).is_null() {
-            let each = BLOCK_LEN as usize * size_of::<Word>() + size_of::<Header>();
-            let (len, access) = (blocks as usize * each, ProtFlags::READ | ProtFlags::WRITE);
+            let words_len = (blocks * BLOCK_LEN) as usize * size_of::<Word>();
+            let len = words_len + blocks as usize * size_of::<Header>();
+            let access = ProtFlags::READ | ProtFlags::WRITE;
+            let flags = MapFlags::PRIVATE | MapFlags::NORESERVE;
             // SAFETY: the kernel chooses the address, and nobody else knows it unless we publish it.
             unsafe {
-                let words = mmap_anonymous(null_mut(), len, access, MapFlags::PRIVATE).ok()?;
+                let words = mmap_anonymous(null_mut(), len, access, flags).ok()?;
                 // A child has no use for these words. If it shared them, the parent's next store to
                 // each block would fault.
                 _ = madvise(words, len, Advice::LinuxWipeOnFork);
+                // A small table should not take 2 MiB.
+                _ = madvise(words, len, Advice::LinuxNoHugepage);
+                // The first fault in a mapping takes the same lock as `mmap`, and later ones do not.
+                words.cast::<u8>().add(words_len).write_volatile(0);
                 if chunk.compare_exchange(null_mut(), words.cast(), Release, Relaxed).is_err() {
                     _ = munmap(words, len);
                 }
             }
+        }
+        if number >= self.end.load(Relaxed) {
+            self.end.fetch_max(number + 1, Relaxed);
         }
         self.block(number)
     }
@@ -93,7 +109,7 @@ impl Memory {
     #[inline]
     fn chunk_of(&self, block: u32) -> Option<(&AtomicPtr<Word>, u32)> {
         let chunk = (block / FIRST_BLOCK).checked_ilog2()?;
-        Some((self.0.get(chunk as usize)?, FIRST_BLOCK << chunk))
+        Some((self.chunks.get(chunk as usize)?, FIRST_BLOCK << chunk))
     }
 }
 

@@ -10,15 +10,14 @@ mod free_list;
 mod key;
 mod memory;
 mod pins;
+mod registry;
 #[cfg(test)]
 mod tests;
 mod word;
 
-use std::sync::atomic::AtomicPtr;
-use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use keelring::{LeaseId, Pool};
+use keelring::LeaseId;
 
 use cursor::{Cursor, Cursors, Run, UsedUp};
 use free_list::FreeList;
@@ -26,17 +25,13 @@ use key::Key;
 pub(crate) use key::SERIAL_BIT;
 use memory::{BLOCK_LEN, FIRST_BLOCK, Memory};
 use pins::Pins;
+pub(crate) use registry::Tables;
 pub(crate) use word::{Refusal, SLOTS, Slots, State};
 
 /// `tests/word.rs` compiles `word` against a model checker's version of this.
 mod sync {
     pub use std::sync::atomic::AtomicU64;
 }
-
-/// The tables, by client number and server. A table is never freed, so a handle can be checked at
-/// any time. It passes to the next lease, and to the next client with that number.
-static TABLES: [[AtomicPtr<Table>; Pool::SERVERS_MAX]; LeaseId::CLIENTS_MAX] =
-    [const { [const { AtomicPtr::new(std::ptr::null_mut()) }; _] }; _];
 
 /// Words that are listed beyond the reserve's needs, for grabs that have popped their pages but not
 /// yet taken slots.
@@ -45,13 +40,16 @@ const SPARE_WORDS: usize = BLOCK_LEN as usize;
 /// Words that may stay listed beyond that, so that a reserve whose length swings causes no work.
 const SURPLUS_WORDS: usize = 16 * BLOCK_LEN as usize;
 
+/// The first blocks keep their memory (64 KiB), so that ordinary bursts cause no work.
+const BLOCKS_KEPT: u32 = 16;
+
 /// One round of upkeep looks at this share of a table for memory to give back: one part in 64.
 const TRIM_ROUNDS: u32 = 64;
 
 /// One round of upkeep gives back at most this many blocks, so that it delays no refill for long.
 const TRIM_BLOCKS_MAX: usize = 256;
 
-/// The key and the first chunks, which every call reads, share a cache line.
+/// The key and the first chunk, which every call reads, share a cache line.
 #[derive(Default)]
 #[repr(C)]
 pub(crate) struct Table {
@@ -72,46 +70,7 @@ struct Upkeep {
     trimmed: u32,
 }
 
-/// Readies a lease's table for a reserve of so many pages. The client's background thread calls
-/// this before each refill, and now and then while it is idle.
-pub(crate) fn prepare(lease: LeaseId, reserved: usize) {
-    let table = Table::of(lease).unwrap_or_else(|| {
-        let table: &Table = Box::leak(Box::default());
-        TABLES[lease.client()][lease.server()].store(std::ptr::from_ref(table).cast_mut(), Release);
-        table
-    });
-    table.prepare(lease, reserved);
-}
-
-/// Gives back the memory of a closed client's tables. A later client may have taken its number
-/// already, and `is_over` tells the leases of the two apart.
-pub(crate) fn release(client: usize, is_over: impl Fn(LeaseId) -> bool) {
-    for table in TABLES[client].iter().filter_map(Table::at) {
-        let upkeep = table.upkeep();
-        if upkeep.lease.is_some_and(&is_over) {
-            table.free.shrink(&table.memory, 0, usize::MAX);
-            table.clear();
-            table
-                .resident_blocks()
-                .filter_map(|block| block.take())
-                .for_each(|it| _ = it.discard());
-        }
-    }
-}
-
 impl Table {
-    /// The table for a lease's client number and server, if there has ever been one.
-    #[inline]
-    pub fn of(lease: LeaseId) -> Option<&'static Table> {
-        Table::at(&TABLES[lease.client()][lease.server()])
-    }
-
-    #[inline]
-    fn at(place: &AtomicPtr<Table>) -> Option<&'static Table> {
-        // SAFETY: it is null, or a table that is never freed.
-        unsafe { place.load(Acquire).as_ref() }
-    }
-
     /// Takes from one to `most` slots, unless there is no memory for them.
     #[inline(always)]
     pub fn take(&self, most: usize) -> Option<Run> {
@@ -161,10 +120,18 @@ impl Table {
         self.free.restart();
     }
 
-    /// Gives back some blocks that have drained. The first chunk stays, for ordinary bursts.
+    /// Empties the table of a client that has closed, and gives all its memory back.
+    fn release(&self) {
+        self.upkeep().lease = None;
+        self.free.shrink(&self.memory, 0, usize::MAX);
+        self.clear();
+        self.resident_blocks().filter_map(|block| block.take()).for_each(|it| _ = it.discard());
+    }
+
+    /// Gives back some blocks that have drained.
     fn trim(&self, upkeep: &mut Upkeep) {
-        let first = 2 * FIRST_BLOCK;
-        let count = self.memory.mapped().end.saturating_sub(first);
+        let first = FIRST_BLOCK + BLOCKS_KEPT;
+        let count = self.memory.used().end.saturating_sub(first);
         let (mut to_keep, mut to_discard) = (count.div_ceil(TRIM_ROUNDS), TRIM_BLOCKS_MAX);
         while to_keep > 0 && to_discard > 0 {
             upkeep.trimmed = (upkeep.trimmed + 1) % count;
@@ -178,7 +145,7 @@ impl Table {
     }
 
     fn resident_blocks(&self) -> impl Iterator<Item = memory::Block> {
-        self.memory.mapped().filter_map(|at| self.memory.block(at)).filter(|it| it.is_resident())
+        self.memory.used().filter_map(|at| self.memory.block(at)).filter(|it| it.is_resident())
     }
 
     fn upkeep(&self) -> MutexGuard<'_, Upkeep> {

@@ -34,7 +34,7 @@ fn resident_len(table: &Table) -> usize {
         map.read_exact_at(&mut word, 8 * page as u64).unwrap();
         u64::from_ne_bytes(word) >> 63 == 1
     };
-    let blocks = table.memory.mapped().filter_map(|at| table.memory.block(at));
+    let blocks = table.memory.used().filter_map(|at| table.memory.block(at));
     blocks.filter(is_resident).map(|block| size_of_val(block.words)).sum()
 }
 
@@ -88,7 +88,7 @@ fn memory_follows_the_pages_that_are_held() {
     // The reserve grows for a very large grab, which is refused.
     table.prepare(LEASE, 10_000_000);
     (0..2 * TRIM_ROUNDS).for_each(|_| table.prepare(LEASE, 0));
-    // The first chunk stays, and so do the blocks of listed words.
+    // The first blocks stay, and so do the blocks of listed words.
     let can_shrink = rustix::param::page_size() == 4096;
     assert!(!can_shrink || resident_len(&table) <= 48 * 4096, "{} bytes", resident_len(&table));
 }
@@ -173,13 +173,18 @@ fn a_page_is_in_use_until_its_last_pin_ends_and_its_neighbours_are_not() {
 }
 
 #[test]
-fn closing_gives_the_memory_back_unless_a_later_client_has_the_table() {
-    prepare(LEASE, 0);
+fn closing_gives_the_memory_back_and_a_later_client_gets_the_table() {
+    let tables = Tables::new(1).unwrap();
+    tables.prepare(LEASE, 0);
     let table = Table::of(LEASE).unwrap();
-    let held = take_all(table, 100 * BLOCK_SLOTS);
-    release(LEASE.client(), |_| false);
-    vacate(table, held[0]).unwrap();
-    release(LEASE.client(), |_| true);
+    let old = take_all(table, 100 * BLOCK_SLOTS);
+    drop(tables);
     assert!(rustix::param::page_size() > 4096 || resident_len(table) == 0);
-    assert_eq!(vacate(table, held[1]), Err(Refusal::Gone));
+
+    let (tables, lease) = (Tables::new(1).unwrap(), LeaseId::from_raw(u32::MAX << 22));
+    tables.prepare(lease, 0);
+    assert!(std::ptr::eq(Table::of(lease).unwrap(), table));
+    let new = take_all(table, 100 * BLOCK_SLOTS);
+    assert!(old.into_iter().all(|grab| vacate(table, grab) == Err(Refusal::Gone)));
+    new.into_iter().for_each(|grab| vacate(table, grab).unwrap());
 }

@@ -8,19 +8,20 @@ use keelring_protocol::cache::{PageListener, Platform};
 use keelring_protocol::{DataPath, Fault, Instant, SessionListener};
 
 use crate::LeaseId;
+use crate::options::OnRefill;
 use crate::shared::Shared;
 
 /// Tells the hook in the [`Options`](crate::Options) how large a reserve is about to be.
 #[derive(Clone)]
 pub(super) struct RefillHook {
     pub shared: Arc<Shared>,
-    pub hook: Option<fn(LeaseId, usize)>,
+    pub hook: Option<OnRefill>,
 }
 
 impl PageListener for RefillHook {
     fn refilling(&self, server: usize, pages: &[u32]) {
         let cache = &self.shared.cache;
-        if let Some((hook, lease)) = self.hook.zip(cache.lease(server)) {
+        if let Some((hook, lease)) = self.hook.as_ref().zip(cache.lease(server)) {
             hook(LeaseId(lease), cache.levels(server).reserved as usize + pages.len());
         }
     }

@@ -49,7 +49,7 @@ pub(crate) fn start(shared: Arc<Shared>, options: Options) -> Result<JoinHandle<
 async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     let wake_ups = shared.cache.platform().background.listen();
     let wake_ups = wake_ups.map_err(Error::io("listen to an eventfd"))?;
-    let hook = RefillHook { shared: shared.clone(), hook: options.on_refill };
+    let hook = RefillHook { shared: shared.clone(), hook: options.on_refill.clone() };
     let (phase, seed) = (random(), random());
     let refiller =
         Refiller::new(shared.cache.clone(), Rc::new(hook.clone()), options.policy, phase, seed);
