@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use super::sync::AtomicU64;
 
 /// The grabs that one word records. Each of them has a *slot* in the word.
-pub(crate) const SLOTS: u32 = 1;
+pub(crate) const SLOTS: u32 = 16;
 
 /// Generations run from 1 to this number, and then begin again.
 pub(super) const GENERATION_MAX: u32 = (1 << 30) - 1;
