@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use super::word::SLOTS;
 
 /// Threads are spread over this many cursors, so that they seldom contend for one.
-const STRIPES: usize = 1;
+const STRIPES: usize = 8;
 
 /// Consecutive slots of one word, which a grab has for itself.
 #[derive(Clone, Copy)]
