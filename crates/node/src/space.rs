@@ -102,8 +102,6 @@ impl Space {
         if missing > 0 && hugetlb_page_len(&self.file).is_none() {
             return Ok(missing);
         }
-        // A tmpfs that is mounted with `huge=advise` needs this advice, and others may refuse it.
-        _ = map.advise(Advice::HugePage);
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
         let share = map.len().div_ceil(threads).next_multiple_of(64 << 20);
         std::thread::scope(|scope| {

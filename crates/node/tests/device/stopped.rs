@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use keelring_verbs::channel::Class;
+use keelring_verbs::conformance::channels::{open, put};
 use keelring_verbs::conformance::{load, run, store};
 use keelring_verbs::{ConnectError, Fabric, KEEP_ALIVE};
 use tokio::time::sleep;
@@ -19,6 +21,12 @@ fn without_the_keep_alive_only_new_sessions_need_the_node() {
             sleep(KEEP_ALIVE / 6).await;
             session.post(store(0, round)).await.unwrap();
             assert_eq!(load(&*session, 0).await, Ok(round));
+        }
+        for class in [Class::Small, Class::Bulk] {
+            let count = session.channels().unwrap().suggested(class);
+            for channel in (0..count).map(|_| open(&*session, class)) {
+                put(channel, 8, 1).await.unwrap();
+            }
         }
     });
 }

@@ -1,10 +1,8 @@
 //! A channel: a connection of its own, which the calling thread posts to and polls.
 
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
 use std::sync::mpsc::{self, TryRecvError};
-use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 use std::{io, mem};
 
@@ -18,9 +16,7 @@ use super::send_queue::{RETRIES, SendQueue};
 use super::session::SPIN;
 use super::transfers::{DEPTH, Transfers};
 use super::wire::{Traffic, Window};
-use crate::channel::{
-    Channel, ChannelError, ChannelOpener, Class, Direction, Extent, Progress, Readiness,
-};
+use crate::channel::{Channel, ChannelError, Class, Direction, Extent, Progress, Readiness};
 
 /// What a channel needs from its session.
 #[derive(Clone, Debug)]
@@ -55,7 +51,7 @@ impl Opener {
     }
 
     /// Gives a channel at once, and connects it on another thread.
-    fn open(&self, class: Class) -> Result<Box<dyn Channel>, ChannelError> {
+    pub fn open(&self, class: Class) -> Result<Box<dyn Channel>, ChannelError> {
         if self.node.gate.has_ended() {
             return Err(session_ended());
         }
@@ -68,52 +64,22 @@ impl Opener {
             _ = rustix::io::write(&signal, &1u64.to_ne_bytes());
         })
         .map_err(ChannelError::Resources)?;
-        Ok(Box::new(RdmaChannel {
+        Ok(self.channel(State::Connecting { outcome, is_done }))
+    }
+
+    /// Gives a channel that is connected, and blocks until it is.
+    pub fn open_now(&self, class: Class) -> Result<Box<dyn Channel>, Error> {
+        Ok(self.channel(State::Connected(Box::new(self.connect(class, RETRIES)?))))
+    }
+
+    fn channel(&self, state: State) -> Box<dyn Channel> {
+        Box::new(RdmaChannel {
             opener: self.clone(),
-            state: State::Connecting { outcome, is_done },
+            state,
             transfers: Transfers::default(),
             unreported: Progress::default(),
             failure: None,
-        }))
-    }
-}
-
-/// Which classes of channel a client has used, in any of its sessions with a node.
-#[derive(Debug, Default)]
-pub(super) struct ClassesUsed([AtomicBool; 2]);
-
-/// A session's channels. A client that has used a class before will probably use it again, so one
-/// channel of that class is opened ahead of need. After a node's restart, the whole fleet then
-/// gets its queue pairs while it is waiting to resume anyway.
-#[derive(Debug)]
-pub(super) struct Channels {
-    opener: Opener,
-    used: Arc<ClassesUsed>,
-    spares: Mutex<[Option<Box<dyn Channel>>; 2]>,
-}
-
-impl Channels {
-    pub fn new(opener: Opener, used: Arc<ClassesUsed>) -> Self {
-        let spares = [Class::Small, Class::Bulk]
-            .map(|class| used.0[class as usize].load(Relaxed).then(|| opener.open(class).ok())?);
-        Self { opener, used, spares: Mutex::new(spares) }
-    }
-}
-
-impl ChannelOpener for Channels {
-    fn open(&self, class: Class) -> Result<Box<dyn Channel>, ChannelError> {
-        self.used.0[class as usize].store(true, Relaxed);
-        let spare =
-            self.spares.lock().unwrap_or_else(PoisonError::into_inner)[class as usize].take();
-        spare.map_or_else(|| self.opener.open(class), Ok)
-    }
-
-    /// Every queue pair takes room in the node's NIC, and time when the node restarts.
-    fn suggested(&self, class: Class) -> usize {
-        match class {
-            Class::Small => 4,
-            Class::Bulk => 2,
-        }
+        })
     }
 }
 

@@ -2,13 +2,12 @@
 
 use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tokio::sync::oneshot;
-
-use super::channel::{Channels, ClassesUsed, Opener};
+use super::channel::Opener;
 use super::driver_thread;
 use super::error::Error;
 use super::nic::{DeviceList, Nic};
@@ -17,7 +16,8 @@ use super::pipeline::DEPTH;
 use super::requester::{BUFFER_LEN, Requester};
 use super::send_queue::{RETRIES, SendQueue};
 use super::session::RdmaSession;
-use super::wire::{Endpoint, Message, Offer, Traffic, receive};
+use super::spare_channels::{ClassesUsed, SpareChannels};
+use super::wire::{Offer, Traffic, receive};
 use crate::handshake::Purpose;
 use crate::{
     ConnectError, Dialer, Fabric, Keyring, Pending, RdmaDevice, SILENCE_MAX, Session, WorkList,
@@ -76,14 +76,22 @@ impl RdmaFabric {
             window_len: server_hello.region_len,
         };
         let mut session = RdmaSession::start((node, socket), server_hello, offer, opener);
-        let theirs = wait_in_queue(&session, answer).await;
+        let theirs =
+            wait_in_queue(&session, answer).await.and_then(|answer| endpoint_in(answer.ok()));
         let connect = move || -> Result<SendQueue, Error> {
             queue.pair.connect(&theirs?, RETRIES).map(|()| queue)
         };
         session.attach(Requester::new(driver_thread::run(connect).await?, offer.scratch));
         probe(&session).await?;
         session.aim(offer.region);
-        let channels = Channels::new(session.opener.clone(), self.classes_used.clone());
+        let opener = session.opener.clone();
+        let channels = match server_hello.keep_alive {
+            true => SpareChannels::as_used_before(opener, self.classes_used.clone()),
+            false => {
+                wait_in_queue(&session, driver_thread::run(|| SpareChannels::all(opener))).await??
+            }
+        };
+        session.finish_waiting();
         session.channels = Some(Arc::new(channels));
         // The session begins only now, and the node has been up for the wait in its queue too.
         session.server_hello.uptime += greeted.elapsed();
@@ -109,15 +117,17 @@ impl Fabric for RdmaFabric {
     }
 }
 
-/// Waits for the node's queue pair, for as long as the node shows that it is running.
-async fn wait_in_queue(
+/// Waits for something that needs a turn in the node's queue, for as long as the node shows that it
+/// is running.
+async fn wait_in_queue<T>(
     session: &RdmaSession,
-    mut answer: oneshot::Receiver<Message>,
-) -> Result<Endpoint, Error> {
+    turn: impl Future<Output = T>,
+) -> Result<T, Error> {
+    let mut turn = pin!(turn);
     for _ in 0..QUEUE_PERIODS_MAX {
         let token = session.token();
-        match patiently(&mut answer).await {
-            Ok(answer) => return endpoint_in(answer.ok()),
+        match patiently(&mut turn).await {
+            Ok(outcome) => return Ok(outcome),
             Err(_) if session.token() > token => {}
             Err(_) => return Err(Error::Connection(format!("no answer within {SILENCE_MAX:?}"))),
         }

@@ -34,6 +34,7 @@ mod preflight;
 mod requester;
 mod send_queue;
 mod session;
+mod spare_channels;
 mod transfers;
 
 pub use completion::CompletionQueue;

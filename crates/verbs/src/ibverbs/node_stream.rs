@@ -104,7 +104,7 @@ impl Drop for RemotePair {
 pub(super) struct NodeStream {
     pub handle: Arc<NodeHandle>,
     pub token: Cell<KeepAliveToken>,
-    /// Whether the session is still waiting for its first queue pair.
+    /// Whether the session is still being opened, so that its owner cannot post yet.
     pub is_waiting: Cell<bool>,
     keep_alive: bool,
     ack: Cell<KeepAliveToken>,
@@ -212,7 +212,7 @@ impl NodeStream {
                 Kind::Pong => {
                     gate.vouch(self.pinged_at.take().ok_or_else(unasked)?);
                     self.token.set(KeepAliveToken(message.value.get()));
-                    // A session that cannot post yet is harmless, and must outlast the node's queue.
+                    // Such a session is harmless, and must outlast the node's queue.
                     if self.is_waiting.get() {
                         self.ack.set(self.token.get());
                     }

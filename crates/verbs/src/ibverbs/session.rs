@@ -17,11 +17,12 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::channel::{Channels, Opener};
+use super::channel::Opener;
 use super::driver_thread;
 use super::error::Error;
 use super::node_stream::{NodeStream, Socket};
 use super::requester::Requester;
+use super::spare_channels::SpareChannels;
 use super::wire::{Offer, Window};
 use crate::channel::ChannelOpener;
 use crate::tcp::wire::check;
@@ -43,7 +44,7 @@ pub(super) struct RdmaSession {
     pub offer: Offer,
     pub opener: Opener,
     /// `None` until the session has been let in.
-    pub channels: Option<Arc<Channels>>,
+    pub channels: Option<Arc<SpareChannels>>,
     pub server_hello: ServerHello,
     shared: Rc<Shared>,
     task: AbortHandle,
@@ -83,9 +84,13 @@ impl RdmaSession {
         Self { offer, opener, channels: None, server_hello, shared, task: task.abort_handle() }
     }
 
+    /// Notes that the session needs nothing more from the node's queue.
+    pub fn finish_waiting(&self) {
+        self.shared.node.is_waiting.set(false);
+    }
+
     /// Gives the session its connection.
     pub fn attach(&self, requester: Requester) {
-        self.shared.node.is_waiting.set(false);
         match &mut *self.shared.state.borrow_mut() {
             state @ State::Connecting => *state = State::Connected(Box::new(requester)),
             _ => driver_thread::discard(requester.queue),
