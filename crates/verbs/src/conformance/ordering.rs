@@ -38,6 +38,7 @@ pub async fn atomics_fetch_the_old_word<R: Fixture>() {
     let won = work.cas(8, 0x0201, u64::MAX);
     work.fence();
     let added = work.faa(8, 0x0403);
+    work.fence();
     let left = work.read(8, 8);
     let replies = connect(&fixture).await.post(work).await.unwrap();
     assert_eq!((replies.word(won), replies.word(added)), (0x0201, u64::MAX));
@@ -72,7 +73,9 @@ pub async fn nothing_overtakes_a_write<R: Fixture>() {
         let mut published = 0;
         while published < 200 {
             let mut work = WorkList::new();
-            let (count, body) = (work.read_word(0), work.read(4096, 16 << 10));
+            let count = work.read_word(0);
+            work.fence();
+            let body = work.read(4096, 16 << 10);
             let replies = reader.post(work).await.unwrap();
             published = replies.word(count) as u8;
             assert!(replies.bytes(body).iter().all(|round| *round >= published));
