@@ -41,6 +41,7 @@ mod scenario;
 mod suites;
 mod trace;
 mod transfer;
+mod watching;
 mod worker;
 mod world;
 
@@ -48,4 +49,5 @@ pub use cold::{ColdGrabs, Load};
 pub use failpoints::STEPS;
 pub use report::Report;
 pub use suites::{Suite, fuzz};
+pub use watching::{IdleFleet, WatchingCost};
 pub use world::{Counts, Outcome, Violation};

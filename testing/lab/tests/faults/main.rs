@@ -22,6 +22,7 @@ mod one_head_counter;
 mod reclaimer_dies;
 mod server_restarts;
 mod slow_links;
+mod stale_client;
 mod stalled_claimer;
 mod whole_fleet;
 

@@ -100,3 +100,43 @@ impl ServiceHistory {
         evidence
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::timing::LEASE;
+
+    const fn ms(count: u64) -> Duration {
+        Duration::from_millis(count)
+    }
+
+    /// Scans after each of the waits, and adds up the silence.
+    fn silence(round_trip: Duration, waits: impl IntoIterator<Item = Duration>) -> Duration {
+        let (mut history, mut now) = (ServiceHistory::default(), Instant(1));
+        history.begin_session(now);
+        let scan = |wait| {
+            let posted_at = now + wait;
+            now = posted_at + round_trip;
+            history.record_scan(posted_at, now, 0, LEASE).silence(LEASE)
+        };
+        waits.into_iter().map(scan).sum()
+    }
+
+    #[test]
+    fn on_a_prompt_server_all_time_counts() {
+        assert_eq!(silence(ms(50), [ms(400); 10]), ms(4_500));
+    }
+
+    #[test]
+    fn on_a_slow_server_a_lease_is_a_number_of_round_trips() {
+        for round_trip in [200, 550, 990].map(ms) {
+            let scans = |count| silence(round_trip, vec![ms(0); count as usize]);
+            assert!(scans(LEASE_ROUND_TRIPS - 1) < LEASE && LEASE < scans(LEASE_ROUND_TRIPS + 1));
+        }
+    }
+
+    #[test]
+    fn a_pause_of_the_whole_machine_counts_for_less_than_a_second() {
+        assert!(silence(ms(0), [ms(60_000)]) < ms(1_000));
+    }
+}

@@ -99,3 +99,24 @@ impl Observation {
         self.may_be_running() && self.has_renewed
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::evidence::ServiceHistory;
+    use super::*;
+
+    #[test]
+    fn a_word_that_may_have_wrapped_while_we_were_away_is_timed_afresh() {
+        let geometry = Geometry::new(64);
+        let word = LeaseWord::FORMATTED.next_generation(SeatState::Live);
+        let almost = geometry.lease - Duration::from_millis(1);
+        let seen = Observation { silence: almost, ..Observation::first(0, word, Instant(0)) };
+        let silence_after = |absence| {
+            let now = Instant(0) + absence;
+            let evidence = ServiceHistory::default().record_scan(now, now, 0, geometry.lease);
+            seen.after(word, &evidence, &geometry).silence
+        };
+        assert!(silence_after(geometry.lease) > almost);
+        assert_eq!(silence_after(Duration::from_secs(3_600)), Duration::ZERO);
+    }
+}
