@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use keelring_sim::{IdleFleet, WatchingCost};
 
-/// The lease, and the 5 s of promise 2.
-const RECOVERY: Duration = Duration::from_secs(9);
+/// What promise 2 leaves for fencing the dead, when reclaimers die too and there is much to give.
+const RECOVERY: Duration = Duration::from_millis(5_700);
 
 fn measure(seats: u32, clients: usize, survivors: usize) -> WatchingCost {
     let fleet = IdleFleet { seats, clients, survivors };

@@ -3,7 +3,7 @@
 
 use keelring_check::Violation::Corrupt;
 
-use crate::fixture::{check_faults, struck};
+use crate::fixture::{check, check_faults, struck};
 
 #[test]
 fn a_server_that_is_slow_for_everybody_costs_no_lease() {
@@ -53,4 +53,22 @@ fn flapping_servers_and_links_cost_no_lease() {
     let kinds = ["server_pause", "client_cut", "client_cut_one_way"];
     assert_eq!(kinds.map(|kind| struck(&report, kind)), [8, 12, 24]);
     assert_eq!(report.verdict.excused.evictions, 0);
+}
+
+/// The dead client's ledger has hundreds of buckets, and each warden could take the seat from the
+/// other. The 5 s do not hold this far away, so the limit allows 50 round trips more.
+#[test]
+fn wardens_that_are_far_away_recover_a_client_in_few_round_trips() {
+    let workload = "
+        seconds = 24
+        pool = { servers = 1, pages_per_server = 400_000, held_share = 0.05, wardens = 2 }
+        clients = { count = 1, threads = 1 }
+        load = { pages_per_s = 1_000, run = 16 }
+        fault = [
+            { kind = 'slow', target = 'warden', at_s = 0, for_s = 24, round_trip_ms = 210, count = 2 },
+            { kind = 'kill', at_s = 2 },
+        ]";
+    let report = check("recovery-from-afar", workload, &[]);
+    let emptied_s = report.seats_emptied_s_max.expect("the client died with pages");
+    assert!(emptied_s < 5.0 + 50.0 * 0.21, "its seat was emptied {emptied_s} s after its lease");
 }

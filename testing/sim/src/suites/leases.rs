@@ -11,6 +11,7 @@ use super::ordeals::{grab_all, ordeal};
 use crate::checker::REFUSAL_LIMIT;
 use crate::client::Client;
 use crate::executor::ms;
+use crate::failpoints::Failpoint;
 use crate::faults::{self, Injection, Kind};
 use crate::process::Process;
 use crate::scenario::Scenario;
@@ -18,7 +19,7 @@ use crate::world::World;
 use crate::{Outcome, lifecycle};
 
 /// The seeds after which the runs repeat, with other details.
-pub(super) const COUNT: u64 = 26;
+pub(super) const COUNT: u64 = 28;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let pool = |clients, wardens, seats| Scenario {
@@ -48,7 +49,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         9 => ordeal(pool(12, 1, 16), traced, troubled_bystanders),
         10 => ordeal(pool(60, 0, 64), traced, deaths_in_two_waves),
         11 => ordeal(pool(0, 0, 400), traced, short_lived_fleet),
-        _ => ordeal(pool(6, 1, 8), traced, slow_links),
+        12 => ordeal(pool(6, 1, 8), traced, slow_links),
+        _ => ordeal(pool(0, 1, 12), traced, late_renewal),
     }
 }
 
@@ -299,5 +301,19 @@ async fn slow_links(world: &Rc<World>) {
     for client in world.clients() {
         faults::slow_link(&client.process, ms(500), ms(20_000));
         world.sleep(ms(21_000)).await;
+    }
+}
+
+/// A client dies while its renewal is in the network, and that lands before the word is suspected.
+/// It must win no more than a step of the heartbeat, or failed reclaimers would have no time left.
+async fn late_renewal(world: &Rc<World>) {
+    for delay in [1_000, 1_200, 1_400].map(ms) {
+        let client = start_holder(world).await;
+        world.sleep(ms(1_000)).await;
+        let held_up = Failpoint::at_step("renew", 0, Injection { kind: Kind::Reset, span: delay });
+        world.failpoints.spring(held_up.only_for(&client.process)).await;
+        inject(Kind::Crash, 0, &client.process);
+        let is_back = || world.ask(|checker| checker.is_recovered());
+        lifecycle::expect(world, "the pages are back", ms(4_600), is_back).await;
     }
 }
