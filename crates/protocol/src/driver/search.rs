@@ -45,7 +45,7 @@ impl Search {
         let (mut takes, mut availability) = (Takes::default(), Availability::Unknown);
         if distrusts_counters || seat.batches_in_sight(conn) == 0 && plan.may_sweep {
             self.sweeper.corrupt.append(&mut seat.corrupt);
-            match self.sweeper.sweep(conn, async || seat.renew_or_yield(conn).await).await? {
+            match seat.keep_during(conn, self.sweeper.sweep(conn)).await? {
                 Finding::SkippedBatches(skipped) => takes.skipped = skipped,
                 Finding::Unsure => {}
                 Finding::Empty => availability = Availability::Empty(began),

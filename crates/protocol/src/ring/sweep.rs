@@ -78,12 +78,8 @@ struct Notes {
 
 impl Sweeper {
     /// Reads the unsettled slots, and the slots between each lane's scan start and its tail as last
-    /// seen. `renew_or_yield` runs between the round trips of a long sweep.
-    pub async fn sweep(
-        &mut self,
-        conn: &Connection,
-        mut renew_or_yield: impl AsyncFnMut() -> Result<(), Fault>,
-    ) -> Result<Finding, Fault> {
+    /// seen.
+    pub async fn sweep(&mut self, conn: &Connection) -> Result<Finding, Fault> {
         let lanes = conn.lanes().clone();
         self.scan_from.resize(lanes.len(), 0);
         if conn.now() - self.recent.0 >= HOLE_AGE {
@@ -110,7 +106,6 @@ impl Sweeper {
             if stretches.peek().is_none() {
                 break;
             }
-            renew_or_yield().await?;
         }
         self.conclude(conn, lanes, notes).await
     }
