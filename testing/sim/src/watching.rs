@@ -76,7 +76,8 @@ impl IdleFleet {
         let bytes_per_s_after_deaths = bytes_in(ms(3_500), self.survivors).await / 3.5;
         let is_reclaimed = || count_leased(world) <= self.survivors;
         lifecycle::expect(world, "the dead are reclaimed", ms(60_000), is_reclaimed).await;
-        if count_leased(world) < self.survivors || clients.iter().any(|at| at.lease() > 0) {
+        let has_lost = |client: &Rc<Client>| client.cache.counters().leases_lost.get() > 0;
+        if count_leased(world) < self.survivors || clients.iter().any(has_lost) {
             world.fail("evicted", "a survivor lost its lease".into());
         }
         let reclaimed_after = world.now() - died_at;

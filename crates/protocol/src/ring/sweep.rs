@@ -21,8 +21,8 @@ const HOLE_AGE: Duration = Duration::from_millis(250);
 /// The most holes that one sweep closes, and the most skipped batches that it remembers.
 const NOTES_MAX: usize = 8 * MOVES_MAX;
 
-/// A batch that is ahead of its head is left to a ticket, unless this many stale tickets come
-/// first.
+/// A batch that is ahead of its head is left to a ticket, unless this many tickets are stale.
+/// Those of every lane count, since a taker may draw them all before it comes to that batch.
 const STALE_TICKETS_MAX: u64 = 8;
 
 /// How long a look at the seats stands, if it found spare pages and if it found none.
@@ -72,8 +72,9 @@ struct Notes {
     tagged: Vec<SlotRef>,
     holes: Vec<CasOp>,
     corrupt: bool,
-    /// Whether a batch is still ahead of its head, and so is left to a ticket.
-    ahead: bool,
+    /// How many batches are still ahead of their heads, and the first of them.
+    ahead: u64,
+    first_ahead: Option<SlotRef>,
 }
 
 impl Sweeper {
@@ -165,10 +166,8 @@ impl Sweeper {
             }
             SlotState::Full if self.corrupt.contains(&slot_ref) => notes.corrupt = true,
             SlotState::Full if ticket >= head => {
-                let is_nearest = !std::mem::replace(&mut notes.ahead, true);
-                notes
-                    .full
-                    .extend((is_nearest && ticket - head >= STALE_TICKETS_MAX).then_some(slot_ref));
+                notes.first_ahead.get_or_insert(slot_ref);
+                notes.ahead += 1;
             }
             SlotState::Full => {
                 if notes.oldest.is_none_or(|(behind, _)| behind < head - ticket) {
@@ -200,6 +199,8 @@ impl Sweeper {
         notes
             .full
             .extend(stuck.map(|&slot_ref| SlotRef { word: slot_ref.word.undone(), ..slot_ref }));
+        let stale_tickets = conn.depth().saturating_sub(notes.ahead);
+        notes.full.extend(notes.first_ahead.filter(|_| stale_tickets >= STALE_TICKETS_MAX));
 
         if !notes.full.is_empty() {
             conn.took(Branch::SkippedBatchFound);
@@ -213,7 +214,7 @@ impl Sweeper {
                 notes.full.insert(0, oldest);
             }
             Ok(Finding::SkippedBatches(notes.full))
-        } else if notes.ahead
+        } else if notes.ahead > 0
             || closed.len() < notes.tagged.len()
             || !self.seats_are_bare(conn, lanes).await?
         {

@@ -16,10 +16,10 @@ use crate::faults::{self, Injection, Kind};
 use crate::process::Process;
 use crate::scenario::Scenario;
 use crate::world::World;
-use crate::{Outcome, lifecycle};
+use crate::{Outcome, fleet, lifecycle};
 
 /// The seeds after which the runs repeat, with other details.
-pub(super) const COUNT: u64 = 28;
+pub(super) const COUNT: u64 = 36;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let pool = |clients, wardens, seats| Scenario {
@@ -50,7 +50,13 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         10 => ordeal(pool(60, 0, 64), traced, deaths_in_two_waves),
         11 => ordeal(pool(0, 0, 400), traced, short_lived_fleet),
         12 => ordeal(pool(6, 1, 8), traced, slow_links),
-        _ => ordeal(pool(0, 1, 12), traced, late_renewal),
+        13 => ordeal(pool(0, 1, 12), traced, late_renewal),
+        // The network drops some of a broken session's verbs, so this one is run more often.
+        _ => {
+            let exact =
+                Scenario { keep_alive: false, latency: ms(1), jitter: ms(0), ..pool(0, 1, 4) };
+            ordeal(exact, traced, reclaimer_frozen_before_a_claim)
+        }
     }
 }
 
@@ -316,4 +322,20 @@ async fn late_renewal(world: &Rc<World>) {
         let is_back = || world.ask(|checker| checker.is_recovered());
         lifecycle::expect(world, "the pages are back", ms(4_600), is_back).await;
     }
+}
+
+/// A reclaimer freezes while it looks for ledger space, and is superseded. What it posts on waking
+/// is held up until the seat is free. Neither delay is a quarantine, so no segment may leak.
+async fn reclaimer_frozen_before_a_claim(world: &Rc<World>) {
+    let slow = world.processes.borrow()[0].clone();
+    inject(Kind::Crash, 0, &start_holder(world).await.process);
+    let nothing = Injection { kind: Kind::Pause, span: ms(0) };
+    world.failpoints.spring(Failpoint::at_step("give.claim", 0, nothing).only_for(&slow)).await;
+    // The claim has been answered, and the READ of the owner words is on its way.
+    world.sleep(ms(3)).await;
+    inject(Kind::Pause, 3_500, &slow);
+    let stall = Injection { kind: Kind::Stall, span: ms(3_500) };
+    world.failpoints.arm(Failpoint::at_step("ledger.claim", 0, stall).only_for(&slow));
+    fleet::start_warden(world);
+    world.sleep(ms(7_000)).await;
 }
