@@ -19,6 +19,8 @@ fn measure(seats: u32, clients: usize, survivors: usize) -> WatchingCost {
 #[test]
 fn a_fleet_that_is_eight_times_as_large_costs_each_client_the_same() {
     let (small, large) = (measure(512, 320, 160), measure(4_096, 2_560, 1_280));
+    // A renewal and a scan of some 26 seats in every 450 ms, each with the lanes' counters.
+    assert!(small.bytes_per_s < 1_400.0);
     assert!(large.bytes_per_s < 1.2 * small.bytes_per_s);
     assert!(large.bytes_per_s_after_deaths < 1.5 * small.bytes_per_s_after_deaths);
     // Those that join first watch more seats for a while, which adds a logarithm.

@@ -53,7 +53,7 @@ impl Seat {
                     if self.transaction.is_staged() && found.log_tail != before.log_tail {
                         conn.took(Branch::DoubtfulCommitWon);
                     }
-                    self.lease.confirm(conn, found);
+                    self.lease.accept_proposal(conn, found);
                     self.follow_log_tail(conn, before);
                 }
                 // We cannot know what a reclaimer found committed, so we touch nothing.

@@ -71,9 +71,9 @@ impl Seat {
         self.lease.len
     }
 
-    /// Whether the lease word says what [`has_spare`](Self::has_spare) does.
+    /// Whether the lease word tells others that we have spare pages.
     pub fn has_published_spare(&self) -> bool {
-        self.has_spare == self.lease.word().has_spare
+        self.lease.word().has_spare
     }
 
     /// When the last renewal or commit that won was *posted*.

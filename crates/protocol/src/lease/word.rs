@@ -132,8 +132,9 @@ impl Lease {
         self.proposals.push(to);
         let replies = conn.post_and_read_counters(work).await?;
         let (found, sequence) = (LeaseWord::from_word(replies.word(found)), replies.word(sequence));
+        // This CAS has been answered, so it is no longer among those that may have won unseen.
+        self.proposals.pop();
         if let Some(loss) = self.explain(found, sequence) {
-            self.proposals.pop();
             return Ok((replies, Err(loss)));
         }
 
@@ -179,9 +180,13 @@ impl Lease {
         }
     }
 
-    /// Notes that one of our own CASes has written this word.
-    pub fn confirm(&mut self, conn: &Connection, word: LeaseWord) {
+    /// Notes that an unanswered CAS of ours has written this word.
+    pub fn accept_proposal(&mut self, conn: &Connection, word: LeaseWord) {
         assert!(self.has_proposed(word), "we never wrote {word:?}");
+        self.confirm(conn, word);
+    }
+
+    fn confirm(&mut self, conn: &Connection, word: LeaseWord) {
         self.word = word;
         self.incarnation = conn.session.server_hello().incarnation;
         self.proposals.clear();
@@ -196,14 +201,14 @@ impl Lease {
         let advance = self.sequence.map_or(0, |ours| sequence.wrapping_sub(ours) as i64);
         Some(if advance >= WRAPS_AFTER {
             Loss::OutOfDate
+        } else if advance < 0 {
+            Loss::RolledBack
         } else if found == self.word {
             return None;
         } else if found == self.word.under_suspicion() {
             Loss::Suspected
         } else if self.has_proposed(found) {
             Loss::OwnProposal(found)
-        } else if advance < 0 {
-            Loss::RolledBack
         } else if found.generation == self.word.generation {
             Loss::OutOfDate
         } else {
