@@ -44,7 +44,7 @@ fn locate(layout: &Layout, address: u64) -> (String, Show) {
         ("nameplate", layout.client_info(0), layout.client_info(1), plain),
         ("sequence", layout.sequence(0), layout.sequence(1), plain),
         ("lease word", layout.lease_word(0), layout.lease_word(1), lease_word),
-        ("late arrivals", layout.late_arrivals(), layout.lease_word(0), plain),
+        ("absences", layout.absences(), layout.lease_word(0), plain),
         (["head", "tail"][(address / 8) as usize % 2], layout.head(0), layout.head(1), plain),
     ];
     match parts.into_iter().find(|(_, first, ..)| address >= *first) {

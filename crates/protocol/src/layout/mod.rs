@@ -6,7 +6,7 @@
 //! | format word      | the format id, while the region may be used | format, last; CAS to poison |
 //! | settings word    | one [`SettingsWord`]                       | CAS |
 //! | lanes            | a head and a tail each                     | FAA, CAS |
-//! | late arrivals    | how many clients resumed after a long wait | FAA |
+//! | absences         | the milliseconds that resumed clients were away, in all | FAA |
 //! | lease words      | one [`LeaseWord`] a seat                   | CAS |
 //! | sequence numbers | one a seat: how often its holders have tried a CAS | FAA |
 //! | client infos     | a name and figures a seat, for operators   | WRITE; nothing depends on them |
@@ -139,8 +139,9 @@ impl Layout {
         self.head(lane) + 8
     }
 
-    /// The address of the count of clients that have resumed after a long wait.
-    pub fn late_arrivals(&self) -> u64 {
+    /// The address of the sum of the times, in milliseconds, for which clients that resumed had
+    /// been away.
+    pub fn absences(&self) -> u64 {
         Self::LEASE_WORDS - 8
     }
 

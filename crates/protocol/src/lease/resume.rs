@@ -5,7 +5,6 @@ use keelring_verbs::WorkList;
 use super::seat::Seat;
 use super::word::Loss;
 use crate::layout::{LeaseWord, SeatState};
-use crate::timing::PAUSE;
 use crate::{Branch, Connection, Fault};
 
 impl Seat {
@@ -40,10 +39,9 @@ impl Seat {
 
     async fn fence_own_generation(&mut self, conn: &Connection) -> Result<(), Fault> {
         let mut work = WorkList::labelled("resume.fence");
-        if conn.now() - self.renewed_at() > PAUSE {
-            // We were kept out for long, so others may still be. The failure detectors watch this.
-            work.faa(conn.layout.late_arrivals(), 1);
-        }
+        // Others may have been kept out as we were. The failure detectors learn that from this.
+        let absence = conn.now() - self.renewed_at();
+        work.faa(conn.layout.absences(), absence.as_millis() as u64);
         loop {
             let before = self.lease.word();
             match self.lease.cas(conn, work, before.next_generation(SeatState::Resuming)).await? {

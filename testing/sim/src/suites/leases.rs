@@ -217,7 +217,7 @@ async fn endless_troubles(world: &Rc<World>) {
         match trouble {
             0 => faults::crash_loop(world, ms(400), ms(100), LIMIT),
             1 => repeat(&warden, Kind::Reset, 0, ms(400), LIMIT),
-            // Clients keep arriving late, and the warden's own session keeps breaking.
+            // Clients keep coming back, and the warden's own session keeps breaking.
             _ => {
                 repeat(&warden, Kind::Reset, 0, ms(3_000), LIMIT);
                 for _ in 0..12 {

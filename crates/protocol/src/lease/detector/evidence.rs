@@ -16,7 +16,7 @@ use crate::timing::{LEASE_ROUND_TRIPS, PAUSE, SCAN_PERIOD, TICK};
 /// server may have been away without our noticing.
 const WAIT_MAX: Duration = SCAN_PERIOD.saturating_add(TICK).saturating_add(TICK);
 
-/// After a late arrival, the server is taken to be admitting clients for this long.
+/// When a client comes back that was kept out along with us, others are expected for this long.
 const ADMISSION_GAP_MAX: Duration = Duration::from_millis(500);
 
 /// Time in which a holder may have been unable to get in counts this many times less. That is so
@@ -50,11 +50,12 @@ impl Evidence {
 pub(super) struct ServiceHistory {
     scanned_at: Instant,
     session_began_at: Instant,
-    /// The server's count of late arrivals, and until when its last change holds.
-    late_arrivals: Option<u64>,
+    /// When a session of ours last began, or a scan was slow.
+    disturbed_at: Instant,
+    /// The server's sum of the absences of clients that have resumed, in milliseconds.
+    absences: Option<u64>,
+    /// Until when more clients are expected back.
     admitting_until: Instant,
-    /// The silence that has been counted since a session of ours last began or stalled.
-    since_disturbance: Duration,
     /// The silence that has been counted in this session.
     in_this_session: Duration,
 }
@@ -65,7 +66,7 @@ impl ServiceHistory {
     pub fn begin_session(&mut self, now: Instant) -> Duration {
         let was_brief = self.scanned_at - self.session_began_at < PAUSE;
         let counted = std::mem::take(&mut self.in_this_session);
-        (self.session_began_at, self.since_disturbance) = (now, Duration::ZERO);
+        (self.session_began_at, self.disturbed_at) = (now, now);
         if was_brief { counted - counted.div_f64(ADMISSION_SLOWDOWN) } else { Duration::ZERO }
     }
 
@@ -75,27 +76,27 @@ impl ServiceHistory {
         &mut self,
         posted_at: Instant,
         now: Instant,
-        late_arrivals: u64,
+        absences: u64,
         lease: Duration,
     ) -> Evidence {
         let round_trip = now - posted_at;
         if round_trip > TICK {
-            self.since_disturbance = Duration::ZERO;
+            self.disturbed_at = now;
         }
-        if self.late_arrivals.replace(late_arrivals).is_some_and(|count| count != late_arrivals) {
+        // The clients that resumed since the last scan were kept out along with us only if they
+        // had been away since our own disturbance. Others' troubles excuse no silent holder.
+        let absent = self.absences.replace(absences).map_or(0, |sum| absences.wrapping_sub(sum));
+        if Duration::from_millis(absent) > self.scanned_at - self.disturbed_at {
             self.admitting_until = now + ADMISSION_GAP_MAX;
         }
-        // Other clients' troubles are no excuse for a holder that fell silent in quiet times.
-        let is_admitting = now < self.admitting_until && self.since_disturbance < lease;
         let in_session = now - self.scanned_at.max(self.session_began_at);
         let evidence = Evidence {
             elapsed: now - self.scanned_at,
             served: in_session.min(WAIT_MAX + round_trip),
             round_trip,
-            is_admitting,
+            is_admitting: now < self.admitting_until,
         };
         self.scanned_at = now;
-        self.since_disturbance += evidence.silence(lease);
         self.in_this_session += evidence.silence(lease);
         evidence
     }

@@ -101,7 +101,7 @@ impl FailureDetector {
     async fn read_window(&mut self, conn: &Connection) -> Result<(), Fault> {
         let (layout, ranges) = (&conn.layout, self.window.ranges(conn));
         let mut work = WorkList::labelled("watch");
-        let late_arrivals = work.read_word(layout.late_arrivals());
+        let absences = work.read_word(layout.absences());
         let reads = ranges.clone().map(|seats| {
             let address = layout.lease_word(seats.start as u16);
             (!seats.is_empty()).then(|| work.read(address, 8 * seats.len()))
@@ -109,8 +109,8 @@ impl FailureDetector {
         let posted_at = conn.now();
         let replies = conn.post_and_read_counters(work).await?;
 
-        let (late_arrivals, lease) = (replies.word(late_arrivals), layout.geometry.lease);
-        let evidence = self.history.record_scan(posted_at, conn.now(), late_arrivals, lease);
+        let (absences, lease) = (replies.word(absences), layout.geometry.lease);
+        let evidence = self.history.record_scan(posted_at, conn.now(), absences, lease);
         if evidence.is_admitting {
             conn.took(Branch::WaitedForArrivals);
         }
