@@ -252,8 +252,12 @@ impl Process {
 
     /// What slowness, of its link and of the server, now adds to a round trip.
     pub fn delay(&self) -> Duration {
-        let now = self.world.now();
-        self.slow_link.delay_since(now) + self.world.node.slow.delay_since(now)
+        self.delay_at(self.world.now())
+    }
+
+    /// The same for a packet that leaves later, as far as is known yet.
+    pub fn delay_at(&self, time: Time) -> Duration {
+        self.slow_link.delay_since(time) + self.world.node.slow.delay_since(time)
     }
 
     /// The time that one of its packets takes, one way.

@@ -33,7 +33,11 @@ impl Seat {
         self.finish(conn).await?;
 
         // Resume 3 closes the earlier generations: every move that they committed is finished.
-        let live = LeaseWord { state: SeatState::Live, ..self.lease.word().renewed() };
+        // Pages may have arrived or been returned meanwhile, so we say that some are spare until
+        // the driver knows better. Otherwise another client could prove the pool empty.
+        self.has_spare = true;
+        let live =
+            LeaseWord { state: SeatState::Live, has_spare: true, ..self.lease.word().renewed() };
         self.cas_lease_word(conn, WorkList::labelled("resume.close"), live).await.map(drop)
     }
 

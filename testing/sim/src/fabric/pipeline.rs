@@ -77,7 +77,7 @@ impl Pipeline {
             self.silent_since(world.now());
             self.outstanding.borrow_mut().push_back(posted.clone());
             let (failpoint, flight) =
-                (world.failpoints.watch(process, &posted.work), process.flight());
+                (world.failpoints.watch(process, &posted.work), world.flight());
             let mut verbs = with_offsets(posted.work.verbs());
             if let Some((before, injection)) = failpoint {
                 self.send(connection, &posted, flight, verbs.by_ref().take(before));
@@ -119,7 +119,8 @@ impl Pipeline {
     ) {
         let process = &connection.process;
         let held_until = process.requests_cut.until().max(self.held_until.get());
-        extend(&self.last_arrival, process.time().max(held_until) + flight);
+        let leaves_at = process.time().max(held_until);
+        extend(&self.last_arrival, leaves_at + flight + process.delay_at(leaves_at) / 2);
         let arrives_at = self.last_arrival.get();
         extend(&process.world.node.last_arrival, arrives_at);
         self.sent.borrow_mut().extend(verbs.map(|(verb, payload_at, reply_at)| Sent {

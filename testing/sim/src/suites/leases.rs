@@ -19,7 +19,7 @@ use crate::world::World;
 use crate::{Outcome, fleet, lifecycle};
 
 /// The seeds after which the runs repeat, with other details.
-pub(super) const COUNT: u64 = 36;
+pub(super) const COUNT: u64 = 38;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let pool = |clients, wardens, seats| Scenario {
@@ -51,6 +51,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         11 => ordeal(pool(0, 0, 400), traced, short_lived_fleet),
         12 => ordeal(pool(6, 1, 8), traced, slow_links),
         13 => ordeal(pool(0, 1, 12), traced, late_renewal),
+        14 => ordeal(pool(0, 0, 4), traced, spare_pages_after_a_restart),
         // The network drops some of a broken session's verbs, so this one is run more often.
         _ => {
             let exact =
@@ -338,4 +339,30 @@ async fn reclaimer_frozen_before_a_claim(world: &Rc<World>) {
     world.failpoints.arm(Failpoint::at_step("ledger.claim", 0, stall).only_for(&slow));
     fleet::start_warden(world);
     world.sleep(ms(7_000)).await;
+}
+
+/// A take commits, its reply is lost, and the node restarts. While the client waits out the
+/// restart, its lease word must go on saying that it has spare pages.
+async fn spare_pages_after_a_restart(world: &Rc<World>) {
+    let (client, seat) = start_seated_holder(world).await;
+    world.sleep(ms(2_000)).await;
+    let grabber = client.clone();
+    client.process.spawn(async move { _ = grabber.grab(8, ms(5)).await });
+    let cut = Injection { kind: Kind::CutReplies, span: ms(20) };
+    world.failpoints.spring(Failpoint::at_step("take.commit", 0, cut)).await;
+    world.sleep(ms(1)).await;
+    inject(Kind::ServerRestart, 0, &client.process);
+    client
+        .process
+        .connections
+        .borrow()
+        .iter()
+        .filter_map(|at| at.upgrade())
+        .for_each(|at| at.end());
+    for _ in 0..70 {
+        world.sleep(ms(10)).await;
+        if !LeaseWord::from_word(world.node.word(world.node.layout.lease_word(seat))).has_spare {
+            world.fail("false_empty", "a lease word hides the pages that have arrived".into());
+        }
+    }
 }
