@@ -1,5 +1,7 @@
 # Handles that C can misuse
 
+**Status:** replaced by [two bits for a handle](75-two-bits-for-a-handle.md). This describes the table at f0d1979.
+
 **The problem.** A Rust `Page` is 8 bytes and cannot be copied, so the client keeps no record of which
 pages workers have. C copies anything. A second return would put a page in the ring twice, and the
 allocator could not tell. So the C library must record every grab, without a lock, and the goal was that
