@@ -4,28 +4,91 @@
 //! Each test also relaxes every ordering in its file, one at a time, and requires a model to fail.
 
 #![allow(dead_code, reason = "only the library uses every part of its files")]
+#![allow(clippy::modulo_one, reason = "the models have a single cursor")]
 
 #[path = "../../src/sync/event_count.rs"]
 mod event_count;
+#[path = "../../../protocol/src/cache/flushes.rs"]
+mod flushes;
+#[path = "../../../protocol/src/cache/handle.rs"]
+mod handle;
+#[path = "../../../protocol/src/cache/lease_state.rs"]
+mod lease_state;
+#[path = "../../../protocol/src/cache/reserve.rs"]
+mod reserve;
+#[path = "../../../protocol/src/cache/return_set.rs"]
+mod return_set;
+#[path = "../../../protocol/src/cache/waiters.rs"]
+mod waiters;
+
+mod grabs;
+mod returns;
 mod sync;
+mod wake_ups;
 
 use std::rc::Rc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use event_count::EventCount;
 use loom::thread::{JoinHandle, spawn};
-use sync::{AtomicU64, prove};
 
 macro_rules! prove {
     ($file:literal, $($model:expr),+) => {
-        prove($file, include_str!(concat!("../../src/sync/", $file)), &[$($model),+])
+        sync::prove($file, include_str!(concat!("../../../", $file)), &[$($model),+])
     };
 }
 
 #[test]
+fn the_reserve() {
+    prove!(
+        "protocol/src/cache/reserve.rs",
+        grabs::a_reserve_grows_under_a_worker,
+        grabs::a_reserve_is_never_overdrawn,
+        grabs::workers_share_out_a_reserve_that_laps
+    );
+}
+
+#[test]
+fn the_lease_state() {
+    prove!(
+        "protocol/src/cache/lease_state.rs",
+        grabs::whoever_sees_the_next_lease_finds_the_loss,
+        grabs::a_loss_is_reported_once,
+        grabs::a_loss_is_reported_between_the_pages_of_two_leases
+    );
+}
+
+#[test]
+fn the_return_set() {
+    prove!(
+        "protocol/src/cache/return_set.rs",
+        returns::no_return_is_left_behind_by_a_sleeper,
+        returns::a_return_brings_its_workers_writes,
+        returns::workers_that_share_a_cursor_lose_no_page,
+        returns::a_return_set_grows_under_a_worker
+    );
+}
+
+#[test]
+fn the_flushes() {
+    prove!(
+        "protocol/src/cache/flushes.rs",
+        returns::a_flush_never_hides_a_loss,
+        returns::a_flush_covers_what_its_worker_has_seen,
+        returns::a_flush_covers_earlier_returns
+    );
+}
+
+#[test]
+fn the_waiters() {
+    prove!(
+        "protocol/src/cache/waiters.rs",
+        wake_ups::a_refusal_is_seen_or_wakes_the_background_thread,
+        wake_ups::every_waiter_is_seen_in_the_end
+    );
+}
+
+#[test]
 fn the_event_count() {
-    prove!("event_count.rs", no_sleeper_misses_the_news);
+    prove!("keelring/src/sync/event_count.rs", wake_ups::no_sleeper_misses_the_news);
 }
 
 /// Starts a thread of the model on something that is shared.
@@ -35,18 +98,4 @@ fn on<S: 'static, T: 'static>(
 ) -> JoinHandle<T> {
     let shared = shared.clone();
     spawn(move || work(&shared))
-}
-
-fn no_sleeper_misses_the_news() {
-    let shared = Rc::new((EventCount::default(), AtomicU64::new(0)));
-    let worker = on(&shared, |(signal, stock)| {
-        let seen = signal.count();
-        if stock.load(Relaxed) == 0 {
-            signal.wait(seen, Duration::MAX);
-        }
-    });
-    let (signal, stock) = &*shared;
-    stock.store(1, Relaxed);
-    signal.notify();
-    worker.join().unwrap();
 }

@@ -4,12 +4,22 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::panic::{Location, catch_unwind};
-use std::sync::atomic::Ordering::{self, Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{self, Acquire, Relaxed, Release, SeqCst};
 
 use loom::sync::{Condvar, Mutex, atomic};
 
 /// The most times that a schedule interrupts a thread, unless `LOOM_MAX_PREEMPTIONS` says otherwise.
 const PREEMPTIONS: usize = 3;
+
+/// The shipped sizes are large. With these, a few pages make a structure lap and grow.
+pub const RESERVE_LEN_MIN: usize = 2;
+pub const CHUNK_LEN: usize = 2;
+pub const WORD_CHUNKS: usize = 2;
+pub const CURSORS: usize = 1;
+
+pub fn zeroed<T: Default>(len: usize) -> Box<[T]> {
+    std::iter::repeat_with(T::default).take(len).collect()
+}
 
 /// A call in a shipped file, and which of its orderings is meant.
 type Site = (Location<'static>, usize);
@@ -31,7 +41,8 @@ pub fn prove(file: &str, source: &str, models: &[fn()]) {
     run();
 
     let mut sites = SEEN.take();
-    sites.retain(|(call, _)| call.file().ends_with(file));
+    let name = file.rsplit('/').next().unwrap();
+    sites.retain(|(call, _)| call.file().ends_with(name));
     let code = source.lines().filter(|line| !line.starts_with("use ") && !line.contains("// "));
     let words = code.flat_map(|line| line.split(|c: char| !c.is_alphabetic()));
     let strong = words.filter(|word| ["Acquire", "Release", "AcqRel", "SeqCst"].contains(word));
@@ -51,6 +62,20 @@ fn weigh(ordering: Ordering, argument: usize) -> Ordering {
         SEEN.with_borrow_mut(|seen| seen.insert(site));
     }
     if WEAKENED.get() == Some(site) { Relaxed } else { ordering }
+}
+
+loom::thread_local! {
+    /// Whether this thread of the model has made a sequentially consistent write since its last fence.
+    static HAS_WRITTEN: Cell<bool> = Cell::new(false);
+}
+
+/// Loom takes a sequentially consistent access for one that only acquires and releases. What it
+/// lacks is the order between such a write and such a read after it, so we put a fence between them.
+fn order(ordering: Ordering, is_write: bool) -> Ordering {
+    if ordering == SeqCst && HAS_WRITTEN.with(|flag| flag.replace(is_write)) {
+        atomic::fence(SeqCst);
+    }
+    ordering
 }
 
 #[track_caller]
@@ -95,27 +120,37 @@ impl<T: Default + TryInto<u64> + TryFrom<u64>> Atomic<T> {
 
     #[track_caller]
     pub fn load(&self, ordering: Ordering) -> T {
-        narrow(self.value().load(weigh(ordering, 0)))
+        narrow(self.value().load(order(weigh(ordering, 0), false)))
     }
 
     #[track_caller]
     pub fn store(&self, value: T, ordering: Ordering) {
-        self.value().store(wide(value), weigh(ordering, 0));
+        self.value().store(wide(value), order(weigh(ordering, 0), true));
     }
 
     #[track_caller]
     pub fn swap(&self, value: T, ordering: Ordering) -> T {
-        narrow(self.value().swap(wide(value), weigh(ordering, 0)))
+        narrow(self.value().swap(wide(value), order(weigh(ordering, 0), true)))
     }
 
     #[track_caller]
     pub fn fetch_add(&self, value: T, ordering: Ordering) -> T {
-        narrow(self.value().fetch_add(wide(value), weigh(ordering, 0)))
+        narrow(self.value().fetch_add(wide(value), order(weigh(ordering, 0), true)))
+    }
+
+    #[track_caller]
+    pub fn fetch_or(&self, value: T, ordering: Ordering) -> T {
+        narrow(self.value().fetch_or(wide(value), order(weigh(ordering, 0), true)))
+    }
+
+    #[track_caller]
+    pub fn fetch_max(&self, value: T, ordering: Ordering) -> T {
+        narrow(self.value().fetch_max(wide(value), order(weigh(ordering, 0), true)))
     }
 
     #[track_caller]
     pub fn fetch_sub(&self, value: T, ordering: Ordering) -> T {
-        narrow(self.value().fetch_sub(wide(value), weigh(ordering, 0)))
+        narrow(self.value().fetch_sub(wide(value), order(weigh(ordering, 0), true)))
     }
 }
 
@@ -128,7 +163,7 @@ impl AtomicU64 {
         won: Ordering,
         lost: Ordering,
     ) -> Result<u64, u64> {
-        self.value().compare_exchange(old, new, weigh(won, 0), weigh(lost, 1))
+        self.value().compare_exchange(old, new, order(weigh(won, 0), true), weigh(lost, 1))
     }
 
     #[track_caller]
@@ -163,23 +198,22 @@ pub mod futex {
 /// The standard one, with a flag by which loom sees when it is set. Only one thread sets it.
 pub struct OnceLock<T>(std::sync::OnceLock<T>, atomic::AtomicBool);
 
-impl<T> OnceLock<T> {
-    pub fn new() -> Self {
+impl<T> Default for OnceLock<T> {
+    fn default() -> Self {
         OnceLock(std::sync::OnceLock::new(), false.into())
     }
+}
 
+impl<T> OnceLock<T> {
     pub fn get(&self) -> Option<&T> {
         self.1.load(Acquire).then(|| self.0.get()).flatten()
     }
 
     pub fn get_or_init(&self, make: impl FnOnce() -> T) -> &T {
-        let value = self.0.get_or_init(make);
-        self.1.store(true, Release);
-        value
-    }
-
-    pub fn take(&mut self) -> Option<T> {
-        self.1 = false.into();
-        self.0.take()
+        if self.0.get().is_none() {
+            _ = self.0.set(make());
+            self.1.store(true, Release);
+        }
+        self.0.get().unwrap()
     }
 }

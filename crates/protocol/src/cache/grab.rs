@@ -1,7 +1,7 @@
 //! A grab that the fast path could not serve: it looks in every reserve, and then waits for the
 //! background thread or is refused.
 
-use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
 
 use super::handle::{Handle, SERVERS_MAX};
@@ -125,7 +125,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             return self.refuse(self.explain(now, empty_since.is_some()), sink);
         }
         self.want(lacking);
-        if lacking > 0 && cache.shortage.claim_wake_up() {
+        if lacking > 0 && cache.shortage.waiters.claim_wake_up() {
             cache.platform().wake_background();
         }
         Step::Wait((began + self.deadline).min(if is_deferred {
@@ -204,7 +204,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         let pages = pages.min(u32::MAX as usize);
         let before = std::mem::replace(&mut self.wanted, pages);
         if pages != before {
-            self.cache.shortage.wanted.fetch_add(pages.wrapping_sub(before), SeqCst);
+            self.cache.shortage.waiters.change_wanted(before, pages);
         }
     }
 
@@ -215,11 +215,9 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         shortage.note_refusal(began);
         // A caller that repeats a large grab is not asking for more each time.
         shortage.refused.add(pages.min(POP_MAX));
-        if pages > shortage.refused_max.load(SeqCst) {
-            shortage.refused_max.fetch_max(pages.min(u32::MAX as usize), SeqCst);
-            if shortage.claim_wake_up() {
-                self.cache.platform().wake_background();
-            }
+        let waiters = &shortage.waiters;
+        if waiters.refuse(pages.min(u32::MAX as usize)) && waiters.claim_wake_up() {
+            self.cache.platform().wake_background();
         }
     }
 

@@ -20,22 +20,22 @@ fn believed(word: u64) -> u32 {
 }
 
 impl LeaseState {
-    /// Sets the first lease.
+    /// Sets the first lease, before any other thread knows of the server.
     pub fn begin(&self, lease: u32) {
-        self.0.store(settled(lease), Release);
+        self.0.store(settled(lease), Relaxed);
     }
 
     /// The current lease.
     #[inline]
     pub fn current(&self) -> u32 {
+        // Pairs with `lose`, so that whoever sees the next lease also sees that a loss is counted.
         self.0.load(Acquire) as u32
     }
 
     /// The current lease, unless a loss is unreported. Only then may its pages be handed out.
     #[inline]
     pub fn settled(&self) -> Option<u32> {
-        // Pairs with `lose`, so that a pop which sees the next lease also sees the emptied reserve.
-        let word = self.0.load(Acquire);
+        let word = self.0.load(Relaxed);
         (believed(word) == word as u32).then_some(word as u32)
     }
 

@@ -32,6 +32,7 @@ mod server_cache;
 mod shortage;
 mod state;
 mod sync;
+mod waiters;
 
 pub use counters::{Counter, Counters, ServerLevels};
 pub use flush::Flush;

@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
+use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use futures_util::future::select;
 
@@ -161,7 +161,7 @@ impl Refiller {
             return Instant::NEVER;
         }
         // From here on a worker that begins to wait wakes us, so none is overlooked.
-        cache.shortage.is_listening.store(true, SeqCst);
+        cache.shortage.waiters.listen();
         let now = self.gather();
         let mut planner = self.planner.borrow_mut();
         let mut before = [(Work::default(), false); SERVERS_MAX];
@@ -174,8 +174,8 @@ impl Refiller {
         let handed_out: u64 = cache.members().map(|(_, server)| server.handed_out()).sum();
         let demand = Demand {
             asked: handed_out + cache.shortage.refused.get(),
-            waiting: cache.shortage.wanted.load(SeqCst),
-            refused: cache.shortage.refused_max.swap(0, SeqCst),
+            waiting: cache.shortage.waiters.wanted(),
+            refused: cache.shortage.waiters.take_refused(),
             allowance: cache.allowance(),
         };
         let outlook = planner.review(now, demand, |server, pages| self.reuse(server, pages));
@@ -194,7 +194,7 @@ impl Refiller {
         cache.wake_below.store(outlook.wake_below, Relaxed);
         cache.shortage.is_dry.store(outlook.is_dry, Relaxed);
         if !outlook.is_listening {
-            cache.shortage.is_listening.store(false, Relaxed);
+            cache.shortage.waiters.stop_listening();
         }
         if !outlook.has_unmet_demand {
             cache.shortage.end();
@@ -273,8 +273,10 @@ impl Refiller {
             return;
         }
         let cache = &*self.cache;
+        // A page that a worker grabs between these two readings counts twice, never not at all.
+        let reserved = cache.reserved();
         let held: u64 = cache.members().map(|(_, server)| server.held()).sum();
-        cache.returns.provide(held as usize + cache.reserved() + pages.len());
+        cache.returns.provide(held as usize + reserved + pages.len());
         self.listener.refilling(server, pages);
         cache.servers[server].reserve.push(pages);
         if !cache.shortage.is_dry.load(Relaxed) {

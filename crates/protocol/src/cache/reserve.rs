@@ -1,10 +1,9 @@
 //! The pages of one server that wait to be grabbed: a ring that one thread pushes and any thread
 //! pops, and that grows when the producer needs more room.
 
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use super::sync::{AtomicU32, AtomicU64, RESERVE_LEN_MIN, zeroed};
+use super::sync::{AtomicU32, AtomicU64, OnceLock, RESERVE_LEN_MIN, zeroed};
 
 /// A ring can double so often. The largest ring has room for all the pages of a server.
 const LEVELS: usize = 18;
@@ -81,6 +80,7 @@ impl Reserve {
     ///
     /// `admit` runs after the indices were pushed and before they are claimed. So if the producer
     /// empties the queue before it changes what `admit` reads, the result belongs to the indices.
+    /// The orderings of the head and the tail ensure that, so `admit` needs none of its own.
     #[inline]
     pub fn pop<T>(&self, out: &mut [u32], admit: impl Fn() -> Option<T>) -> Option<Popped<T>> {
         // Acquiring the head shows us the tail that its last mover saw, so the tail is never behind.

@@ -8,16 +8,15 @@
 //! return. So a return allocates nothing, touches no fresh memory, and finds room even if the
 //! process returns all that it holds at once.
 
-use std::sync::OnceLock;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 
 use crossbeam_utils::CachePadded;
 
 use super::handle::Handle;
-use super::sync::{AtomicU64, AtomicUsize, CHUNK_LEN, CURSORS, fence, zeroed};
+use super::sync::{
+    AtomicU64, AtomicUsize, CHUNK_LEN, CURSORS, OnceLock, WORD_CHUNKS, fence, zeroed,
+};
 
-/// The chunks that one word of a dirty map covers. Level `n` has `2^n` such words.
-const WORD_CHUNKS: usize = u64::BITS as usize;
 /// Enough levels for all the pages of the largest pool.
 const LEVELS: usize = 23;
 /// A cell stores its handle inverted. No page has the highest index, so zero is free to mean this.
@@ -37,7 +36,7 @@ pub struct ReturnSet {
     levels: [OnceLock<Level>; LEVELS],
 }
 
-/// A range of chunks. Each level is twice as large as the one before.
+/// A range of chunks. The dirty map of level `n` has `2^n` words.
 struct Level {
     cells: Box<[AtomicU64]>,
     /// A bit for each chunk that may have handles.
@@ -101,8 +100,7 @@ impl ReturnSet {
                 if has_wrapped {
                     return Pushed::Full;
                 }
-                // Pairs with the store in `provide`, so that we see the chunk's level.
-                let chunks = self.chunks.load(Acquire);
+                let chunks = self.chunks.load(Relaxed);
                 let chunk = self.chunks_begun.fetch_add(1, Relaxed);
                 (position, has_wrapped) = (chunk % chunks * CHUNK_LEN, chunk >= chunks);
             }
@@ -118,20 +116,18 @@ impl ReturnSet {
     #[inline]
     fn put(&self, page: Handle, position: usize) -> Option<bool> {
         let (level, chunk) = locate(position / CHUNK_LEN);
-        // Another thread's cursor can name a level that this thread cannot see yet.
+        // The position can be in a level that this thread cannot see yet. Other levels have room.
         let level = self.levels[level].get()?;
         let cell = &level.cells[chunk * CHUNK_LEN + position % CHUNK_LEN];
         cell.compare_exchange(VACANT, !page.0, SeqCst, Relaxed).ok()?;
         // Pairs with the fence in `drain`: either that drain sees the cell, or we see that it has
         // cleared the bit. A stall just here delays only our own page, whose return has not ended.
-        super::sync::fence_after_cas();
         let (dirty, bit) = (&level.dirty[chunk / WORD_CHUNKS], 1 << (chunk % WORD_CHUNKS));
         Some(dirty.load(SeqCst) & bit == 0 && dirty.fetch_or(bit, SeqCst) & bit == 0)
     }
 
     fn announce(&self) -> Pushed {
         // Pairs with the fence in `wake_after`: either we see the request, or it sees our chunk.
-        super::sync::fence_after_cas();
         let is_wanted = self.chunks_begun.load(Relaxed) >= self.wake_at.load(SeqCst)
             && self.wake_at.swap(usize::MAX, Relaxed) != usize::MAX;
         if is_wanted { Pushed::Wake } else { Pushed::Done }
@@ -147,19 +143,23 @@ impl ReturnSet {
                 dirty: zeroed(1 << level),
             });
             // These writes change nothing, but take the page faults that a worker would get.
-            level.cells[(chunk + 1) * CHUNK_LEN - 1].store(VACANT, Relaxed);
-            level.dirty[chunk / WORD_CHUNKS].fetch_or(0, Relaxed);
+            for word in
+                [&level.cells[(chunk + 1) * CHUNK_LEN - 1], &level.dirty[chunk / WORD_CHUNKS]]
+            {
+                _ = word.compare_exchange(0, 0, Relaxed, Relaxed);
+            }
         }
-        self.chunks.store(have.max(need), Release);
+        self.chunks.store(have.max(need), Relaxed);
     }
 
     /// Removes at least the pages whose pushes have ended. Only one thread may drain.
     pub fn drain(&self, mut receive: impl FnMut(Handle)) {
-        for (dirty, cells) in self.words().filter(|(dirty, _)| dirty.load(Acquire) != 0) {
-            let mut bits = dirty.swap(0, Acquire);
+        for (dirty, cells) in self.words().filter(|(dirty, _)| dirty.load(Relaxed) != 0) {
+            let mut bits = dirty.swap(0, Relaxed);
             fence(SeqCst);
             while bits != 0 {
                 for cell in &cells[bits.trailing_zeros() as usize * CHUNK_LEN..][..CHUNK_LEN] {
+                    // Pairs with the CAS in `put`: we see what the worker did before its return.
                     let value = cell.load(Acquire);
                     if value != VACANT {
                         cell.store(VACANT, Relaxed);

@@ -1,6 +1,6 @@
 //! One server's part of the cache.
 
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use super::counters::Counter;
@@ -55,7 +55,8 @@ impl ServerCache {
     }
 
     pub fn set_answers_until(&self, cycles: u64) {
-        self.answers_until.store(cycles, Relaxed);
+        // Closing stores a zero here after its flag, and the background thread reads that flag next.
+        self.answers_until.store(cycles, SeqCst);
     }
 
     #[inline]

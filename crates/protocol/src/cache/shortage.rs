@@ -1,23 +1,19 @@
 //! What workers and the background thread tell each other while the reserves fall short.
 
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use super::counters::Counter;
+use super::waiters::Waiters;
 use crate::Instant;
 use crate::policy::{Deferral, tuning};
 
 #[derive(Default)]
 pub(super) struct Shortage {
-    /// The pages that waiting grabs lack, in all.
-    pub wanted: AtomicUsize,
-    /// The largest grab that was refused since the background thread last looked.
-    pub refused_max: AtomicUsize,
+    pub waiters: Waiters,
     /// The pages that refused grabs have ever asked for. Unmet demand is demand too.
     pub refused: Counter,
-    /// Whether the background thread would act on a new waiter or refusal, and so should be woken.
-    pub is_listening: AtomicBool,
     /// Whether no server can be expected to have pages for us before its back-off ends.
     pub is_dry: AtomicBool,
     /// When the first refused grab of this shortage began, or zero if there has been none.
@@ -27,12 +23,6 @@ pub(super) struct Shortage {
 }
 
 impl Shortage {
-    /// Whether the caller should wake the background thread. Only one caller is told to.
-    pub fn claim_wake_up(&self) -> bool {
-        // The background thread sets this and then reads `wanted`, so one of us sees the other.
-        self.is_listening.load(SeqCst) && self.is_listening.swap(false, SeqCst)
-    }
-
     /// Notes that a grab which began at `began` was refused.
     pub fn note_refusal(&self, began: Instant) {
         if self.since.load(Relaxed) == 0 {

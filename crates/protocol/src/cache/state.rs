@@ -175,7 +175,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// Whether [`close`](Self::close) has been called.
     #[inline]
     pub fn is_closing(&self) -> bool {
-        self.is_closing.load(Acquire)
+        self.is_closing.load(SeqCst)
     }
 
     /// The servers that are in the pool, with their numbers.
