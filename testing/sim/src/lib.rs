@@ -2,7 +2,7 @@
 //!
 //! A run has a memory server or several, a few clients and wardens, and their workers, on one
 //! thread. The clients are the real [`Driver`](keelring_protocol::Driver); only its runtime, its
-//! fabric and its desk are simulated. Every choice comes from one seed, so a failure can be
+//! fabric and its wake-ups are simulated. Every choice comes from one seed, so a failure can be
 //! replayed and read.
 //!
 //! ```
@@ -18,22 +18,22 @@
 //! | `executor`, `rng`  | virtual time, and chance |
 //! | `process`           | a machine with a drifting clock, which can freeze or die |
 //! | `fabric`            | sessions that tear, reorder and delay verbs; the memory node |
-//! | `client`, `worker`  | the driver's desk, and the threads at it |
+//! | `client`, `worker`  | the shipped cache on virtual time, and the threads that call it |
 //! | `faults`, `failpoints`   | what can go wrong, and aiming it between two verbs |
 //! | `checker`             | the promises, checked after every step |
 //! | `lifecycle`             | how a run ends: healing, a drain, and a search for leaks |
 //! | `suites`            | the kinds of run |
-//! | `cold`              | no faults, but a full-size pool and a stopwatch |
+//! | `model`             | no checker, but a full-size pool under traffic, to measure the policy |
 
 mod checker;
 mod client;
-mod cold;
 mod executor;
 mod fabric;
 mod failpoints;
 mod faults;
 mod fleet;
 mod lifecycle;
+mod model;
 mod process;
 mod report;
 mod rng;
@@ -45,8 +45,8 @@ mod watching;
 mod worker;
 mod world;
 
-pub use cold::{ColdGrabs, Load};
 pub use failpoints::STEPS;
+pub use model::{Figures, Model, Second, Traffic};
 pub use report::Report;
 pub use suites::{Suite, fuzz};
 pub use watching::{IdleFleet, WatchingCost};

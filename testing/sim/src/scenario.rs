@@ -22,6 +22,8 @@ pub(crate) struct Scenario {
     pub jitter: Duration,
     /// The least time between two atomics.
     pub atomic_gap: Duration,
+    /// The least time between two round trips of any clients.
+    pub trip_gap: Duration,
     /// The percentage of the node's steps that reorder and tear verbs.
     pub disorder: u64,
     pub drift: bool,
@@ -49,6 +51,7 @@ impl Scenario {
             latency: us(20),
             jitter: us(20),
             atomic_gap: Duration::ZERO,
+            trip_gap: Duration::ZERO,
             disorder: 0,
             drift: false,
             lockstep: 0,

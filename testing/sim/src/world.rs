@@ -46,6 +46,12 @@ pub struct Counts {
     pub verbs: u64,
     /// Bytes that those verbs touched.
     pub bytes: u64,
+    /// Work lists that the server executed.
+    pub round_trips: u64,
+    /// Times that workers woke a background thread.
+    pub wake_ups: u64,
+    /// Pages that left a reserve without reaching a worker, or that were reused.
+    pub trimmed: u64,
     /// Times that every page was accounted for.
     pub audits: u64,
     /// Pages that workers received.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keelring_protocol::Policy;
 use keelring_protocol::layout::Geometry;
-use keelring_sim::{Load, Report, STEPS, Suite};
+use keelring_sim::{Model, Report, STEPS, Suite};
 
 /// The rare paths that a storm seldom reaches, and an ordeal must.
 const BY_ORDEAL: [&str; 5] =
@@ -113,8 +113,10 @@ fn a_seed_replays_exactly() {
 #[test]
 fn a_cold_grab_takes_at_most_four_round_trips() {
     let geometry = Geometry::new(1 << 20).with_seats(64);
-    let load = Load { geometry, clients: 10, pages_per_s: 1e5, ..Load::tidewell() };
-    let found = load.measure(Policy::default().with_reserve(Duration::ZERO)).unwrap();
+    let policy = Policy::default().with_reserve(Duration::ZERO);
+    let model =
+        Model { geometry, clients: 10, pages_per_s: 1e5, policy, ..Model::one_rdma_server() };
+    let found = model.measure().unwrap();
     assert!(found.cold_grabs > 300, "{found:?}");
     assert!(found.within_four_round_trips > Some(0.99), "{found:?}");
 }

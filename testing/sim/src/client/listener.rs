@@ -23,6 +23,8 @@ impl PageListener for Servers {
         let Some(client) = self.get(server) else { return };
         if are_returns && !pages.is_empty() {
             client.last_collected.replace(pages.to_vec());
+        } else {
+            client.world().counts.borrow_mut().trimmed += pages.len() as u64;
         }
         client.checker(|checker, this| checker.collected(this, pages));
     }

@@ -75,6 +75,7 @@ impl Client {
                 shared.platform().background_woken().await;
                 // A thread takes a moment to wake, in which workers go on.
                 world.sleep(world.rng.up_to(world.scenario.jitter)).await;
+                world.counts.borrow_mut().wake_ups += 1;
                 woken.review();
             }
         });

@@ -33,8 +33,8 @@ pub(crate) struct Node {
     pub admission: Slowness,
     pub admits_until: Cell<Time>,
     pub crash_loops_until: Cell<Time>,
-    /// When the NIC can begin another atomic.
-    pub atomics_free_at: Cell<Time>,
+    /// When it has done the atomics and round trips that have arrived.
+    pub busy_until: Cell<Time>,
     /// When the last verb that is on its way will arrive.
     pub last_arrival: Cell<Time>,
 }
@@ -55,7 +55,7 @@ impl Node {
             admission: Slowness::default(),
             admits_until: Cell::default(),
             crash_loops_until: Cell::default(),
-            atomics_free_at: Cell::default(),
+            busy_until: Cell::default(),
             last_arrival: Cell::default(),
         }
     }

@@ -191,9 +191,12 @@ impl Pipeline {
         if !world.scenario.atomic_gap.is_zero() {
             let is_atomic = |sent: &&Sent| sent.verb.op.is_atomic();
             let atomics = self.sent.borrow().iter().take(count).filter(is_atomic).count() as u32;
-            if atomics > 0 {
-                let free_at = &world.node.atomics_free_at;
-                free_at.update(|at| at.max(world.now()) + world.scenario.atomic_gap * atomics);
+            let is_first = |sent: &&Sent| sent.payload_at + sent.reply_at == 0;
+            let trips = self.sent.borrow().iter().take(count).filter(is_first).count() as u32;
+            let cost = world.scenario.atomic_gap * atomics + world.scenario.trip_gap * trips;
+            if !cost.is_zero() {
+                let free_at = &world.node.busy_until;
+                free_at.update(|at| at.max(world.now()) + cost);
                 world.executor.sleep_until(free_at.get() - world.scenario.atomic_gap).await;
             }
         }
@@ -320,6 +323,7 @@ impl Sent {
             connection.world().count_fault("verb_after_session");
         }
         if self.posted.verbs_left.replace(self.posted.verbs_left.get() - 1) == 1 {
+            connection.world().counts.borrow_mut().round_trips += 1;
             connection.hear_ack(self.posted.ack);
         }
     }

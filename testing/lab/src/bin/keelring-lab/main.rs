@@ -3,6 +3,7 @@
 mod bench;
 mod cold_grab;
 mod data;
+mod model;
 mod plot;
 mod restart;
 mod sim;

@@ -2,12 +2,12 @@
 
 use std::io::Write;
 use std::num::NonZero;
-use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::builder::PossibleValuesParser;
-use keelring::Policy;
-use keelring_sim::{Load, Report, Suite};
+use keelring_sim::{Model, Report, Suite};
+
+use crate::model;
 
 /// How much of a failure's trace is shown unasked.
 const LAST_LINES: usize = 40;
@@ -40,11 +40,25 @@ pub struct Args {
     /// Instead, time the grabs that find the reserve empty, on a full-size server at its peak
     #[arg(long, conflicts_with_all = ["suite", "seeds", "first_seed", "trace"])]
     cold_grabs: bool,
+    /// Instead, measure the refill policy at Tidewell's shape under these kinds of traffic, or
+    /// under all of them; the same --first-seed always gives the same figures
+    #[arg(long, value_name = "CASE", num_args = 0..)]
+    #[arg(value_parser = PossibleValuesParser::new(Model::cases().map(|(name, _)| name)))]
+    #[arg(conflicts_with_all = ["suite", "seeds", "trace", "cold_grabs"])]
+    model: Option<Vec<String>>,
+    /// Let one page of the model stand for this many; at 1, each case takes about 8 GiB
+    #[arg(long, default_value_t = 8, requires = "model")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=256))]
+    scale: u32,
 }
 
 pub fn run(args: Args) -> Result<()> {
+    let threads = args.threads.or(std::thread::available_parallelism().ok());
+    let threads = threads.map_or(1, NonZero::get);
     if args.cold_grabs {
-        return cold_grabs(args.json);
+        return model::cold_grabs(args.json);
+    } else if let Some(names) = &args.model {
+        return model::run(names, args.scale, args.first_seed, threads, args.json);
     }
     let named = Suite::ALL.into_iter().find(|(name, _)| *name == args.suite);
     let (name, suite) = named.expect("only these names are parsed");
@@ -58,9 +72,7 @@ pub fn run(args: Args) -> Result<()> {
 
     let seeds = args.seeds.unwrap_or_else(|| suite.usual_seeds());
     let end = args.first_seed.checked_add(seeds).context("choose a lower --first-seed")?;
-    let threads = args.threads.or(std::thread::available_parallelism().ok());
-    let report =
-        suite.run_all(args.first_seed..end, threads.map_or(1, NonZero::get), args.fail_fast);
+    let report = suite.run_all(args.first_seed..end, threads, args.fail_fast);
     if args.json {
         println!("{}", serde_json::to_string_pretty(&report)?);
     } else {
@@ -83,33 +95,4 @@ fn summarise(report: &Report) {
     report.branches.iter().for_each(|(branch, count)| println!("{count:>12}  {branch}"));
     println!("\n{} seeds failed", report.failures.len());
     report.failures.iter().for_each(|(seed, how)| println!("{seed:>12}  {how}"));
-}
-
-/// With the shipped reserve hardly any grab is cold, so the load also runs with none.
-fn cold_grabs(json: bool) -> Result<()> {
-    let (load, shipped) = (Load::tidewell(), Policy::default());
-    let measure = |policy| load.measure(policy).map_err(|violation| anyhow!("{violation}"));
-    let Load { geometry, clients, round_trip, atomics_per_s, length, .. } = load;
-    eprintln!(
-        "Simulating {length:?} of one server: {} pages, 80% held by {clients} clients, \
-         {round_trip:?} a round trip, {atomics_per_s} atomics/s. This takes a minute and 2 GiB.",
-        geometry.pages
-    );
-    let (none, shipped) = (measure(shipped.with_reserve(Duration::ZERO))?, measure(shipped)?);
-    if json {
-        let report = serde_json::json!({ "simulated": true, "no_reserve": none, "shipped_reserve": shipped });
-        println!("{report:#}");
-        return Ok(());
-    }
-    for (title, found) in [("With no reserve", none), ("With the shipped reserve", shipped)] {
-        let (rate, cold, all) = (found.pages_per_s / 1e6, found.cold_grabs, found.grabs);
-        println!("\n{title} (SIMULATED): {rate:.2} M pages/s; {cold} of {all} grabs were cold");
-        for (percent, wait) in found.wait_us {
-            println!("{percent:>7}% of those within {wait:>5.1} us");
-        }
-        if let Some(share) = found.within_four_round_trips {
-            println!("{:>7.3}% of those within four round trips", 100.0 * share);
-        }
-    }
-    Ok(())
 }

@@ -1,0 +1,77 @@
+//! How the model's load varies over time and between clients.
+
+use std::time::Duration;
+
+use crate::executor::ms;
+use crate::world::World;
+
+/// A stage grabs for the first of these times, and the next stage begins after the second.
+const STAGE: (Duration, Duration) = (ms(1_000), ms(1_500));
+
+/// The number of hot clients, their share of the load, and how long they stay hot.
+const HOT: (usize, f64, Duration) = (10, 0.75, ms(2_000));
+
+/// When clients begin to return half of what they ask for, and when they begin to shrink again.
+const DRY: (Duration, Duration) = (ms(2_000), ms(6_000));
+
+/// When the first server falls silent, and for how long.
+const SILENCE: (Duration, Duration) = (ms(1_000), ms(3_000));
+
+/// A kind of traffic. Its times count from the end of the warm-up, which is always steady.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Traffic {
+    /// Clients return as many pages as they grab. Their rates differ by up to three times.
+    Steady,
+    /// The whole fleet grabs for a second, returns all of that at once, and rests for half a second.
+    Stages,
+    /// Ten clients have three quarters of the load, and ten others take over every two seconds.
+    Hot,
+    /// Nobody returns a page for two seconds. For four more, clients ask for twice what they
+    /// return. Then they shrink to what they held at first.
+    Dry,
+    /// The load is steady, and one server answers nothing from the first second to the fourth.
+    Silent,
+}
+
+/// Which pages a client returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Returns {
+    Nothing,
+    /// After each run, half as many pages as the run asked for.
+    Half,
+    /// After each run, what it holds beyond its share, but at most twice the run.
+    Gradually,
+    /// All that it holds beyond its share, at once.
+    Everything,
+}
+
+impl Traffic {
+    /// A client's rate as a multiple of the mean peak rate, and what the client returns. `at` is
+    /// `None` during the warm-up.
+    pub(super) fn at(self, at: Option<Duration>, client: usize, clients: usize) -> (f64, Returns) {
+        let usual = 0.5 + (client as f64 + 0.5) / clients as f64;
+        let Some(at) = at else { return (usual, Returns::Gradually) };
+        match self {
+            Traffic::Stages if at.as_nanos() % STAGE.1.as_nanos() < STAGE.0.as_nanos() => {
+                (usual, Returns::Nothing)
+            }
+            Traffic::Stages => (0.0, Returns::Everything),
+            Traffic::Hot => {
+                let (count, share, shift) = HOT;
+                let is_hot = client / count == at.div_duration_f64(shift) as usize;
+                let hot = share * clients as f64 / count as f64;
+                (usual * (1.0 - share) + if is_hot { hot } else { 0.0 }, Returns::Gradually)
+            }
+            Traffic::Dry if at < DRY.0 => (usual, Returns::Nothing),
+            Traffic::Dry if at < DRY.1 => (usual, Returns::Half),
+            Traffic::Steady | Traffic::Dry | Traffic::Silent => (usual, Returns::Gradually),
+        }
+    }
+
+    /// Starts the fault of this traffic on a server, if it is due at just this time.
+    pub(super) fn strike(self, at: Duration, server: &World) {
+        if self == Traffic::Silent && at == SILENCE.0 {
+            server.node.away.begin(server.now(), SILENCE.1);
+        }
+    }
+}
