@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use keelring::admin::{self, NodeReport, Speed};
+use keelring::admin::{self, Configuration, NodeReport, Speed};
 use keelring::{Options, Pool, Transport};
 use rustix::process::{Resource, getrlimit};
 
 use crate::common::{PoolFile, at_once, check_distinct_nodes, grouped, problem, say};
+use crate::shape::{differences, geometries};
 use crate::view::{Lease, PoolView, Usage};
 
 /// The round trips that a grab waits for when the reserve is empty.
@@ -33,7 +34,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let pool = args.pool.load()?;
+    let file = args.pool.load()?;
+    let configuration = admin::configuration(&file)?;
+    let pool = configuration.pool.clone();
     ensure!(
         !args.rdma || matches!(pool.transport, Transport::Rdma(_)),
         "--rdma needs `transport = \"rdma\"` in the pool file"
@@ -54,12 +57,7 @@ pub fn run(args: Args) -> Result<()> {
         }
         report
     }));
-    let mut whole = Report::new("the pool".into());
-    match check_distinct_nodes(&pool) {
-        Ok(()) => whole.check(true, "no memory node is listed twice".into(), ""),
-        Err(error) => whole.fail(error.to_string()),
-    }
-    reports.push(whole);
+    reports.push(whole_pool(&file, &configuration));
     reports.iter().for_each(|report| say(&report.text));
     let failures: usize = reports.iter().map(|report| report.failures).sum();
     ensure!(failures == 0, "{failures} of the checks failed");
@@ -75,7 +73,7 @@ fn this_machine(pool: &Pool, file: &Path) -> Result<Report> {
         &format!("every user can take its key; run `chmod o= {file}`"),
     );
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let needed = 64 + 4 * pool.servers.len() as u64;
+    let needed = 64 + 4 * pool.numbers().count() as u64;
     report.check(
         files >= needed,
         format!("a process may open {} files", grouped(files)),
@@ -84,8 +82,9 @@ fn this_machine(pool: &Pool, file: &Path) -> Result<Report> {
     if matches!(pool.transport, Transport::Rdma(_)) {
         let lockable = getrlimit(Resource::Memlock).current.map(ByteSize);
         report.check(
-            lockable
-                .is_none_or(|lockable| lockable >= ByteSize::mib(64 * pool.servers.len() as u64)),
+            lockable.is_none_or(|lockable| {
+                lockable >= ByteSize::mib(64 * pool.numbers().count() as u64)
+            }),
             lockable.map_or("locked memory is unlimited".into(), |size| {
                 format!("a process may lock {size}")
             }),
@@ -93,6 +92,36 @@ fn this_machine(pool: &Pool, file: &Path) -> Result<Report> {
         );
     }
     Ok(report)
+}
+
+/// Compares the servers with each other, and with the pool file.
+fn whole_pool(file: &Pool, now: &Configuration) -> Report {
+    let mut report = Report::new("the pool".into());
+    match check_distinct_nodes(&now.pool) {
+        Ok(()) => report.check(true, "no memory node is listed twice".into(), ""),
+        Err(error) => report.fail(error.to_string()),
+    }
+    let geometries = geometries(&now.pool);
+    let unlike: Vec<_> =
+        geometries.iter().flat_map(|other| differences(*other, geometries[0])).collect();
+    if unlike.is_empty() {
+        report.check(true, "the servers have the same lease, seats and quarantine".into(), "");
+    }
+    for difference in unlike {
+        report.check(false, difference, "drain that server, remove it, and add it again");
+    }
+    if !now.behind.is_empty() {
+        let finding = format!("servers {:?} have missed a change of the settings", now.behind);
+        report.check(false, finding, "start `keelring warden`, or make the change again");
+    }
+    if file.numbers().chain(now.pool.numbers()).any(|at| file.address(at) != now.pool.address(at)) {
+        let advice = format!("set `servers = {:?}`", now.pool.servers);
+        report.check(false, "the pool file's list of servers is out of date".into(), &advice);
+    }
+    if file.old_key.is_some() {
+        report.check(false, "the pool file has an old key too".into(), "see `keelring key retire`");
+    }
+    report
 }
 
 struct Report {

@@ -6,14 +6,20 @@
 mod audit;
 mod common;
 mod doctor;
+mod evict;
 mod format;
 mod http;
 mod init;
+mod key;
 pub mod launch;
+mod limit;
 mod logger;
 mod memnode;
 mod metrics;
 mod moved;
+mod reference;
+mod server;
+mod shape;
 mod status;
 mod top;
 mod up;
@@ -47,6 +53,18 @@ pub enum Command {
     Doctor(doctor::Args),
     /// Account for every page by id
     Audit(audit::Args),
+    /// Show or set the most pages that a client may hold
+    Limit(limit::Args),
+    /// End a client's leases, and take its pages back
+    Evict(evict::Args),
+    /// Add a server to a running pool, drain one, or remove one
+    Server(server::Args),
+    /// Change the pool's key while it runs
+    Key(key::Args),
+    /// Print a script with which a shell completes this command
+    Completions(reference::CompletionsArgs),
+    /// Write the manual pages
+    Manual(reference::ManualArgs),
     /// Has moved to keelring-lab
     Bench(moved::Args),
     /// Has moved to keelring-lab
@@ -68,6 +86,12 @@ impl Command {
             Command::Top(args) => top::run(args),
             Command::Doctor(args) => doctor::run(args),
             Command::Audit(args) => audit::run(args),
+            Command::Limit(args) => limit::run(args),
+            Command::Evict(args) => evict::run(args),
+            Command::Server(args) => server::run(args),
+            Command::Key(args) => key::run(args),
+            Command::Completions(args) => reference::completions(args),
+            Command::Manual(args) => reference::manual(args),
             Command::Bench(args) => moved::run("bench", args),
             Command::Sim(args) => moved::run("sim", args),
             Command::Plot(args) => moved::run("plot", args),

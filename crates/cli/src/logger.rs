@@ -16,9 +16,10 @@ const BURST: u32 = 100;
 /// After a burst, a place may write one line in this time.
 const INTERVAL: Duration = Duration::from_secs(1);
 
-/// Starts logging at the level that `KEELRING_LOG` names.
+/// Starts logging at the level that `KEELRING_LOG` names. By default that is warnings, and
+/// the reclaims of a warden.
 pub fn install() {
-    let filter = env_logger::Env::new().filter_or("KEELRING_LOG", "warn");
+    let filter = env_logger::Env::new().filter_or("KEELRING_LOG", "warn,keelring::reclaim=info");
     let inner = env_logger::Logger::from_env(filter);
     log::set_max_level(inner.filter());
     let logger = Box::leak(Box::new(Limited { inner, places: Mutex::default() }));

@@ -6,18 +6,21 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use keelring::{RdmaDevice, Transport};
+use keelring::{Pool, RdmaDevice, Transport};
 use keelring_node::{Config, Node, Origin};
 
 use crate::common::{PoolFile, address_of, say, stop_signals};
+
+/// How often the node reads the pool file's keys.
+const KEY_POLL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     pool: PoolFile,
-    /// Which of the pool file's servers this is, counted from 0
-    #[arg(long, value_name = "N")]
-    server: usize,
+    /// Which of the pool file's servers this is, counted from 0. It only supplies the address
+    #[arg(long, value_name = "N", required_unless_present = "listen")]
+    server: Option<usize>,
     /// The file that holds the memory, best under /dev/shm. It outlives this process
     #[arg(long, value_name = "PATH")]
     region: PathBuf,
@@ -61,8 +64,9 @@ struct DeviceArgs {
 pub fn run(args: Args) -> Result<()> {
     let mut signals = stop_signals()?;
     let pool = args.pool.load()?;
-    let address = address_of(&pool, args.server)?;
-    let defaults = Config::new(&args.region, args.size.as_u64(), pool.key.clone());
+    let listen = args.listen.map(|address| address.to_string()).unwrap_or_default();
+    let address = args.server.map_or(Ok(&*listen), |server| address_of(&pool, server))?;
+    let defaults = Config::new(&args.region, args.size.as_u64(), pool.keyring());
     let config = Config {
         listen: args.listen.map_or_else(|| loopback(address), Ok)?,
         latency: args.latency_us.map_or(defaults.latency, |us| Duration::from_micros(us.into())),
@@ -99,13 +103,14 @@ pub fn run(args: Args) -> Result<()> {
             "{} was a copy, or from before a reboot, and is now blank; \
              run `keelring format --server {}`",
             args.region.display(),
-            args.server
+            args.server.map_or("N".into(), |server| server.to_string())
         );
     }
     if !node.address().ip().is_loopback() {
         warn_if_cramped(&args.region, args.size);
     }
     say(format!("listening on {}", node.address()));
+    std::thread::Builder::new().name("keys".into()).spawn(move || follow_keys(&pool))?;
     signals.forever().next();
     Ok(())
 }
@@ -118,6 +123,24 @@ fn start_rdma(config: Config, device: RdmaDevice, address: IpAddr) -> Result<Nod
 #[cfg(not(feature = "rdma"))]
 fn start_rdma(_: Config, _: RdmaDevice, _: IpAddr) -> Result<Node> {
     anyhow::bail!(RdmaDevice::NOT_BUILT)
+}
+
+/// Keeps the node's keys the same as those in the pool file. A file that cannot be read, or that is
+/// only half written, leaves them as they are.
+fn follow_keys(pool: &Pool) {
+    let mut last_problem = None;
+    loop {
+        std::thread::sleep(KEY_POLL);
+        let outcome = pool.reload_keys().map_err(|error| format!("{error:#}"));
+        match &outcome {
+            Ok(true) => log::warn!("the pool file's keys have changed, and are now in force"),
+            Err(problem) if last_problem.as_ref() != Some(problem) => {
+                log::warn!("keeping the keys as they are: {problem}");
+            }
+            _ => {}
+        }
+        last_problem = outcome.err();
+    }
 }
 
 /// Offering more than there is suits a trial on one machine, but not a real server.

@@ -61,6 +61,13 @@ fn render(view: &PoolView, warden: &Stats) -> String {
         page.gauges(&format!("server_{name}"), help, "server", samples);
     };
     servers("pages", "Pages that the server lends.", |usage| usage.pages);
+    servers("draining", "Whether it lends nothing more.", |usage| usage.draining.into());
+    servers("sparse_bytes", "The part of its region with no memory yet.", |usage| {
+        usage.sparse_bytes
+    });
+    servers("file_system_free_bytes", "Room under its region.", |usage| {
+        usage.file_system_free_bytes
+    });
     servers("free_pages", "Pages in the ring.", |usage| usage.free);
     servers("held_pages", "Pages of clients with a lease.", |usage| usage.held);
     servers("set_aside_pages", "Pages of dead clients, not yet back.", |usage| usage.set_aside);

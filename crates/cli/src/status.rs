@@ -1,9 +1,8 @@
 //! `keelring status`
 
 use anyhow::{Result, ensure};
-use comfy_table::{CellAlignment, Table, presets};
 
-use crate::common::{PoolFile, grouped, say};
+use crate::common::{PoolFile, grouped, say, table};
 use crate::view::{ClientView, PoolView, ServerView};
 
 #[derive(clap::Args)]
@@ -17,7 +16,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let view = PoolView::take(&args.pool.load()?);
+    let view = PoolView::take(&args.pool.current()?);
     if args.json {
         say(serde_json::to_string(&view)?);
     } else {
@@ -54,15 +53,4 @@ fn server_row(view: &ServerView) -> Vec<String> {
 fn client_row(client: &ClientView) -> Vec<String> {
     let servers: Vec<_> = client.servers.iter().map(usize::to_string).collect();
     vec![client.name.clone(), client.lease_text(), grouped(client.pages), servers.join(",")]
-}
-
-/// The columns after the first `texts` hold numbers.
-fn table(header: &[&str], texts: usize, rows: impl Iterator<Item = Vec<String>>) -> String {
-    let mut table = Table::new();
-    table.load_style(presets::NOTHING).set_header(header).add_rows(rows);
-    for (index, column) in table.column_iter_mut().enumerate() {
-        let alignment = if index < texts { CellAlignment::Left } else { CellAlignment::Right };
-        column.set_padding((0, 2)).set_cell_alignment(alignment);
-    }
-    table.trim_fmt()
 }

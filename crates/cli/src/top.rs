@@ -191,7 +191,7 @@ fn client_row(client: &ClientView) -> Row<'_> {
     let color = match client.lease {
         Lease::Live => Color::Green,
         Lease::Resuming | Lease::Silent => Color::Yellow,
-        Lease::Expired | Lease::Corrupt => Color::Red,
+        Lease::Evicted | Lease::Expired | Lease::Corrupt => Color::Red,
     };
     Row::new([
         client.name.as_str().into(),

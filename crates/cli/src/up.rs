@@ -76,5 +76,5 @@ fn is_left_over(path: &Path) -> bool {
         pool.servers[server].parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback())
             && matches!(admin::greet(&pool, server), Err(Error::NoAnswer { .. }))
     };
-    pool.name == "local" && at_once(0..pool.servers.len(), is_gone).into_iter().all(|gone| gone)
+    pool.name == "local" && at_once(pool.numbers(), is_gone).into_iter().all(|gone| gone)
 }

@@ -33,7 +33,7 @@ pub fn run(args: Args) -> Result<()> {
 /// A warden waits for servers that are down or blank. But if all that answer turn it away, it has
 /// the wrong pool file, and must not look as if it were on guard.
 fn check_admission(pool: &Pool) -> keelring::Result<()> {
-    let mut answers = at_once(0..pool.servers.len(), |server| admin::greet(pool, server).map(drop));
+    let mut answers = at_once(pool.numbers(), |server| admin::greet(pool, server).map(drop));
     answers.retain(|answer| !matches!(answer, Err(Error::NoAnswer { .. })));
     answers.into_iter().reduce(Result::or).unwrap_or(Ok(()))
 }

@@ -54,6 +54,10 @@ typedef enum keelring_status {
   KEELRING_FORKED = 13,
   // A write found no memory behind its page, because the server's file system is full.
   KEELRING_NO_SPACE = 14,
+  // The grab would take the client beyond the limit that an operator has set. Return some pages.
+  KEELRING_OVER_LIMIT = 15,
+  // An operator has evicted the client. Its pages are gone, and it will not rejoin.
+  KEELRING_EVICTED = 16,
 } keelring_status;
 
 // A connection to a pool, for all the threads of a process. It has one background thread, which
@@ -128,7 +132,7 @@ typedef struct keelring_completion {
 typedef struct keelring_stats {
   // The sizeof this struct.
   size_t size;
-  // Servers in the pool.
+  // One more than the highest number of a server. It changes as servers are added and removed.
   uint64_t servers;
   // Pages that workers received.
   uint64_t grabbed;
@@ -182,6 +186,8 @@ typedef struct keelring_stats {
   uint64_t write_ns_max;
   // Writes that had valid arguments, and failed.
   uint64_t writes_failed;
+  // Grabs refused because the client was at its limit.
+  uint64_t refused_over_limit;
 } keelring_stats;
 
 // How one server stands with a client.
@@ -339,7 +345,7 @@ enum keelring_status keelring_flush(const struct keelring_client *client, uint64
 enum keelring_status keelring_get_stats(const struct keelring_client *client,
                                         struct keelring_stats *stats);
 
-// Fills in the figures for the server at one place in the pool file.
+// Fills in the figures for the server with this number. An unused number is never reachable.
 enum keelring_status keelring_get_server_stats(const struct keelring_client *client,
                                                uint32_t server,
                                                struct keelring_server_stats *stats);

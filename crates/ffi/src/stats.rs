@@ -10,7 +10,7 @@ use crate::status::{Result, Status, call};
 pub struct Stats {
     /// The sizeof this struct.
     pub size: usize,
-    /// Servers in the pool.
+    /// One more than the highest number of a server. It changes as servers are added and removed.
     pub servers: u64,
     /// Pages that workers received.
     pub grabbed: u64,
@@ -64,6 +64,8 @@ pub struct Stats {
     pub write_ns_max: u64,
     /// Writes that had valid arguments, and failed.
     pub writes_failed: u64,
+    /// Grabs refused because the client was at its limit.
+    pub refused_over_limit: u64,
 }
 
 // SAFETY: it has only words.
@@ -134,12 +136,13 @@ pub unsafe extern "C" fn keelring_get_stats(client: *const Client, stats: *mut S
             write_ns: now.writes.total_ns,
             write_ns_max: now.writes.max_ns,
             writes_failed: now.writes.failed,
+            refused_over_limit: now.refused_over_limit,
         };
         figures.store(stats, "stats")
     })
 }
 
-/// Fills in the figures for the server at one place in the pool file.
+/// Fills in the figures for the server with this number. An unused number is never reachable.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn keelring_get_server_stats(
     client: *const Client,
@@ -150,7 +153,8 @@ pub unsafe extern "C" fn keelring_get_server_stats(
     call(|| unsafe {
         let servers = stats_of(client)?.servers;
         let Some(now) = servers.get(server as usize) else {
-            let why = format!("there is no server {server}; choose 0 to {}", servers.len() - 1);
+            let why =
+                format!("there is no server {server}; choose a number below {}", servers.len());
             return Err(Status::KEELRING_INVALID.because(why));
         };
         let figures = ServerStats {

@@ -45,6 +45,10 @@ pub enum Status {
     KEELRING_FORKED = 13,
     /// A write found no memory behind its page, because the server's file system is full.
     KEELRING_NO_SPACE = 14,
+    /// The grab would take the client beyond the limit that an operator has set. Return some pages.
+    KEELRING_OVER_LIMIT = 15,
+    /// An operator has evicted the client. Its pages are gone, and it will not rejoin.
+    KEELRING_EVICTED = 16,
 }
 
 pub(crate) type Result<T = ()> = std::result::Result<T, Failure>;
@@ -73,6 +77,8 @@ impl From<Error> for Failure {
                 Status::KEELRING_UNREACHABLE
             }
             Error::Busy(Busy::TooFew) => Status::KEELRING_TOO_FEW,
+            Error::Busy(Busy::OverLimit) => Status::KEELRING_OVER_LIMIT,
+            Error::Evicted => Status::KEELRING_EVICTED,
             Error::LeaseLost { .. } => Status::KEELRING_LEASE_LOST,
             Error::Closed => Status::KEELRING_CLOSED,
             Error::Forked => Status::KEELRING_FORKED,

@@ -81,7 +81,9 @@ impl Client {
             if shared.stopped.load(Acquire) {
                 return client.stop().and(Err(Error::Closed));
             }
-            if shared.servers.iter().all(|server| server.is_tried.load(Acquire)) {
+            let is_tried = |server: usize| shared.servers[server].is_tried.load(Acquire);
+            // A driver names the servers that were added before it counts as having tried its own.
+            if pool.numbers().all(is_tried) && shared.pool.load().numbers().all(is_tried) {
                 return client.first_complaint().map_or(Ok(client), Err);
             }
             events.wait(seen, Duration::MAX);
@@ -89,6 +91,10 @@ impl Client {
     }
 
     fn first_complaint(&self) -> Option<Error> {
+        if self.shared.pool.load().numbers().next().is_none() {
+            let why = "every server in the pool file was removed; get a newer pool file";
+            return Some(Invalid::Pool(why.into()).into());
+        }
         let none_works =
             !self.cache.server_numbers().any(|at| self.cache.is_valid(at, clock::now()));
         self.shared.first_unusable(|reason| {

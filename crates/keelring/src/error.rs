@@ -35,6 +35,10 @@ pub enum Error {
         /// Which pages are gone; see [`Page::lease`](crate::Page::lease).
         lease: LeaseId,
     },
+    /// An operator has evicted this client with `keelring evict`. Its pages are gone, and it will
+    /// not rejoin.
+    #[error("an operator has evicted this client; find out why before you connect a new one")]
+    Evicted,
     /// The page's client has closed, and gave the page back.
     #[error("the client has closed and given its pages back; keep it open while you use them")]
     Closed,
@@ -127,12 +131,24 @@ pub enum Invalid {
     #[error("{0}")]
     Geometry(String),
     /// The pool has no server with this number.
-    #[error("there is no server {server}; choose 0 to {}", servers.saturating_sub(1))]
+    #[error("there is no server {server}; choose from {servers:?}")]
     NoSuchServer {
         /// The number that was asked for.
         server: usize,
-        /// How many servers the pool has.
-        servers: usize,
+        /// The numbers of the pool's servers.
+        servers: ServerSet,
+    },
+    /// A change to the pool's settings would be wrong.
+    #[error("{0}")]
+    Change(String),
+    /// A server cannot be removed yet.
+    #[error(
+        "{clients} clients still use the server; wait for them to return its pages, or evict \
+         them, and keep a warden running for those that have died"
+    )]
+    ServerInUse {
+        /// How many clients have a seat there.
+        clients: usize,
     },
     /// The process has as many clients open as it can have.
     #[error("{limit} clients are open; share one between threads")]
@@ -199,7 +215,7 @@ impl From<Error> for io::Error {
             Error::Busy(Busy::Unreachable(_)) | Error::NoAnswer { .. } => Kind::HostUnreachable,
             Error::Busy(_) => Kind::TimedOut,
             Error::LeaseLost { .. } => Kind::StaleNetworkFileHandle,
-            Error::Closed | Error::Forked => Kind::NotConnected,
+            Error::Closed | Error::Forked | Error::Evicted => Kind::NotConnected,
             Error::NoSpace { .. } => Kind::StorageFull,
             Error::Invalid(_) => Kind::InvalidInput,
             Error::Io { source, .. } => source.kind(),

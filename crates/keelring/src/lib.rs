@@ -27,7 +27,6 @@
 #![warn(missing_debug_implementations, clippy::missing_errors_doc)]
 
 pub mod admin;
-mod blocking;
 mod client;
 mod clock;
 mod error;

@@ -67,6 +67,7 @@ impl Stats {
             ("empty", self.refused_empty),
             ("contention", self.refused_contention),
             ("unreachable", self.refused_unreachable),
+            ("over_limit", self.refused_over_limit),
             ("too_few", self.refused_too_few),
         ] {
             refusals.with_label_values(&[cause]).inc_by(count);
@@ -89,7 +90,9 @@ impl Stats {
         seconds.with_label_values(&["write"]).inc_by(writes.total_ns as f64 / 1e9);
         registry.register(Box::new(seconds))?;
         let up = IntGaugeVec::new(opts("server_up", "Whether a server is in use."), &["server"])?;
-        for (number, server) in self.servers.iter().enumerate() {
+        for (number, server) in
+            self.servers.iter().enumerate().filter(|(_, it)| !it.address.is_empty())
+        {
             up.with_label_values(&[number.to_string()]).set(server.reachable.into());
         }
         registry.register(Box::new(up))?;

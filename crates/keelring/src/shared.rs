@@ -1,8 +1,10 @@
 //! What a client's handle, its pages and its background thread share.
 
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Release;
 use std::sync::{Arc, PoisonError, RwLock};
 
+use arc_swap::ArcSwap;
 use keelring_protocol::cache::{Cache, Refusal};
 use keelring_protocol::{Fault, Unusable};
 
@@ -20,7 +22,8 @@ static CLIENTS: [RwLock<Option<Arc<Shared>>>; LeaseId::CLIENTS_MAX] =
     [const { RwLock::new(None) }; _];
 
 pub(crate) struct Shared {
-    pub pool: Pool,
+    /// The pool, with its servers as they are now.
+    pub pool: ArcSwap<Pool>,
     pub cache: Arc<Cache<Os>>,
     /// What the drivers have reported, by server.
     pub servers: Box<[Arc<ServerCounters>]>,
@@ -38,11 +41,11 @@ impl Shared {
         let (cycles, workers) = Default::default();
         let os = Os { cycles, registration, background, workers };
         let shared = Arc::new(Shared {
-            pool: pool.clone(),
+            pool: ArcSwap::from_pointee(pool.clone()),
             cache: Arc::new(Cache::new(os, returns)),
-            servers: pool.servers.iter().map(|_| Arc::default()).collect(),
+            servers: (0..Pool::SERVERS_MAX).map(|_| Arc::default()).collect(),
             stopped: AtomicBool::new(false),
-            io: Io::new(pool.servers.len(), options),
+            io: Io::new(Pool::SERVERS_MAX, options),
         });
         shared.set_entry(Some(shared.clone()));
         Ok(shared)
@@ -64,6 +67,17 @@ impl Shared {
 
     pub fn number(&self) -> usize {
         self.cache.platform().registration.number
+    }
+
+    /// Hears of servers that were added or removed. What was known of a number is void once that
+    /// number has passed to another server.
+    pub fn set_addresses(&self, addresses: &[String]) {
+        let (before, now) = (self.pool.load(), self.pool.load().with_servers(addresses.to_vec()));
+        for server in now.numbers().filter(|&server| now.address(server) != before.address(server))
+        {
+            self.servers[server].is_tried.store(false, Release);
+        }
+        self.pool.store(Arc::new(now));
     }
 
     /// Ends all calls on the client and its pages, and tells the background thread to close.
@@ -96,30 +110,33 @@ impl Shared {
     pub fn explain(&self, refusal: Refusal) -> Error {
         match refusal {
             Refusal::Empty => Error::Empty,
-            Refusal::Corrupt(server) => self.pool.explain(server, Unusable::CorruptBatches.into()),
+            Refusal::Corrupt(server) => {
+                self.pool.load().explain(server, Unusable::CorruptBatches.into())
+            }
             Refusal::TooFew => Busy::TooFew.into(),
             Refusal::OverLimit => Busy::OverLimit.into(),
             Refusal::Contention => Busy::Contention.into(),
             Refusal::Unreachable(bits) => {
                 let servers: ServerSet =
                     self.cache.server_numbers().filter(|at| bits >> at & 1 == 1).collect();
-                let is_all = self.cache.server_numbers().all(|server| servers.contains(server));
+                let is_all = self.cache.lenders().all(|server| servers.contains(server));
                 let unusable = is_all.then(|| self.first_unusable(|_| true)).flatten();
                 unusable.unwrap_or(Busy::Unreachable(servers).into())
             }
             Refusal::LeaseLost(lease) => {
                 Error::LeaseLost { server: LeaseId(lease).server(), lease: LeaseId(lease) }
             }
+            Refusal::Evicted => Error::Evicted,
             Refusal::Closed => Error::Closed,
         }
     }
 
-    /// The error of the first server that answers but cannot be used, for a reason that `matters`.
+    /// The error of the first lender that answers but cannot be used, for a reason that `matters`.
     pub fn first_unusable(&self, matters: impl Fn(&Unusable) -> bool) -> Option<Error> {
-        self.servers.iter().enumerate().find_map(|(server, counters)| {
-            let problem = counters.problem.load_full()?;
+        self.cache.lenders().find_map(|server| {
+            let problem = self.servers[server].problem.load_full()?;
             let is_meant = matches!(&*problem, Fault::Unusable(reason) if matters(reason));
-            is_meant.then(|| self.pool.explain(server, (*problem).clone()))
+            is_meant.then(|| self.pool.load().explain(server, (*problem).clone()))
         })
     }
 
@@ -137,15 +154,16 @@ impl Shared {
             refused_contention: counters.refused_contention.get(),
             refused_unreachable: counters.refused_unreachable.get(),
             refused_too_few: counters.refused_too_few.get(),
+            refused_over_limit: counters.refused_over_limit.get(),
             leases_lost: counters.leases_lost.get(),
             ..Stats::default()
         };
-        for (server, (counters, address)) in self.servers.iter().zip(&self.pool.servers).enumerate()
-        {
+        let pool = self.pool.load();
+        for (server, counters) in self.servers.iter().enumerate() {
             let levels = cache.levels(server);
             stats.outbox += levels.outbox;
             let server = ServerStats {
-                address: address.clone(),
+                address: pool.address(server).unwrap_or_default().into(),
                 reachable: cache.is_valid(server, clock::now()),
                 problem: None,
                 reserved: levels.reserved,
@@ -153,6 +171,7 @@ impl Shared {
             };
             counters.add_to(&mut stats, server);
         }
+        stats.servers.truncate(pool.servers.len());
         stats
     }
 }

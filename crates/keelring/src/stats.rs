@@ -4,6 +4,7 @@ use std::sync::atomic::AtomicBool;
 
 use arc_swap::ArcSwapOption;
 use keelring_protocol::cache::Counter;
+use keelring_protocol::layout::SeatState;
 use keelring_protocol::{Event, Fault};
 use serde::Serialize;
 
@@ -35,6 +36,8 @@ pub struct Stats {
     pub refused_unreachable: u64,
     /// All-or-nothing grabs refused because too few pages were free.
     pub refused_too_few: u64,
+    /// Grabs refused because the client was at its limit.
+    pub refused_over_limit: u64,
     /// Leases lost, on any server.
     pub leases_lost: u64,
     /// CASes and FAAs posted.
@@ -51,7 +54,7 @@ pub struct Stats {
     pub reads: TransferStats,
     /// Writes of pages.
     pub writes: TransferStats,
-    /// Each server, in the pool file's order.
+    /// Each server, by its number.
     pub servers: Vec<ServerStats>,
 }
 
@@ -59,7 +62,7 @@ pub struct Stats {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 #[non_exhaustive]
 pub struct ServerStats {
-    /// Its address.
+    /// Its address. It is empty if no server has this number.
     pub address: String,
     /// Whether it has answered lately and may be used.
     pub reachable: bool,
@@ -94,10 +97,19 @@ impl ServerCounters {
                 self.round_trips.add(1);
                 self.atomics.add(atomics);
             }
-            Event::Reclaimed { seat, pages } => {
+            Event::Reclaimed { seat, pages, client, found } => {
                 self.adoptions.add(1);
                 self.pages_reclaimed.add(pages);
-                log::info!("server {server}: took back {pages} pages from dead seat {seat}");
+                let why = match found {
+                    SeatState::Evicted => "an operator evicted it",
+                    SeatState::Live => "it stopped renewing its lease",
+                    SeatState::Resuming => "it stopped while it was reconnecting",
+                    _ => "its lease had ended, and whoever was taking its pages back stopped too",
+                };
+                log::info!(
+                    target: "keelring::reclaim",
+                    "server {server}: took back {pages} pages from {client:?} in seat {seat}: {why}"
+                );
             }
             Event::Releasing => self.releasing.add(1),
             Event::CorruptBatch { .. } | Event::CorruptLedger { .. } => {

@@ -1,24 +1,52 @@
 //! A process that only watches, so that dead clients' pages come back even if no client is left.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fmt;
-use std::sync::Arc;
+use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::thread::JoinHandle;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
+use futures_util::future::select;
 use keelring_protocol::run_warden;
+use keelring_protocol::settings::Settings;
 use tokio::sync::oneshot;
 
-use crate::runtime::{OsRuntime, outrank_workers, server};
+use crate::runtime::{OsRuntime, outrank_workers, reload_keys, server};
 use crate::stats::ServerCounters;
 use crate::{Error, Options, Pool, Result, ServerStats, Stats};
 
+/// How often a warden compares its threads with the pool's servers, and reads its keys.
+const REVIEW_PERIOD: Duration = Duration::from_millis(500);
+
 /// Watches every seat of a pool and reclaims the dead ones. It holds no seat and no page, and any
 /// number may run. Dropping it stops it; another failure detector finishes what it was doing.
+///
+/// It follows servers that are added or removed, and gives each server the changes to the pool's
+/// settings that this server has missed.
 pub struct Warden {
-    pool: Pool,
-    servers: Vec<(Arc<ServerCounters>, Arc<AtomicBool>)>,
-    threads: Vec<(oneshot::Sender<()>, JoinHandle<()>)>,
+    shared: Arc<Shared>,
+    supervisor: Option<JoinHandle<()>>,
+}
+
+/// What a warden's threads share.
+struct Shared {
+    file: Pool,
+    options: Options,
+    /// The merge of every copy that any thread has read.
+    settings: Mutex<Settings>,
+    /// For each server number, what was done there and whether the server can be used.
+    servers: [(Arc<ServerCounters>, AtomicBool); Pool::SERVERS_MAX],
+    is_stopping: AtomicBool,
+}
+
+/// The thread that watches one server. Dropping this ends it.
+struct Watcher {
+    address: String,
+    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
 impl Warden {
@@ -40,19 +68,77 @@ impl Warden {
     /// ```
     pub fn start(pool: &Pool, options: Options) -> Result<Warden> {
         pool.check()?;
-        let servers = pool.servers.iter().map(|_| Default::default()).collect();
-        let mut warden = Warden { pool: pool.clone(), servers, threads: Vec::new() };
-        for index in 0..pool.servers.len() {
-            warden.watch(index, options.clone())?;
-        }
-        Ok(warden)
+        let (settings, servers, is_stopping) = Default::default();
+        let shared =
+            Arc::new(Shared { file: pool.clone(), options, settings, servers, is_stopping });
+        let mut watchers = BTreeMap::new();
+        shared.match_watchers(pool, &mut watchers)?;
+        let supervised = shared.clone();
+        let supervisor = spawn(move || supervised.supervise(watchers))?;
+        Ok(Warden { shared, supervisor: Some(supervisor) })
     }
 
-    fn watch(&mut self, index: usize, options: Options) -> Result<()> {
-        let (pool, (counters, reachable)) = (self.pool.clone(), self.servers[index].clone());
-        let (stop, stopped) = oneshot::channel();
-        let (started, start) = std::sync::mpsc::channel();
-        let watch = move || {
+    /// What it has done so far.
+    pub fn stats(&self) -> Stats {
+        let (mut stats, pool) = (Stats::default(), self.shared.pool());
+        for (server, (counters, reachable)) in self.shared.servers.iter().enumerate() {
+            let address = pool.address(server).unwrap_or_default().to_owned();
+            let reachable = reachable.load(Relaxed) && !address.is_empty();
+            counters.add_to(&mut stats, ServerStats { address, reachable, ..Default::default() });
+        }
+        stats.servers.truncate(pool.servers.len());
+        stats
+    }
+}
+
+impl Shared {
+    fn merge(&self, copy: &Settings) -> Settings {
+        let mut settings = self.settings.lock().unwrap_or_else(PoisonError::into_inner);
+        settings.merge(copy);
+        settings.clone()
+    }
+
+    /// The pool, with its servers as they are now.
+    fn pool(&self) -> Pool {
+        self.file.with_servers(self.merge(&Settings::default()).addresses(&self.file.servers))
+    }
+
+    fn supervise(self: Arc<Self>, mut watchers: BTreeMap<usize, Watcher>) {
+        let mut last_request = Default::default();
+        loop {
+            thread::park_timeout(REVIEW_PERIOD);
+            if self.is_stopping.load(Relaxed) {
+                return;
+            }
+            let (pool, request) = (self.pool(), self.merge(&Settings::default()).key_reload());
+            if let Err(error) = self.match_watchers(&pool, &mut watchers) {
+                log::warn!("cannot watch a new server yet: {error:#}");
+            }
+            reload_keys(&pool, std::mem::replace(&mut last_request, request) != request);
+        }
+    }
+
+    /// Ends and starts threads until there is one for each of the pool's servers.
+    fn match_watchers(
+        self: &Arc<Self>,
+        pool: &Pool,
+        watchers: &mut BTreeMap<usize, Watcher>,
+    ) -> Result<()> {
+        watchers.retain(|&server, watcher| pool.address(server) == Some(&watcher.address));
+        for server in pool.numbers() {
+            if let Entry::Vacant(entry) = watchers.entry(server) {
+                entry.insert(Watcher::start(self.clone(), pool.clone(), server)?);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Watcher {
+    fn start(shared: Arc<Shared>, pool: Pool, index: usize) -> Result<Watcher> {
+        let address = pool.servers[index].clone();
+        let ((stop, stopped), (started, start)) = (oneshot::channel(), std::sync::mpsc::channel());
+        let thread = spawn(move || {
             // A starved reclaimer renews a seat just often enough to keep it from a faster one.
             outrank_workers();
             let runtime = match OsRuntime::new() {
@@ -61,44 +147,51 @@ impl Warden {
             };
             _ = started.send(Ok(()));
             runtime.block_on(async {
-                let server = server(&pool, index, &options, fastrand::u64(..), counters.clone());
-                tokio::task::spawn_local(async move {
-                    run_warden(&server, |problem| {
+                let (counters, reachable) = &shared.servers[index];
+                let server =
+                    server(&pool, index, &shared.options, fastrand::u64(..), counters.clone());
+                let watching = run_warden(
+                    &server,
+                    |copy| shared.merge(copy),
+                    |problem| {
                         reachable.store(problem.is_none(), Relaxed);
                         counters.set_problem(index, problem);
-                    })
-                    .await
-                });
-                _ = stopped.await;
+                    },
+                );
+                select(stopped, pin!(watching)).await;
             });
-        };
-        let thread = std::thread::Builder::new().name("keelring".into()).spawn(watch);
-        self.threads.push((stop, thread.map_err(Error::io("start a thread of the warden"))?));
-        start.recv().unwrap_or(Err(Error::Closed))
+        })?;
+        let watcher = Watcher { address, running: Some((stop, thread)) };
+        start.recv().unwrap_or(Err(Error::Closed)).map(|()| watcher)
     }
+}
 
-    /// What it has done so far.
-    pub fn stats(&self) -> Stats {
-        let mut stats = Stats::default();
-        for ((counters, reachable), address) in self.servers.iter().zip(&self.pool.servers) {
-            let (address, reachable) = (address.clone(), reachable.load(Relaxed));
-            counters.add_to(&mut stats, ServerStats { address, reachable, ..Default::default() });
+fn spawn(body: impl FnOnce() + Send + 'static) -> Result<JoinHandle<()>> {
+    let thread = thread::Builder::new().name("keelring".into()).spawn(body);
+    thread.map_err(Error::io("start a thread of the warden"))
+}
+
+impl Drop for Watcher {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            _ = thread.join();
         }
-        stats
     }
 }
 
 impl fmt::Debug for Warden {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.debug_struct("Warden").field("pool", &self.pool).finish_non_exhaustive()
+        out.debug_struct("Warden").field("pool", &self.shared.file).finish_non_exhaustive()
     }
 }
 
 impl Drop for Warden {
     fn drop(&mut self) {
-        for (stop, thread) in self.threads.drain(..) {
-            drop(stop);
-            _ = thread.join();
+        self.shared.is_stopping.store(true, Relaxed);
+        if let Some(supervisor) = self.supervisor.take() {
+            supervisor.thread().unpark();
+            _ = supervisor.join();
         }
     }
 }

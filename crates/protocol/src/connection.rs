@@ -8,7 +8,8 @@ use keelring_verbs::{
     Bytes, Fabric, Replies, Session, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList,
 };
 
-use crate::layout::{FORMAT_WORD, HEADER_LEN, Header, Layout, LeaseWord, SettingsWord};
+use crate::layout::{ClientInfo, FORMAT_WORD, HEADER_LEN, Header, Layout, LeaseWord, SettingsWord};
+use crate::notify::Notify;
 use crate::{Branch, Event, Fault, Instant, Runtime, Unusable};
 
 /// The most bytes that one round trip of a long transfer carries.
@@ -78,6 +79,8 @@ pub struct Connection {
     /// The server's number in its pool.
     pub server: usize,
     settings_word: Cell<SettingsWord>,
+    /// Is notified when a READ finds that the settings word has changed.
+    pub(crate) settings_changed: Notify,
     pub(crate) session: Rc<dyn Session>,
     pub(crate) runtime: Rc<dyn Runtime>,
     pub(crate) opened_at: Instant,
@@ -104,6 +107,7 @@ impl Connection {
             layout: Layout::new(header.geometry, header.format_id),
             server: header.server as usize,
             settings_word: Cell::default(),
+            settings_changed: Notify::default(),
             session,
             opened_at: runtime.now(),
             own_seat: Cell::new(None),
@@ -145,7 +149,10 @@ impl Connection {
         let mut words = replies.words(read);
         let mut next = || words.next().expect("the READ covers the seal and every lane");
         Header::check_format_word(self.layout.format_id, next())?;
-        self.settings_word.set(SettingsWord::from_word(next()));
+        let settings_word = SettingsWord::from_word(next());
+        if self.settings_word.replace(settings_word) != settings_word {
+            self.settings_changed.notify();
+        }
         self.lanes.borrow_mut().fill_with(|| Lane { head: next(), tail: next() });
         Ok(())
     }
@@ -195,6 +202,18 @@ impl Connection {
         let words =
             self.read_words(step, self.layout.lease_word(0), self.layout.geometry.seats).await?;
         Ok(words.into_iter().map(LeaseWord::from_word).collect())
+    }
+
+    /// Reads the client infos of the first `count` seats.
+    pub(crate) async fn read_client_infos(
+        &self,
+        step: &'static str,
+        count: usize,
+    ) -> Result<Vec<ClientInfo>, Fault> {
+        let words = (count * ClientInfo::LEN / 8) as u32;
+        let words = self.read_words(step, self.layout.client_info(0), words).await?;
+        let bytes: Vec<u8> = words.into_iter().flat_map(u64::to_le_bytes).collect();
+        Ok(bytes.chunks(ClientInfo::LEN).filter_map(ClientInfo::decode).collect())
     }
 
     /// Posts independent CASes, and says how many won.

@@ -1,7 +1,9 @@
 //! What the protocol tells its runtime: figures for statistics, and the rare paths that it took.
 
+use crate::layout::SeatState;
+
 /// Something that happened on a server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// A work list of allocator verbs was posted.
     RoundTrip {
@@ -14,6 +16,10 @@ pub enum Event {
         seat: u16,
         /// How many pages this reclaimer found there.
         pages: usize,
+        /// The name that it chose.
+        client: String,
+        /// The state in which its seat stood still.
+        found: SeatState,
     },
     /// A closing client has given back some more of its own pages.
     Releasing,
@@ -109,6 +115,8 @@ branches! {
     ReclaimerSuperseded,
     /// A giver that found no room waited out the quarantine of its seat's earlier generations.
     RoomMade,
+    /// A client took a seat just as the server began to drain, and left it again.
+    JoinedTooLate,
     /// A seat's quarantine ended.
     QuarantineEnded,
     /// A client saw its lease word go back in time.

@@ -78,6 +78,15 @@ pub enum Unusable {
         /// What the geometry needs.
         needed: u64,
     },
+    /// It lends nothing more, and we hold none of its pages.
+    #[error("it is draining, and lends no pages; `keelring server add` calls that off")]
+    Draining,
+    /// It is no longer part of the pool.
+    #[error("it was removed from the pool; get a newer pool file")]
+    Removed,
+    /// An operator has ended our leases.
+    #[error("an operator has evicted this client")]
+    Evicted,
     /// Every seat is taken.
     #[error(
         "all {0} seats are taken; run `keelring warden` to free those of dead clients, \

@@ -46,7 +46,8 @@ mod fault;
 pub mod layout;
 mod lease;
 mod ledger;
-pub mod policy;
+pub mod notify;
+mod policy;
 mod ring;
 mod runtime;
 pub mod settings;
@@ -54,7 +55,7 @@ pub mod timing;
 
 pub use connection::{Connection, Server};
 pub use data::{Closed, DataPath, Permit, Stall};
-pub use driver::{Driver, SessionListener, run_warden};
+pub use driver::{AddressListener, Driver, Membership, SessionListener, run_warden};
 pub use event::{Branch, Event};
 pub use fault::{Fault, Unusable};
 pub use policy::{Policy, RingView};

@@ -39,7 +39,9 @@ impl Excuses {
             let Span { from, to } = fault.possible;
             let began_by = fault.certain.map_or(to, |certain| certain.from.min(to));
             let (span, freed) = match fault.kind {
-                FaultKind::Crash(_) => (recovery(from, to + LEASE + RECLAIM), before(to)),
+                FaultKind::Crash(_) | FaultKind::Evict(_) => {
+                    (recovery(from, to + LEASE + RECLAIM), before(to))
+                }
                 // A client that sleeps through its lease is as good as crashed.
                 FaultKind::Pause(_) if to - from > PAUSE => {
                     let due = (began_by + LEASE).min(to) + RECLAIM;

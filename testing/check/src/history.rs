@@ -161,6 +161,9 @@ impl Seen {
 pub enum FaultKind {
     /// The client ended at some moment of the span, without closing.
     Crash(ClientId),
+    /// An operator ended the client's leases at some moment of the span. The client may be told so
+    /// from then on. A `Crash` of the same span holds the return of its pages to the deadline.
+    Evict(ClientId),
     /// The client did not run.
     Pause(ClientId),
     /// The client's workers may have run, but its background thread was waiting for a core.

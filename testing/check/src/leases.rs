@@ -19,6 +19,7 @@ pub(crate) struct Leases {
     lives: BTreeMap<Lease, Life>,
     pub(crate) silences: Silences,
     crashes: HashMap<ClientId, Span>,
+    evictions: HashMap<ClientId, Span>,
     wipes: Vec<(u32, Span)>,
 }
 
@@ -40,15 +41,16 @@ impl Leases {
                 _ => {}
             }
         }
-        let (mut crashes, mut wipes) = (HashMap::new(), Vec::new());
+        let (mut crashes, mut evictions, mut wipes) = (HashMap::new(), HashMap::new(), Vec::new());
         for fault in &history.faults {
             match fault.kind {
                 FaultKind::Crash(client) => drop(crashes.insert(client, fault.possible)),
+                FaultKind::Evict(client) => drop(evictions.insert(client, fault.possible)),
                 FaultKind::Wipe(server) => wipes.push((server, fault.possible)),
                 _ => {}
             }
         }
-        Self { lives, silences: Silences::of(history), crashes, wipes }
+        Self { lives, silences: Silences::of(history), crashes, evictions, wipes }
     }
 
     pub(crate) fn check(&self, ownership: &[Event], verdict: &mut Verdict) {
@@ -68,7 +70,9 @@ impl Leases {
         for (&lease, life) in &self.lives {
             self.check_telling(lease, life, verdict);
             let Some(told) = life.told else { continue };
-            if self.is_excused(lease, told.to) {
+            let was_ordered =
+                self.evictions.get(&lease.client).is_some_and(|it| it.from <= told.to);
+            if was_ordered || self.is_excused(lease, told.to) {
                 verdict.excused.evictions += 1;
             } else {
                 let finding = format_args!("at {:.3} s {lease:?} was lost", told.to);

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
-use keelring::admin::{self, Format};
+use keelring::admin::{self, Format, Geometry};
 use keelring::{Pool, Transport};
 use keelring_cli::launch::{PAGE_ROOM, Scratch, free_address};
 
@@ -78,6 +78,16 @@ impl Cluster {
     /// The pool.
     pub fn pool(&self) -> &Pool {
         &self.pool
+    }
+
+    /// The program that runs its nodes.
+    pub(crate) fn program(&self) -> &Path {
+        &self.program
+    }
+
+    /// The shape of each server.
+    pub(crate) fn geometry(&self) -> Geometry {
+        self.spec.geometry()
     }
 
     /// The directory of its files.

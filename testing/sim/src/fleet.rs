@@ -15,7 +15,7 @@ use crate::world::World;
 pub(crate) fn start_warden(world: &Rc<World>) -> Rc<Process> {
     let process = Process::new(world, "warden");
     let server = process.server();
-    process.start(async move { match run_warden(&server, |_| {}).await {} });
+    process.start(async move { match run_warden(&server, Clone::clone, |_| {}).await {} });
     process
 }
 
@@ -36,6 +36,9 @@ pub(crate) fn start_client(world: &Rc<World>) -> Rc<Client> {
 
 /// Starts the clients and wardens that the fleet lacks, each with this chance in percent.
 pub(crate) fn replenish(world: &Rc<World>, chance: u64) {
+    if world.is_withdrawn() {
+        return;
+    }
     let clients = world.clients().len();
     let wardens = world.processes.borrow().len() - clients;
     for _ in (clients..world.scenario.clients).filter(|_| world.rng.percent(chance)) {

@@ -34,6 +34,7 @@ mod faults;
 mod fleet;
 mod lifecycle;
 mod model;
+mod operator;
 mod process;
 mod report;
 mod rng;

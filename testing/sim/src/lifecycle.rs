@@ -22,7 +22,7 @@ use crate::world::World;
 /// How often the simulator itself looks at the world.
 const GLANCE: Duration = ms(100);
 
-fn shape(world: &World) -> Format {
+pub(crate) fn shape(world: &World) -> Format {
     Format { geometry: world.scenario.geometry, shuffle: Some(world.scenario.seed), force: true }
 }
 
@@ -53,7 +53,7 @@ pub(crate) fn supervise(world: &Rc<World>) {
     world.clone().spawn(async move {
         loop {
             world.sleep(10 * GLANCE).await;
-            if world.ask(Checker::is_formatted) {
+            if world.ask(Checker::is_formatted) || world.is_withdrawn() {
                 continue;
             }
             // Without the keep-alive, only a restart ends the old format's sessions.
@@ -127,7 +127,7 @@ async fn heal(world: &Rc<World>) {
         world.executor.sleep_until(until.max(world.now()) + GLANCE).await;
     }
     trace!(world, "judge", "every fault has healed");
-    if world.processes.borrow().iter().all(|process| process.is_closing()) {
+    if world.processes.borrow().iter().all(|it| it.is_closing() || world.orders.is_evicted(it)) {
         start_warden(world);
     }
     // The checker's rounds hold the recovery to its deadline.

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use keelring_protocol::layout::ClientId;
 use keelring_protocol::timing::BROKEN_COMMITS_FREE;
 use keelring_protocol::{Branch, Event, Instant, Runtime, Server};
 use keelring_verbs::Pending;
@@ -114,7 +115,9 @@ pub(crate) struct Process {
     /// For each commit whose WRITEs may still land, the end of its quarantine.
     broken_commits: RefCell<Vec<Time>>,
     pub pauses: RefCell<Vec<Range<Time>>>,
-    born_at: Time,
+    pub born_at: Time,
+    /// When its main task for this server last began, which is when it heard of the server.
+    started_at: Cell<Time>,
     /// When it last began or advanced a reclaim.
     pub reclaimed_at: Cell<Option<Time>>,
 }
@@ -166,6 +169,7 @@ impl Process {
             broken_commits: RefCell::default(),
             pauses: RefCell::default(),
             born_at: world.now(),
+            started_at: Cell::new(world.now()),
             reclaimed_at: Cell::new(None),
         });
         process.facets.borrow_mut().push(Rc::downgrade(&process));
@@ -180,6 +184,17 @@ impl Process {
     /// A process that runs an operator's command. No fault is aimed at it.
     pub fn operator(world: &Rc<World>) -> Rc<Process> {
         Process::new(world, OPERATOR)
+    }
+
+    /// Its name on all servers.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Differs for each process of a run.
+    pub fn id(&self) -> ClientId {
+        let number = self.name.rsplit(' ').next().and_then(|number| number.parse().ok());
+        ClientId(1 + number.unwrap_or(0))
     }
 
     pub fn is_operator(&self) -> bool {
@@ -199,6 +214,7 @@ impl Process {
     /// Runs the process's main task for this server. It ends with the last of those.
     pub fn start(self: &Rc<Self>, main: impl Future<Output = ()> + 'static) {
         trace!(self.world, self, "starts");
+        self.started_at.set(self.world.now());
         self.world.processes.borrow_mut().push(self.clone());
         let process = self.clone();
         self.spawn(async move {
@@ -268,7 +284,7 @@ impl Process {
     /// From when it runs, and its link works, as far as is known yet.
     pub fn troubled_until(&self) -> Time {
         let link = self.link_troubled_until.get().max(self.stalled_until.get());
-        self.born_at.max(self.life.frozen_until.get()).max(link)
+        self.started_at.get().max(self.life.frozen_until.get()).max(link)
     }
 
     /// Notes that a session ended with a commit unanswered. Beyond the stated number of those,
@@ -319,7 +335,7 @@ impl Runtime for Process {
                 *world.counts.borrow_mut().branches.entry(branch).or_default() += 1
             }
             Event::CorruptBatch { .. } | Event::CorruptLedger { .. } => {
-                world.checker(|checker| checker.reported(self, event));
+                world.checker(|checker| checker.reported(self, &event));
             }
             _ => {}
         }

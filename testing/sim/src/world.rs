@@ -14,6 +14,7 @@ use crate::client::Client;
 use crate::executor::{Executor, Life, Time};
 use crate::fabric::Node;
 use crate::failpoints::Failpoints;
+use crate::operator::Orders;
 use crate::process::Process;
 use crate::rng::Rng;
 use crate::scenario::Scenario;
@@ -95,6 +96,12 @@ pub(crate) struct World {
     pub births: Rc<Cell<u32>>,
     /// Whether workers have been told to stop, and keep what they hold.
     pub quarantined: Cell<bool>,
+    /// What the operator has ordered for the whole pool.
+    pub orders: Rc<Orders>,
+    /// Since when the server lends again, if it was ever withdrawn; never, while it is.
+    pub lends_since: Cell<Option<Time>>,
+    /// Whether the server is out of the pool, and nobody is yet adding it.
+    pub is_removed: Cell<bool>,
     pub counts: Rc<RefCell<Counts>>,
     pub trace: Option<Rc<RefCell<Vec<String>>>>,
     violation: Rc<RefCell<Option<Violation>>>,
@@ -146,7 +153,7 @@ impl World {
 
     fn create(scenarios: Vec<Scenario>, traced: bool) -> Vec<Rc<World>> {
         let (rng, trace) = (Rc::new(Rng::new(!scenarios[0].seed)), traced.then(Rc::default));
-        let (executor, births, counts, violation, over) = Default::default();
+        let (executor, orders, births, counts, violation, over) = Default::default();
         let create = |(index, scenario): (usize, Scenario)| World {
             index,
             pool: RefCell::default(),
@@ -159,6 +166,9 @@ impl World {
             processes: RefCell::default(),
             births: Rc::clone(&births),
             quarantined: Cell::new(false),
+            orders: Rc::clone(&orders),
+            lends_since: Cell::new(None),
+            is_removed: Cell::new(false),
             counts: Rc::clone(&counts),
             trace: trace.clone(),
             violation: Rc::clone(&violation),
@@ -196,6 +206,11 @@ impl World {
 
     pub fn now(&self) -> Time {
         self.executor.now()
+    }
+
+    /// Whether an operator has begun to drain the server, and it does not lend again yet.
+    pub fn is_withdrawn(&self) -> bool {
+        self.lends_since.get() == Some(Time::MAX)
     }
 
     /// The clients that have not ended.

@@ -16,6 +16,9 @@ const BY_CROWD: [&str; 2] = ["SweptByLot", "SweepSkipped"];
 /// Those that need a stale client.
 const BY_LEASES: [&str; 1] = ["OutOfDate"];
 
+/// The one that only an operator brings about.
+const BY_OPERATOR: &str = "JoinedTooLate";
+
 /// `scripts/mutants` looks for these words.
 fn passes(name: &str) -> Report {
     let (_, suite) = Suite::ALL.into_iter().find(|(known, _)| *known == name).unwrap();
@@ -31,7 +34,8 @@ fn passes(name: &str) -> Report {
 fn storms_break_no_promise_and_take_every_rare_path() {
     let report = passes("storms");
     for (branch, count) in &report.branches {
-        let is_left = [&BY_ORDEAL[..], &BY_CROWD, &BY_LEASES].concat().contains(&&**branch);
+        let is_left = [&BY_ORDEAL[..], &BY_CROWD, &BY_LEASES].concat().contains(&&**branch)
+            || branch == BY_OPERATOR;
         assert!(*count > 0 || is_left, "no seed reached {branch}");
     }
     let rare =
@@ -60,6 +64,22 @@ fn ordeals_use_up_no_seats_slots_or_segments() {
     assert!(report.faults["crash"] >= 2 * 10_000);
     for branch in BY_ORDEAL {
         assert!(report.branches[branch] > 0, "no ordeal reached {branch}");
+    }
+}
+
+#[test]
+fn operations_that_are_killed_and_repeated_break_no_promise() {
+    let report = passes("operations");
+    assert!(report.branches[BY_OPERATOR] > 0, "no client joined a server as it was removed");
+    for fault in [
+        "operator_killed",
+        "limit_reached",
+        "seat_evicted",
+        "undrain",
+        "server_removed",
+        "server_added",
+    ] {
+        assert!(report.faults.contains_key(fault), "no seed had {fault}");
     }
 }
 

@@ -1,14 +1,15 @@
 //! How a pool stands, from READs alone: what `status`, `top`, `doctor` and the metrics show.
 
+mod live;
 mod poller;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
 
 use keelring::Pool;
 use serde::Serialize;
 
-use poller::{PERIOD, Poller};
+pub use live::LiveView;
+use poller::Poller;
 
 use crate::common::at_once;
 
@@ -34,6 +35,8 @@ pub struct ServerView {
 
 #[derive(Clone, Default, Serialize)]
 pub struct Usage {
+    /// Whether it lends nothing more.
+    pub draining: bool,
     pub pages: u64,
     pub free: u64,
     /// By clients with a lease, their reserves and outboxes included.
@@ -50,6 +53,10 @@ pub struct Usage {
     pub slots_quarantined: u64,
     pub ledger_segments: u64,
     pub ledger_segments_used: u64,
+    /// The bytes of its region that have no memory behind them yet.
+    pub sparse_bytes: u64,
+    /// The bytes that the file system under its region can still provide.
+    pub file_system_free_bytes: u64,
     #[serde(skip)]
     pub clients: Vec<ClientView>,
 }
@@ -77,6 +84,8 @@ pub enum Lease {
     Resuming,
     /// It is not being renewed, and will expire unless that changes.
     Silent,
+    /// An operator has ended it. Its pages stay where they are for one more lease.
+    Evicted,
     /// It expired, and its pages are being given back.
     Expired,
     /// Its ledger cannot be read.
@@ -87,6 +96,7 @@ pub enum Lease {
 impl ServerView {
     pub fn state(&self) -> &'static str {
         match (&self.usage, self.reachable) {
+            (Some(usage), _) if usage.draining => "draining",
             (Some(_), _) => "up",
             (None, true) => "refused",
             (None, false) => "unreachable",
@@ -100,6 +110,7 @@ impl ClientView {
             Lease::Live => "live".into(),
             Lease::Resuming => "resuming".into(),
             Lease::Silent => format!("silent {:.1} s", self.silent_s),
+            Lease::Evicted => "evicted".into(),
             Lease::Expired => "expired".into(),
             Lease::Corrupt => "damaged".into(),
         }
@@ -119,8 +130,12 @@ impl ClientView {
 impl PoolView {
     /// One view, which takes two looks.
     pub fn take(pool: &Pool) -> PoolView {
-        let look = |server| Poller::new(pool, server).look_twice();
-        PoolView::of(pool, at_once(0..pool.servers.len(), look))
+        PoolView::take_of(pool, pool.numbers())
+    }
+
+    /// The same, of only some servers.
+    pub fn take_of(pool: &Pool, servers: impl IntoIterator<Item = usize>) -> PoolView {
+        PoolView::of(pool, at_once(servers, |server| Poller::new(pool, server).look_twice()))
     }
 
     /// The figures of the servers that can be used.
@@ -137,33 +152,5 @@ impl PoolView {
         let mut clients: Vec<_> = by_name.into_values().collect();
         clients.sort_by_key(|client| std::cmp::Reverse(client.pages));
         PoolView { pool: pool.name.clone(), servers, clients }
-    }
-}
-
-/// A view that keeps itself fresh, with a thread for each server, until it is dropped.
-pub struct LiveView {
-    pool: Pool,
-    servers: Arc<Mutex<Vec<ServerView>>>,
-}
-
-impl LiveView {
-    pub fn start(pool: &Pool) -> LiveView {
-        let first = |server| Poller::new(pool, server).look();
-        let servers = Arc::new(Mutex::new(at_once(0..pool.servers.len(), first)));
-        for server in 0..pool.servers.len() {
-            let (pool, servers) = (pool.clone(), Arc::downgrade(&servers));
-            std::thread::spawn(move || {
-                let mut poller = Poller::new(&pool, server);
-                while let (view, Some(servers)) = (poller.look(), servers.upgrade()) {
-                    servers.lock().expect("no holder panics")[server] = view;
-                    std::thread::sleep(PERIOD);
-                }
-            });
-        }
-        LiveView { pool: pool.clone(), servers }
-    }
-
-    pub fn now(&self) -> PoolView {
-        PoolView::of(&self.pool, self.servers.lock().expect("no holder panics").clone())
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use keelring::admin::{Observer, SeatSnapshot, SeatState, Snapshot};
+use keelring::admin::{self, Observer, SeatSnapshot, SeatState, ServerState, Snapshot};
 use keelring::{Error, Pool};
 
 use super::{ClientView, Lease, ServerView, Usage};
@@ -41,7 +41,12 @@ impl<'a> Poller<'a> {
 
     pub fn look(&mut self) -> ServerView {
         let (server, last) = (self.server, self.last.take());
-        let usage = self.snapshot().map(|snapshot| self.digest(snapshot, last));
+        let usage = self.snapshot().and_then(|snapshot| {
+            let node = admin::node_report(self.pool, server)?;
+            let sparse_bytes = snapshot.geometry.region_len().saturating_sub(node.allocated);
+            let file_system_free_bytes = node.available;
+            Ok(Usage { sparse_bytes, file_system_free_bytes, ..self.digest(snapshot, last) })
+        });
         ServerView {
             server,
             address: self.pool.servers[server].clone(),
@@ -60,6 +65,7 @@ impl<'a> Poller<'a> {
 
     fn digest(&mut self, snapshot: Snapshot, last: Option<Look>) -> Usage {
         let mut usage = Usage {
+            draining: snapshot.state != ServerState::Active,
             pages: snapshot.geometry.pages.into(),
             free: snapshot.free,
             seats: snapshot.geometry.seats.into(),
@@ -101,6 +107,7 @@ impl<'a> Poller<'a> {
             SeatState::Live => Lease::Live,
             SeatState::Resuming => Lease::Resuming,
             SeatState::Corrupt => Lease::Corrupt,
+            SeatState::Evicted => Lease::Evicted,
             _ => Lease::Expired,
         };
         let (name, pages, servers) = (seat.name.clone(), seat.held, vec![self.server]);

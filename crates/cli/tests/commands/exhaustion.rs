@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::fixture::{
-    Holder, KEELRING, TIMEOUT, cluster, eventually, fails, json, spec, start, succeeds,
+    Holder, KEELRING, cluster, eventually, fails, json, scrape, spec, start, succeeds,
 };
 
 /// Runs a shell script that ends by starting the command, which the script knows as `$0`.
@@ -87,11 +87,7 @@ fn the_metrics_port_takes_neither_the_wardens_files_nor_its_memory() {
     let _idle: Vec<_> = (0..300).map(|_| TcpStream::connect(address).unwrap()).collect();
     holder.freeze();
     cluster.restart(0).unwrap();
-    let (mut scraper, mut page) = (TcpStream::connect(address).unwrap(), String::new());
-    scraper.set_read_timeout(Some(TIMEOUT)).unwrap();
-    scraper.write_all(b"GET /metrics HTTP/1.1\r\nHost: warden\r\n\r\n").unwrap();
-    scraper.read_to_string(&mut page).unwrap();
-    assert!(page.contains("keelring_server_up"), "{page}");
+    assert!(scrape(&line).contains("keelring_server_up"));
 
     let (mut endless, line) = (TcpStream::connect(address).unwrap(), vec![b'a'; 1 << 20]);
     let taken = (0..200).take_while(|_| endless.write_all(&line).is_ok()).count();

@@ -1,6 +1,7 @@
 //! A small pool of real processes, and ways to run commands against it.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -64,6 +65,16 @@ pub fn start(mut command: Command) -> (Process, String) {
     (process, line)
 }
 
+/// The metrics of the warden whose first line this is.
+pub fn scrape(line: &str) -> String {
+    let (mut socket, mut page) =
+        (TcpStream::connect(line.split('/').nth(2).unwrap()).unwrap(), String::new());
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    socket.read_to_string(&mut page).unwrap();
+    page.split_once("\r\n\r\n").unwrap().1.into()
+}
+
 #[track_caller]
 pub fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
     let start = Instant::now();
@@ -112,6 +123,10 @@ impl Holder {
         self.pages.len() as u64 + self.client.stats().reserved
     }
 
+    pub fn thaw(&self) {
+        self.frozen.store(false, Relaxed);
+    }
+
     pub fn freeze(&self) {
         self.frozen.store(true, Relaxed);
     }
@@ -119,7 +134,7 @@ impl Holder {
 
 impl Drop for Holder {
     fn drop(&mut self) {
-        self.frozen.store(false, Relaxed);
+        self.thaw();
     }
 }
 

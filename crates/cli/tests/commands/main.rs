@@ -1,6 +1,7 @@
 //! The commands, run as an operator would run them.
 
 mod bad_input;
+mod changing;
 mod exhaustion;
 mod fixture;
 mod memnode;

@@ -1,7 +1,6 @@
 //! `status`, `top`, `doctor`, the warden, and the metrics.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -10,7 +9,8 @@ use keelring_lab::workload::PoolSpec;
 use serde_json::Value;
 
 use crate::fixture::{
-    Holder, KEELRING, PAGES, cluster, command, eventually, fails, json, spec, start, succeeds,
+    Holder, KEELRING, PAGES, cluster, command, eventually, fails, json, scrape, spec, start,
+    succeeds,
 };
 
 fn script(name: &str) -> Command {
@@ -51,13 +51,7 @@ fn the_warden_takes_back_a_silent_clients_pages_and_its_metrics_say_so() {
     let file = cluster.pool_file();
     let holder = Holder::new(cluster.pool(), "a \"quoted\\\" name", 640);
     let (_warden, line) = start(command(&file, "warden --metrics 127.0.0.1:0"));
-    let address = line.split('/').nth(2).unwrap();
-    let scrape = |sample: &str| {
-        let (mut socket, mut page) = (TcpStream::connect(address).unwrap(), String::new());
-        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-        socket.read_to_string(&mut page).unwrap();
-        page.contains(sample).then(|| page.split_once("\r\n\r\n").unwrap().1.to_owned())
-    };
+    let scrape = |sample: &str| Some(scrape(&line)).filter(|page| page.contains(sample));
     let page =
         eventually(|| scrape("keelring_server_held_pages{pool=\"local\",server=\"0\"} 640\n"));
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
 
 use keelring_protocol::cache::{PageListener, Platform};
-use keelring_protocol::{DataPath, Fault, Instant, SessionListener};
+use keelring_protocol::{DataPath, Fault, Instant, SessionListener, Unusable};
 
 use crate::LeaseId;
 use crate::options::OnRefill;
@@ -66,6 +66,15 @@ impl SessionListener for ServerListener {
     }
 
     fn shut(&self, why: &Fault) {
+        if *why == Fault::Unusable(Unusable::Draining) {
+            self.is_seated.set(false);
+        }
+        // If the number has passed to another server, the driver for that one speaks for it.
+        if *why == Fault::Unusable(Unusable::Removed)
+            && self.shared.pool.load().address(self.server).is_some()
+        {
+            return;
+        }
         self.shared.servers[self.server].set_problem(self.server, Some(why));
         self.note_tried();
     }

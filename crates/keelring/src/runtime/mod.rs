@@ -3,8 +3,11 @@
 
 mod event_loop;
 mod headroom;
+mod keys;
 mod listener;
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -13,13 +16,15 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use futures_util::future::{Either, join_all, select};
-use keelring_protocol::Driver;
 use keelring_protocol::cache::Refiller;
+use keelring_protocol::layout::ClientId;
+use keelring_protocol::{Driver, Membership};
 use tokio::task::spawn_local;
 
 pub(crate) use event_loop::{OsRuntime, outrank_workers, raise_priority, server};
 use event_loop::{random, sleep_until};
 use headroom::Headroom;
+pub(crate) use keys::reload as reload_keys;
 use listener::{RefillHook, ServerListener};
 
 use crate::shared::Shared;
@@ -55,19 +60,37 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
         Refiller::new(shared.cache.clone(), Rc::new(hook.clone()), options.policy, phase, seed);
     let refiller = Rc::new(refiller);
 
-    let (mut drivers, mut listeners) = (Vec::new(), Vec::new());
-    for (index, counters) in shared.servers.iter().enumerate() {
-        refiller.add_server(index);
-        let listener = Rc::new(ServerListener::new(hook.clone(), index));
-        let driver = Driver {
-            server: server(&shared.pool, index, &options, phase, counters.clone()),
-            name: options.name.clone(),
-            refiller: refiller.clone(),
-            listener: listener.clone(),
-        };
-        drivers.push(spawn_local(async move { driver.run().await }));
-        listeners.push(listener);
-    }
+    let (id, file, observer) =
+        (ClientId(random()), shared.pool.load().servers.clone(), shared.clone());
+    let on_addresses = Box::new(move |addresses: &[String]| observer.set_addresses(addresses));
+    let membership =
+        Membership::new(options.name.clone(), id, file, refiller.clone(), on_addresses);
+    let membership = Rc::new(membership);
+    spawn_local(keys::follow(shared.clone(), membership.clone()));
+
+    // The latest driver for each server number.
+    let drivers = Rc::new(RefCell::new(BTreeMap::new()));
+    spawn_local({
+        let (shared, refiller, drivers) = (shared.clone(), refiller.clone(), drivers.clone());
+        async move {
+            loop {
+                while let Some((number, address)) = membership.take_undriven() {
+                    let counters = shared.servers[number].clone();
+                    let listener = Rc::new(ServerListener::new(hook.clone(), number));
+                    let driver = Driver {
+                        server: server(&shared.pool.load(), number, &options, phase, counters),
+                        address,
+                        membership: membership.clone(),
+                        refiller: refiller.clone(),
+                        listener: listener.clone(),
+                    };
+                    let task = spawn_local(async move { driver.run().await });
+                    drivers.borrow_mut().insert(number, (task, listener));
+                }
+                membership.undriven().await;
+            }
+        }
+    });
 
     let timers = refiller.clone();
     spawn_local(async move { timers.run(sleep_until).await });
@@ -79,18 +102,19 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     }
     refiller.review();
 
-    let closings = drivers.into_iter().zip(&shared.servers).map(|(driver, counters)| async move {
-        match select(driver, pin!(patience(counters))).await {
+    let closings = drivers.take().into_iter().map(async |(number, (driver, listener))| {
+        let ending = match select(driver, pin!(patience(&shared.servers[number]))).await {
             Either::Left((Ok(()), _)) => Ending::Left,
             // The driver has panicked, so nothing of ours reaches the server.
             Either::Left((Err(_), _)) => Ending::Silent,
             Either::Right((ending, _)) => ending,
-        }
+        };
+        listener.is_seated().then_some((number, ending))
     });
     let endings = join_all(closings).await;
-    let abandoned = |ending| {
-        let is_so = |&at: &usize| endings[at] == ending && listeners[at].is_seated();
-        Some((0..endings.len()).filter(is_so).collect::<crate::ServerSet>())
+    let abandoned = |meant| {
+        let servers = endings.iter().flatten().filter(|(_, ending)| *ending == meant);
+        Some(servers.map(|(number, _)| *number).collect::<crate::ServerSet>())
             .filter(|all| !all.is_empty())
     };
     let silent = abandoned(Ending::Silent).map(Busy::Unreachable);

@@ -1,7 +1,9 @@
 //! What an operator does to a server, with the same four verbs as everyone else.
 
 mod audit;
+mod evict;
 mod format;
+mod operator;
 mod remove;
 mod repair;
 mod snapshot;
@@ -9,7 +11,7 @@ mod speed;
 
 pub use audit::{Audit, Holder, Whereabouts, audit};
 pub use format::{Format, check_format, format, format_with_settings};
-pub use remove::{Removal, remove};
+pub use operator::{ChangeError, Operator, PoolSettings};
 pub use repair::repair;
 pub use snapshot::{SeatSnapshot, Snapshot, snapshot};
 pub use speed::{Speed, measure};

@@ -6,7 +6,7 @@ use crate::{Connection, Fault};
 
 /// How an attempt to remove a server ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Removal {
+pub(super) enum Removal {
     /// The server's own copy of the settings now says that it is removed. The other servers are
     /// yet to be given these settings.
     Done(Settings),
@@ -26,7 +26,7 @@ pub enum Removal {
 /// # Errors
 ///
 /// Fails if the session does. Running this again finishes the job.
-pub async fn remove(conn: &Connection, clock: u64) -> Result<Removal, Fault> {
+pub(super) async fn remove(conn: &Connection, clock: u64) -> Result<Removal, Fault> {
     loop {
         conn.read_counters().await?;
         let settings::Stored { word, mut settings, .. } = settings::load(conn).await?;

@@ -13,7 +13,7 @@ use crate::{Connection, Fault, Unusable};
 pub async fn repair(conn: &Connection) -> Result<u64, Fault> {
     // We hold a seat throughout, so that a second repair sees us and refuses, and so that our
     // reclaimer fences us if we stall.
-    let mut seat = Seat::join(conn, "repair").await?;
+    let mut seat = Seat::join(conn, "repair", Default::default()).await?;
     let outcome = repair_from(conn, &mut seat).await;
     if matches!(outcome, Ok(_) | Err(Fault::Unusable(Unusable::InUse(_)))) {
         seat.release(conn).await?;

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use crate::layout::{ClientInfo, Geometry, OwnerTag, SeatState, Slot};
+use crate::layout::{ClientId, ClientInfo, Geometry, OwnerTag, SeatState, ServerState, Slot};
 use crate::{Connection, Fault};
 
 /// How a server stands.
@@ -11,6 +11,8 @@ use crate::{Connection, Fault};
 pub struct Snapshot {
     /// Its shape.
     pub geometry: Geometry,
+    /// Whether it lends pages.
+    pub state: ServerState,
     /// Pages that no seat holds.
     pub free: u64,
     /// Pages that seats hold, reserves and outboxes included.
@@ -42,6 +44,8 @@ pub struct SeatSnapshot {
     pub heartbeat: u16,
     /// The name that its client chose.
     pub name: String,
+    /// Tells its client from others of the same name.
+    pub id: ClientId,
     /// Pages that it holds.
     pub held: u64,
     /// Pages that its holder has taken from the ring.
@@ -60,18 +64,26 @@ pub async fn snapshot(conn: &Connection) -> Result<Snapshot, Fault> {
         .iter()
         .rposition(|lease_word| lease_word.state != SeatState::Free)
         .map_or(0, |i| i + 1);
-    let words = (in_use * ClientInfo::LEN / 8) as u32;
-    let infos = conn.read_words("survey", layout.client_info(0), words).await?;
-    let infos: Vec<u8> = infos.into_iter().flat_map(u64::to_le_bytes).collect();
+    let infos = conn.read_client_infos("survey", in_use).await?;
 
     let mut seats = Vec::new();
-    for ((seat, lease_word), info) in (0..).zip(&lease_words).zip(infos.chunks(ClientInfo::LEN)) {
-        let ClientInfo { held, took, gave, name } = ClientInfo::decode(info).unwrap_or_default();
+    for ((seat, lease_word), info) in (0..).zip(&lease_words).zip(infos) {
+        let ClientInfo { held, took, gave, name, id } = info;
         let held = if lease_word.log_tail == 0 { 0 } else { held.min(geometry.pages.into()) };
         let (state, generation, heartbeat) =
             (lease_word.state, lease_word.generation, lease_word.heartbeat);
         if state != SeatState::Free {
-            seats.push(SeatSnapshot { seat, state, generation, heartbeat, name, held, took, gave });
+            seats.push(SeatSnapshot {
+                seat,
+                state,
+                generation,
+                heartbeat,
+                name,
+                id,
+                held,
+                took,
+                gave,
+            });
         }
     }
 
@@ -84,6 +96,7 @@ pub async fn snapshot(conn: &Connection) -> Result<Snapshot, Fault> {
     let held = seats.iter().map(|seat| seat.held).sum();
     Ok(Snapshot {
         geometry,
+        state: conn.settings_word().state(),
         free: u64::from(geometry.pages).saturating_sub(held),
         held,
         slots_quarantined: slots.filter_map(Slot::owner_tag).filter(closed).count() as u32,

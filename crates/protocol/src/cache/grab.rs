@@ -28,6 +28,8 @@ pub enum Refusal {
     Unreachable(u32),
     /// This lease is lost.
     LeaseLost(u32),
+    /// An operator has evicted the client.
+    Evicted,
     /// The client is closing.
     Closed,
 }
@@ -99,6 +101,8 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             return self.refuse(Refusal::LeaseLost(lease), sink);
         } else if cache.is_closing() {
             return self.refuse(Refusal::Closed, sink);
+        } else if cache.is_evicted.load(Acquire) {
+            return self.refuse(Refusal::Evicted, sink);
         }
         self.gather(now, sink);
         if self.got >= self.least {
@@ -264,7 +268,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             Refusal::OverLimit => counters.refused_over_limit.add(1),
             Refusal::Contention => counters.refused_contention.add(1),
             Refusal::Unreachable(_) => counters.refused_unreachable.add(1),
-            Refusal::Corrupt(_) | Refusal::LeaseLost(_) | Refusal::Closed => {}
+            Refusal::Corrupt(_) | Refusal::LeaseLost(_) | Refusal::Evicted | Refusal::Closed => {}
         }
         Step::Done(Err(refusal))
     }

@@ -22,7 +22,6 @@ mod flushes;
 mod grab;
 mod handle;
 mod lease_state;
-mod notify;
 mod outbox;
 mod platform;
 mod refiller;

@@ -10,13 +10,13 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use futures_util::future::select;
 
 use super::handle::SERVERS_MAX;
-use super::notify::Notify;
 use super::outbox::Outbox;
 use super::platform::Platform;
 use super::server_cache::Availability;
 use super::state::Cache;
 use crate::Instant;
 use crate::layout::MOVES_MAX;
+use crate::notify::Notify;
 use crate::policy::{Demand, Planner, Policy, RingView, Source, Stock, Work, tuning};
 use crate::timing::VALIDITY_WINDOW;
 
@@ -119,14 +119,9 @@ impl Refiller {
         }
     }
 
-    /// Removes a server whose driver has ended. If workers still have its pages, their lease is lost.
-    pub fn retire_server(&self, server: usize) {
-        self.shut(server);
-        if self.cache.servers[server].held() > 0 {
-            self.lose_lease(server);
-        }
-        self.forget_pages(server);
-        self.cache.members.fetch_and(!(1 << server), Release);
+    /// Refuses every grab from now on, since an operator has evicted the client.
+    pub fn evict(&self) {
+        self.cache.is_evicted.store(true, Release);
         self.cache.platform().wake_workers();
     }
 
@@ -378,6 +373,13 @@ impl Refiller {
         self.servers[server].work.notified()
     }
 
+    /// Waits until the client is closing. It is for a driver that has no seat, and so no work.
+    pub async fn closing(&self, server: usize) {
+        while !self.cache.is_closing() {
+            self.work(server).await;
+        }
+    }
+
     /// Moves up to `count` pages from the server's reserve to `leaving`.
     pub fn trim(&self, server: usize, count: usize, leaving: &mut Vec<u32>) {
         self.pop(server, count, |pages| {
@@ -390,13 +392,34 @@ impl Refiller {
     /// room for go to `leaving` instead.
     pub fn refill(&self, server: usize, arrived: &mut Vec<u32>, leaving: &mut Vec<u32>) {
         if !arrived.is_empty() {
-            // A page that a worker grabs between these two readings counts twice, never not at all.
-            let reserved = self.cache.reserved();
-            let room = self.cache.allowance().saturating_sub(reserved).min(arrived.len());
+            let (reserved, allowance) = self.reserved_and_allowed(server);
+            let room = allowance.saturating_sub(reserved).min(arrived.len());
             self.push(server, &arrived[..room]);
             leaving.extend_from_slice(&arrived[room..]);
             arrived.clear();
         }
+    }
+
+    /// Moves the pages of the server's reserve that the client's limit has no room for to `leaving`.
+    /// A driver calls this before it opens a validity window that was closed, since other servers
+    /// may have filled that room meanwhile.
+    pub fn trim_to_limit(&self, server: usize, leaving: &mut Vec<u32>) {
+        if !self.cache.is_valid(server, self.cache.platform().now()) {
+            let (reserved, allowance) = self.reserved_and_allowed(server);
+            self.trim(server, reserved.saturating_sub(allowance), leaving);
+        }
+    }
+
+    /// The reserved pages that workers can grab once this server's validity window is open, and how
+    /// many more pages the limit lets them have. The reserve of a server that is down does not count,
+    /// or it could keep a client with a limit from all other servers.
+    fn reserved_and_allowed(&self, server: usize) -> (usize, usize) {
+        let now = self.cache.platform().now();
+        let usable =
+            self.cache.members().filter(|(at, entry)| *at == server || entry.is_valid(now));
+        // A page that a worker grabs between these two readings counts twice, never not at all.
+        let reserved = usable.map(|(_, entry)| entry.reserve.len()).sum();
+        (reserved, self.cache.allowance())
     }
 
     /// Hears that the driver has tried for the `batches` of its plan, and got so many pages.

@@ -31,6 +31,7 @@ pub struct Cache<P: ?Sized> {
     /// For each thread hint, the server whose reserve those threads try first.
     choices: [AtomicU8; CURSORS],
     pub(super) is_closing: AtomicBool,
+    pub(super) is_evicted: AtomicBool,
     /// The most pages that workers and reserves may have together.
     pub(super) limit: AtomicU64,
     pub(super) returns: Arc<ReturnSet>,
@@ -55,6 +56,7 @@ impl<P: Platform> Cache<P> {
             wake_below: AtomicUsize::new(0),
             choices: std::array::from_fn(|_| AtomicU8::new(0)),
             is_closing: AtomicBool::new(false),
+            is_evicted: AtomicBool::new(false),
             limit: AtomicU64::new(u64::MAX),
             returns,
             shortage: CachePadded::default(),
@@ -187,6 +189,11 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// The numbers of the servers that are in the pool.
     pub fn server_numbers(&self) -> impl Iterator<Item = usize> + use<P> {
         bits(self.members.load(Acquire))
+    }
+
+    /// The numbers of those that are neither draining nor removed.
+    pub fn lenders(&self) -> impl Iterator<Item = usize> {
+        self.members().filter(|(_, server)| server.lends.load(Relaxed)).map(|(number, _)| number)
     }
 
     /// Whether a server's validity window is open.

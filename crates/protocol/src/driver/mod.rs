@@ -2,8 +2,10 @@
 //! any fault begin again.
 
 mod listener;
+mod membership;
 mod search;
 mod serve;
+mod warden;
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -11,21 +13,28 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
+use keelring_verbs::ConnectError;
 
 pub use listener::SessionListener;
+pub use membership::{AddressListener, Membership};
 use serve::Service;
+pub use warden::run_warden;
 
 use crate::cache::Refiller;
+use crate::layout::ServerState;
 use crate::lease::{FailureDetector, Seat};
+use crate::settings;
 use crate::timing::{MISPLACED_LEASES, RECONNECT, SCAN_PERIOD, VALIDITY_WINDOW};
-use crate::{Connection, Fault, Server, Unusable};
+use crate::{Branch, Connection, Fault, Server, Unusable};
 
 /// A client's dealings with one server.
 pub struct Driver {
     /// The server.
     pub server: Server,
-    /// What operators see as the client's name.
-    pub name: String,
+    /// The address under which the membership lists it.
+    pub address: String,
+    /// The client's standing in the pool. All of a client's drivers share it.
+    pub membership: Rc<Membership>,
     /// Says what to take and give. All of a client's drivers share it.
     pub refiller: Rc<Refiller>,
     /// Hears how the client stands with this server.
@@ -33,7 +42,8 @@ pub struct Driver {
 }
 
 impl Driver {
-    /// Serves the workers until the client is closing and the seat has been left. Dropping this is a crash.
+    /// Serves the workers until the client is closing and the seat has been left, or until the
+    /// server is removed or the client evicted. Dropping this is a crash.
     pub async fn run(&self) {
         let (mut seat, mut detector) = (None, FailureDetector::default());
         // For how long other memory has answered since we last met our own.
@@ -49,6 +59,15 @@ impl Driver {
                     fault
                 }
             };
+            if let Err(dismissal) = self.check_membership() {
+                // An evicted client leaves its seat as a dead one would. Its workers may be writing.
+                self.shut(&dismissal);
+                self.lose(&mut seat);
+                return self.membership.driver_ended(self.number());
+            }
+            if fault == Unusable::Refused(ConnectError::WrongKey).into() {
+                self.membership.want_keys();
+            }
             self.shut(&fault);
             let patience = seat.as_ref().map(|seat| MISPLACED_LEASES * seat.lease_len());
             if fault.ends_lease() || patience.is_some_and(|patience| misplaced >= patience) {
@@ -76,17 +95,56 @@ impl Driver {
         }
         // A failure detector without a seat reads every lease word, so we try to join first.
         let resumes = seat.is_some();
+        let mut copy_read = None;
         if !resumes {
+            // A limit or an eviction binds a client before its first page.
+            self.read_settings(&conn, &mut copy_read).await?;
             *seat = self.try_to_join(&conn).await?;
         }
         conn.own_seat.set(seat.as_ref().map(Seat::index));
         let holding = pin!(self.hold(&conn, seat, resumes));
-        let outcome = match select(holding, pin!(detector.run(&conn))).await {
+        let watching = pin!(detector.run(&conn));
+        let following = pin!(self.follow_settings(&conn, copy_read));
+        let outcome = match select(holding, select(watching, following)).await {
             Either::Left((outcome, _)) => outcome,
-            Either::Right((Err(fault), _)) => Err(fault),
+            Either::Right((Either::Left((Err(fault), _)) | Either::Right((Err(fault), _)), _)) => {
+                Err(fault)
+            }
         };
         conn.session.end();
         outcome
+    }
+
+    /// Keeps the membership up to date, until the session fails or this driver must end. Every
+    /// renewal reads the settings word, so this posts nothing while that stays the same.
+    async fn follow_settings(
+        &self,
+        conn: &Connection,
+        mut copy_read: Option<u32>,
+    ) -> Result<Infallible, Fault> {
+        loop {
+            self.read_settings(conn, &mut copy_read).await?;
+            select(conn.settings_changed.notified(), self.membership.changed(self.number())).await;
+        }
+    }
+
+    /// Reads the server's settings, unless `copy_read` is the serial number of the current copy.
+    async fn read_settings(
+        &self,
+        conn: &Connection,
+        copy_read: &mut Option<u32>,
+    ) -> Result<(), Fault> {
+        let mut copy = None;
+        if *copy_read != Some(conn.settings_word().current) {
+            let stored = settings::load(conn).await?;
+            (*copy_read, copy) = (Some(stored.word.current), Some(stored.settings));
+        }
+        self.membership.learn(self.number(), conn.settings_word().state(), copy.as_ref());
+        self.check_membership()
+    }
+
+    fn check_membership(&self) -> Result<(), Fault> {
+        self.membership.check(self.number(), &self.address)
     }
 
     /// Gets the seat, and serves the workers from it.
@@ -96,12 +154,15 @@ impl Driver {
         seat: &mut Option<Seat>,
         resumes: bool,
     ) -> Result<(), Fault> {
-        // While every seat is taken, the failure detector goes on, and may free one.
+        // While we have no seat, the failure detector goes on, and may free one.
         while seat.is_none() && !self.refiller.cache().is_closing() {
-            conn.sleep(SCAN_PERIOD).await;
+            let retry_at = conn.runtime.next_tick(conn.now(), SCAN_PERIOD);
+            select(pin!(self.refiller.closing(self.number())), conn.runtime.sleep_until(retry_at))
+                .await;
             *seat = self.try_to_join(conn).await?;
         }
-        let Some(seat) = seat else { return Ok(()) };
+        let kept = seat;
+        let Some(seat) = kept else { return Ok(()) };
         if resumes {
             seat.resume(conn).await?;
         }
@@ -113,21 +174,43 @@ impl Driver {
         let wait = (VALIDITY_WINDOW + VALIDITY_WINDOW / 20)
             .saturating_sub(conn.session.server_hello().uptime);
         seat.renew_until(conn, conn.opened_at + wait).await?;
-        Service::new(self, conn, seat).run().await
+        Service::new(self, conn, seat).run().await?;
+        if self.refiller.cache().is_closing() {
+            return seat.release(conn).await;
+        }
+        Err(self.leave_draining(conn, kept.take().expect("we have just served from it")).await)
     }
 
-    /// Takes a seat, unless none is free or the client is closing.
+    /// Releases an empty seat on a draining server, and says why the session ends. If the release
+    /// fails, the seat is left to a failure detector, which costs us nothing.
+    async fn leave_draining(&self, conn: &Connection, mut seat: Seat) -> Fault {
+        self.shut(&Unusable::Draining.into());
+        seat.release(conn).await.err().unwrap_or(Unusable::Draining.into())
+    }
+
+    /// Takes a seat, unless none is free, the server is draining or the client is closing.
     async fn try_to_join(&self, conn: &Connection) -> Result<Option<Seat>, Fault> {
         if self.refiller.cache().is_closing() {
             return Ok(None);
         }
-        match Seat::join(conn, &self.name).await {
+        if !self.membership.lends(self.number()) {
+            self.shut(&Unusable::Draining.into());
+            return Ok(None);
+        }
+        let seat = match Seat::join(conn, &self.membership.name, self.membership.id).await {
             Err(full @ Fault::Unusable(Unusable::NoSeat(_))) => {
                 self.shut(&full);
-                Ok(None)
+                return Ok(None);
             }
-            outcome => outcome.map(Some),
+            outcome => outcome?,
+        };
+        // The join read the settings word after it took the seat. If that word says that the server
+        // lends, a removal is yet to read the seats, and will find ours.
+        if conn.settings_word().state() == ServerState::Active {
+            return Ok(Some(seat));
         }
+        conn.took(Branch::JoinedTooLate);
+        Err(self.leave_draining(conn, seat).await)
     }
 
     fn number(&self) -> usize {
@@ -144,25 +227,6 @@ impl Driver {
             self.listener.lease_lost();
             self.refiller.lose_lease(self.number());
         }
-    }
-}
-
-/// Watches a server's seats and reclaims the dead ones, for ever. A warden holds no seat.
-/// `on_change` hears each fault, and `None` each time that a session begins.
-pub async fn run_warden(server: &Server, on_change: impl Fn(Option<&Fault>)) -> Infallible {
-    let mut detector = FailureDetector::default();
-    loop {
-        let fault = match server.open().await {
-            Err(fault) => fault,
-            Ok(conn) => {
-                on_change(None);
-                let Err(fault) = detector.run(&conn).await;
-                conn.session.end();
-                fault
-            }
-        };
-        on_change(Some(&fault));
-        pause_after(server, &fault).await;
     }
 }
 

@@ -51,14 +51,14 @@ impl<'a> Service<'a> {
         }
     }
 
-    /// Serves until the client closes, and then leaves the seat.
+    /// Serves until the client closes, or has nothing left on a draining server.
     pub async fn run(mut self) -> Result<(), Fault> {
         let conn = self.conn;
         self.seat.renew(conn).await?;
         self.driver.listener.opened(self.path.clone());
         loop {
             self.hand_over();
-            if self.refiller.cache().is_closing() {
+            if self.refiller.cache().is_closing() || self.is_drained() {
                 break;
             }
             self.step().await?;
@@ -72,7 +72,14 @@ impl<'a> Service<'a> {
             conn.runtime.sleep_until(backoff.until()).await;
             self.seat.renew_or_yield(conn).await?;
         }
-        self.seat.release(conn).await
+        Ok(())
+    }
+
+    /// Whether the server lends nothing more, and every page that we had of it is back in its ring.
+    fn is_drained(&self) -> bool {
+        self.seat.held() == 0
+            && self.seat.is_finished()
+            && !self.driver.membership.lends(self.server)
     }
 
     /// Does the next thing that needs doing, or waits for one.
@@ -194,6 +201,7 @@ impl<'a> Service<'a> {
         let (renewed_at, seat) = (self.seat.renewed_at(), &mut *self.seat);
         if std::mem::replace(&mut self.announced, renewed_at) != renewed_at {
             self.path.renewed(renewed_at);
+            self.refiller.trim_to_limit(self.server, &mut seat.leaving);
             self.refiller.renewed(self.server, renewed_at);
             self.driver.listener.renewed(renewed_at);
         }

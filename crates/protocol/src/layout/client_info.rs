@@ -5,6 +5,22 @@
 use super::codec::put_name;
 use super::{NAME_LEN_MAX, Reader};
 
+/// Names one client process for as long as it runs. It is drawn at random.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
+impl std::fmt::Display for ClientId {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "{:016x}", self.0)
+    }
+}
+
+impl serde::Serialize for ClientId {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
 /// A seat's name and figures, as of its last commit.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClientInfo {
@@ -16,11 +32,13 @@ pub struct ClientInfo {
     pub gave: u64,
     /// The name that the client chose.
     pub name: String,
+    /// Tells the client from others of the same name.
+    pub id: ClientId,
 }
 
 impl ClientInfo {
     /// The size of a client info.
-    pub const LEN: usize = Self::COUNTERS_LEN + NAME_LEN_MAX;
+    pub const LEN: usize = Self::COUNTERS_LEN + NAME_LEN_MAX + 8;
 
     /// The size of the figures, which come first. A commit rewrites only those.
     pub const COUNTERS_LEN: usize = 24;
@@ -29,13 +47,14 @@ impl ClientInfo {
     pub fn after(&self, took: usize, gave: usize) -> ClientInfo {
         let (took, gave) = (took as u64, gave as u64);
         let held = (self.held + took).saturating_sub(gave);
-        ClientInfo { held, took: self.took + took, gave: self.gave + gave, name: String::new() }
+        ClientInfo { held, took: self.took + took, gave: self.gave + gave, ..Self::default() }
     }
 
     /// The client info's bytes.
     pub fn encode(&self) -> Vec<u8> {
         let mut out = [self.held, self.took, self.gave].map(u64::to_le_bytes).concat();
         put_name(&mut out, &self.name, NAME_LEN_MAX);
+        out.extend(self.id.0.to_le_bytes());
         out
     }
 
@@ -47,6 +66,7 @@ impl ClientInfo {
             took: reader.u64()?,
             gave: reader.u64()?,
             name: reader.name(NAME_LEN_MAX)?,
+            id: ClientId(reader.u64()?),
         })
     }
 }

@@ -27,7 +27,7 @@ mod header;
 mod settings_word;
 mod words;
 
-pub use client_info::ClientInfo;
+pub use client_info::{ClientId, ClientInfo};
 pub(crate) use codec::{Reader, checksum, put_ids};
 pub use geometry::{Geometry, PAGE_SIZE};
 pub use header::{FORMAT_WORD_POISONED, HEADER_LEN, Header, NAME_LEN_MAX};

@@ -7,7 +7,7 @@ use keelring_verbs::WorkList;
 
 use super::seat::Seat;
 use super::word::Lease;
-use crate::layout::{ClientInfo, LeaseWord, SeatState};
+use crate::layout::{ClientId, ClientInfo, LeaseWord, SeatState};
 use crate::{Connection, Fault, Unusable};
 
 /// How many seats a joiner reads at first, and by what factor that grows if none of them is free.
@@ -16,16 +16,17 @@ const SEATS_READ: u32 = 16;
 impl Seat {
     /// Takes a free seat. A crash or a broken session here leaves an empty seat to be reclaimed:
     /// two joiners propose the same word, so a join in doubt cannot be resumed.
-    pub async fn join(conn: &Connection, name: &str) -> Result<Seat, Fault> {
+    pub async fn join(conn: &Connection, name: &str, id: ClientId) -> Result<Seat, Fault> {
         loop {
             let (index, free) = find_free_seat(conn).await?;
             let live = LeaseWord { log_tail: 0, ..free.next_generation(SeatState::Live) };
             let mut lease = Lease::seen(conn, index, free);
             if lease.cas(conn, WorkList::labelled("join"), live).await?.is_ok() {
-                let client_info = ClientInfo { name: name.into(), ..ClientInfo::default() };
+                let client_info = ClientInfo { name: name.into(), id, ..ClientInfo::default() };
                 let mut work = WorkList::labelled("join");
                 work.write(conn.layout.client_info(index), &client_info.encode());
-                conn.post(work).await?;
+                // This reads the settings word after the seat was taken, which a removal relies on.
+                conn.post_and_read_counters(work).await?;
                 return Ok(Seat::new(conn, lease));
             }
         }

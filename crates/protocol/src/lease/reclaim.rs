@@ -7,7 +7,7 @@ use keelring_verbs::WorkList;
 use super::seat::Seat;
 use super::word::Lease;
 use crate::connection::CasOp;
-use crate::layout::{Layout, LeaseWord, OwnerTag, SeatState, Slot};
+use crate::layout::{ClientInfo, Layout, LeaseWord, OwnerTag, SeatState, Slot};
 use crate::ledger::{Recovered, Segment, segments_by_seat};
 use crate::ring::SlotRef;
 use crate::timing::{RECLAIMER_LEASE, WRITE_AGE_MAX, with_drift};
@@ -36,7 +36,7 @@ pub(super) async fn reclaim(
         }
         _ => conn.now(),
     };
-    match Seat::new(conn, lease).recover(conn, writes_end).await {
+    match Seat::new(conn, lease).recover(conn, expired.state, writes_end).await {
         Err(Fault::Fenced) => {
             conn.took(Branch::ReclaimerSuperseded);
             Ok(())
@@ -46,7 +46,12 @@ pub(super) async fn reclaim(
 }
 
 impl Seat {
-    async fn recover(&mut self, conn: &Connection, writes_end: Instant) -> Result<(), Fault> {
+    async fn recover(
+        &mut self,
+        conn: &Connection,
+        found: SeatState,
+        writes_end: Instant,
+    ) -> Result<(), Fault> {
         // Reclaim 2: read the ledger. Had we been superseded meanwhile, its segments might have
         // been reused, so it counts only once a renewal has won.
         let (index, log_tail) = (self.index(), self.lease.word().log_tail);
@@ -74,13 +79,16 @@ impl Seat {
         // Reclaim 4: close the older generations. Their remaining claims were never committed, and
         // anyone may now undo the takes among them.
         let reclaimed = LeaseWord { state: SeatState::Reclaiming, ..self.lease.word().renewed() };
-        self.cas_lease_word(conn, WorkList::labelled("adopt.close"), reclaimed).await?;
+        let mut work = WorkList::labelled("adopt.close");
+        let info = work.read(conn.layout.client_info(index), ClientInfo::LEN);
+        let replies = self.cas_lease_word(conn, work, reclaimed).await?;
+        let client = ClientInfo::decode(replies.bytes(info)).unwrap_or_default().name;
 
         // Reclaim 5: give everything back.
         let pages = ledger.held();
         (self.ledger, self.client_info.held) = (ledger, pages as u64);
         self.give_everything_back(conn).await?;
-        conn.runtime.report(Event::Reclaimed { seat: index, pages });
+        conn.runtime.report(Event::Reclaimed { seat: index, pages, client, found });
 
         // Reclaim 6: begin the seat's quarantine.
         self.renew_until(conn, writes_end).await?;

@@ -71,6 +71,11 @@ impl Seat {
         self.lease.len
     }
 
+    /// The pages in its ledger.
+    pub fn held(&self) -> usize {
+        self.ledger.held()
+    }
+
     /// Whether the lease word tells others that we have spare pages.
     pub fn has_published_spare(&self) -> bool {
         self.lease.word().has_spare

@@ -1,10 +1,10 @@
-//! The bytes of one copy of the settings: three counted lists, and a checksum.
+//! The bytes of one copy of the settings: three counted lists, a revision, and a checksum.
 
 use super::{
-    ADDRESS_LEN_MAX, ClientId, EVICTIONS_MAX, LIMIT_ENTRIES_MAX, Limit, Revision, SERVERS_MAX,
-    ServerEntry, Settings,
+    ADDRESS_LEN_MAX, EVICTIONS_MAX, LIMIT_ENTRIES_MAX, Limit, Revision, SERVERS_MAX, ServerEntry,
+    Settings,
 };
-use crate::layout::{NAME_LEN_MAX, Reader, SettingsWord, checksum};
+use crate::layout::{ClientId, NAME_LEN_MAX, Reader, SettingsWord, checksum};
 
 // The largest settings fit their buffer.
 const _: () = assert!(
@@ -12,6 +12,7 @@ const _: () = assert!(
         + SERVERS_MAX * (19 + ADDRESS_LEN_MAX)
         + LIMIT_ENTRIES_MAX * (18 + NAME_LEN_MAX)
         + EVICTIONS_MAX * 16
+        + 8
         + 4
         <= SettingsWord::BUFFER_LEN
 );
@@ -41,6 +42,7 @@ impl Settings {
         for (revised, client) in &self.evictions {
             out.extend([revised.0, client.0].map(u64::to_le_bytes).as_flattened());
         }
+        out.extend(self.key_reload.0.to_le_bytes());
         out.extend(checksum(context, &out).to_le_bytes());
         out
     }
@@ -75,6 +77,7 @@ impl Settings {
         for _ in 0..reader.u16()? {
             settings.evictions.insert((Revision(reader.u64()?), ClientId(reader.u64()?)));
         }
+        settings.key_reload = Revision(reader.u64()?);
         settings.forget_oldest();
         Some(settings)
     }

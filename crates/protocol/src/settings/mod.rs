@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub use store::{Stored, load, publish, update};
 pub(crate) use store::{initial, try_store};
 
-use crate::layout::{NAME_LEN_MAX, ServerState};
+use crate::layout::{ClientId, NAME_LEN_MAX, ServerState};
 
 /// The most servers in a pool. They are numbered from zero.
 pub const SERVERS_MAX: usize = 32;
@@ -35,22 +35,6 @@ const EVICTIONS_MAX: usize = 128;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Revision(pub u64);
 
-/// Names one client process for as long as it runs. It is drawn at random.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ClientId(pub u64);
-
-impl std::fmt::Display for ClientId {
-    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(out, "{:016x}", self.0)
-    }
-}
-
-impl serde::Serialize for ClientId {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(self)
-    }
-}
-
 /// The most pages that a client may hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Limit {
@@ -67,6 +51,8 @@ pub struct Settings {
     /// By pattern. `None` records that a limit was unset, so that no older copy brings it back.
     limits: BTreeMap<String, (Revision, Option<Limit>)>,
     evictions: BTreeSet<(Revision, ClientId)>,
+    /// When clients were last asked to read their keys again. No key is ever stored here.
+    key_reload: Revision,
 }
 
 /// The greater of two entries wins a merge, so the order of the fields matters: a removal beats
@@ -92,6 +78,7 @@ impl Settings {
         keep_greater(&mut self.servers, &other.servers);
         keep_greater(&mut self.limits, &other.limits);
         self.evictions.extend(&other.evictions);
+        self.key_reload = self.key_reload.max(other.key_reload);
         self.forget_oldest();
         *self != before
     }
@@ -103,7 +90,7 @@ impl Settings {
         let servers = self.servers.values().map(|entry| entry.revised);
         let limits = self.limits.values().map(|(revised, _)| *revised);
         let evictions = self.evictions.iter().map(|(revised, _)| *revised);
-        let latest = servers.chain(limits).chain(evictions).max().unwrap_or_default();
+        let latest = servers.chain(limits).chain(evictions).fold(self.key_reload, Ord::max);
         Revision(latest.0.saturating_add(1).max(clock))
     }
 
@@ -226,6 +213,16 @@ impl Settings {
             self.evictions.insert((revision, client));
             self.forget_oldest();
         }
+    }
+
+    /// Rises each time that clients are asked to read the keys in their pool files again.
+    pub fn key_reload(&self) -> Revision {
+        self.key_reload
+    }
+
+    /// Asks clients to read the keys in their pool files again.
+    pub fn request_key_reload(&mut self, revision: Revision) {
+        self.key_reload = revision;
     }
 
     /// Keeps the settings within their buffer. Every copy forgets the same entries.

@@ -7,7 +7,8 @@ fn random(rng: &mut fastrand::Rng) -> Settings {
         let (revision, server) = (settings.next_revision(rng.u64(..4)), rng.usize(..3));
         let limits = [None, Some(Limit::Unlimited), Some(Limit::Pages(rng.u64(..3)))];
         let states = [ServerState::Active, ServerState::Draining, ServerState::Removed];
-        match rng.u8(..4) {
+        match rng.u8(..5) {
+            3 => settings.request_key_reload(revision),
             0 => settings.add_server(server, ["a:1", "b:1"][rng.usize(..2)], revision),
             1 => settings.set_server_state(server, states[rng.usize(..3)], revision),
             2 => settings.evict(ClientId(rng.u64(..3)), revision),

@@ -22,6 +22,8 @@ const EMPTY: Status = 1;
 const BUSY: Status = 2;
 const UNREACHABLE: Status = 3;
 const TOO_FEW: Status = 4;
+const OVER_LIMIT: Status = 15;
+const EVICTED: Status = 16;
 const LEASE_LOST: Status = 5;
 
 /// A deferred return passes at most this many handles in one call.
@@ -196,6 +198,8 @@ impl CLibrary {
             EMPTY => Error::Empty,
             BUSY => Error::Busy(Busy::Contention),
             UNREACHABLE => Error::Busy(Busy::Unreachable(Default::default())),
+            OVER_LIMIT => Error::Busy(Busy::OverLimit),
+            EVICTED => Error::Evicted,
             TOO_FEW => Error::Busy(Busy::TooFew),
             LEASE_LOST => {
                 self.find_losses();

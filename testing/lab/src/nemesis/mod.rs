@@ -2,6 +2,7 @@
 
 mod hostile;
 mod limits;
+mod operator;
 mod relay;
 
 use std::collections::HashMap;
@@ -12,10 +13,11 @@ use keelring_check::{ClientId, Fault, FaultKind, Span};
 
 use hostile::Attack;
 use limits::Lowered;
+use operator::Operation;
 pub(crate) use relay::Relays;
 use relay::Slowed;
 
-use crate::agent::Role;
+use crate::agent::{Role, client_name};
 use crate::fleet::{Fleet, Hit};
 use crate::workload::{Injection, Kind, Target, Victim};
 use crate::{Cluster, Mark, Process, Workload};
@@ -55,6 +57,8 @@ enum Undo {
     RaiseAgentLimit(Lowered, ClientId, Role),
     RaiseServerLimit(Lowered),
     EndAttack(Attack),
+    /// With the client that the operation is aimed at, if any.
+    FinishOperation(Operation, Option<(ClientId, Role)>),
 }
 
 /// A network interface that is down until this is dropped, so also if the run fails.
@@ -113,8 +117,9 @@ impl Nemesis {
         mut cluster: Option<&mut Cluster>,
     ) -> Result<()> {
         let now = fleet.clock.now();
-        let is_over = |lasting: &mut Lasting| {
-            lasting.injection.for_s.is_some_and(|for_s| lasting.onset.from + for_s <= now)
+        let is_over = |lasting: &mut Lasting| match &lasting.undo {
+            Undo::FinishOperation(operation, _) => operation.is_finished(),
+            _ => lasting.injection.for_s.is_some_and(|for_s| lasting.onset.from + for_s <= now),
         };
         for lasting in self.lasting.extract_if(.., is_over).collect::<Vec<_>>() {
             self.undo(lasting, fleet, cluster.as_deref_mut())?;
@@ -137,6 +142,17 @@ impl Nemesis {
                 let undo =
                     Undo::SpeedUp(self.relays.slow_down(&injection)?, behind(&injection, fleet));
                 self.lasting.push(Lasting { injection, undo, onset: Span::at(now) });
+                continue;
+            }
+            if let Some(target) = injection.kind.operation_target() {
+                let cluster = cluster.as_deref().context("only a local pool can be operated")?;
+                let victim = fleet.clients().find(|&(_, other)| Some(other) == role(&injection));
+                if victim.is_some() || target == Target::Server {
+                    let name = victim.map(|(client, _)| client_name(client)).unwrap_or_default();
+                    let operation = Operation::start(&injection, &name, cluster);
+                    let undo = Undo::FinishOperation(operation, victim);
+                    self.lasting.push(Lasting { injection, undo, onset: Span::at(now) });
+                }
                 continue;
             }
             if injection.target == Target::Server {
@@ -249,6 +265,9 @@ impl Nemesis {
                 Undo::ResumeServer
             }
             Kind::Slow => unreachable!("a link is slowed without its server"),
+            Kind::Limit | Kind::Evict | Kind::Drain | Kind::Replace | Kind::NewKey => {
+                unreachable!("an operation strikes no process")
+            }
             Kind::CrashLoop => Undo::EndCrashLoop(since),
             Kind::NoFiles | Kind::NoMemory => {
                 if injection.kind == Kind::NoMemory {
@@ -343,6 +362,23 @@ impl Nemesis {
             }
             Undo::EndAttack(attack) => {
                 ensure!(attack.finish() > 0, "no hostile peer could connect; see `ulimit -n`");
+                None
+            }
+            Undo::FinishOperation(operation, victim) => {
+                let ordered = Span::new(onset.from, onset.from + operation.finish()?.as_secs_f64());
+                if let Some((client, role)) = victim.filter(|_| injection.kind == Kind::Evict) {
+                    let kinds = [FaultKind::Evict(client), FaultKind::Crash(client)];
+                    fleet
+                        .record
+                        .history
+                        .faults
+                        .extend(kinds.map(|it| Fault::suspected(it, ordered)));
+                    fleet.kill(client, fleet.clock.now(), "client_kill".into());
+                    fleet.spawn(role)?;
+                } else if matches!(injection.kind, Kind::Drain | Kind::Replace) {
+                    // Its free pages are not lent meanwhile. That excuses no lost lease.
+                    suspect_outage(&injection, onset.from, fleet);
+                }
                 None
             }
             Undo::RestartServer => {

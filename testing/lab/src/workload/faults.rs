@@ -80,13 +80,32 @@ pub enum Kind {
     Garbage,
     /// Peers without the key hold connections to a node open, and say nothing.
     IdleConnections,
+    /// An operator limits a client to no pages, and later lifts the limit.
+    Limit,
+    /// An operator evicts a client, which runs on until it is replaced.
+    Evict,
+    /// An operator drains a server, and later calls that off.
+    Drain,
+    /// An operator drains a server, removes it once nobody holds its pages, and later adds it again.
+    Replace,
+    /// An operator adds a new key to the pool, and later retires the old one.
+    NewKey,
 }
 
 impl Kind {
     /// Whether this stops its victim. A victim suffers one such fault at a time, and besides that
     /// one of each other kind.
     pub(crate) fn stops_victim(self) -> bool {
-        matches!(self, Self::Kill | Self::Pause | Self::Cut | Self::CrashLoop)
+        matches!(self, Self::Kill | Self::Pause | Self::Cut | Self::CrashLoop | Self::Evict)
+    }
+
+    /// The target of an operator's command; `None` if this is no such command.
+    pub(crate) fn operation_target(self) -> Option<Target> {
+        match self {
+            Self::Limit | Self::Evict => Some(Target::Client),
+            Self::Drain | Self::Replace | Self::NewKey => Some(Target::Server),
+            _ => None,
+        }
     }
 
     pub(crate) fn is_hostile(self) -> bool {
@@ -331,6 +350,14 @@ impl FaultSpec {
             self.target == Target::Server || !(kind.is_hostile() || kind == Kind::CrashLoop),
             "only a server can suffer {name}; add target = \"server\""
         );
+        if let Some(target) = kind.operation_target() {
+            let wanted = format!("{target:?}").to_lowercase();
+            ensure!(self.target == target, "{name} needs target = \"{wanted}\"");
+            ensure!(
+                target == Target::Client || workload.faults.iter().all(|it| it.kind != Kind::Slow),
+                "{name} cannot be combined with slow links, whose clients have other pool files"
+            );
+        }
         ensure!(
             self.connections.is_none() || kind.is_hostile(),
             "only flood, garbage and idle_connections have connections"

@@ -12,6 +12,7 @@ use keelring_protocol::layout::{Slot, SlotState};
 use super::{Checker, Ownership, Page, Stage, Verdict};
 use crate::client::{Client, Refusal};
 use crate::executor::{Time, ms};
+use crate::operator::NOTICE;
 use crate::world::World;
 
 /// A page that is grabbable goes to a client that asks for this long, unless another gets it.
@@ -96,6 +97,7 @@ impl Checker {
     pub fn refused(&mut self, client: &Client, refusal: Refusal, began: Time) -> Verdict {
         let (who, world) = (&client.process, client.world());
         match refusal {
+            _ if may_think_it_withdrawn(client) => Ok(()),
             Refusal::Empty => match self.overdue(world, world.now()).next() {
                 Some((id, page, due)) => {
                     Err(("false_empty", format!("for {who}; {}", describe(id, page, &due))))
@@ -136,6 +138,17 @@ impl Checker {
         let is_out = |page: &Page| matches!(page.holder, Some(Holder::Seat(_)));
         !self.pages.iter().any(|page| is_out(page) && matches!(page.ownership, Ownership::Orphaned))
     }
+}
+
+/// Whether the server is withdrawn from lending, or the client may not know yet that it lends
+/// again. That excuses refusals, but no page that is stuck in a ledger.
+fn may_think_it_withdrawn(client: &Client) -> bool {
+    let world = client.world();
+    let Some(lends_since) = world.lends_since.get() else { return false };
+    let troubled_until = client.process.troubled_until().max(world.node.troubled_until());
+    let has_rejoined = client.opened_at.get().is_some_and(|at| at > lends_since);
+    let could_learn_at = if has_rejoined { lends_since } else { lends_since.max(troubled_until) };
+    world.now() < could_learn_at.saturating_add(NOTICE)
 }
 
 /// Whether so many givers were struck within one quarantine that their slots have used up the

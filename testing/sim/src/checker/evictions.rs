@@ -35,8 +35,27 @@ impl Checker {
             return Ok(());
         }
         let last = self.renewals.remove(&seat);
+        let (now, lease) = (by.world.now(), by.world.scenario.geometry.lease);
+        if new.state == SeatState::Evicted {
+            self.evicted_at.insert(seat, now);
+            by.world.count_fault("seat_evicted");
+            if let Some(Renewal { process, .. }) =
+                last.as_ref().filter(|last| !by.world.orders.is_evicted(&last.process))
+            {
+                return Err(("evicted", format!("{by} evicted {process}, who was not meant")));
+            }
+        } else if old.state == SeatState::Evicted
+            && self.evicted_at.get(&seat).is_some_and(|&at| now < at + lease)
+        {
+            return Err(("double_hold", format!("{by} did not wait a lease after an eviction")));
+        }
         // A join does not count, since a client abandons a join whose reply was lost.
-        if old.state.is_clients() && new.state.is_clients() {
+        if old.state == SeatState::Free {
+            self.leaving.remove(&by.id());
+        } else if old.state.is_clients()
+            && new.state.is_clients()
+            && !self.leaving.contains(&by.id())
+        {
             self.renewals.insert(seat, Renewal { process: by.clone(), posted_at });
         }
         let is_fence = new.state == SeatState::Fenced && !self.rolled_back;

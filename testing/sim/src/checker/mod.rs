@@ -8,13 +8,14 @@ mod deadlines;
 mod evictions;
 mod remote_state;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::Connection;
 use keelring_protocol::Event;
 use keelring_protocol::admin::Holder;
+use keelring_protocol::layout::ClientId;
 use keelring_protocol::timing::VALIDITY_WINDOW;
 
 pub(crate) use deadlines::REFUSAL_LIMIT;
@@ -102,6 +103,10 @@ pub(crate) struct Checker {
     setbacks: Vec<Time>,
     /// The last renewal of each seat that a client holds.
     renewals: BTreeMap<u16, evictions::Renewal>,
+    /// The clients that have given up an empty seat, and have not taken another.
+    leaving: BTreeSet<ClientId>,
+    /// When each seat was last fenced by an operator.
+    evicted_at: BTreeMap<u16, Time>,
 }
 
 impl Checker {
@@ -129,6 +134,9 @@ impl Checker {
     /// Hears that pages have entered a client's reserve.
     pub fn stocked(&mut self, client: &Rc<Client>, pages: &[u32]) -> Verdict {
         let who = &client.process;
+        if client.world().is_removed.get() && self.is_live(client) {
+            return Err(("lost", format!("{who} got {pages:?} from a removed server")));
+        }
         for &id in pages.iter().filter(|_| !client.is_closing()) {
             let hands = &self.pages[id as usize].hands;
             if hands.iter().any(|hand| Rc::ptr_eq(&hand.client, client) && !hand.is_leaving()) {
@@ -255,6 +263,7 @@ impl Checker {
         let excused = pauses.map(|pause| pause.end - pause.start).sum::<Duration>() > PAUSE_MAX
             || process.link_troubled_until.get().max(process.stalled_until.get()) >= renewed_at
             || self.is_forgotten(client)
+            || process.world.orders.is_evicted(process)
             || self.rolled_back
             || client.is_closing();
         if !excused {
@@ -277,9 +286,37 @@ impl Checker {
     }
 
     /// Hears that a process reported damage.
-    pub fn reported(&mut self, process: &Process, event: Event) -> Verdict {
+    pub fn reported(&mut self, process: &Process, event: &Event) -> Verdict {
         let excused = self.corruptible || self.rolled_back;
         if excused { Ok(()) } else { Err(("unsound", format!("{process} reported {event:?}"))) }
+    }
+
+    /// Hears that a client is leaving its seat on a draining server, and may abandon it.
+    pub fn left_seat(&mut self, client: &Rc<Client>) -> Verdict {
+        self.forget_renewals(&client.process);
+        self.leaving.insert(client.process.id());
+        let hands = self.pages.iter().flat_map(|page| &page.hands);
+        match hands.filter(|hand| !hand.is_leaving()).any(|hand| Rc::ptr_eq(&hand.client, client)) {
+            true => Err(("lost", format!("{} leaves a seat that has pages", client.process))),
+            false => Ok(()),
+        }
+    }
+
+    /// Hears that an operator was told that the server is removed, and may switch it off.
+    pub fn removed(&mut self) -> Verdict {
+        let hands = self.pages.iter().flat_map(|page| &page.hands);
+        match hands.filter(|hand| !hand.is_leaving()).find(|hand| self.is_live(&hand.client)) {
+            Some(hand) => {
+                Err(("lost", format!("{} has a page of a removed server", hand.client.process)))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// The pages that a client's workers have.
+    pub fn held_by(&self, client: &Rc<Client>) -> usize {
+        let hands = self.pages.iter().flat_map(|page| &page.hands);
+        hands.filter(|hand| hand.stage == Stage::Held && Rc::ptr_eq(&hand.client, client)).count()
     }
 
     /// Whether a worker has the page.

@@ -8,6 +8,7 @@ use keelring_protocol::cache::{self, Grab, Handle};
 
 use super::Client;
 use crate::executor::Time;
+use crate::operator;
 use crate::trace::trace;
 
 /// Why a worker got no page, as far as the promises tell reasons apart.
@@ -56,11 +57,20 @@ impl Client {
             self.world().count_fault("grab_spanned_servers");
         }
         self.world().counts.borrow_mut().grabbed += pages.len() as u64;
+        // A client that was at its limit for a part of the wait was not asking for all of it.
+        let was_limited = self.servers.left_limit_at.get().is_some_and(|at| at >= began)
+            || operator::may_be_at_limit(&self.servers.all());
         for client in self.servers.all() {
             match outcome {
+                Err(cache::Refusal::Contention | cache::Refusal::Unreachable(_)) if was_limited => {
+                    client.tell_of_refusal(Refusal::Other, began)
+                }
                 Ok(_) => client.tell_of_pages(&pages),
                 Err(refusal) => client.tell_of_refusal(client.classify(refusal, least), began),
             }
+        }
+        if outcome.is_ok() {
+            operator::check_grab(&self.servers.all());
         }
         outcome.map(|_| pages).map_err(|refusal| self.classify(refusal, least))
     }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use keelring_protocol::cache::PageListener;
-use keelring_protocol::{DataPath, Fault, Instant, SessionListener};
+use keelring_protocol::{DataPath, Fault, Instant, SessionListener, Unusable};
 
 use super::{Client, Servers};
 use crate::trace::trace;
@@ -37,7 +37,7 @@ impl PageListener for Servers {
     }
 }
 
-/// Owns a [`Client`] for as long as its driver runs.
+/// Hears how a [`Client`] stands with its server.
 pub(super) struct Sessions(pub Rc<Client>);
 
 impl SessionListener for Sessions {
@@ -55,6 +55,10 @@ impl SessionListener for Sessions {
     fn shut(&self, why: &Fault) {
         trace!(self.0.world(), self.0.process, "cannot use the server: {why}");
         self.0.path.take();
+        if *why == Fault::Unusable(Unusable::Draining) {
+            self.0.opened_at.take();
+            self.0.checker(|checker, this| checker.left_seat(this));
+        }
     }
 
     fn lease_lost(&self) {

@@ -10,7 +10,7 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use keelring_protocol::cache::{self, Cache, Flush, Handle, Refiller};
-use keelring_protocol::{DataPath, Driver, Instant, Policy, Runtime};
+use keelring_protocol::{DataPath, Driver, Instant, Membership, Policy, Runtime};
 
 pub(crate) use grab::Refusal;
 use listener::Sessions;
@@ -18,21 +18,26 @@ use platform::Simulated;
 
 use crate::checker::{Checker, Verdict};
 use crate::executor::Time;
+use crate::operator;
 use crate::process::Process;
 use crate::trace::trace;
 use crate::world::World;
 
 /// One client as each of its servers sees it.
 #[derive(Default)]
-struct Servers(RefCell<Vec<Weak<Client>>>);
+struct Servers {
+    facets: RefCell<Vec<Weak<Client>>>,
+    /// When it last returned pages while it may have been at its limit.
+    left_limit_at: Cell<Option<Time>>,
+}
 
 impl Servers {
     fn all(&self) -> Vec<Rc<Client>> {
-        self.0.borrow().iter().filter_map(Weak::upgrade).collect()
+        self.facets.borrow().iter().filter_map(Weak::upgrade).collect()
     }
 
     fn get(&self, server: usize) -> Option<Rc<Client>> {
-        self.0.borrow().iter().filter_map(Weak::upgrade).find(|at| at.world().index == server)
+        self.facets.borrow().iter().filter_map(Weak::upgrade).find(|at| at.world().index == server)
     }
 }
 
@@ -81,17 +86,41 @@ impl Client {
         });
 
         let others = worlds[1..].iter().map(|world| first.facet_in(world));
-        let start = |process| Client::start_driver(process, &cache, &servers, &refiller);
-        let clients = std::iter::once(first.clone()).chain(others).map(start).collect();
+        let facets = std::iter::once(first.clone()).chain(others);
+        let clients: Vec<_> =
+            facets.map(|process| Client::new(process, &cache, &servers)).collect();
+        let membership = Rc::new(Membership::new(
+            first.name().into(),
+            first.id(),
+            operator::pool_file(worlds),
+            refiller.clone(),
+            Box::new(|_| {}),
+        ));
+        let all = clients.clone();
+        let start_drivers = move |membership: &Rc<Membership>| {
+            while let Some((server, address)) = membership.take_undriven() {
+                match all.iter().find(|client| client.world().index == server) {
+                    Some(client) => client.start_driver(address, membership, &refiller),
+                    // This client is to keep to the servers that it was given.
+                    None => refiller.set_draining(server, true),
+                }
+            }
+        };
+        start_drivers(&membership);
+        first.spawn(async move {
+            loop {
+                membership.undriven().await;
+                start_drivers(&membership);
+            }
+        });
         trace!(first.world, first, "{policy:?}");
         clients
     }
 
-    fn start_driver(
+    fn new(
         process: Rc<Process>,
         cache: &Arc<Cache<Simulated>>,
         servers: &Rc<Servers>,
-        refiller: &Rc<Refiller>,
     ) -> Rc<Client> {
         let client = Rc::new_cyclic(|this| Client {
             process: process.clone(),
@@ -104,17 +133,25 @@ impl Client {
             last_collected: RefCell::default(),
             is_loss_unreported: Cell::new(false),
         });
-        servers.0.borrow_mut().push(Rc::downgrade(&client));
+        servers.facets.borrow_mut().push(Rc::downgrade(&client));
         process.client.replace(Rc::downgrade(&client));
-        refiller.add_server(process.world.index);
-        let driver = Driver {
-            server: process.server(),
-            name: process.to_string(),
-            refiller: refiller.clone(),
-            listener: Rc::new(Sessions(client.clone())),
-        };
-        process.start(async move { driver.run().await });
         client
+    }
+
+    fn start_driver(
+        self: &Rc<Self>,
+        address: String,
+        membership: &Rc<Membership>,
+        refiller: &Rc<Refiller>,
+    ) {
+        let driver = Driver {
+            server: self.process.server(),
+            address,
+            membership: membership.clone(),
+            refiller: refiller.clone(),
+            listener: Rc::new(Sessions(self.clone())),
+        };
+        self.process.start(async move { driver.run().await });
     }
 
     pub fn world(&self) -> &Rc<World> {
@@ -133,6 +170,9 @@ impl Client {
     /// The deferred return.
     pub fn give_back(&self, pages: &[u32]) {
         trace!(self.world(), self.process, "returns {pages:?}");
+        if operator::may_be_at_limit(&self.servers.all()) {
+            self.servers.left_limit_at.set(Some(self.world().now()));
+        }
         self.checker(|checker, this| checker.returned(this, pages));
         self.give_back_under(self.lease(), pages);
     }

@@ -4,6 +4,7 @@ mod crash_points;
 mod crowds;
 mod garbage;
 mod leases;
+mod operations;
 mod ordeals;
 mod pools;
 mod storms;
@@ -33,11 +34,14 @@ pub enum Suite {
     Delays,
     /// Stale clients, troubled servers and deaths in waves: who keeps a lease, and who loses it.
     Leases,
+    /// Storms on several servers, while an operator who is often killed sets limits, evicts
+    /// clients, and drains, removes and adds servers.
+    Operations,
 }
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 8] = [
+    pub const ALL: [(&str, Suite); 9] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("ordeals", Suite::Ordeals),
@@ -46,6 +50,7 @@ impl Suite {
         ("garbage", Suite::Garbage),
         ("delays", Suite::Delays),
         ("leases", Suite::Leases),
+        ("operations", Suite::Operations),
     ];
 
     /// How many seeds the tests run. Those of the crash points are all that there are.
@@ -56,6 +61,7 @@ impl Suite {
             Suite::Ordeals => ordeals::COUNT,
             Suite::Crowds => 12,
             Suite::Pools => 500,
+            Suite::Operations => 400,
             Suite::Garbage => 2_000,
             Suite::Delays => 2_000,
             Suite::Leases => leases::COUNT,
@@ -69,6 +75,7 @@ impl Suite {
             Suite::CrashPoints => crash_points::run(seed, traced),
             Suite::Ordeals => ordeals::run(seed, traced),
             Suite::Crowds => crowds::run(seed, traced),
+            Suite::Operations => operations::run(seed, traced),
             Suite::Pools => pools::run(seed, traced),
             Suite::Garbage => garbage::run(seed, traced),
             Suite::Delays => storms::run_with_delays(seed, traced),

@@ -12,10 +12,17 @@ use crate::scenario::Scenario;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
-    let (fleet, servers) = (storms::scenario(seed, &rng), rng.pick(&[2, 2, 3, 4]));
+    let scenarios = scenarios(seed, &rng);
+    let calm = rng.within(0..=scenarios.len() - 1);
+    storms::run_on_pool(scenarios, calm, &rng, traced)
+}
+
+/// Two to four unequal servers, with one fleet.
+pub(super) fn scenarios(seed: u64, rng: &Rng) -> Vec<Scenario> {
+    let (fleet, servers) = (storms::scenario(seed, rng), rng.pick(&[2, 2, 3, 4]));
     let appetite = rng.pick(&[fleet.appetite, 16, 200]);
     let server = |_| {
-        let own = storms::scenario(seed, &rng);
+        let own = storms::scenario(seed, rng);
         let mut geometry = Geometry { seats: fleet.geometry.seats, ..own.geometry };
         // Batches are dealt ahead of need only from rings that are not low.
         if rng.percent(40) {
@@ -24,6 +31,5 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         let Scenario { clients, heartbeat, drift, lockstep, .. } = fleet;
         Scenario { geometry, appetite, clients, heartbeat, drift, lockstep, ..own }
     };
-    let scenarios = (0..servers).map(server).collect();
-    storms::run_on_pool(scenarios, rng.within(0..=servers - 1), &rng, traced)
+    (0..servers).map(server).collect()
 }

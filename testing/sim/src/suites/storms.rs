@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use keelring_protocol::layout::Geometry;
 
 use crate::executor::{ms, us};
@@ -92,6 +92,30 @@ pub(super) fn run_on_pool(
         trace!(pool[0], "", "{storms:?}");
         pool.iter().for_each(lifecycle::supervise);
         join_all(storms.iter().zip(pool).map(|(storm, world)| storm.rage(world))).await;
+        lifecycle::conclude_pool(pool).await;
+    })
+}
+
+/// A storm for each server that takes no server's memory, beside `operate`.
+pub(super) fn run_beside(
+    scenarios: Vec<Scenario>,
+    rng: &Rng,
+    traced: bool,
+    operate: impl AsyncFnOnce(&[Rc<World>], Duration) + 'static,
+) -> Outcome {
+    let length = ms(4_000) + rng.up_to(ms(12_000));
+    let mut storms: Vec<_> = scenarios.iter().map(|_| Storm { length, ..storm(rng) }).collect();
+    for storm in &mut storms {
+        let is_calm = rng.percent(30);
+        storm
+            .kinds
+            .retain(|kind| !is_calm && !matches!(kind, Kind::ServerBlank | Kind::ServerRollback));
+    }
+    World::run_pool(scenarios, traced, async move |pool| {
+        trace!(pool[0], "", "{storms:?}");
+        pool.iter().for_each(lifecycle::supervise);
+        let raging = join_all(storms.iter().zip(pool).map(|(storm, world)| storm.rage(world)));
+        join(operate(pool, length), raging).await;
         lifecycle::conclude_pool(pool).await;
     })
 }

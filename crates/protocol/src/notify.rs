@@ -6,7 +6,7 @@ use std::task::{Poll, Waker};
 
 /// A flag that one task waits for. A notification that comes before the wait is kept.
 #[derive(Default)]
-pub(super) struct Notify {
+pub(crate) struct Notify {
     is_set: Cell<bool>,
     waker: Cell<Option<Waker>>,
 }

@@ -12,6 +12,16 @@ use keelring_protocol::{Connection, Fault, Server};
 use crate::runtime::{self, OsRuntime};
 use crate::{Error, Invalid, Options, Pool, Result};
 
+/// Runs a task to its end on a new event loop.
+pub(super) fn on_event_loop<T: Send>(task: impl AsyncFnOnce() -> T + Send) -> Result<T> {
+    let run = || Ok(OsRuntime::new()?.block_on(async { task().await }));
+    thread::scope(|scope| {
+        let thread = thread::Builder::new().spawn_scoped(scope, run);
+        let outcome = thread.map_err(Error::io("start a thread"))?.join();
+        outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}
+
 /// One server of a pool that has passed its checks.
 #[derive(Clone)]
 pub(crate) struct BlockingConnection {
@@ -22,8 +32,9 @@ pub(crate) struct BlockingConnection {
 impl BlockingConnection {
     pub fn new(pool: &Pool, index: usize) -> Result<BlockingConnection> {
         pool.check()?;
-        if index >= pool.servers.len() {
-            return Err(Invalid::NoSuchServer { server: index, servers: pool.servers.len() }.into());
+        if pool.address(index).is_none() {
+            let servers = pool.numbers().collect();
+            return Err(Invalid::NoSuchServer { server: index, servers }.into());
         }
         Ok(BlockingConnection { pool: pool.clone(), index })
     }
@@ -32,16 +43,8 @@ impl BlockingConnection {
         &self,
         task: impl AsyncFnOnce(&Server) -> Result<T, Fault> + Send,
     ) -> Result<T> {
-        let run = || {
-            let runtime = OsRuntime::new()?;
-            let outcome = runtime.block_on(async { task(&self.server()).await });
-            outcome.map_err(|fault| self.pool.explain(self.index, fault))
-        };
-        thread::scope(|scope| {
-            let thread = thread::Builder::new().spawn_scoped(scope, run);
-            let outcome = thread.map_err(Error::io("start a thread"))?.join();
-            outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        })
+        let outcome = on_event_loop(async || task(&self.server()).await)?;
+        outcome.map_err(|fault| self.pool.explain(self.index, fault))
     }
 
     /// Must be called inside an event loop.

@@ -1,4 +1,4 @@
-//! What an operator does to a pool, one server at a time, by one-sided verbs.
+//! What an operator does to a pool, by one-sided verbs.
 //!
 //! These calls block the calling thread. They are safe inside an asynchronous runtime, but they
 //! hold up its other tasks, so wrap them in something like Tokio's `spawn_blocking`.
@@ -20,18 +20,27 @@
 //! - [`Error::Unusable`]: the server answers, but has another key or is not formatted as needed.
 //! - [`Error::Io`]: this machine has no thread or file descriptor to spare.
 
+mod blocking;
+mod configuration;
+
 use keelring_protocol::admin as protocol;
 pub use keelring_protocol::admin::{Audit, Format, SeatSnapshot, Snapshot, Speed};
-pub use keelring_protocol::layout::{Geometry, SeatState};
+pub use keelring_protocol::layout::{ClientId, Geometry, SeatState, ServerState};
+pub use keelring_protocol::settings::{Limit, Settings};
 use keelring_verbs::Dialer;
 #[cfg(feature = "rdma")]
 pub use keelring_verbs::ibverbs::Preflight;
 pub use keelring_verbs::{NodeReport, ServerHello};
 
+use blocking::BlockingConnection;
+pub use blocking::Observer;
+pub use configuration::{
+    Configuration, add_server, configuration, drain_server, evict, remove_lost_server,
+    remove_server, request_key_reload, set_limit,
+};
+
 #[cfg(doc)]
 use crate::Error;
-use crate::blocking::BlockingConnection;
-pub use crate::blocking::Observer;
 use crate::{Invalid, Pool, Result, runtime};
 
 /// How often an audit starts again because pages moved under it.
@@ -39,6 +48,7 @@ const AUDIT_ATTEMPTS: usize = 3;
 
 /// Makes every page of a server free. Unless forced, it refuses a server that is in use or that
 /// holds something else. If it is interrupted, the server is refused until it is formatted again.
+/// The server starts with the pool's [`Settings`], as far as any server still has them.
 ///
 /// # Errors
 ///
@@ -46,11 +56,27 @@ const AUDIT_ATTEMPTS: usize = 3;
 /// [`Invalid::Geometry`], and a refusal is [`Error::Unusable`].
 pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
     format.geometry.check().map_err(Invalid::Geometry)?;
-    BlockingConnection::new(pool, server)?.run(async |server| {
-        // It computes for seconds. On full cores, at a worker's priority, its session would lapse.
-        runtime::raise_priority(20);
-        protocol::format(server, format).await
+    let target = BlockingConnection::new(pool, server)?;
+    let settings = configuration(pool)?.settings;
+    target.run(async |server| {
+        outrank_for_format();
+        protocol::format_with_settings(server, format, &settings).await
     })
+}
+
+/// A format computes for seconds. On full cores, at a worker's priority, its session would lapse.
+fn outrank_for_format() {
+    runtime::raise_priority(20);
+}
+
+/// The geometry that a server was formatted with.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](self#errors).
+pub fn geometry(pool: &Pool, server: usize) -> Result<Geometry> {
+    BlockingConnection::new(pool, server)?
+        .run(async |server| Ok(server.open().await?.layout.geometry))
 }
 
 /// Says whether [`format()`] would refuse, and changes nothing.
@@ -79,14 +105,10 @@ pub fn greet(pool: &Pool, server: usize) -> Result<ServerHello> {
 ///
 /// # Errors
 ///
-/// Fails if the node does not answer, or has none of the pool's keys.
-///
-/// # Errors
-///
 /// Fails with the [errors of all these calls](self#errors).
 pub fn node_report(pool: &Pool, server: usize) -> Result<NodeReport> {
     BlockingConnection::new(pool, server)?.run(async |_| {
-        Ok(Dialer::new(pool.servers[server].clone(), pool.key.clone()).report().await?)
+        Ok(Dialer::new(pool.servers[server].clone(), pool.keyring()).report().await?)
     })
 }
 

@@ -1,0 +1,126 @@
+//! `keelring evict`
+
+use std::collections::BTreeMap;
+use std::io::{self, IsTerminal};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use keelring::admin::{self, ClientId, Observer, SeatState};
+use keelring::{Options, Pool, Warden};
+
+use crate::common::{PoolFile, at_once, pages_text, say, table, warn_of_missed};
+
+/// How often the command looks whether the pages are back.
+const POLL: Duration = Duration::from_millis(250);
+
+/// How long it waits for them beyond the lease, before it leaves them to the wardens.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "The client loses its pages and their contents, and does not rejoin. It may \
+    still be writing, so its pages come back only after a whole lease. The command may be \
+    interrupted and run again."
+)]
+pub struct Args {
+    #[command(flatten)]
+    pool: PoolFile,
+    /// The client's name, as `keelring status` shows it
+    #[arg(required_unless_present = "id")]
+    name: Option<String>,
+    /// Choose one process by the id that this command shows
+    #[arg(long, value_name = "ID")]
+    id: Option<String>,
+    /// Evict every process of that name
+    #[arg(long, conflicts_with = "id")]
+    all: bool,
+    /// Do not ask
+    #[arg(short, long)]
+    yes: bool,
+    /// Leave it to a warden or a client to take the pages back
+    #[arg(long)]
+    no_wait: bool,
+}
+
+/// What the servers say about their clients.
+#[derive(Default)]
+struct Seats {
+    /// Each process's name, and its pages on each server.
+    processes: BTreeMap<ClientId, (String, BTreeMap<usize, u64>)>,
+    longest_lease: Duration,
+    problems: Vec<keelring::Error>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let pool = args.pool.current()?;
+    let Seats { processes: mut victims, longest_lease, mut problems } = Seats::read(&pool);
+    if problems.len() == pool.numbers().count() {
+        bail!(problems.remove(0));
+    }
+    victims.retain(|id, (name, _)| {
+        args.name.as_ref().is_none_or(|wanted| wanted == name)
+            && args.id.as_ref().is_none_or(|wanted| *wanted == id.to_string())
+    });
+    ensure!(!victims.is_empty(), "no such client has a seat; see `keelring status`");
+
+    let rows = victims.iter().map(|(id, (name, held))| {
+        let servers: Vec<_> = held.keys().map(usize::to_string).collect();
+        vec![name.clone(), id.to_string(), servers.join(","), pages_text(held.values().sum())]
+    });
+    say(table(&["CLIENT", "ID", "SERVERS", "WILL LOSE"], 3, rows));
+    for problem in problems {
+        say(format!("It will also lose any pages on this server: {problem}"));
+    }
+    let count = victims.len();
+    ensure!(count == 1 || args.all, "{count} processes have that name; add --id or --all");
+    ensure!(
+        args.yes || is_confirmed()?,
+        "nothing was evicted; add --yes to go on without a question"
+    );
+
+    for &victim in victims.keys() {
+        warn_of_missed(&admin::evict(&pool, victim)?);
+    }
+    say(format!("Evicted. The pages come back after a lease of {longest_lease:?}."));
+    if args.no_wait {
+        return Ok(());
+    }
+    let _warden = Warden::start(&pool, Options::default())?;
+    let started = Instant::now();
+    while Seats::read(&pool).processes.keys().any(|id| victims.contains_key(id)) {
+        let is_overdue = started.elapsed() > longest_lease + PATIENCE;
+        ensure!(!is_overdue, "the pages are not back yet; run `keelring doctor`");
+        std::thread::sleep(POLL);
+    }
+    say("The pages are back.");
+    Ok(())
+}
+
+fn is_confirmed() -> Result<bool> {
+    if !io::stdin().is_terminal() {
+        return Ok(false);
+    }
+    eprint!("The contents of these pages cannot be recovered. Evict? [y/N] ");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    Ok(matches!(answer.trim(), "y" | "Y" | "yes"))
+}
+
+impl Seats {
+    fn read(pool: &Pool) -> Seats {
+        let look = |server| Ok((server, Observer::connect(pool, server)?.snapshot()?));
+        let mut seats = Seats::default();
+        for outcome in at_once(pool.numbers(), look) {
+            let Ok((server, snapshot)) = outcome.map_err(|error| seats.problems.push(error)) else {
+                continue;
+            };
+            seats.longest_lease = seats.longest_lease.max(snapshot.geometry.lease);
+            for seat in snapshot.seats.into_iter().filter(|seat| SeatState::is_leased(seat.state)) {
+                let (_, held) =
+                    seats.processes.entry(seat.id).or_insert((seat.name, BTreeMap::new()));
+                *held.entry(server).or_default() += seat.held;
+            }
+        }
+        seats
+    }
+}

@@ -1,0 +1,136 @@
+//! `keelring key`
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use keelring::admin::{self, NodeReport};
+use keelring::{Key, Pool};
+
+use crate::common::{PoolFile, at_once, problem, say};
+
+/// How long running processes get to read their files and prove a key, before we ask the nodes.
+const RELOAD_TIME: Duration = Duration::from_millis(1_200);
+
+#[derive(clap::Args)]
+#[command(after_help = "To change the key, run `add`, copy the pool file to every machine, run \
+    `retire`, and copy the file again. Nothing needs a restart.")]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Put a new key in the pool file, beside the old one
+    Add {
+        #[command(flatten)]
+        pool: PoolFile,
+    },
+    /// Show which nodes and clients do not have the pool file's newest key yet
+    Status {
+        #[command(flatten)]
+        pool: PoolFile,
+    },
+    /// Take the old key out of the pool file, once nobody needs it
+    Retire {
+        #[command(flatten)]
+        pool: PoolFile,
+        /// How long to wait for the last node or client to have the new key
+        #[arg(long, value_name = "SECONDS", default_value_t = 5)]
+        wait_s: u64,
+        /// Go on even so. Clients that have only the old key will lose their pages
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+pub fn run(args: Args) -> Result<()> {
+    match args.step {
+        Step::Add { pool } => add(pool.load()?, &pool.path),
+        Step::Status { pool } => {
+            let (lines, is_ready) = examine(&pool.load()?)?;
+            say(lines);
+            ensure!(is_ready, "not everybody has the newest key");
+            Ok(())
+        }
+        Step::Retire { pool, wait_s, force } => {
+            retire(pool.load()?, &pool.path, Duration::from_secs(wait_s), force)
+        }
+    }
+}
+
+fn add(mut pool: Pool, path: &Path) -> Result<()> {
+    let file = path.display();
+    if pool.old_key.is_some() {
+        say(format!("{file} has a new key already."));
+    } else {
+        pool.old_key = Some(std::mem::replace(&mut pool.key, Key::generate()));
+        pool.save(path)?;
+        say(format!("{file} now has a new key. The old key is still valid."));
+    }
+    say("Copy the file to every server, warden and client, and then run `keelring key retire`.");
+    Ok(())
+}
+
+fn retire(mut pool: Pool, path: &Path, wait: Duration, force: bool) -> Result<()> {
+    let (file, started) = (path.display(), Instant::now());
+    if pool.old_key.is_none() {
+        say(format!("{file} has no old key.\n{}", examine(&pool)?.0));
+        return Ok(());
+    }
+    loop {
+        let (lines, is_ready) = examine(&pool)?;
+        if is_ready || started.elapsed() >= wait {
+            say(lines);
+            ensure!(
+                is_ready || force,
+                "the old key is still needed; copy {file} to those machines, and run this again"
+            );
+            break;
+        }
+    }
+    pool.old_key = None;
+    pool.save(path)?;
+    say(format!(
+        "{file} now has only the new key. Copy it to every machine again: a node accepts the old \
+         key until it has this file. `keelring key status` shows when none does."
+    ));
+    Ok(())
+}
+
+/// A line for each server, and whether every node and every connected process has our newest key.
+fn examine(pool: &Pool) -> Result<(String, bool)> {
+    // A pool with no formatted server has no clients to ask.
+    let now = admin::request_key_reload(pool).or_else(|_| admin::configuration(pool))?.pool;
+    std::thread::sleep(RELOAD_TIME);
+    let mut newest_only = now.clone();
+    newest_only.old_key = None;
+    let findings = at_once(now.numbers(), |server| {
+        let (finding, is_ready) = match admin::node_report(&newest_only, server) {
+            Ok(report) => describe(&report),
+            Err(_) if admin::node_report(&now, server).is_ok() => {
+                ("its node has only the old key".into(), false)
+            }
+            Err(error) => (problem(&error), false),
+        };
+        (format!("server {server} ({}): {finding}", now.servers[server]), is_ready)
+    });
+    let (lines, ready): (Vec<_>, Vec<_>) = findings.into_iter().unzip();
+    Ok((lines.join("\n"), !ready.contains(&false)))
+}
+
+fn describe(report: &NodeReport) -> (String, bool) {
+    let mut peers: Vec<_> = report.old_key_peers.iter().map(ToString::to_string).collect();
+    peers.sort();
+    peers.dedup();
+    match report.old_key_users {
+        _ if !report.shares_newest_key => ("its node has a newer key than this file".into(), false),
+        _ if !report.has_old_key => ("accepts only the newest key".into(), true),
+        0 => ("accepts both keys, and nobody needs the old one".into(), true),
+        users => {
+            let from = peers.join(", ");
+            (format!("accepts both keys, and {users} processes need the old one, at {from}"), false)
+        }
+    }
+}

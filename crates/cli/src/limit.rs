@@ -1,0 +1,83 @@
+//! `keelring limit`
+
+use std::str::FromStr;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use keelring::PAGE_SIZE;
+use keelring::admin::{self, Limit, Settings};
+
+use crate::common::{PoolFile, pages_text, say, table, warn_of_missed};
+
+#[derive(clap::Args)]
+#[command(after_help = "Running clients obey a new limit within about a second. A client that is \
+    over its limit keeps its pages, and is refused more. Each process has the limit to itself, \
+    even if it shares its name with others. The client's library enforces it, so it guards against \
+    mistakes, not against a holder of the key who means harm.")]
+pub struct Args {
+    #[command(flatten)]
+    pool: PoolFile,
+    /// A number of pages, a size such as 8GiB, or `unlimited` [default: only show the limits]
+    #[arg(value_name = "AMOUNT")]
+    amount: Option<Amount>,
+    /// Make an exception for this name, or for all that start alike, as in 'sorter-*'
+    #[arg(long, value_name = "NAME")]
+    client: Option<String>,
+    /// Remove the default limit, or with --client, that exception
+    #[arg(long, conflicts_with = "amount")]
+    unset: bool,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Clone)]
+struct Amount(Limit);
+
+impl FromStr for Amount {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let has_unit = text.ends_with(char::is_alphabetic);
+        let pages = match text.parse::<ByteSize>() {
+            _ if text == "unlimited" => return Ok(Amount(Limit::Unlimited)),
+            Ok(size) if has_unit => Some(size.as_u64() / PAGE_SIZE as u64),
+            _ => text.parse().ok(),
+        };
+        let help = "give a number of pages, a size such as 8GiB, or `unlimited`";
+        pages.map(|pages| Amount(Limit::Pages(pages))).ok_or(help)
+    }
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let pool = args.pool.load()?;
+    let pattern = args.client.as_deref().unwrap_or(Settings::EVERY_CLIENT);
+    let is_change = args.amount.is_some() || args.unset;
+    ensure!(is_change || args.client.is_none(), "give --client an amount, or --unset");
+    let mut now = match is_change {
+        true => admin::set_limit(&pool, pattern, args.amount.map(|amount| amount.0))?,
+        false => admin::configuration(&pool)?,
+    };
+    if is_change {
+        warn_of_missed(&now);
+    } else if now.missed.len() == now.pool.numbers().count() {
+        return now.missed.pop().map_or(Ok(()), |error| Err(error.into()));
+    }
+
+    let pages = |limit| if let Limit::Pages(pages) = limit { Some(pages) } else { None };
+    let limits = now.settings.limits().map(|(pattern, limit)| (pattern, pages(limit)));
+    let (default, exceptions): (Vec<_>, Vec<_>) =
+        limits.partition(|(pattern, _)| *pattern == Settings::EVERY_CLIENT);
+    let default = default.first().and_then(|(_, pages)| *pages);
+    if args.json {
+        let exceptions: std::collections::BTreeMap<_, _> = exceptions.into_iter().collect();
+        say(serde_json::json!({ "default": default, "exceptions": exceptions }));
+    } else {
+        let rows = [("(default)", default)]
+            .into_iter()
+            .chain(exceptions)
+            .map(|(name, pages)| vec![name.into(), pages.map_or("unlimited".into(), pages_text)]);
+        say(table(&["CLIENT", "LIMIT"], 1, rows));
+    }
+    Ok(())
+}

@@ -1,0 +1,165 @@
+//! `keelring server`
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use keelring::admin::{self, Configuration, Format, Geometry};
+use keelring::{Error, Invalid, Pool};
+
+use crate::common::{
+    PoolFile, check_distinct_nodes, grouped, pages_text, say, table, warn_of_missed,
+};
+use crate::shape::{Shape, reference_geometry};
+use crate::view::PoolView;
+
+/// How often `remove` looks whether the last client has left.
+const RETRY: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+#[command(after_help = "Running clients and wardens follow these changes by themselves. Each \
+    command may be interrupted and run again.")]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Format a running memory node and add it to the pool, or make a draining server lend again
+    Add {
+        #[command(flatten)]
+        pool: PoolFile,
+        /// Where clients can reach the node
+        #[arg(value_name = "HOST:PORT")]
+        address: String,
+        /// Destroy whatever its region holds
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        shape: Shape,
+    },
+    /// Make a server lend nothing more, and show who still holds its pages
+    Drain {
+        #[command(flatten)]
+        pool: PoolFile,
+        /// The server's number or address
+        server: String,
+    },
+    /// Take a draining server out of the pool, once nobody holds its pages
+    Remove {
+        #[command(flatten)]
+        pool: PoolFile,
+        /// The server's number or address
+        server: String,
+        /// How long to wait for the last holder
+        #[arg(long, value_name = "SECONDS", default_value_t = 3)]
+        wait_s: u64,
+        /// Give up a server that does not answer or has lost its memory. Its holders are told
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+pub fn run(args: Args) -> Result<()> {
+    match args.action {
+        Action::Add { pool, address, force, shape } => add(&pool, &address, force, &shape),
+        Action::Drain { pool, server } => {
+            let now = pool.current()?;
+            let server = number(&now, &pool, &server)?;
+            let now = admin::drain_server(&now, server)?;
+            warn_of_missed(&now);
+            say(format!("Server {server} ({}) lends nothing more.", now.pool.servers[server]));
+            say(holders(&now.pool, server));
+            Ok(())
+        }
+        Action::Remove { pool, server, wait_s, force } => {
+            remove(&pool, &server, Duration::from_secs(wait_s), force)
+        }
+    }
+}
+
+fn add(file: &PoolFile, address: &str, force: bool, shape: &Shape) -> Result<()> {
+    let pool = file.current()?;
+    let geometry = if pool.servers.iter().any(|member| member == address) {
+        // A server that is in the pool is not formatted.
+        Geometry::new(1)
+    } else {
+        let free = (0..).find(|server| pool.address(*server).is_none()).expect("a pool is finite");
+        let mut larger = pool.clone();
+        larger.servers.resize(pool.servers.len().max(free + 1), String::new());
+        larger.servers[free] = address.into();
+        larger.check()?;
+        check_distinct_nodes(&larger)?;
+        shape.geometry(&larger, free, reference_geometry(&pool, &[]))?
+    };
+    let now = admin::add_server(&pool, address, &Format { geometry, shuffle: None, force })?;
+    let server = now.pool.servers.iter().position(|member| member == address);
+    let server = server.context("the server was removed again by somebody else")?;
+    say(format!("Server {server} ({address}) lends pages."));
+    record(file, &now)
+}
+
+fn remove(file: &PoolFile, server: &str, wait: Duration, force: bool) -> Result<()> {
+    let (pool, started) = (file.current()?, Instant::now());
+    let server = number(&pool, file, server)?;
+    let remove = if force { admin::remove_lost_server } else { admin::remove_server };
+    loop {
+        match remove(&file.load()?, server) {
+            Ok(now) => {
+                say(format!("Server {server} is removed. Its memory node can be stopped."));
+                return record(file, &now);
+            }
+            Err(Error::Invalid(Invalid::ServerInUse { .. })) if started.elapsed() < wait => {
+                std::thread::sleep(RETRY);
+            }
+            Err(error @ Error::Invalid(Invalid::ServerInUse { .. })) => {
+                say(holders(&pool, server));
+                return Err(error.into());
+            }
+            Err(error @ (Error::NoAnswer { .. } | Error::Unusable { .. })) if !force => {
+                bail!("{error}\nIf its pages are gone for good, add --force.")
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+/// The number of a server that the user named. One that an interrupted command has removed may be
+/// only in the file.
+fn number(pool: &Pool, file: &PoolFile, name: &str) -> Result<usize> {
+    let place = |pool: &Pool| pool.numbers().find(|&server| pool.servers[server] == name);
+    let found = name.parse().ok().or(place(pool)).or(place(&file.load()?));
+    found.with_context(|| format!("the pool has no server at {name}; see `keelring status`"))
+}
+
+fn holders(pool: &Pool, server: usize) -> String {
+    let view = PoolView::take_of(pool, [server]);
+    if let Some(problem) = &view.servers[0].problem {
+        return format!("Its holders are not known: {problem}");
+    }
+    if view.clients.is_empty() {
+        return format!("Nobody holds its pages. `keelring server remove {server}` removes it.");
+    }
+    let rows =
+        view.clients.iter().map(|it| vec![it.name.clone(), it.lease_text(), grouped(it.pages)]);
+    let total = pages_text(view.clients.iter().map(|client| client.pages).sum());
+    format!(
+        "These clients still hold {total} there:\n{}",
+        table(&["CLIENT", "LEASE", "PAGES"], 2, rows)
+    )
+}
+
+/// Brings the pool file up to date. It is read afresh, since its key may have changed meanwhile.
+fn record(file: &PoolFile, now: &Configuration) -> Result<()> {
+    warn_of_missed(now);
+    let mut pool = file.load()?;
+    if pool.servers != now.pool.servers {
+        pool.servers.clone_from(&now.pool.servers);
+        pool.save(&file.path).context("the pool has changed, but its file has not")?;
+        say(format!(
+            "{} is up to date. Copy it to the other machines when convenient.",
+            file.path.display()
+        ));
+    }
+    Ok(())
+}

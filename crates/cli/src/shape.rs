@@ -1,0 +1,114 @@
+//! The flags that choose a server's geometry, and the settings that a pool's servers should share.
+
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use bytesize::ByteSize;
+use keelring::Pool;
+use keelring::admin::{self, Geometry};
+
+use crate::common::at_once;
+
+#[derive(clap::Args)]
+pub struct Shape {
+    /// Pages on each server [default: as many as fit]
+    #[arg(long, value_name = "N")]
+    pages: Option<u32>,
+    /// The most clients, counting dead ones that are still in quarantine [default: as on the other
+    /// servers, or 4096]
+    #[arg(long, value_name = "N")]
+    seats: Option<u32>,
+    /// Page ids in a slot [default: 1024, or fewer on a small server]
+    #[arg(long, value_name = "N")]
+    batch: Option<u32>,
+    /// Independent rings on each server [default: 8]
+    #[arg(long, value_name = "N")]
+    lanes: Option<u32>,
+    /// The textbook ring: one lane, and one page id a slot
+    #[arg(long, conflicts_with_all = ["batch", "lanes"])]
+    plain: bool,
+    /// How long a silent client keeps its pages [default: as on the other servers, or 4]
+    #[arg(long, value_name = "SECONDS")]
+    lease_s: Option<u64>,
+    /// How long a dead client's seat rests before it is used again [default: as on the other
+    /// servers, or 30]
+    #[arg(long, value_name = "SECONDS")]
+    quarantine_s: Option<u64>,
+}
+
+/// A formatted server's number and geometry.
+pub type Reference = Option<(usize, Geometry)>;
+
+impl Shape {
+    /// Fails if a flag is out of range.
+    pub fn check(&self) -> Result<()> {
+        self.with_pages(self.pages.unwrap_or(1), None).check().map_err(|why| anyhow!(why))
+    }
+
+    /// The geometry for one server. It warns if the flags set that server apart from `reference`.
+    pub fn geometry(&self, pool: &Pool, server: usize, reference: Reference) -> Result<Geometry> {
+        self.check()?;
+        let offered = admin::greet(pool, server)?.region_len;
+        let fitting =
+            || Geometry::pages_fitting(offered, |pages| self.with_pages(pages, reference));
+        let pages = self.pages.unwrap_or_else(fitting);
+        ensure!(
+            pages > 0,
+            "server {server} offers {} and needs over {}; give it a larger --size, or use fewer --seats",
+            ByteSize(offered),
+            ByteSize(self.with_pages(1, reference).region_len())
+        );
+        let geometry = self.with_pages(pages, reference);
+        for difference in
+            reference.map_or(Vec::new(), |other| differences((server, geometry), other))
+        {
+            eprintln!("warning: {difference}");
+        }
+        Ok(geometry)
+    }
+
+    fn with_pages(&self, pages: u32, reference: Reference) -> Geometry {
+        let base = if self.plain { Geometry::plain(pages) } else { Geometry::new(pages) };
+        let shared = reference.map_or(base, |(_, geometry)| geometry);
+        Geometry {
+            batch: self.batch.unwrap_or(base.batch),
+            lanes: self.lanes.unwrap_or(base.lanes),
+            seats: self.seats.unwrap_or(shared.seats),
+            lease: self.lease_s.map_or(shared.lease, Duration::from_secs),
+            quarantine: self.quarantine_s.map_or(shared.quarantine, Duration::from_secs),
+            ..base
+        }
+    }
+}
+
+/// The geometry of each server that can be used.
+pub fn geometries(pool: &Pool) -> Vec<(usize, Geometry)> {
+    let read = |server| Some((server, admin::geometry(pool, server).ok()?));
+    at_once(pool.numbers(), read).into_iter().flatten().collect()
+}
+
+/// The first server that can be used and is not about to be formatted.
+pub fn reference_geometry(pool: &Pool, except: &[usize]) -> Reference {
+    let has_others = pool.numbers().any(|server| !except.contains(&server));
+    has_others.then(|| geometries(pool))?.into_iter().find(|(server, _)| !except.contains(server))
+}
+
+/// How two servers differ in what clients would notice. Sizes, batches and lanes may differ freely.
+pub fn differences(ours: (usize, Geometry), theirs: (usize, Geometry)) -> Vec<String> {
+    let figures = |geometry: Geometry| {
+        [geometry.lease.as_secs_f64(), geometry.seats.into(), geometry.quarantine.as_secs_f64()]
+    };
+    let meanings = [
+        ("--lease-s", "one pause can cost a client only some of its pages"),
+        ("--seats", "a client can be refused by only some servers"),
+        ("--quarantine-s", "a late write is guarded against for unequal times"),
+    ];
+    let pairs = figures(ours.1).into_iter().zip(figures(theirs.1)).zip(meanings);
+    let describe = |((one, other), (flag, effect))| {
+        format!(
+            "{flag} is {one} on server {} and {other} on server {}, so {effect}",
+            ours.0, theirs.0
+        )
+    };
+    pairs.filter(|((one, other), _)| one != other).map(describe).collect()
+}

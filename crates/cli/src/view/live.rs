@@ -1,0 +1,72 @@
+//! A view that keeps itself fresh, as servers come and go and as the key changes.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use keelring::{Pool, admin};
+
+use super::poller::{PERIOD, Poller};
+use super::{PoolView, ServerView};
+use crate::common::at_once;
+
+/// How often the list of servers is read.
+const LIST_PERIOD: Duration = Duration::from_secs(2);
+
+/// Each server's latest view, by number. A server's thread ends when its entry is dropped.
+type Views = Mutex<BTreeMap<usize, Arc<Mutex<ServerView>>>>;
+
+/// It has a thread for each server, so that a silent server delays no other.
+pub struct LiveView {
+    pool: Pool,
+    views: Arc<Views>,
+}
+
+impl LiveView {
+    pub fn start(pool: &Pool) -> LiveView {
+        let live = LiveView { pool: pool.clone(), views: Arc::default() };
+        let (mut pool, views) = (follow(pool.clone(), &live.views), Arc::downgrade(&live.views));
+        std::thread::spawn(move || {
+            loop {
+                std::thread::sleep(LIST_PERIOD);
+                let Some(views) = views.upgrade() else { return };
+                pool = follow(pool, &views);
+            }
+        });
+        live
+    }
+
+    pub fn now(&self) -> PoolView {
+        let views = self.views.lock().expect("no holder panics");
+        let views = views.values().map(|view| view.lock().expect("no holder panics").clone());
+        PoolView::of(&self.pool, views.collect())
+    }
+}
+
+/// Makes the views match the pool's servers, and returns the pool as it now is.
+fn follow(known: Pool, views: &Views) -> Pool {
+    // A file that cannot be read leaves the keys as they are, which may well do.
+    _ = known.reload_keys();
+    let now = admin::configuration(&known).map(|now| now.pool);
+    let pool = now.ok().filter(|pool| pool.check().is_ok()).unwrap_or(known);
+    let mut current = views.lock().expect("no holder panics");
+    current.retain(|&server, view| {
+        pool.address(server) == Some(&view.lock().expect("no holder panics").address)
+    });
+    let new: Vec<_> = pool.numbers().filter(|server| !current.contains_key(server)).collect();
+    drop(current);
+    for first in at_once(new, |server| Poller::new(&pool, server).look()) {
+        let (server, view) = (first.server, Arc::new(Mutex::new(first)));
+        let (pool, latest) = (pool.clone(), Arc::downgrade(&view));
+        views.lock().expect("no holder panics").insert(server, view);
+        std::thread::spawn(move || {
+            let mut poller = Poller::new(&pool, server);
+            while let (view, Some(latest)) = (poller.look(), latest.upgrade()) {
+                *latest.lock().expect("no holder panics") = view;
+                drop(latest);
+                std::thread::sleep(PERIOD);
+            }
+        });
+    }
+    pool
+}

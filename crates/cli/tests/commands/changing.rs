@@ -1,0 +1,344 @@
+//! `limit`, `evict`, `server` and `key`, on a pool whose clients keep running.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use keelring::{Busy, Client, Error, Options, Page, Pool};
+use keelring_cli::launch::free_address;
+use keelring_lab::{Cluster, Process};
+use keelring_protocol::layout::{Layout, SETTINGS_WORD, SettingsWord};
+
+use crate::fixture::{
+    Holder, PAGES, TIMEOUT, cluster, command, eventually, fails, json, scrape, spec, start,
+    succeeds, tamper,
+};
+
+fn connect(file: &Path, name: &str) -> Client {
+    Client::connect(&Pool::load(file).unwrap(), Options::default().with_name(name)).unwrap()
+}
+
+/// Grabs single pages until the client is refused for good, and says why it was.
+fn grab_all(client: &Client, pages: &mut Vec<Page>) -> Error {
+    eventually(|| {
+        loop {
+            match client.grab() {
+                Ok(page) => pages.push(page),
+                Err(error @ (Error::Empty | Error::Busy(Busy::OverLimit))) => return Some(error),
+                Err(Error::Busy(_)) => return None,
+                Err(error) => panic!("{error}"),
+            }
+        }
+    })
+}
+
+/// Waits until a client that takes all it can has exactly so many pages.
+#[track_caller]
+fn gets_exactly(client: &Client, pages: &mut Vec<Page>, count: u32) -> Error {
+    let refusal =
+        eventually(|| Some(grab_all(client, pages)).filter(|_| pages.len() >= count as usize));
+    assert_eq!(pages.len(), count as usize);
+    refusal
+}
+
+fn copy_of(file: &Path, name: &str) -> PathBuf {
+    let copy = file.with_extension(name);
+    fs::copy(file, &copy).unwrap();
+    copy
+}
+
+/// A node that no pool file lists yet, and its address.
+fn spare_node(cluster: &Cluster, name: &str) -> (Process, String) {
+    let (address, region) = (free_address(None).unwrap(), cluster.region(0).with_extension(name));
+    let line = format!("memnode --listen {address} --size 64MiB --region {}", region.display());
+    (start(command(&cluster.pool_file(), &line)).0, address)
+}
+
+#[test]
+fn a_limit_binds_new_and_running_clients_by_the_closest_name() {
+    let cluster = cluster(&spec(2));
+    let file = cluster.pool_file();
+    succeeds(&file, "limit 100");
+    succeeds(&file, "limit 4MiB --client sorter-*");
+    let (plain, sorter) = (connect(&file, "plain"), connect(&file, "sorter-7"));
+    let (mut few, mut many) = (Vec::new(), Vec::new());
+    assert!(matches!(gets_exactly(&plain, &mut few, 100), Error::Busy(Busy::OverLimit)));
+    gets_exactly(&sorter, &mut many, 1024);
+    assert!(plain.stats().refused_over_limit > 0);
+
+    // A client that is over a lower limit keeps what it has.
+    succeeds(&file, "limit --unset --client sorter-*");
+    succeeds(&file, "limit unlimited --client plain");
+    gets_exactly(&plain, &mut few, 2 * PAGES - 1024);
+    few.clear();
+    many.truncate(500);
+    let is_refused = || matches!(sorter.grab(), Err(Error::Busy(Busy::OverLimit)));
+    eventually(|| (sorter.stats().reserved == 0 && is_refused()).then_some(()));
+    assert!(many.iter().all(Page::is_held));
+
+    let limits = serde_json::json!({ "default": 100, "exceptions": { "plain": null } });
+    assert_eq!(json(&file, "limit"), limits);
+    fails(&file, "limit plenty", "a size such as 8GiB");
+    fails(&file, "limit 5 --client a*b", "can only end a name");
+}
+
+#[test]
+fn a_reserve_on_a_server_that_is_down_uses_up_none_of_a_limit() {
+    let mut cluster = cluster(&spec(2));
+    let file = cluster.pool_file();
+    succeeds(&file, "limit 8");
+    let (client, mut pages) = (connect(&file, "small"), Vec::new());
+    pages.push(client.grab_within(TIMEOUT).unwrap());
+    let stocked = eventually(|| client.stats().servers.iter().position(|it| it.reserved > 0));
+    cluster.kill(stocked);
+    eventually(|| (!client.stats().servers[stocked].reachable).then_some(()));
+    gets_exactly(&client, &mut pages, 8);
+
+    cluster.restart(stocked).unwrap();
+    eventually(|| {
+        assert!(client.grab().is_err());
+        client.stats().servers[stocked].reachable.then_some(())
+    });
+    gets_exactly(&client, &mut pages, 8);
+}
+
+#[test]
+fn settings_outlive_a_killed_writer_a_corrupt_copy_and_the_loss_of_each_server() {
+    let mut cluster = cluster(&spec(2));
+    let file = cluster.pool_file();
+    let default = || json(&file, "limit")["default"].as_u64();
+    let word = |cluster: &Cluster, server| {
+        let bytes = tamper(cluster.pool(), server, |work| work.read_word(SETTINGS_WORD));
+        SettingsWord::from_word(u64::from_le_bytes(bytes.try_into().unwrap()))
+    };
+    let claimed = word(&cluster, 0).with_next_claim().word();
+    tamper(cluster.pool(), 0, |work| work.cas(SETTINGS_WORD, 0, claimed));
+    cluster.kill(1);
+    succeeds(&file, "limit 7");
+
+    // The later change wins, although its author never saw the earlier one.
+    cluster.kill(0);
+    cluster.restart(1).unwrap();
+    succeeds(&file, "limit 8");
+    cluster.restart(0).unwrap();
+    assert_eq!(default(), Some(8));
+    assert!(succeeds(&file, "doctor").contains("servers [0] have missed a change"));
+
+    let copy = Layout::new(spec(2).geometry(), 0).settings(word(&cluster, 0).current);
+    tamper(cluster.pool(), 0, |work| work.write(copy, &[0xff; 8]));
+    let warden = start(command(&file, "warden"));
+    eventually(|| (!succeeds(&file, "doctor").contains("missed a change")).then_some(()));
+    drop(warden);
+    for server in [1, 0] {
+        cluster.kill(server);
+        fs::remove_file(cluster.region(server)).unwrap();
+        cluster.restart(server).unwrap();
+        succeeds(&file, &format!("format --server {server}"));
+        assert_eq!(default(), Some(8));
+    }
+}
+
+#[test]
+fn an_evicted_writer_is_told_and_stays_out_and_its_pages_wait_a_lease() {
+    let cluster = cluster(&spec(2));
+    let file = cluster.pool_file();
+    let mut warden = command(&file, "warden");
+    warden.stderr(Stdio::piped());
+    let (mut warden, _) = start(warden);
+    let (victim, twin) = (connect(&file, "greedy"), connect(&file, "greedy"));
+    let mut pages = Vec::new();
+    gets_exactly(&victim, &mut pages, 2 * PAGES);
+
+    fails(&file, "evict nobody --yes", "no such client");
+    fails(&file, "evict greedy --yes", "2 processes have that name");
+    let listing = command(&file, "evict greedy").output().unwrap().stdout;
+    let listing = String::from_utf8(listing).unwrap();
+    let row = listing.lines().find(|row| row.contains("8,192 pages")).unwrap();
+    let evict = format!("evict --id {}", row.split_whitespace().nth(1).unwrap());
+    fails(&file, &evict, "add --yes");
+    pages[0].write(0, b"still mine").unwrap();
+
+    let began = Instant::now();
+    succeeds(&file, &format!("{evict} --yes --no-wait"));
+    assert!(succeeds(&file, "status").contains("evicted"));
+    eventually(|| matches!(pages[0].write(0, b"mine"), Err(Error::LeaseLost { .. })).then_some(()));
+    let first = eventually(|| twin.grab().ok());
+    assert!(began.elapsed() > Duration::from_secs(4));
+    gets_exactly(&twin, &mut vec![first], 2 * PAGES);
+    eventually(|| matches!(victim.grab_within(TIMEOUT), Err(Error::Evicted)).then_some(()));
+    assert!(pages.iter().all(|page| !page.is_held()));
+    victim.close().unwrap();
+
+    let log =
+        BufReader::new(warden.child().stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(
+        log.contains("took back 4096 pages from \"greedy\"") && log.contains("evicted"),
+        "{log}"
+    );
+}
+
+#[test]
+fn evict_finishes_the_job_itself_and_a_victim_that_slept_through_it_stays_out() {
+    let cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    let holder = Holder::new(cluster.pool(), "sleeper", 100);
+    holder.freeze();
+    assert!(succeeds(&file, "evict sleeper --yes").contains("The pages are back"));
+    holder.thaw();
+    eventually(|| matches!(holder.client.grab(), Err(Error::Evicted)).then_some(()));
+    assert_eq!(json(&file, "audit")["servers"][0]["free"], PAGES);
+}
+
+#[test]
+fn a_running_client_follows_servers_that_come_and_go_and_keeps_its_pages() {
+    let mut cluster = cluster(&spec(3));
+    let (file, stale) = (cluster.pool_file(), copy_of(&cluster.pool_file(), "stale"));
+    let (_warden, line) = start(command(&stale, "warden --metrics 127.0.0.1:0"));
+    let (client, mut pages) = (connect(&stale, "holder"), Vec::new());
+    gets_exactly(&client, &mut pages, 3 * PAGES);
+    let (_fourth, address) = spare_node(&cluster, "fourth");
+    for _ in 0..2 {
+        assert!(
+            succeeds(&file, &format!("server add {address} --pages {PAGES}")).contains("Server 3")
+        );
+    }
+    gets_exactly(&client, &mut pages, 4 * PAGES);
+    let mark = |page: &Page| [page.server() as u32, page.index()].map(u32::to_le_bytes).concat();
+    pages.iter_mut().for_each(|page| page.write(0, &mark(page)).unwrap());
+    eventually(|| scrape(&line).contains("server=\"3\"").then_some(()));
+
+    fails(&file, "server remove 1", "drain 1` first");
+    assert!(succeeds(&file, "server drain 1").contains("holder  live   4,096"));
+    let mut last = pages.swap_remove(pages.iter().position(|page| page.server() == 1).unwrap());
+    pages.retain(|page| page.server() != 1);
+    fails(&file, "server remove 1 --force", "1 clients still use the server");
+    last.write(0, b"still mine").unwrap();
+    drop(last);
+    for _ in 0..2 {
+        succeeds(&file, "server remove 1 --wait-s 30");
+    }
+    cluster.kill(1);
+    assert_eq!(Pool::load(&file).unwrap().numbers().collect::<Vec<_>>(), [0, 2, 3]);
+    pages.retain(|page| page.server() != 1);
+    assert!(matches!(gets_exactly(&client, &mut pages, 3 * PAGES), Error::Empty));
+    assert!(succeeds(&stale, "doctor").contains("list of servers is out of date"));
+    assert_eq!(json(&stale, "status")["servers"][2]["address"], *address);
+
+    // A larger machine takes the free number. A newcomer with the first file finds it too.
+    let (_larger, address) = spare_node(&cluster, "larger");
+    succeeds(&file, &format!("server add {address} --pages {}", 2 * PAGES));
+    let (newcomer, mut theirs) = (connect(&stale, "newcomer"), Vec::new());
+    newcomer.grab_exact(PAGES as usize, TIMEOUT, &mut theirs).unwrap();
+    let mut more = Vec::new();
+    gets_exactly(&client, &mut more, PAGES);
+    let ids: BTreeSet<_> =
+        theirs.iter().chain(&more).map(|page| (page.server(), page.index())).collect();
+    assert_eq!(ids, (0..2 * PAGES).map(|index| (1, index)).collect());
+    for page in &pages {
+        let mut found = [0; 8];
+        page.read(0, &mut found).unwrap();
+        assert_eq!(found[..], mark(page));
+    }
+    assert_eq!(client.stats().leases_lost, 0);
+}
+
+#[test]
+fn a_drain_can_be_called_off_and_a_dead_server_given_up() {
+    let mut cluster = cluster(&spec(2));
+    let (file, address) = (cluster.pool_file(), cluster.pool().servers[0].clone());
+    succeeds(&file, "server drain 0");
+    fails(&file, "server drain 1", "add another first");
+    fails(&file, "server drain 7", "there is no server 7");
+    let (client, mut pages) = (connect(&file, "holder"), Vec::new());
+    assert!(matches!(gets_exactly(&client, &mut pages, PAGES), Error::Empty));
+    succeeds(&file, &format!("server add {address}"));
+    gets_exactly(&client, &mut pages, 2 * PAGES);
+    let (host, port) = address.split_once(':').unwrap();
+    fails(&file, &format!("server add [::ffff:{host}]:{port} --force"), "are one memory node");
+
+    cluster.kill(0);
+    succeeds(&file, &format!("server drain {address}"));
+    fails(&file, "server remove 0", "add --force");
+    assert!(pages.iter().all(Page::is_held));
+    succeeds(&file, "server remove 0 --force");
+    eventually(|| matches!(client.grab(), Err(Error::LeaseLost { server: 0, .. })).then_some(()));
+    assert!(pages.iter().all(|page| page.is_held() == (page.server() == 1)));
+    eventually(|| matches!(client.grab(), Err(Error::Empty)).then_some(()));
+    client.close().unwrap();
+}
+
+#[test]
+fn the_key_changes_without_breaking_a_session_and_the_old_one_stops_working() {
+    let cluster = cluster(&spec(2));
+    let nodes = cluster.pool_file();
+    let [operator, clients, stolen] =
+        ["operator", "clients", "stolen"].map(|name| copy_of(&nodes, name));
+    let (client, thief) = (connect(&clients, "client"), connect(&stolen, "thief"));
+    let [mut ours, mut theirs] = [&client, &thief].map(|it| it.grab_within(TIMEOUT).unwrap());
+    let generations = || {
+        let snapshot = |server| {
+            let pool = Pool::load(&operator).unwrap();
+            keelring::admin::Observer::connect(&pool, server).unwrap().snapshot().unwrap().seats
+        };
+        let seats = [0, 1].into_iter().flat_map(snapshot).filter(|seat| seat.name == "client");
+        seats.map(|seat| seat.generation).collect::<Vec<_>>()
+    };
+    let before = generations();
+
+    succeeds(&operator, "key add");
+    let both = fs::read(&operator).unwrap();
+    succeeds(&operator, "key add");
+    fails(&operator, "key retire --wait-s 0", "its node has only the old key");
+    assert_eq!(fs::read(&operator).unwrap(), both);
+    fs::write(&nodes, &both).unwrap();
+    fs::write(&clients, &both).unwrap();
+    eventually(|| {
+        let status = command(&operator, "key status").output().unwrap().stdout;
+        let status = String::from_utf8(status).unwrap();
+        (status.matches("1 processes need the old one, at 127.").count() == 2).then_some(())
+    });
+    fails(&operator, "key retire --wait-s 0", "the old key is still needed");
+    succeeds(&operator, "key retire --wait-s 0 --force");
+    theirs.write(0, b"not for long").unwrap();
+
+    fs::copy(&operator, &nodes).unwrap();
+    eventually(|| theirs.write(0, b"any more").err());
+    eventually(|| {
+        Client::open(&stolen).err().filter(|error| error.to_string().contains("another key"))
+    });
+    ours.write(0, b"still mine").unwrap();
+    assert_eq!(generations(), before);
+    assert!(succeeds(&operator, "key status").contains("accepts only the newest key"));
+
+    let key = *Pool::load(&operator).unwrap().key.as_bytes();
+    assert!(!fs::read(cluster.region(0)).unwrap().windows(32).any(|bytes| bytes == key));
+}
+
+#[test]
+fn a_client_that_was_not_asked_reads_its_file_when_its_key_is_refused() {
+    let mut cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    let client = connect(&file, "client");
+    let mut page = client.grab_within(TIMEOUT).unwrap();
+    cluster.kill(0);
+    let mut pool = Pool::load(&file).unwrap();
+    pool.key = keelring::Key::generate();
+    pool.save(&file).unwrap();
+    cluster.restart(0).unwrap();
+    eventually(|| page.write(0, b"still mine").ok());
+}
+
+#[test]
+fn format_and_doctor_notice_servers_whose_settings_differ() {
+    let cluster = cluster(&spec(2));
+    let file = cluster.pool_file();
+    let warning = command(&file, "format --server 1 --lease-s 9").output().unwrap().stderr;
+    let difference = "--lease-s is 9 on server 1 and 4 on server 0";
+    assert!(String::from_utf8(warning).unwrap().contains(difference));
+    assert!(succeeds(&file, "doctor").contains(&format!("WARN  {difference}")));
+    assert!(succeeds(&file, "format --server 1").contains("16 seats"));
+    assert!(succeeds(&file, "doctor").contains("the same lease, seats and quarantine"));
+}

@@ -1,0 +1,147 @@
+//! Reading and changing the settings of a running pool.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use keelring_protocol::admin::{ChangeError, Format, Operator, PoolSettings};
+use keelring_protocol::layout::ClientId;
+use keelring_protocol::settings::{Limit, Settings};
+
+use super::blocking::on_event_loop;
+use crate::runtime;
+use crate::{Error, Invalid, Options, Pool, Result};
+
+/// A pool's settings, as its servers have them.
+///
+/// A change has taken effect when its call returns, even if some servers [`missed`](Self::missed)
+/// it. A warden gives those servers the change when they are back, and so does any later change.
+/// Each call here may be interrupted at any point, and repeated.
+#[derive(Debug)]
+#[non_exhaustive]
+pub struct Configuration {
+    /// The pool, with the servers that were added and removed since its file was written.
+    pub pool: Pool,
+    /// The merge of all servers' copies.
+    pub settings: Settings,
+    /// Why each server that could not be asked or told could not be.
+    pub missed: Vec<Error>,
+    /// The servers whose own copy is out of date or corrupt.
+    pub behind: Vec<usize>,
+}
+
+/// Reads the settings. A server that cannot be used is no error here.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](super#errors).
+pub fn configuration(pool: &Pool) -> Result<Configuration> {
+    operate(pool, async |operator| Ok(operator.read().await))
+}
+
+/// Sets the most pages that each client which matches `pattern` may hold, or with `None`, unsets
+/// that limit. A pattern is a client's name, or the start of a name followed by `*`.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](super#errors). A bad pattern is [`Invalid::Change`].
+pub fn set_limit(pool: &Pool, pattern: &str, limit: Option<Limit>) -> Result<Configuration> {
+    operate(pool, async |operator| operator.set_limit(pattern, limit).await)
+}
+
+/// Ends a client's leases on every server, for good. A [`Snapshot`](super::Snapshot) has its id.
+///
+/// The client may still be writing, so its pages stay where they are for a whole lease. Then any
+/// warden or client takes them back.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](super#errors).
+pub fn evict(pool: &Pool, client: ClientId) -> Result<Configuration> {
+    operate(pool, async |operator| operator.evict(client).await)
+}
+
+/// Asks every client and warden to read the keys in its pool file again, and to prove the newest.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](super#errors).
+pub fn request_key_reload(pool: &Pool) -> Result<Configuration> {
+    operate(pool, async |operator| operator.request_key_reload().await)
+}
+
+/// Formats the memory node at `address` and adds it to the pool, under the lowest free number. A
+/// server that is in the pool already is not formatted, and lends again if it was draining.
+///
+/// # Errors
+///
+/// Fails as [`format`](super::format()) does, or with [`Invalid::Change`] if the pool is full.
+pub fn add_server(pool: &Pool, address: &str, format: &Format) -> Result<Configuration> {
+    format.geometry.check().map_err(Invalid::Geometry)?;
+    pool.with_servers(vec![address.into()]).check()?;
+    operate(pool, async |operator| {
+        super::outrank_for_format();
+        operator.add(address, format).await
+    })
+}
+
+/// Makes a server lend nothing more. Those who hold its pages keep them.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](super#errors), or with [`Invalid::Change`] if no
+/// other server lends pages.
+pub fn drain_server(pool: &Pool, server: usize) -> Result<Configuration> {
+    operate(pool, async |operator| operator.drain(server).await)
+}
+
+/// Removes a draining server that no client uses any more.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](super#errors), with [`Invalid::Change`] if the server
+/// is not draining, or with [`Invalid::ServerInUse`].
+pub fn remove_server(pool: &Pool, server: usize) -> Result<Configuration> {
+    operate(pool, async |operator| operator.remove(server, false).await)
+}
+
+/// The same as [`remove_server`], except that a server which cannot be used is removed too.
+/// Whoever held its pages then gets [`Error::LeaseLost`].
+///
+/// # Errors
+///
+/// Fails as [`remove_server`] does.
+pub fn remove_lost_server(pool: &Pool, server: usize) -> Result<Configuration> {
+    operate(pool, async |operator| operator.remove(server, true).await)
+}
+
+fn operate(
+    pool: &Pool,
+    task: impl AsyncFnOnce(&Operator) -> Result<PoolSettings, ChangeError> + Send,
+) -> Result<Configuration> {
+    pool.check()?;
+    let outcome = on_event_loop(async || {
+        let dial = |server: usize, address: &str| {
+            let pool = pool.with_server(server, address);
+            runtime::server(&pool, server, &Options::default(), 0, Default::default())
+        };
+        let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
+        task(&Operator { file: &pool.servers, dial: &dial, clock: clock as u64 }).await
+    })?;
+    let PoolSettings { settings, addresses, copies } = outcome.map_err(|error| match error {
+        ChangeError::Refused(why) => Invalid::Change(why).into(),
+        ChangeError::InUse(clients) => Invalid::ServerInUse { clients }.into(),
+        ChangeError::Server { server, address, fault } => {
+            pool.with_server(server, &address).explain(server, fault)
+        }
+    })?;
+    let (pool, mut missed, mut behind) = (pool.with_servers(addresses), Vec::new(), Vec::new());
+    for (server, copy) in copies {
+        match copy {
+            Err(fault) => missed.push(pool.explain(server, fault)),
+            Ok(mut copy) => {
+                behind
+                    .extend((copy.is_corrupt || copy.settings.merge(&settings)).then_some(server));
+            }
+        }
+    }
+    Ok(Configuration { pool, settings, missed, behind })
+}

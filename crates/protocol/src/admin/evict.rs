@@ -1,0 +1,74 @@
+//! Ending a client's leases against its will.
+
+use futures_util::future::join_all;
+use keelring_verbs::WorkList;
+
+use super::operator::{ChangeError, Operator, PoolSettings};
+use crate::layout::{ClientId, ClientInfo, LeaseWord, SeatState};
+use crate::settings::Settings;
+use crate::{Connection, Fault};
+
+impl Operator<'_> {
+    /// Forbids a client to take a seat, and fences the seats that it has. Failure detectors reclaim
+    /// those a whole lease later. A server that could not be fenced has its fault in the result.
+    ///
+    /// # Errors
+    ///
+    /// Fails if no server can be used.
+    pub async fn evict(&self, client: ClientId) -> Result<PoolSettings, ChangeError> {
+        // Evict 1. A crash after this leaves a client that stops renewing as soon as it reads any
+        // server's settings. Its leases then expire in the ordinary way.
+        let edit = |settings: &mut Settings, revision| {
+            settings.evict(client, revision);
+            Ok(())
+        };
+        let mut known = self.change(self.read().await, edit).await?;
+
+        // Evict 2. Only a server that has the ban is fenced, or the client would just join again.
+        let addresses = &known.addresses;
+        let fences = known.copies.iter_mut().filter(|(_, copy)| copy.is_ok());
+        join_all(fences.map(async |(&server, copy)| {
+            let conn = (self.dial)(server, &addresses[server]).open().await;
+            if let Err(fault) = async { fence(&conn?, client).await }.await {
+                *copy = Err(fault);
+            }
+        }))
+        .await;
+        Ok(known)
+    }
+}
+
+/// Moves each of a client's seats on one server to the state [`SeatState::Evicted`]. The wait of
+/// one lease is part of that state, so it binds whoever finishes the job.
+async fn fence(conn: &Connection, client: ClientId) -> Result<(), Fault> {
+    // A joiner writes its client info before its first commit. Until then the seat shows its
+    // previous holder, and has no pages to take away.
+    let is_candidate = |word: LeaseWord| word.state.is_clients() && word.log_tail != 0;
+    let words = conn.read_lease_words("evict").await?;
+    let infos = conn.read_client_infos("evict", words.len()).await?;
+    for ((seat, mut word), info) in (0..).zip(words).zip(infos) {
+        if info.id != client {
+            continue;
+        }
+        let address = conn.layout.lease_word(seat);
+        let mut checked = None;
+        while is_candidate(word) {
+            // The info is read after the word, so a CAS that finds the same generation hits the
+            // client that the info names.
+            if checked.replace(word.generation) != Some(word.generation) {
+                let mut work = WorkList::labelled("evict");
+                let read = work.read(conn.layout.client_info(seat), ClientInfo::LEN);
+                let info = ClientInfo::decode(conn.post(work).await?.bytes(read));
+                if info.is_none_or(|info| info.id != client) {
+                    break;
+                }
+            }
+            let mut work = WorkList::labelled("evict.fence");
+            let evicted = word.next_generation(SeatState::Evicted);
+            let found = work.cas(address, word.word(), evicted.word());
+            let found = LeaseWord::from_word(conn.post(work).await?.word(found));
+            word = if found == word { evicted } else { found };
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,183 @@
+//! A client's standing in the pool: which servers it uses, under what limit, and whether it has
+//! been evicted. It follows from the pool file and from the settings that the drivers read.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use crate::cache::Refiller;
+use crate::layout::{ClientId, ServerState};
+use crate::notify::Notify;
+use crate::settings::{Revision, SERVERS_MAX, Settings};
+use crate::{Fault, Unusable};
+
+/// Hears the pool's addresses, by server number, each time that they change.
+pub type AddressListener = Box<dyn Fn(&[String])>;
+
+/// What all of a client's drivers know together.
+///
+/// The client's runtime starts a [`Driver`](super::Driver) for each server that
+/// [`take_undriven`](Self::take_undriven) names. A driver ends by itself when its server is removed.
+pub struct Membership {
+    pub(super) name: String,
+    pub(super) id: ClientId,
+    file: Vec<String>,
+    refiller: Rc<Refiller>,
+    on_addresses: AddressListener,
+    settings: RefCell<Settings>,
+    addresses: RefCell<Vec<String>>,
+    servers: [Member; SERVERS_MAX],
+    /// Tells the runtime that a server may lack a driver.
+    undriven: Notify,
+    /// The last request to reload the keys that we have seen, and the runtime's cue to do so.
+    key_reload: Cell<Option<Revision>>,
+    keys_wanted: Notify,
+}
+
+#[derive(Default)]
+struct Member {
+    is_driven: Cell<bool>,
+    /// What the server's own settings word last said. It can be ahead of every copy that we have
+    /// read, or behind them.
+    own_state: Cell<ServerState>,
+    /// Tells its driver to look at its standing again.
+    changed: Notify,
+}
+
+impl std::fmt::Debug for Membership {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.debug_struct("Membership").field("name", &self.name).finish_non_exhaustive()
+    }
+}
+
+/// The calls of the client's runtime.
+impl Membership {
+    /// For a client that operators see under this name and id. `file` has the addresses in its pool
+    /// file, by server number, with an empty address where a number is unused.
+    pub fn new(
+        name: String,
+        id: ClientId,
+        file: Vec<String>,
+        refiller: Rc<Refiller>,
+        on_addresses: AddressListener,
+    ) -> Membership {
+        let (settings, addresses, servers, undriven, key_reload, keys_wanted) = Default::default();
+        let membership = Membership {
+            name,
+            id,
+            file,
+            refiller,
+            on_addresses,
+            settings,
+            addresses,
+            servers,
+            undriven,
+            key_reload,
+            keys_wanted,
+        };
+        membership.apply();
+        membership
+    }
+
+    /// The number and the address of a server that needs a driver. The caller must start one.
+    pub fn take_undriven(&self) -> Option<(usize, String)> {
+        if self.is_evicted() || self.refiller.cache().is_closing() {
+            return None;
+        }
+        let addresses = self.addresses.borrow();
+        let mut members = addresses.iter().enumerate().filter(|(_, address)| !address.is_empty());
+        let undriven = members.find(|(server, _)| !self.servers[*server].is_driven.replace(true));
+        undriven.map(|(server, address)| (server, address.clone()))
+    }
+
+    /// Waits until [`take_undriven`](Self::take_undriven) may have a server.
+    pub fn undriven(&self) -> impl Future<Output = ()> + Unpin {
+        self.undriven.notified()
+    }
+
+    /// Waits until the client should read the keys in its pool file again: when it first meets a
+    /// server, when an operator asks, and when a node refuses its keys.
+    pub fn keys_wanted(&self) -> impl Future<Output = ()> + Unpin {
+        self.keys_wanted.notified()
+    }
+}
+
+/// The calls of the drivers.
+impl Membership {
+    /// Takes in one server's copy of the settings, and what its settings word says.
+    pub(super) fn learn(&self, server: usize, own_state: ServerState, copy: Option<&Settings>) {
+        let is_news = copy.is_some_and(|copy| self.settings.borrow_mut().merge(copy));
+        if self.servers[server].own_state.replace(own_state) != own_state || is_news {
+            self.apply();
+        }
+        let asked = Some(self.settings.borrow().key_reload());
+        if self.key_reload.replace(asked) != asked {
+            self.want_keys();
+        }
+    }
+
+    pub(super) fn want_keys(&self) {
+        self.keys_wanted.notify();
+    }
+
+    /// Fails if the driver for this server and address must end.
+    pub(super) fn check(&self, server: usize, address: &str) -> Result<(), Fault> {
+        if self.is_evicted() {
+            Err(Unusable::Evicted.into())
+        } else if self.addresses.borrow().get(server).is_none_or(|current| current != address) {
+            Err(Unusable::Removed.into())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether the client may take pages from this server.
+    pub(super) fn lends(&self, server: usize) -> bool {
+        self.servers[server].own_state.get() == ServerState::Active
+            && self.settings.borrow().server_state(server) == ServerState::Active
+    }
+
+    /// Waits until [`check`](Self::check) may fail.
+    pub(super) fn changed(&self, server: usize) -> impl Future<Output = ()> + Unpin {
+        self.servers[server].changed.notified()
+    }
+
+    /// Hears that a driver has ended. Its number may be another server's by now.
+    pub(super) fn driver_ended(&self, server: usize) {
+        self.servers[server].is_driven.set(false);
+        self.servers[server].own_state.take();
+        self.refiller.set_draining(server, !self.lends(server));
+        self.undriven.notify();
+    }
+
+    fn is_evicted(&self) -> bool {
+        self.settings.borrow().is_evicted(self.id)
+    }
+
+    /// Makes the cache and the drivers follow the settings.
+    ///
+    /// To the cache, a server that was removed stays a server that is draining. Its number and its
+    /// lease id are used again if another server takes its place, since no page refers to them.
+    fn apply(&self) {
+        let addresses = self.settings.borrow().addresses(&self.file);
+        if addresses != *self.addresses.borrow() {
+            (self.on_addresses)(&addresses);
+            self.undriven.notify();
+        }
+        for (server, member) in self.servers.iter().enumerate() {
+            let is_listed = addresses.get(server).is_some_and(|address| !address.is_empty());
+            if is_listed && self.refiller.cache().lease(server).is_none() {
+                self.refiller.add_server(server);
+            }
+            if self.refiller.cache().lease(server).is_some() {
+                self.refiller.set_draining(server, !self.lends(server));
+                member.changed.notify();
+            }
+        }
+        self.addresses.replace(addresses);
+        let limit = self.settings.borrow().limit_of(&self.name);
+        self.refiller.set_limit(limit);
+        if self.is_evicted() {
+            self.refiller.evict();
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! A warden's whole life on one server.
+
+use std::convert::Infallible;
+use std::pin::pin;
+
+use futures_util::future::{Either, select};
+
+use super::pause_after;
+use crate::lease::FailureDetector;
+use crate::settings::{self, Settings};
+use crate::timing::RENEWAL;
+use crate::{Connection, Fault, Server};
+
+/// Watches a server's seats and reclaims the dead ones, for ever. A warden holds no seat.
+///
+/// It also keeps the server's settings up to date. `exchange` takes in this server's copy, and
+/// returns the merge of all copies that the warden has seen on any server. `on_change` hears each
+/// fault, and `None` each time that a session begins.
+pub async fn run_warden(
+    server: &Server,
+    exchange: impl Fn(&Settings) -> Settings,
+    on_change: impl Fn(Option<&Fault>),
+) -> Infallible {
+    let mut detector = FailureDetector::default();
+    loop {
+        let fault = match server.open().await {
+            Err(fault) => fault,
+            Ok(conn) => {
+                on_change(None);
+                let (watching, mending) = (pin!(detector.run(&conn)), pin!(mend(&conn, &exchange)));
+                let (Either::Left((Err(fault), _)) | Either::Right((Err(fault), _))) =
+                    select(watching, mending).await;
+                conn.session.end();
+                fault
+            }
+        };
+        on_change(Some(&fault));
+        pause_after(server, &fault).await;
+    }
+}
+
+/// Gives the server each change that it has missed, and replaces a copy that is corrupt.
+async fn mend(
+    conn: &Connection,
+    exchange: impl Fn(&Settings) -> Settings,
+) -> Result<Infallible, Fault> {
+    loop {
+        let stored = settings::load(conn).await?;
+        let known = exchange(&stored.settings);
+        if stored.is_corrupt || known != stored.settings {
+            settings::publish(conn, &known).await?;
+        }
+        conn.runtime.sleep_until(conn.runtime.next_tick(conn.now(), RENEWAL)).await;
+    }
+}

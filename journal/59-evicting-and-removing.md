@@ -1,0 +1,43 @@
+# Evicting a client, and removing a server
+
+**Status:** adopted, in `crates/protocol/src/admin/{evict,remove}.rs` and `crates/protocol/src/driver/membership.rs`.
+
+Both operations take something from a client that may be running, paused or cut off. The options were compared on paper,
+and planted bugs show that the chosen steps are needed.
+
+## Evicting
+
+| Option | What goes wrong |
+|---|---|
+| Fence and reclaim at once, as for a dead client | The victim's lease has not expired. Its writes can land on pages that have a new holder. |
+| The command fences, sleeps for a lease, and then reclaims | If the command is killed, a warden takes the seat for that of a dead reclaimer, and finishes after half a second. |
+| A seat state `Evicted`, which every failure detector times for a whole lease | A victim that sleeps until its seat is free again sees an ordinary lost lease, and rejoins. |
+| **That state, and first a ban on the client's random id in the settings** | Chosen. A client reads the settings before it joins. |
+
+A seat shows its previous holder's id for a moment after a join. The command therefore fences only seats that have committed
+something, and reads the id after the lease word that its CAS expects.
+
+## Removing
+
+A removal must know that no client holds a page of the server, and that none will take one.
+
+| Option | What goes wrong |
+|---|---|
+| Wait until the clients' published counts are zero | A paused client that has not seen the drain takes a batch afterwards. |
+| Drain, and then wait for a fixed time | A pause can outlast any fixed time. |
+| **A client leaves its seat when it has nothing left there, and the removal requires that no seat is leased** | Chosen. The seat is the acknowledgement, and the lease already deals with clients that never give it. |
+
+One race remains: a client that saw the server lending, and joins after the removal has read the seats. It is closed as in Dekker's
+algorithm. The command writes "draining" and then reads the seats. The client takes its seat and then reads the settings word. The
+server's state is in that word itself, so this holds even if the copy of the settings is corrupt.
+
+A client without a seat keeps its failure detector running, since the last holder of a draining server may die.
+
+Servers keep their numbers, and a pool file has an empty address where one was removed. I had planned to take a removed server out of
+the client's cache. Leaving it there as a server that drains for ever is simpler, and a flush that races with the removal then
+needs no special case.
+
+## Planted bugs
+
+`scripts/mutants` has `evict-without-a-wait`, `remove-ignores-seats`, `join-ignores-drain` and `evicted-client-rejoins`.
+The simulator's suite `operations` must catch each.
