@@ -1,7 +1,8 @@
 //! An operator changes a loaded pool. Each command is killed once and run again, while clients and
 //! nodes fail around it.
 
-use keelring_check::Violation::{Corrupt, LateReclaim};
+use keelring_check::Violation::Corrupt;
+use keelring_check::{FaultKind, Seen, terms};
 
 use crate::fixture::{check, check_faults, struck};
 
@@ -20,7 +21,7 @@ fn limits_and_a_new_key_cost_no_page() {
 #[test]
 fn an_evicted_clients_pages_wait_out_a_lease_and_then_all_come_back() {
     let workload = "
-        seconds = 10
+        seconds = 11
         pool = { servers = 2, pages_per_server = 65_536, held_share = 0.4 }
         clients = { count = 8, threads = 2 }
         load = { pages_per_s = 5_000, run = 16 }
@@ -28,10 +29,21 @@ fn an_evicted_clients_pages_wait_out_a_lease_and_then_all_come_back() {
         fault = [
             { kind = 'evict', at_s = 1, for_s = 7, count = 3 },
             { kind = 'kill', target = 'warden', at_s = 4, for_s = 0.5 }]
-        probe = [{ at_s = 2, for_s = 8 }]";
-    let report = check("evictions", workload, &[Corrupt, LateReclaim]);
+        probe = [{ at_s = 2, for_s = 9 }]";
+    let report = check("evictions", workload, &[Corrupt]);
     assert_eq!(struck(&report, "client_evict"), 3);
     assert_eq!(report.verdict.excused.evictions, 3 * 2, "each victim is told of both its leases");
+
+    // A victim lets go of its pages when it is told, so they are nobody's until the probe gets them.
+    let faults = report.history.faults.iter();
+    let orders = faults.filter(|fault| matches!(fault.kind, FaultKind::Evict(_)));
+    let ordered = orders.map(|fault| fault.possible).max_by(|a, b| a.to.total_cmp(&b.to)).unwrap();
+    let absences =
+        report.history.events.iter().filter(|event| matches!(event.seen, Seen::Unheld(_)));
+    let back = absences.filter(|event| event.span.from < ordered.from + terms::LEASE / 2.0);
+    let last_back = back.map(|event| event.span.to).fold(0.0, f64::max);
+    let allowed = ordered.from + terms::LEASE..ordered.to + terms::LEASE + terms::RECLAIM;
+    assert!(allowed.contains(&last_back), "the last page came back at {last_back} s");
 }
 
 /// Few pages are held, and none for long, so that a drain comes to its end.
