@@ -1,7 +1,7 @@
 //! The name of a page inside a client.
 
 /// The most servers in a pool.
-pub const SERVERS_MAX: usize = crate::settings::SERVERS_MAX;
+pub const SERVERS_MAX: usize = 32;
 
 /// A page's name, without its ownership.
 ///

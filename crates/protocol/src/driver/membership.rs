@@ -10,6 +10,9 @@ use crate::notify::Notify;
 use crate::settings::{Revision, SERVERS_MAX, Settings};
 use crate::{Fault, Unusable};
 
+// A page's handle has room for every server's number.
+const _: () = assert!(SERVERS_MAX == crate::cache::SERVERS_MAX);
+
 /// Hears the pool's addresses, by server number, each time that they change.
 pub type AddressListener = Box<dyn Fn(&[String])>;
 
