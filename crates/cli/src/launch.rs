@@ -52,6 +52,22 @@ impl LocalPool {
         self.scratch.path().join(format!("server-{server}"))
     }
 
+    /// Whether another pool file is for this pool, though its key or its servers may have changed.
+    pub fn is_described_by(&self, other: &Pool) -> bool {
+        other.name == self.pool.name
+            && self.pool.numbers().any(|server| other.address(server) == self.pool.address(server))
+    }
+
+    /// Gives the nodes and the warden the keys of the user's copy of the pool file.
+    pub fn follow_keys(&mut self, copy: &Pool) -> Result<()> {
+        let has_changed = (&copy.key, &copy.old_key) != (&self.pool.key, &self.pool.old_key);
+        if has_changed && self.is_described_by(copy) {
+            (self.pool.key, self.pool.old_key) = (copy.key.clone(), copy.old_key.clone());
+            self.pool.save(self.pool_file())?;
+        }
+        Ok(())
+    }
+
     /// How a server's memory node ended, if it has ended since the last call.
     pub fn reap(&mut self, server: usize) -> Option<ExitStatus> {
         let status = self.children[server].as_mut()?.try_wait().ok()??;

@@ -50,6 +50,9 @@ pub fn run(args: Args) -> Result<()> {
 
     while signals.pending().next().is_none() {
         std::thread::sleep(Duration::from_millis(100));
+        if let Ok(pool) = Pool::load(path) {
+            local.follow_keys(&pool)?;
+        }
         // The others go on serving, as they would in a real pool.
         for server in 0..servers {
             if let Some(status) = local.reap(server) {
@@ -63,7 +66,7 @@ pub fn run(args: Args) -> Result<()> {
             }
         }
     }
-    if Pool::load(path).is_ok_and(|pool| pool == local.pool) {
+    if Pool::load(path).is_ok_and(|pool| local.is_described_by(&pool)) {
         std::fs::remove_file(path)?;
     }
     Ok(())

@@ -158,11 +158,12 @@ class Client {
         return Page(page);
     }
 
-    // Gives nothing if the grab is refused as empty, busy or unreachable.
+    // Gives nothing if the grab is refused as empty, busy, unreachable or over the limit.
     std::optional<Page> try_grab(Deadline deadline) const {
         keelring_page page;
         keelring_status status = keelring_grab_within(get(), detail::us(deadline), &page);
-        if (status == KEELRING_EMPTY || status == KEELRING_BUSY || status == KEELRING_UNREACHABLE) {
+        if (status == KEELRING_EMPTY || status == KEELRING_BUSY || status == KEELRING_UNREACHABLE ||
+            status == KEELRING_OVER_LIMIT) {
             return std::nullopt;
         }
         detail::check(status);

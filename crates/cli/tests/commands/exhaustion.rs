@@ -112,8 +112,11 @@ fn a_full_file_system_fails_the_write_and_the_node_serves_on() {
 
     let mut holder = Holder::new(&pool, "holder", 4096);
     let mut outcomes = holder.pages.iter_mut().map(|page| page.write(0, b"rows")).enumerate();
-    let (written, _error) = outcomes.find_map(|(at, outcome)| Some((at, outcome.err()?))).unwrap();
-    assert!(written > 1024);
+    let (written, error) = outcomes.find_map(|(at, outcome)| Some((at, outcome.err()?))).unwrap();
+    assert!(
+        written > 1024 && matches!(error, keelring::Error::NoSpace { .. }),
+        "{written}: {error}"
+    );
     fails(&file, "doctor", "enlarge it by");
 
     // Pages that were never written can be read too, and the allocator still works.

@@ -51,6 +51,8 @@ fn up_serves_until_ctrl_c_and_leaves_nothing() {
     client.close().unwrap();
     succeeds(&file, "audit");
     fails(&file, "up", "belongs to another pool");
+    succeeds(&file, "key add");
+    succeeds(&file, "key retire --wait-s 30");
 
     assert!(signal(&mut up, Signal::INT));
     assert!(!file.exists() && !region_directory(&children).exists());
