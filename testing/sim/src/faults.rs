@@ -158,6 +158,8 @@ impl Injection {
                     }
                     match kind {
                         Kind::Reset => connection.end(),
+                        // A stalled channel excuses nothing, unless revoking it ends the session.
+                        Kind::StallData if !world.scenario.rdma => {}
                         _ if connection.is_open() => extend(&victim.stalled_until, now + span),
                         _ => {}
                     }

@@ -36,6 +36,8 @@ pub(crate) struct Scenario {
     pub heartbeat: Duration,
     /// The most pages that a worker holds.
     pub appetite: usize,
+    /// The percentage of transfers whose worker alone stalls, between its checks and its post.
+    pub worker_stalls: u64,
 }
 
 impl Scenario {
@@ -59,6 +61,7 @@ impl Scenario {
             wardens: 0,
             heartbeat: ms(50),
             appetite: pages as usize,
+            worker_stalls: 0,
         }
     }
 

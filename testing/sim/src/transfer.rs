@@ -14,6 +14,9 @@ use keelring_verbs::channel::Direction;
 
 use crate::process::Process;
 
+/// Long enough for a page that a closing client gave back to be grabbed again.
+const WORKER_STALL_MAX: Duration = Duration::from_secs(2);
+
 /// Writes `value` to the first word of a page, or reads that word if there is no value. It gives
 /// the word, or `None` if the transfer failed.
 pub(crate) async fn transfer(
@@ -44,6 +47,11 @@ pub(crate) async fn transfer(
     let fetched = value.is_none().then(|| work.read_word(address));
     // A path that has not ended belongs to the process's newest session.
     let connection = process.connections.borrow().last()?.upgrade()?;
+    world.checker(|checker| checker.touches(process, page, "began"));
+    if world.scenario.worker_stalls > 0 && world.rng.percent(world.scenario.worker_stalls) {
+        world.count_fault("worker_stall");
+        world.sleep(world.rng.up_to(WORKER_STALL_MAX)).await;
+    }
     let revoked = Rc::new(Cell::new(false));
     let mut posted = pin!(connection.post_on_channel(work, revoked.clone()));
     let replies = loop {
@@ -58,8 +66,9 @@ pub(crate) async fn transfer(
             Either::Right(_) => {}
         }
     };
-    fetched
-        .map(|word| replies.word(word))
-        .or(value)
-        .filter(|_| permit.is_still_leased(process.now()))
+    if !permit.is_still_leased(process.now()) {
+        return None;
+    }
+    world.checker(|checker| checker.touches(process, page, "completed"));
+    fetched.map(|word| replies.word(word)).or(value)
 }

@@ -117,6 +117,14 @@ fn leases_are_kept_by_the_living_and_taken_from_the_dead() {
 }
 
 #[test]
+fn transfers_of_stalled_workers_touch_no_page_of_another() {
+    let report = passes("transfers");
+    for fault in ["worker_stall", "revoked_write_arrives"] {
+        assert!(report.faults.contains_key(fault), "no seed had {fault}");
+    }
+}
+
+#[test]
 fn garbage_causes_no_panic_and_no_wrong_page() {
     assert!(passes("garbage").faults["damage_repaired"] > 0);
 }

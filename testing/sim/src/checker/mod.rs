@@ -237,6 +237,18 @@ impl Checker {
         }
     }
 
+    /// Hears that a client has let a transfer begin, or has called it a success. Neither relies on
+    /// the keep-alive, because the client can tell from its own clock that the page may be gone.
+    pub fn touches(&mut self, process: &Rc<Process>, page: u32, how: &str) -> Verdict {
+        match self.rival(process, page) {
+            Some(rival) if !self.rolled_back && !process.life.is_dead() => Err((
+                "corrupt",
+                format!("{process} {how} a transfer of page {page}, which {rival} has"),
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// Hears whether a read gave what its holder wrote.
     pub fn read(&mut self, client: &Client, page: u32, as_written: bool) -> Verdict {
         if as_written || !client.world().scenario.keep_alive || self.rolled_back {

@@ -37,11 +37,13 @@ pub enum Suite {
     /// Storms on several servers, while an operator who is often killed sets limits, evicts
     /// clients, and drains, removes and adds servers.
     Operations,
+    /// Storms in which workers stall in the middle of their reads and writes.
+    Transfers,
 }
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 9] = [
+    pub const ALL: [(&str, Suite); 10] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("ordeals", Suite::Ordeals),
@@ -51,6 +53,7 @@ impl Suite {
         ("delays", Suite::Delays),
         ("leases", Suite::Leases),
         ("operations", Suite::Operations),
+        ("transfers", Suite::Transfers),
     ];
 
     /// How many seeds the tests run. Those of the crash points are all that there are.
@@ -65,6 +68,7 @@ impl Suite {
             Suite::Garbage => 2_000,
             Suite::Delays => 2_000,
             Suite::Leases => leases::COUNT,
+            Suite::Transfers => 1_500,
         }
     }
 
@@ -74,6 +78,7 @@ impl Suite {
             Suite::Storms => storms::run(seed, traced),
             Suite::CrashPoints => crash_points::run(seed, traced),
             Suite::Ordeals => ordeals::run(seed, traced),
+            Suite::Transfers => storms::run_with_stalled_workers(seed, traced),
             Suite::Crowds => crowds::run(seed, traced),
             Suite::Operations => operations::run(seed, traced),
             Suite::Pools => pools::run(seed, traced),

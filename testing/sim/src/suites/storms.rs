@@ -64,6 +64,16 @@ pub(super) fn run_with_delays(seed: u64, traced: bool) -> Outcome {
     unleash(storm, scenario, traced)
 }
 
+/// A storm of the faults that matter most to a transfer under way, on pages that soon change hands.
+pub(super) fn run_with_stalled_workers(seed: u64, traced: bool) -> Outcome {
+    let rng = Rng::new(seed);
+    let (mut scenario, mut storm) = (scenario(seed, &rng), storm(&rng));
+    (scenario.worker_stalls, scenario.clients) = (30, scenario.clients.max(2));
+    scenario.geometry.seats = scenario.geometry.seats.max(8);
+    storm.kinds.extend([Kind::Close, Kind::Pause, Kind::StallData, Kind::Reset]);
+    unleash(storm, scenario, traced)
+}
+
 /// The same without a hunt, which might reshape the pool.
 pub(super) fn run_faults_on(scenario: Scenario, rng: &Rng, traced: bool) -> Outcome {
     unleash(storm(rng), scenario, traced)
