@@ -2,7 +2,9 @@
 //!
 //! `scripts/datafusion` runs this with and without a memory limit, and compares the digests.
 
+use std::fs::File;
 use std::hash::{DefaultHasher, Hasher};
+use std::io::{self, Write};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -10,18 +12,23 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use bytes::Bytes;
 use clap::{Parser, ValueEnum};
 use datafusion::arrow::record_batch::RecordBatch;
 use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::datasource::MemTable;
+use datafusion::error::Result as DataFusionResult;
 use datafusion::execution::disk_manager::DiskManager;
 use datafusion::execution::memory_pool::FairSpillPool;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::prelude::{SessionConfig, SessionContext};
+use datafusion_execution::{SpillFile, SpillWriter, TempFileFactory};
 use futures_util::TryStreamExt;
+use futures_util::stream::BoxStream;
 use keelring::{Client, Stats};
 use keelring_datafusion::PoolSpill;
+use rustix::fs::{Advice, fadvise};
 use rustix::process::{Signal, getpid, kill_process};
 use tpchgen::generators::LineItemGenerator;
 use tpchgen_arrow::LineItemArrow;
@@ -44,6 +51,10 @@ struct Args {
     /// Spill into this pool instead of the temporary directory.
     #[arg(long)]
     pool: Option<PathBuf>,
+    /// Make the disk do its work: sync each spill file when it is finished, and drop it from the
+    /// page cache, as a machine that is short of memory must.
+    #[arg(long, conflicts_with = "pool")]
+    sync: bool,
     /// Digest only so many rows of the result.
     #[arg(long, default_value_t = usize::MAX, hide_default_value = true)]
     digest_rows: usize,
@@ -119,8 +130,56 @@ fn engine(args: &Args, client: Option<Arc<Client>>) -> Result<SessionContext> {
         let spill = DiskManager::builder().with_temp_file_factory(spill);
         runtime = runtime.with_disk_manager_builder(spill);
     }
+    if args.sync {
+        let synced = Arc::new(Synced(Arc::new(DiskManager::builder().build()?)));
+        runtime = runtime
+            .with_disk_manager_builder(DiskManager::builder().with_temp_file_factory(synced));
+    }
     let config = SessionConfig::new().with_target_partitions(args.partitions.get());
     Ok(SessionContext::new_with_config_rt(config, runtime.build_arc()?))
+}
+
+/// DataFusion's own files, as a factory, a file or a writer, but written through to the disk.
+struct Synced<T>(T);
+
+impl TempFileFactory for Synced<Arc<DiskManager>> {
+    fn create_temp_file(&self, what: &str) -> DataFusionResult<Arc<dyn SpillFile>> {
+        Ok(Arc::new(Synced(self.0.create_tmp_file(what)?)))
+    }
+}
+
+impl SpillFile for Synced<Arc<dyn SpillFile>> {
+    fn size(&self) -> Option<u64> {
+        self.0.size()
+    }
+
+    fn read_stream(&self) -> DataFusionResult<BoxStream<'static, DataFusionResult<Bytes>>> {
+        self.0.read_stream()
+    }
+
+    fn open_writer(&self) -> DataFusionResult<Box<dyn SpillWriter>> {
+        let file = File::open(self.0.path().expect("a file on disk has a path"))?;
+        Ok(Box::new(Synced((self.0.open_writer()?, file))))
+    }
+}
+
+impl Write for Synced<(Box<dyn SpillWriter>, File)> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.0.flush()
+    }
+}
+
+impl SpillWriter for Synced<(Box<dyn SpillWriter>, File)> {
+    fn finish(&mut self) -> DataFusionResult<()> {
+        let (writer, file) = &mut self.0;
+        writer.finish()?;
+        file.sync_data()?;
+        Ok(fadvise(file, 0, None, Advice::DontNeed).map_err(io::Error::from)?)
+    }
 }
 
 /// Runs the query, and says how many bytes it spilled. Rows that came before an error are kept.
