@@ -17,9 +17,11 @@ use clap::{Parser, ValueEnum};
 use datafusion::arrow::record_batch::RecordBatch;
 use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::datasource::MemTable;
-use datafusion::error::Result as DataFusionResult;
+use datafusion::error::{DataFusionError, Result as DataFusionResult};
 use datafusion::execution::disk_manager::DiskManager;
-use datafusion::execution::memory_pool::FairSpillPool;
+use datafusion::execution::memory_pool::{
+    FairSpillPool, MemoryPool, MemoryReservation, UnboundedMemoryPool,
+};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::prelude::{SessionConfig, SessionContext};
@@ -45,7 +47,7 @@ struct Args {
     /// The engine's memory limit. Without one, it never spills.
     #[arg(long)]
     memory_mib: Option<usize>,
-    /// Threads. With more than one, DataFusion's last merge sometimes finds no memory left.
+    /// Threads. With more than one, each operator that can spill gets a fixed share of the limit.
     #[arg(long, default_value = "1")]
     partitions: NonZeroUsize,
     /// Spill into this pool instead of the temporary directory.
@@ -123,7 +125,10 @@ fn main() -> Result<ExitCode> {
 fn engine(args: &Args, client: Option<Arc<Client>>) -> Result<SessionContext> {
     let mut runtime = RuntimeEnvBuilder::new();
     if let Some(mib) = args.memory_mib {
-        runtime = runtime.with_memory_pool(Arc::new(FairSpillPool::new(mib << 20)));
+        runtime = runtime.with_memory_pool(match args.partitions.get() {
+            1 => Arc::new(FairSpillPool::new(mib << 20)),
+            partitions => Arc::new(Shares((mib << 20) / partitions / 2, Default::default())),
+        });
     }
     if let Some(client) = client {
         let spill = Arc::new(PoolSpill::new(client));
@@ -137,6 +142,42 @@ fn engine(args: &Args, client: Option<Arc<Client>>) -> Result<SessionContext> {
     }
     let config = SessionConfig::new().with_target_partitions(args.partitions.get());
     Ok(SessionContext::new_with_config_rt(config, runtime.build_arc()?))
+}
+
+/// A limit for each operator that can spill. In a [`FairSpillPool`], the partitions that start first
+/// or merge first can take all the memory, and the others then fail wherever they would spill to.
+#[derive(Debug)]
+struct Shares(usize, UnboundedMemoryPool);
+
+impl MemoryPool for Shares {
+    fn name(&self) -> &str {
+        "shares"
+    }
+
+    fn grow(&self, reservation: &MemoryReservation, additional: usize) {
+        self.1.grow(reservation, additional);
+    }
+
+    fn shrink(&self, reservation: &MemoryReservation, by: usize) {
+        self.1.shrink(reservation, by);
+    }
+
+    fn try_grow(&self, reservation: &MemoryReservation, additional: usize) -> DataFusionResult<()> {
+        if reservation.consumer().can_spill() && reservation.size() + additional > self.0 {
+            return Err(DataFusionError::ResourcesExhausted(format!("the limit is {self}")));
+        }
+        self.1.try_grow(reservation, additional)
+    }
+
+    fn reserved(&self) -> usize {
+        self.1.reserved()
+    }
+}
+
+impl std::fmt::Display for Shares {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} bytes for each operator", self.0)
+    }
 }
 
 /// DataFusion's own files, as a factory, a file or a writer, but written through to the disk.

@@ -36,7 +36,8 @@ pub(crate) struct Scenario {
     pub heartbeat: Duration,
     /// The most pages that a worker holds.
     pub appetite: usize,
-    /// The percentage of transfers whose worker alone stalls, between its checks and its post.
+    /// The percentage of transfers whose worker alone stalls just before its post. As many are
+    /// delayed in the network, and as many stall just after it.
     pub worker_stalls: u64,
 }
 

@@ -12,6 +12,7 @@ use keelring_protocol::{Closed, DataPath, Runtime, Stall};
 use keelring_verbs::WorkList;
 use keelring_verbs::channel::Direction;
 
+use crate::fabric::Queue;
 use crate::process::Process;
 
 /// Long enough for a page that a closing client gave back to be grabbed again.
@@ -48,12 +49,20 @@ pub(crate) async fn transfer(
     // A path that has not ended belongs to the process's newest session.
     let connection = process.connections.borrow().last()?.upgrade()?;
     world.checker(|checker| checker.touches(process, page, "began"));
-    if world.scenario.worker_stalls > 0 && world.rng.percent(world.scenario.worker_stalls) {
-        world.count_fault("worker_stall");
-        world.sleep(world.rng.up_to(WORKER_STALL_MAX)).await;
+    let chance = world.scenario.worker_stalls;
+    let stalls = async || {
+        if chance > 0 && world.rng.percent(chance) {
+            world.count_fault("worker_stall");
+            world.sleep(world.rng.up_to(WORKER_STALL_MAX)).await;
+        }
+    };
+    stalls().await;
+    if chance > 0 && world.rng.percent(chance) {
+        connection.hold(Queue::Data, world.now() + world.rng.up_to(WORKER_STALL_MAX));
     }
     let revoked = Rc::new(Cell::new(false));
     let mut posted = pin!(connection.post_on_channel(work, revoked.clone()));
+    stalls().await;
     let replies = loop {
         match select(&mut posted, pin!(nap())).await {
             Either::Left((replies, _)) => break replies.ok()?,

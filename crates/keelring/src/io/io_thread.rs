@@ -1,7 +1,7 @@
 //! The thread that drives the submitted transfers of one server.
 //!
 //! A future must make progress while nobody polls it, and must not keep a borrowed channel from
-//! other threads meanwhile. So this thread does the posting, on two channels of its own. It starts
+//! other threads meanwhile. So this thread does the posting, on a few channels of its own. It starts
 //! with the first submitted transfer and ends when it has been idle for a moment, so an idle client
 //! has no thread but its background thread.
 
@@ -23,6 +23,15 @@ use crate::shared::Shared;
 
 /// Starting a thread takes about as long as one transfer, so a short wait is enough to spread that.
 const IDLE_MAX: Duration = Duration::from_millis(200);
+
+/// Small jobs leave together in one list, so one channel carries them all. A node serves each
+/// channel on one thread, and that thread is the limit for bulk writes to memory that is still cold.
+fn channels(class: Class) -> usize {
+    match class {
+        Class::Small => 1,
+        Class::Bulk => 4,
+    }
+}
 
 pub(super) struct IoThread {
     inbox: Mutex<Inbox>,
@@ -46,7 +55,10 @@ struct Running {
 
 impl Default for IoThread {
     fn default() -> Self {
-        IoThread { inbox: Mutex::default(), pools: CLASSES.map(|class| ChannelPool::new(class, 1)) }
+        IoThread {
+            inbox: Mutex::default(),
+            pools: CLASSES.map(|class| ChannelPool::new(class, channels(class))),
+        }
     }
 }
 
@@ -93,8 +105,10 @@ impl IoThread {
     }
 
     fn run(&self, shared: &Shared, server: usize, eventfd: &OwnedFd) {
-        let mut pipelines =
-            self.pools.each_ref().map(|pool| Pipeline::new(shared, server, pool, clock::now()));
+        let pools =
+            self.pools.iter().flat_map(|pool| std::iter::repeat_n(pool, channels(pool.class)));
+        let mut pipelines: Vec<_> =
+            pools.map(|pool| Pipeline::new(shared, server, pool, clock::now())).collect();
         let (mut arrived, mut busy_at) = (Vec::new(), clock::now());
         loop {
             let is_idle = pipelines.iter().all(|pipeline| pipeline.waiting == Waiting::Idle);
@@ -113,10 +127,14 @@ impl IoThread {
 
             let has_work = !is_idle || !arrived.is_empty();
             for (class, job, share) in arrived.drain(..) {
+                let fitting = pipelines.iter_mut().filter(|pipeline| pipeline.class() == class);
+                let shortest =
+                    fitting.min_by_key(|pipeline| pipeline.jobs()).expect("there is one");
                 // SAFETY: `submit`'s caller answers for the memory until the share is finished.
-                unsafe { pipelines[class as usize].push(job, share) };
+                unsafe { shortest.push(job, share) };
             }
             pipelines.iter_mut().for_each(|pipeline| pipeline.advance(&mut Share::finish));
+            consolidate(&mut pipelines);
             if has_work {
                 busy_at = clock::now();
             }
@@ -127,6 +145,20 @@ impl IoThread {
                 _ = rustix::event::poll(&mut [PollFd::new(eventfd, PollFlags::IN)], limit.as_ref());
             }
         }
+    }
+}
+
+/// A pipeline lacks a slot only when its channel could not be opened. One that has a channel then
+/// takes its jobs over, since it might never become idle and give that channel up.
+fn consolidate(pipelines: &mut [Pipeline<'_, Share>]) {
+    let find = |pipelines: &[Pipeline<'_, Share>], waiting| {
+        pipelines.iter().position(|at| at.class() == Class::Bulk && at.waiting == waiting)
+    };
+    while let Some((from, to)) =
+        find(pipelines, Waiting::Slot).zip(find(pipelines, Waiting::Channel))
+    {
+        let [from, to] = pipelines.get_disjoint_mut([from, to]).expect("they wait differently");
+        to.take_over(from);
     }
 }
 

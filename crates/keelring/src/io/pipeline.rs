@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use keelring_protocol::{Closed, DataPath, Instant, Permit, Stall};
 use keelring_verbs::channel::{
-    ChannelError, Extent, LIST_BYTES_MAX, LIST_EXTENTS_MAX, LISTS_MAX, Readiness,
+    ChannelError, Class, Extent, LIST_BYTES_MAX, LIST_EXTENTS_MAX, LISTS_MAX, Readiness,
 };
 
 use super::job::{Failure, Job};
@@ -103,6 +103,22 @@ impl<'a, T> Pipeline<'a, T> {
         self.queue.push_back(Queued { job, owner, posted: 0, completed: 0, breaks: 0 });
     }
 
+    /// Takes all the jobs of a pipeline that waits for a slot, and so has nothing outstanding.
+    pub fn take_over(&mut self, other: &mut Self) {
+        assert_eq!(other.waiting, Waiting::Slot);
+        self.deadline = self.deadline.min(std::mem::replace(&mut other.deadline, Instant::NEVER));
+        self.queue.append(&mut other.queue);
+        other.waiting = Waiting::Idle;
+    }
+
+    pub fn class(&self) -> Class {
+        self.pool.class
+    }
+
+    pub fn jobs(&self) -> usize {
+        self.queue.len()
+    }
+
     /// Forgets whatever has not been posted yet, so that the jobs end soon.
     pub fn cut_short(&mut self) {
         self.queue.retain_mut(|queued| {
@@ -113,6 +129,9 @@ impl<'a, T> Pipeline<'a, T> {
 
     /// Does all that can be done without waiting, and notes what to wait for.
     pub fn advance(&mut self, finish: &mut impl Finish<T>) {
+        if self.waiting == Waiting::Idle && self.queue.is_empty() {
+            return;
+        }
         self.waiting = loop {
             match self.step(finish) {
                 Ok(Some(waiting)) => break waiting,

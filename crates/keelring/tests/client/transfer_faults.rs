@@ -6,12 +6,12 @@ use std::sync::{Arc, Barrier, mpsc};
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
-use keelring::{Busy, Client, Error, Intercept, Page, ReadRange, Result, WriteRange};
+use keelring::{Busy, Client, Error, Intercept, PAGE_SIZE, Page, ReadRange, Result, WriteRange};
 use keelring_verbs::channel::{Channel, ChannelError, ChannelOpener, Direction, Progress};
 use keelring_verbs::testing::{ChannelInterceptor, Interceptor, intercepted, intercepted_channels};
 use keelring_verbs::{InDoubt, Pending, Replies, Session, WorkList};
 
-use crate::fixture::{Fixture, TIMEOUT, eventually};
+use crate::fixture::{Fixture, TIMEOUT, drain, eventually};
 use crate::small;
 
 /// A lease and a little more.
@@ -53,6 +53,19 @@ fn threads_share_the_one_channel_that_could_be_opened() {
     relay.refuse(2..usize::MAX);
     let work = || (0..200).for_each(|_| assert_eq!(read(&client, &page, TIMEOUT).unwrap(), 1));
     scope(|scope| (0..8).for_each(|_| drop(scope.spawn(work))));
+    assert!(relay.connections() > 2, "no second channel was tried");
+}
+
+#[test]
+fn submitted_transfers_share_it_too() {
+    let fixture = Fixture::new(1, small(100));
+    let (relay, client) = fixture.relayed_client(None);
+    let (pages, len): (Arc<[Page]>, _) = (drain(&client).into(), 100 * PAGE_SIZE);
+    let submit = || client.submit_write(pages.clone(), Some(0..len), vec![1; len], TIMEOUT);
+    submit().wait().0.unwrap();
+    relay.refuse(2..usize::MAX);
+    let transfers: Vec<_> = (0..50).map(|_| submit()).collect();
+    transfers.into_iter().for_each(|transfer| transfer.wait().0.unwrap());
     assert!(relay.connections() > 2, "no second channel was tried");
 }
 
