@@ -11,11 +11,10 @@
 //! 1. **A channel is fenced with its session.** Once the node has ended a session, it executes
 //!    nothing from that session's channels. Traffic on a channel does not keep a session alive.
 //! 2. **A channel fails alone.** A channel that cannot be opened, that breaks, or that is dropped
-//!    leaves its session and the other channels working, except as rule 3 allows.
+//!    leaves its session and the other channels working.
 //! 3. **Dropping a channel revokes its WRITEs.** If a channel is dropped with WRITEs outstanding,
 //!    no verb that is posted afterwards, on the session or on any of its channels, runs until each
-//!    of those WRITEs has run or never will. A transport that cannot ask its node for that ends
-//!    the session instead, before `drop` returns, so that all later posts fail.
+//!    of those WRITEs has run or never will.
 //! 4. **Dropping a channel releases local memory.** Once `drop` has returned, neither the
 //!    transport nor a device touches the memory of any posted [`Extent`].
 //! 5. **The session's thread never waits for a channel.** They share no lock.

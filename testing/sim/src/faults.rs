@@ -158,8 +158,8 @@ impl Injection {
                     }
                     match kind {
                         Kind::Reset => connection.end(),
-                        // A stalled channel excuses nothing, unless revoking it ends the session.
-                        Kind::StallData if !world.scenario.rdma => {}
+                        // A stalled channel excuses nothing.
+                        Kind::StallData => {}
                         _ if connection.is_open() => extend(&victim.stalled_until, now + span),
                         _ => {}
                     }

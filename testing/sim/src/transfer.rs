@@ -67,9 +67,8 @@ pub(crate) async fn transfer(
         match select(&mut posted, pin!(nap())).await {
             Either::Left((replies, _)) => break replies.ok()?,
             Either::Right(_) if gives_up() => {
-                if direction == Direction::Write {
-                    connection.revoke(&revoked);
-                }
+                // The worker drops its channel, which revokes the list.
+                revoked.set(true);
                 return None;
             }
             Either::Right(_) => {}

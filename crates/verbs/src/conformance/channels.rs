@@ -100,8 +100,7 @@ pub async fn a_channel_fails_alone<R: Fixture>() {
     }
 }
 
-/// Whatever is written afterwards stays, on the session or on another channel. The session may
-/// have ended instead, and then its successor's WRITEs stay.
+/// Whatever is written afterwards stays, on the session or on another channel. The session goes on.
 pub async fn dropping_a_channel_revokes_its_writes<R: Fixture>() {
     let fixture = R::start(true);
     let fabric = fixture.fabric(KEY);
@@ -116,13 +115,9 @@ pub async fn dropping_a_channel_revokes_its_writes<R: Fixture>() {
         }
         doomed.poll().unwrap();
         drop(doomed);
-        let has_written = match round % 2 {
-            0 => put(sibling, last, round).await.is_ok(),
-            _ => session.post(super::store(last, round)).await.is_ok(),
-        };
-        let session = if has_written { session } else { fabric.connect().await.unwrap() };
-        if !has_written {
-            session.post(super::store(last, round)).await.unwrap();
+        match round % 2 {
+            0 => drop(put(sibling, last, round).await.unwrap()),
+            _ => drop(session.post(super::store(last, round)).await.unwrap()),
         }
         sleep(PAUSE / 10).await;
         assert_eq!(load(&*session, last).await, Ok(round));

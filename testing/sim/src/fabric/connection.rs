@@ -152,11 +152,6 @@ impl Connection {
         self.pipelines[Queue::Data as usize].post(self, work, Some(revoked))
     }
 
-    /// Drops a channel that has a WRITE outstanding, in either of the ways that a transport may.
-    pub fn revoke(&self, revoked: &Cell<bool>) {
-        if self.world().scenario.rdma { self.end() } else { revoked.set(true) }
-    }
-
     fn check(&self, work: &WorkList) {
         for &verb in work.verbs() {
             if let Err(what) = self.world().node.check(verb, work.labels() == ["format"]) {
