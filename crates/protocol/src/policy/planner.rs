@@ -333,7 +333,10 @@ impl Planner {
                 let pages = source.stock.outbox.min(missing - reused);
                 reuse(server, pages);
                 source.stock.outbox -= pages;
-                source.work.gives &= source.stock.outbox >= source.ring.batch();
+                // A short batch may go on waiting, but only if its oldest page can.
+                let is_due = source.stock.outbox_since + self.policy.linger <= self.tick.1;
+                let least = if is_due { 1 } else { source.ring.batch() };
+                source.work.gives &= source.stock.outbox >= least;
                 reused += pages;
             }
         }
@@ -372,5 +375,26 @@ impl Planner {
             let part = pages.div_ceil(searchers * source.ring.batch());
             source.work.quota = (source.work.quota + part).min(MOVES_MAX);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::Geometry;
+    use crate::policy::source::Stock;
+
+    #[test]
+    fn reusing_some_returned_pages_does_not_hold_back_those_that_are_due() {
+        let policy = Policy { reserve: Duration::ZERO, ..Policy::default().with_reuse(true) };
+        let (mut planner, now) = (Planner::new(policy, 0, 0), Instant(0) + 10 * RENEWAL);
+        let ring = RingView { geometry: Geometry::new(1 << 20), depth: 100, clients: 1, taken: 0 };
+        planner.observe(0, now, ring);
+        planner.source(0).unwrap().stock =
+            Stock { outbox: 3, is_answering: true, ..Stock::default() };
+        let demand = Demand { waiting: 1, allowance: usize::MAX, ..Demand::default() };
+        planner.review(now, demand, |_, pages| assert_eq!(pages, 1));
+        let source = planner.source(0).unwrap();
+        assert_eq!((source.stock.outbox, source.work.gives), (2, true));
     }
 }
