@@ -5,7 +5,7 @@ use std::{fmt, io};
 
 use keelring_protocol::Unusable;
 
-use crate::{LeaseId, PAGE_SIZE, ServerSet};
+use crate::{BadReference, LeaseId, PAGE_SIZE, ParcelError, ServerSet};
 
 /// The result of a call to Keelring.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -62,6 +62,9 @@ pub enum Error {
         /// The server's place in the pool file.
         server: usize,
     },
+    /// A call on a group or a parcel has failed for a reason of its own.
+    #[error(transparent)]
+    Parcel(#[from] ParcelError),
     /// An operator's command got no answer from its server.
     #[error("server {server} ({address}) does not answer: {detail}")]
     NoAnswer {
@@ -185,6 +188,50 @@ pub enum Invalid {
         /// How many pages there are.
         pages: usize,
     },
+    /// A group's name is empty or too long, or has a control character.
+    #[error("a group's name is 1 to 64 bytes of printable text; choose such a name")]
+    GroupName,
+    /// A group's keep time is too long.
+    #[error("a group is kept for at most 7 days after its last member; choose a shorter time")]
+    KeepTime,
+    /// A parcel's key is too long.
+    #[error("the key has {len} bytes; give at most {}", crate::Group::KEY_LEN_MAX)]
+    ParcelKey {
+        /// How many bytes it has.
+        len: usize,
+    },
+    /// A parcel's bytes do not end in its last page.
+    #[error(
+        "{len} bytes do not end in the last of {pages} pages; seal just the pages that they fill"
+    )]
+    ParcelLength {
+        /// The parcel's length.
+        len: u64,
+        /// How many pages were given.
+        pages: usize,
+    },
+    /// A range of bytes runs past the end of a parcel.
+    #[error("{len} bytes at offset {offset} overrun the parcel; stay within {parcel_len}")]
+    OutsideParcel {
+        /// Where the range starts.
+        offset: u64,
+        /// How many bytes the range has.
+        len: usize,
+        /// How many bytes the parcel has.
+        parcel_len: u64,
+    },
+    /// Bytes or text are not a [`ParcelRef`](crate::ParcelRef).
+    #[error(transparent)]
+    Reference(BadReference),
+    /// A server that is to be removed still has pages of parcels.
+    #[error(
+        "the server still has {parts} parts of parcels; wait for their groups to end, which \
+         `keelring status` lists"
+    )]
+    ServerHasParcels {
+        /// How many slots of its parcel table are in use.
+        parts: usize,
+    },
     /// Memory cannot be registered.
     #[error("the memory is empty, or a part of it is registered already; register each byte once")]
     Registration,
@@ -207,6 +254,12 @@ impl From<Busy> for Error {
     }
 }
 
+impl From<BadReference> for Error {
+    fn from(why: BadReference) -> Error {
+        Invalid::Reference(why).into()
+    }
+}
+
 impl From<Error> for io::Error {
     fn from(error: Error) -> io::Error {
         use io::ErrorKind as Kind;
@@ -217,6 +270,9 @@ impl From<Error> for io::Error {
             Error::LeaseLost { .. } => Kind::StaleNetworkFileHandle,
             Error::Closed | Error::Forked | Error::Evicted => Kind::NotConnected,
             Error::NoSpace { .. } => Kind::StorageFull,
+            Error::Parcel(ParcelError::Gone | ParcelError::GroupEnded { .. }) => Kind::NotFound,
+            Error::Parcel(ParcelError::Corrupt { .. }) => Kind::InvalidData,
+            Error::Parcel(_) => Kind::OutOfMemory,
             Error::Invalid(_) => Kind::InvalidInput,
             Error::Io { source, .. } => source.kind(),
             _ => Kind::Other,

@@ -16,6 +16,8 @@
 //! One [`Client`] serves all the threads of a process. Grabs and returns touch only local memory;
 //! one background thread talks to the servers.
 //!
+//! To hand data to other processes, seal it into the parcels of a [`Group`].
+//!
 //! Calls may block, but none of them starts an event loop on the calling thread. They can
 //! therefore be made from inside an asynchronous runtime.
 //!
@@ -37,6 +39,7 @@ mod lease_id;
 pub mod metrics;
 mod options;
 mod page;
+mod parcels;
 mod platform;
 mod pool;
 mod registry;
@@ -53,6 +56,7 @@ pub use client::Client;
 pub use error::{Busy, Error, Invalid, Result};
 pub use io::{Buffer, ReadRange, Registration, Transfer, TransferStats, WriteRange};
 pub use keelring_protocol::layout::PAGE_SIZE;
+pub use keelring_protocol::parcels::{BadReference, ListedParcel, ParcelError, ParcelRef};
 pub use keelring_protocol::{Policy, Unusable};
 pub use keelring_verbs::RdmaDevice;
 pub use keelring_verbs::{ConnectError, Key};
@@ -61,6 +65,7 @@ pub use lease_id::LeaseId;
 pub use options::Intercept;
 pub use options::Options;
 pub use page::Page;
+pub use parcels::{Group, Parcel, ParcelWriter};
 pub use pool::{Pool, Transport};
 pub use server_set::ServerSet;
 pub use stats::{ServerStats, Stats};

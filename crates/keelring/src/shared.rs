@@ -11,6 +11,7 @@ use keelring_protocol::{Fault, Unusable};
 use crate::io::Io;
 use crate::platform::Os;
 use crate::registry::Registration;
+use crate::runtime::Calls;
 use crate::stats::ServerCounters;
 use crate::sync::EventFd;
 use crate::{
@@ -31,6 +32,7 @@ pub(crate) struct Shared {
     pub stopped: AtomicBool,
     /// The channels that page data travels on.
     pub io: Io,
+    pub calls: Calls,
 }
 
 impl Shared {
@@ -45,6 +47,7 @@ impl Shared {
             cache: Arc::new(Cache::new(os, returns)),
             servers: (0..Pool::SERVERS_MAX).map(|_| Arc::default()).collect(),
             stopped: AtomicBool::new(false),
+            calls: Calls::default(),
             io: Io::new(Pool::SERVERS_MAX, options),
         });
         shared.set_entry(Some(shared.clone()));

@@ -42,7 +42,7 @@ pub(crate) struct Channel {
     /// The memory that the current phase fills or sends.
     vectors: IoVectors,
     head: Vec<u8>,
-    /// The reply's header, and the word if the request reads just one.
+    /// The reply's header, and the words if the request reads nothing but single words.
     reply: Vec<u8>,
     id: ChannelId,
     /// How many bytes the request moves.
@@ -164,9 +164,11 @@ impl Channel {
     fn begin_read(&mut self, machine: &Machine) {
         self.begin_reply(Ok(self.len));
         let (region, head) = (&machine.region, parsed(&self.head));
-        if self.len == 8 {
-            // The kernel's copy might tear a word, so that is loaded when the reply is due.
-            return self.vectors.push(self.reply.as_mut_ptr().wrapping_add(REPLY_LEN), 8);
+        if reads_words(&head) {
+            // The kernel's copy might tear a word, so those are loaded when the reply is due.
+            self.reply.resize(REPLY_LEN + self.len, 0);
+            self.vectors.clear();
+            return self.vectors.push(self.reply.as_mut_ptr(), self.reply.len());
         }
         for (address, len) in head.extents() {
             region.sources(address, len, |first, len| self.vectors.push(first.cast_mut(), len));
@@ -177,7 +179,6 @@ impl Channel {
         self.phase = Phase::Waiting;
         self.reply.clear();
         self.reply.extend(channel_wire::reply_header(outcome));
-        self.reply.resize(REPLY_LEN + 8, 0);
         self.vectors.clear();
         self.vectors.push(self.reply.as_mut_ptr(), REPLY_LEN);
     }
@@ -195,11 +196,13 @@ impl Channel {
 
     fn reply(&mut self, turn: &Turn<'_>) -> Result<(), Close> {
         let head = parsed(&self.head);
-        if head.direction == Some(Direction::Read) && head.len == 8 && self.vectors.moved() == 0 {
+        if self.vectors.moved() == 0 && reads_words(&head) {
             let mut rest = &mut self.reply[REPLY_LEN..];
             let load = || {
                 for (address, len) in head.extents() {
-                    turn.machine.region.read(address, rest.split_off_mut(..len).expect("8 in all"));
+                    turn.machine
+                        .region
+                        .read(address, rest.split_off_mut(..len).expect("it has room"));
                 }
             };
             turn.machine.barrier.pass(turn.worker, &self.session, load).ok_or(Fault::Dead)?;
@@ -223,6 +226,10 @@ impl Channel {
         let work = || (!session.is_revoked(id)).then(|| call(&mut self.vectors, &self.socket));
         turn.machine.barrier.pass(turn.worker, session, work).flatten().ok_or(Fault::Dead)
     }
+}
+
+fn reads_words(head: &Head<'_>) -> bool {
+    head.direction == Some(Direction::Read) && head.extents().all(|(_, len)| len == 8)
 }
 
 fn parsed(head: &[u8]) -> Head<'_> {

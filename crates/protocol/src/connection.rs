@@ -8,7 +8,9 @@ use keelring_verbs::{
     Bytes, Fabric, Replies, Session, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList,
 };
 
-use crate::layout::{ClientInfo, FORMAT_WORD, HEADER_LEN, Header, Layout, LeaseWord, SettingsWord};
+use crate::layout::{
+    ClientInfo, FORMAT_WORD, HEADER_LEN, Header, Layout, LeaseWord, ServerState, SettingsWord,
+};
 use crate::notify::Notify;
 use crate::{Branch, Event, Fault, Instant, Runtime, Unusable};
 
@@ -81,6 +83,11 @@ pub struct Connection {
     settings_word: Cell<SettingsWord>,
     /// Is notified when a READ finds that the settings word has changed.
     pub(crate) settings_changed: Notify,
+    groups_used: Cell<u32>,
+    /// Is notified when a READ finds that the server's first group has been created.
+    pub(crate) groups_changed: Notify,
+    /// Whether the parcel table may hold a part, as the group watcher last found.
+    pub(crate) may_have_parts: Cell<bool>,
     pub(crate) session: Rc<dyn Session>,
     pub(crate) runtime: Rc<dyn Runtime>,
     pub(crate) opened_at: Instant,
@@ -108,6 +115,9 @@ impl Connection {
             server: header.server as usize,
             settings_word: Cell::default(),
             settings_changed: Notify::default(),
+            groups_used: Cell::new(0),
+            groups_changed: Notify::default(),
+            may_have_parts: Cell::new(false),
             session,
             opened_at: runtime.now(),
             own_seat: Cell::new(None),
@@ -128,13 +138,13 @@ impl Connection {
         Ok(replies)
     }
 
-    /// One round trip that ends with a READ of the format word, the settings word and the lanes'
-    /// counters.
+    /// One round trip that ends with a READ of the format word, the settings word, the lanes' counters
+    /// and the number of group entries in use.
     pub(crate) async fn post_and_read_counters(
         &self,
         mut work: WorkList,
     ) -> Result<Replies, Fault> {
-        let read = work.read(FORMAT_WORD, 16 + 16 * self.layout.geometry.lanes as usize);
+        let read = work.read(FORMAT_WORD, 24 + 16 * self.layout.geometry.lanes as usize);
         let replies = self.post(work).await?;
         self.see(&replies, read)?;
         Ok(replies)
@@ -154,12 +164,23 @@ impl Connection {
             self.settings_changed.notify();
         }
         self.lanes.borrow_mut().fill_with(|| Lane { head: next(), tail: next() });
+        // Replies may be seen out of order, and the number only rises.
+        let groups_used = next().min(self.layout.groups.into()) as u32;
+        if groups_used > self.groups_used.get() && self.groups_used.replace(groups_used) == 0 {
+            self.may_have_parts.set(settings_word.state() == ServerState::Active);
+            self.groups_changed.notify();
+        }
         Ok(())
     }
 
     /// The settings word, as last read.
     pub fn settings_word(&self) -> SettingsWord {
         self.settings_word.get()
+    }
+
+    /// How many group entries have ever been used, as last read.
+    pub(crate) fn groups_used(&self) -> u32 {
+        self.groups_used.get()
     }
 
     pub(crate) fn lanes(&self) -> Ref<'_, Vec<Lane>> {

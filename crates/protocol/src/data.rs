@@ -84,6 +84,19 @@ impl DataPath {
         (offset.checked_add(len as u64)? <= pages_len).then(|| self.layout.page(0) + offset)
     }
 
+    /// The same for a READ, which may also reach the allocator's own memory. That lies before page
+    /// zero, so its offsets wrap.
+    pub fn address_to_read(&self, offset: u64, len: usize) -> Option<u64> {
+        let address = self.layout.page(0).wrapping_add(offset);
+        (address.checked_add(len as u64)? <= self.layout.page(self.layout.geometry.pages))
+            .then_some(address)
+    }
+
+    /// Where everything is on the server.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
     /// Whether the path has ended, so that its channels are of no more use.
     pub fn has_ended(&self) -> bool {
         self.ended.load(SeqCst)

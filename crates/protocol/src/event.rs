@@ -131,6 +131,22 @@ branches! {
     WaitedForArrivals,
     /// A batch passed its checksum only when it was read a second time.
     BodyReadAgain,
+    /// Another client was first to claim a group entry, or to create a group of the same name.
+    CreationRaceLost,
+    /// A watcher found that a group's time was up.
+    GroupExpired,
+    /// The end of a group had to wait for a slot that a sealer had claimed.
+    EndWaitedForSeal,
+    /// A sealer found its group ended, after it had claimed its slots.
+    SealedTooLate,
+    /// A sealer found no empty slot.
+    TableFull,
+    /// A sealer freed the parts of a parcel that it could not complete.
+    SealRolledBack,
+    /// A freer had to wait for another's claim.
+    FreeWaited,
+    /// A freer undid the claim of a closed generation.
+    FreeUndone,
     /// A lease was renewed while other round trips of its holder were under way.
     RenewedAlongside,
 }

@@ -9,7 +9,7 @@
 //!
 //! Every page is in exactly one of:
 //!
-//! - a FULL slot;
+//! - a FULL slot, of the ring or of the parcel table;
 //! - a seat's committed ledger;
 //! - a TAKING slot whose move is not committed;
 //! - a FILLING slot whose move is committed.
@@ -30,6 +30,7 @@
 //! | `lease::detector`   | finding and reclaiming the seats of dead clients |
 //! | [`policy`] | how many pages a client takes from which server, and when it gives |
 //! | [`cache`] | the reserves and outboxes between the workers and the background thread |
+//! | [`parcels`] | groups, and the pages that are sealed into them |
 //! | `data`    | when the contents of pages may be read and written |
 //! | `driver`    | one client's whole life on one server |
 //! | [`admin`] | format, snapshot, audit and repair |
@@ -47,6 +48,7 @@ pub mod layout;
 mod lease;
 mod ledger;
 pub mod notify;
+pub mod parcels;
 mod policy;
 mod ring;
 mod runtime;

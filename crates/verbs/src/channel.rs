@@ -20,8 +20,8 @@
 //! 5. **The session's thread never waits for a channel.** They share no lock.
 //!
 //! Lists complete in the order of posting, but outstanding verbs may execute in any order. A
-//! completed WRITE is visible to every verb that is posted later, on any channel or session. Only a
-//! list that reads a single aligned word is atomic.
+//! completed WRITE is visible to every verb that is posted later, on any channel or session. A word is
+//! read atomically only in a list whose extents are all single aligned words.
 
 use std::fmt::Debug;
 use std::os::fd::BorrowedFd;

@@ -47,7 +47,16 @@ impl Scenario {
         let (segment_len, lease, quarantine) = (256, LEASE, LEASE);
         Scenario {
             seed,
-            geometry: Geometry { pages, batch, lanes, seats, segment_len, lease, quarantine },
+            geometry: Geometry {
+                pages,
+                batch,
+                lanes,
+                seats,
+                segment_len,
+                parcel_slots: 0,
+                lease,
+                quarantine,
+            },
             checked: true,
             keep_alive: true,
             rdma: false,

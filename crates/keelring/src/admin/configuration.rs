@@ -98,7 +98,7 @@ pub fn drain_server(pool: &Pool, server: usize) -> Result<Configuration> {
 /// # Errors
 ///
 /// Fails with the [errors of all these calls](super#errors), with [`Invalid::Change`] if the server
-/// is not draining, or with [`Invalid::ServerInUse`].
+/// is not draining, or with [`Invalid::ServerInUse`] or [`Invalid::ServerHasParcels`].
 pub fn remove_server(pool: &Pool, server: usize) -> Result<Configuration> {
     operate(pool, async |operator| operator.remove(server, false).await)
 }
@@ -129,6 +129,7 @@ fn operate(
     let PoolSettings { settings, addresses, copies } = outcome.map_err(|error| match error {
         ChangeError::Refused(why) => Invalid::Change(why).into(),
         ChangeError::InUse(clients) => Invalid::ServerInUse { clients }.into(),
+        ChangeError::HasParcels(parts) => Invalid::ServerHasParcels { parts }.into(),
         ChangeError::Server { server, address, fault } => {
             pool.with_server(server, &address).explain(server, fault)
         }

@@ -24,8 +24,8 @@ mod blocking;
 mod configuration;
 
 use keelring_protocol::admin as protocol;
-pub use keelring_protocol::admin::{Audit, Format, SeatSnapshot, Snapshot, Speed};
-pub use keelring_protocol::layout::{ClientId, Geometry, SeatState, ServerState};
+pub use keelring_protocol::admin::{Audit, Format, GroupSnapshot, SeatSnapshot, Snapshot, Speed};
+pub use keelring_protocol::layout::{ClientId, Geometry, GroupState, SeatState, ServerState};
 pub use keelring_protocol::settings::{Limit, Settings};
 use keelring_verbs::Dialer;
 #[cfg(feature = "rdma")]

@@ -78,7 +78,7 @@ impl Plan {
 
 /// Whether two extents are neighbours on both sides, and can be one verb.
 fn continues(last: &Extent, next: &Extent) -> bool {
-    last.address + last.len as u64 == next.address
+    last.address.wrapping_add(last.len as u64) == next.address
         && last.local.wrapping_add(last.len) == next.local
         && last.len + next.len <= LIST_BYTES_MAX
 }

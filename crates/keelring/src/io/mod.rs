@@ -26,10 +26,12 @@ use arc_swap::ArcSwapOption;
 use keelring_protocol::DataPath;
 use keelring_verbs::channel::Class;
 
+pub(crate) use blocking::run;
 pub use buffer::{Buffer, Registration};
 use counters::Counters;
 pub use counters::TransferStats;
 use io_thread::IoThread;
+pub(crate) use job::Plan;
 use pool::ChannelPool;
 pub use range::{ReadRange, WriteRange};
 pub use submitted::Transfer;
@@ -46,7 +48,7 @@ pub(crate) struct Io {
     servers: Box<[ServerIo]>,
     channels: Option<usize>,
     /// The deadline of the calls that take none.
-    deadline: Duration,
+    pub deadline: Duration,
     /// For reads and for writes.
     counters: [Counters; 2],
 }
@@ -93,7 +95,8 @@ impl Io {
         self.counters.each_ref().map(Counters::snapshot)
     }
 
-    fn path(&self, server: usize) -> Option<Arc<DataPath>> {
+    /// The path of the newest session with a server, if there has been one.
+    pub fn path(&self, server: usize) -> Option<Arc<DataPath>> {
         self.servers[server].path.load_full()
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use keelring_protocol::{Closed, DataPath, Instant, Permit, Stall};
 use keelring_verbs::channel::{
-    ChannelError, Class, Extent, LIST_BYTES_MAX, LIST_EXTENTS_MAX, LISTS_MAX, Readiness,
+    ChannelError, Class, Direction, Extent, LIST_BYTES_MAX, LIST_EXTENTS_MAX, LISTS_MAX, Readiness,
 };
 
 use super::job::{Failure, Job};
@@ -253,8 +253,11 @@ impl<'a, T> Pipeline<'a, T> {
                 if self.list.len() == LIST_EXTENTS_MAX || bytes + extent.len > LIST_BYTES_MAX {
                     break 'full;
                 }
-                let address =
-                    path.address(extent.address, extent.len).ok_or(Failure::NoSuchPage)?;
+                let address = match direction {
+                    Direction::Read => path.address_to_read(extent.address, extent.len),
+                    Direction::Write => path.address(extent.address, extent.len),
+                };
+                let address = address.ok_or(Failure::NoSuchPage)?;
                 self.list.push(Extent { address, ..*extent });
                 bytes += extent.len;
                 queued.posted += 1;

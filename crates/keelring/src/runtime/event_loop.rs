@@ -62,13 +62,18 @@ pub(crate) fn server(
     phase: u64,
     counters: Arc<ServerCounters>,
 ) -> Server {
-    let random = RefCell::new(fastrand::Rng::with_seed(random()));
     Server {
         pool: pool.name.clone(),
         index: index as u32,
         fabric: options.wrap(index, pool.fabric_of(index)),
-        runtime: Rc::new(Machine { server: index, phase, random, counters }),
+        runtime: machine(index, phase, counters),
     }
+}
+
+/// This machine, for protocol code whose reports concern one server.
+pub(super) fn machine(server: usize, phase: u64, counters: Arc<ServerCounters>) -> Rc<dyn Runtime> {
+    let random = RefCell::new(fastrand::Rng::with_seed(random()));
+    Rc::new(Machine { server, phase, random, counters })
 }
 
 struct Machine {

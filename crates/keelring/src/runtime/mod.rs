@@ -1,6 +1,7 @@
 //! The background thread: a driver for each server, and the refiller that plans for them all. Each
 //! is a task of its own, so a silent server holds up no other.
 
+mod calls;
 mod event_loop;
 mod headroom;
 mod keys;
@@ -18,11 +19,14 @@ use std::time::Duration;
 use futures_util::future::{Either, join_all, select};
 use keelring_protocol::cache::Refiller;
 use keelring_protocol::layout::ClientId;
+use keelring_protocol::parcels::Parcels;
 use keelring_protocol::{Driver, Membership};
 use tokio::task::spawn_local;
 
+pub(crate) use calls::Calls;
+use calls::Context;
 pub(crate) use event_loop::{OsRuntime, outrank_workers, raise_priority, server};
-use event_loop::{random, sleep_until};
+use event_loop::{machine, random, sleep_until};
 use headroom::Headroom;
 pub(crate) use keys::reload as reload_keys;
 use listener::{RefillHook, ServerListener};
@@ -63,8 +67,10 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     let (id, file, observer) =
         (ClientId(random()), shared.pool.load().servers.clone(), shared.clone());
     let on_addresses = Box::new(move |addresses: &[String]| observer.set_addresses(addresses));
+    let parcels = Rc::new(Parcels::new(refiller.clone(), machine(0, phase, Arc::default())));
+    let context = Rc::new(Context { parcels: parcels.clone(), members: RefCell::default() });
     let membership =
-        Membership::new(options.name.clone(), id, file, refiller.clone(), on_addresses);
+        Membership::new(options.name.clone(), id, file, refiller.clone(), parcels, on_addresses);
     let membership = Rc::new(membership);
     spawn_local(keys::follow(shared.clone(), membership.clone()));
 
@@ -98,6 +104,7 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
         && let Ok(mut ready) = wake_ups.readable().await
     {
         ready.clear_ready();
+        shared.calls.start(&context);
         refiller.review();
     }
     refiller.review();
@@ -157,5 +164,6 @@ impl Drop for Stopped<'_> {
     fn drop(&mut self) {
         self.0.stopped.store(true, Release);
         self.0.close();
+        self.0.calls.drop_all();
     }
 }

@@ -3,6 +3,7 @@
 mod bad_link;
 mod fixture;
 mod heap;
+mod parcels;
 mod relay;
 mod stream;
 mod transfer_faults;

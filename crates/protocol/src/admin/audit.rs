@@ -4,8 +4,9 @@ use keelring_verbs::WorkList;
 use serde::Serialize;
 
 use crate::connection::CHUNK;
-use crate::layout::{LeaseWord, SeatState, Slot, SlotState};
+use crate::layout::{LeaseWord, Part, SeatState, Slot, SlotState};
 use crate::ledger::{Recovered, segments_by_seat};
+use crate::parcels::read_entries;
 use crate::ring::SlotRef;
 use crate::timing::TICK;
 use crate::{Connection, Fault};
@@ -19,6 +20,8 @@ pub enum Holder {
     Moving,
     /// In this seat's committed ledger.
     Seat(u16),
+    /// In a part of the group with this entry, whether or not the part is moving.
+    Group(u16),
 }
 
 /// What an audit found. Its figures are exact only if `quiet`.
@@ -35,6 +38,8 @@ pub struct Audit {
     pub moving: u64,
     /// Pages in ledgers.
     pub held: u64,
+    /// Pages in parcels.
+    pub sealed: u64,
     /// Pages that are nowhere.
     #[serde(serialize_with = "summarise")]
     pub missing: Vec<u32>,
@@ -47,7 +52,8 @@ pub struct Audit {
     /// Seats whose ledgers cannot be read.
     #[serde(rename = "damaged_seats")]
     pub corrupt_seats: Vec<u16>,
-    /// Slots with a committed move that nobody will finish, because its generation is closed.
+    /// Slots with a committed move that nobody will finish, because its generation is closed, and
+    /// slots with a part that nobody will free, because its group is no more.
     pub orphaned_slots: Vec<u32>,
 }
 
@@ -101,7 +107,7 @@ pub(super) async fn audit_renewing(
         whereabouts,
     };
     let lease_words = conn.read_lease_words("audit").await?;
-    let slots = conn.read_words("audit", layout.slot(0), layout.slots()).await?;
+    let slots = conn.read_words("audit", layout.slot(0), layout.all_slots()).await?;
 
     let committed = count.ledgers(conn, &lease_words, &mut renew_or_yield).await?;
     let mut stocked = Vec::new();
@@ -125,7 +131,9 @@ pub(super) async fn audit_renewing(
         }
         stocked.extend((is_committed == slot_ref.word.is_filling()).then_some(slot_ref));
     }
-    count.batches(conn, &stocked, &mut renew_or_yield).await?;
+    let (batches, parts) = stocked.split_at(stocked.partition_point(|at| at.slot < layout.slots()));
+    count.batches(conn, batches, &mut renew_or_yield).await?;
+    count.parts(conn, parts, &mut renew_or_yield).await?;
 
     let Count { mut audit, seen, .. } = count;
     for (first, word) in (0..).step_by(64).zip(seen).filter(|(_, word)| *word != u64::MAX) {
@@ -137,7 +145,7 @@ pub(super) async fn audit_renewing(
     let ledgers = |lease_words: Vec<LeaseWord>| {
         lease_words.into_iter().map(|lease_word| (lease_word.generation, lease_word.log_tail))
     };
-    audit.quiet = conn.read_words("audit", layout.slot(0), layout.slots()).await? == slots
+    audit.quiet = conn.read_words("audit", layout.slot(0), layout.all_slots()).await? == slots
         && ledgers(conn.read_lease_words("audit").await?).eq(ledgers(lease_words));
     Ok(audit)
 }
@@ -209,12 +217,38 @@ impl Count<'_> {
         Ok(())
     }
 
+    /// Counts the pages in slots that should have a part.
+    async fn parts(
+        &mut self,
+        conn: &Connection,
+        slot_refs: &[SlotRef],
+        renew_or_yield: &mut impl AsyncFnMut() -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let groups = read_entries(conn).await?;
+        for slot_refs in slot_refs.chunks(CHUNK / Part::LEN) {
+            for (at, part) in slot_refs.iter().zip(conn.read_parts("audit", slot_refs).await?) {
+                let Some(part) = part else {
+                    self.audit.corrupt_slots.push(at.slot);
+                    continue;
+                };
+                let entry = at.word.stamp.group();
+                if !groups.get(usize::from(entry)).is_some_and(|at| at.word.may_have_parts()) {
+                    self.audit.orphaned_slots.push(at.slot);
+                }
+                self.add(Holder::Group(entry), &part.pages);
+            }
+            renew_or_yield().await?;
+        }
+        Ok(())
+    }
+
     fn add(&mut self, holder: Holder, ids: &[u32]) {
         (self.whereabouts)(holder, ids);
         *match holder {
             Holder::Ring => &mut self.audit.free,
             Holder::Moving => &mut self.audit.moving,
             Holder::Seat(_) => &mut self.audit.held,
+            Holder::Group(_) => &mut self.audit.sealed,
         } += ids.len() as u64;
         for &id in ids {
             let (word, bit) = (&mut self.seen[id as usize / 64], 1 << (id % 64));

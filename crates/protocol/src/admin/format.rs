@@ -6,9 +6,10 @@ use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
 use crate::connection::{CHUNK, read_header};
 use crate::layout::{
-    FORMAT_WORD, FORMAT_WORD_POISONED, Geometry, Header, LeaseWord, SETTINGS_WORD, SeatState, Slot,
-    SlotState, Stamp,
+    FORMAT_WORD, FORMAT_WORD_POISONED, Geometry, GroupWord, Header, LeaseWord, SETTINGS_WORD,
+    SeatState, Slot, SlotState, Stamp,
 };
+use crate::parcels::read_entries;
 use crate::settings::{self, Settings};
 use crate::{Connection, Fault, Server, Unusable};
 
@@ -107,7 +108,9 @@ async fn occupancy(server: &Server, new: &Connection) -> Result<Option<(usize, G
     let in_use = |lease_word: &&LeaseWord| {
         !matches!(lease_word.state, SeatState::Free | SeatState::Quarantined)
     };
-    let seats = lease_words.iter().filter(in_use).count();
+    // A group keeps its parcels while no client runs, so each counts like a seat.
+    let groups = read_entries(&old).await?.iter().filter(|at| at.word.may_have_parts()).count();
+    let seats = lease_words.iter().filter(in_use).count() + groups;
     Ok((seats > 0).then_some((seats, header.geometry)))
 }
 
@@ -136,7 +139,7 @@ impl Writer<'_> {
         }
 
         let empty = Slot { state: SlotState::Empty, stamp: Stamp::of_lap(0).previous() };
-        let mut slots = vec![empty.word(); layout.slots() as usize];
+        let mut slots = vec![empty.word(); layout.all_slots() as usize];
         let mut counters = vec![[0, 0]; lanes as usize];
         for (lane, ids) in (0..lanes).cycle().zip(ids.chunks(batch as usize)) {
             let [_, tail] = &mut counters[lane as usize];
@@ -146,7 +149,9 @@ impl Writer<'_> {
             self.write(layout.body(slot), &layout.encode_body(slot, stamp, ids)).await?;
         }
         self.write_words(layout.slot(0), &slots).await?;
-        self.write_words(layout.head(0), counters.as_flattened()).await?;
+        self.write_words(layout.head(0), &[counters.as_flattened(), &[0]].concat()).await?;
+        let groups = vec![[GroupWord::FORMATTED.word(), 0]; layout.groups as usize];
+        self.write_words(layout.group_word(0), groups.as_flattened()).await?;
         self.write_words(layout.lease_word(0), &vec![LeaseWord::FORMATTED.word(); seats as usize])
             .await?;
         // Like every field that wraps, the sequence numbers start just short of that.

@@ -13,5 +13,5 @@ pub use audit::{Audit, Holder, Whereabouts, audit};
 pub use format::{Format, check_format, format, format_with_settings};
 pub use operator::{ChangeError, Operator, PoolSettings};
 pub use repair::repair;
-pub use snapshot::{SeatSnapshot, Snapshot, snapshot};
+pub use snapshot::{GroupSnapshot, SeatSnapshot, Snapshot, snapshot};
 pub use speed::{Speed, measure};

@@ -48,6 +48,8 @@ pub enum ChangeError {
     Refused(String),
     /// The server that is to be removed has so many clients.
     InUse(usize),
+    /// The server that is to be removed has so many parts of parcels.
+    HasParcels(usize),
     /// A server that the change needs cannot be used. The change may have been made or not.
     Server {
         /// Its number.
@@ -178,6 +180,7 @@ impl Operator<'_> {
             Ok(Removal::Done(settings)) => Ok(self.spread(settings).await),
             Ok(Removal::NotDraining) => Err(not_draining()),
             Ok(Removal::InUse(clients)) => Err(ChangeError::InUse(clients)),
+            Ok(Removal::HasParcels(parts)) => Err(ChangeError::HasParcels(parts)),
             Err(fault) if !is_lost => Err(known.blame(server, fault)),
             Err(_) => {
                 let edit = |settings: &mut Settings, revision| {

@@ -1,6 +1,6 @@
 //! Taking a drained server out of the pool, without losing a page.
 
-use crate::layout::ServerState;
+use crate::layout::{ServerState, SlotState};
 use crate::settings::{self, Settings};
 use crate::{Connection, Fault};
 
@@ -14,6 +14,8 @@ pub(super) enum Removal {
     NotDraining,
     /// So many clients still have a seat there.
     InUse(usize),
+    /// So many parts of parcels are still there.
+    HasParcels(usize),
 }
 
 /// Marks a draining server as removed, if no client has a seat there. `clock` is as for
@@ -38,6 +40,11 @@ pub(super) async fn remove(conn: &Connection, clock: u64) -> Result<Removal, Fau
         let seats = conn.read_lease_words("remove").await?;
         if let in_use @ 1.. = seats.iter().filter(|seat| seat.state.is_leased()).count() {
             return Ok(Removal::InUse(in_use));
+        }
+        // Only a seat with pages of this server can seal a part, and no such seat is left.
+        let table = conn.read_slots("remove", conn.layout.table()).await?;
+        if let parts @ 1.. = table.iter().filter(|at| at.word.state != SlotState::Empty).count() {
+            return Ok(Removal::HasParcels(parts));
         }
         // The CAS expects the very word that we read, so the drain was not undone in between.
         settings.set_server_state(conn.server, ServerState::Removed, settings.next_revision(clock));

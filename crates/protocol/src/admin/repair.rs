@@ -29,7 +29,7 @@ async fn repair_from(conn: &Connection, seat: &mut Seat) -> Result<u64, Fault> {
         .filter(|lease_word| lease_word.state.is_leased())
         .count()
         .saturating_sub(1);
-    let slots = conn.read_words("repair", layout.slot(0), layout.slots()).await?;
+    let slots = conn.read_words("repair", layout.slot(0), layout.all_slots()).await?;
     if others > 0 {
         return Err(Unusable::InUse(others).into());
     }

@@ -1,8 +1,13 @@
 //! A quick look at a server in use. Its figures are the clients' own, and may lag.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 
-use crate::layout::{ClientId, ClientInfo, Geometry, OwnerTag, SeatState, ServerState, Slot};
+use crate::layout::{
+    ClientId, ClientInfo, Geometry, GroupState, OwnerTag, SeatState, ServerState, Slot, SlotState,
+};
+use crate::parcels::{Entry, read_entries, read_names};
 use crate::{Connection, Fault};
 
 /// How a server stands.
@@ -13,10 +18,14 @@ pub struct Snapshot {
     pub geometry: Geometry,
     /// Whether it lends pages.
     pub state: ServerState,
-    /// Pages that no seat holds.
+    /// Pages that no seat and no group holds.
     pub free: u64,
     /// Pages that seats hold, reserves and outboxes included.
     pub held: u64,
+    /// Pages that groups hold.
+    pub sealed: u64,
+    /// Slots of the parcel table that are not empty.
+    pub parcel_slots_used: u32,
     /// Slots that a closed generation left tagged.
     #[serde(rename = "slots_set_aside")]
     pub slots_quarantined: u32,
@@ -26,6 +35,24 @@ pub struct Snapshot {
     pub segments_used: u32,
     /// The seats that are not free.
     pub seats: Vec<SeatSnapshot>,
+    /// The groups that are live, or whose pages are being given back.
+    pub groups: Vec<GroupSnapshot>,
+}
+
+/// How a group stands on one server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
+pub struct GroupSnapshot {
+    /// Its name.
+    pub name: String,
+    /// Where it is in its life.
+    pub state: GroupState,
+    /// Its parts.
+    pub parts: u32,
+    /// Their pages. A client that dies while it seals or frees can leave this too low.
+    pub pages: u64,
+    /// For about how many more seconds it lasts if no member renews it.
+    pub seconds_left: u64,
 }
 
 /// How a seat stands.
@@ -57,7 +84,7 @@ pub struct SeatSnapshot {
 /// Reads a server's words and client infos, but no batches or ledgers.
 pub async fn snapshot(conn: &Connection) -> Result<Snapshot, Fault> {
     let (layout, geometry) = (&conn.layout, conn.layout.geometry);
-    let slots = conn.read_words("survey", layout.slot(0), layout.slots()).await?;
+    let slots = conn.read_words("survey", layout.slot(0), layout.all_slots()).await?;
     let owners = conn.read_words("survey", layout.owner(0), layout.segments).await?;
     let lease_words = conn.read_lease_words("survey").await?;
     let in_use = lease_words
@@ -93,15 +120,38 @@ pub async fn snapshot(conn: &Connection) -> Result<Snapshot, Fault> {
     };
     let slots = slots.into_iter().map(Slot::from_word);
     let owners = owners.into_iter().filter_map(OwnerTag::from_owner);
+    let table = slots.clone().skip(layout.slots() as usize);
+    let table: Vec<Slot> = table.filter(|slot| slot.state != SlotState::Empty).collect();
+    let groups = groups(conn, &table).await?;
+    let sealed = groups.iter().map(|group| group.pages).sum();
     let held = seats.iter().map(|seat| seat.held).sum();
     Ok(Snapshot {
         geometry,
         state: conn.settings_word().state(),
-        free: u64::from(geometry.pages).saturating_sub(held),
+        free: u64::from(geometry.pages).saturating_sub(held).saturating_sub(sealed),
         held,
+        sealed,
+        parcel_slots_used: table.len() as u32,
         slots_quarantined: slots.filter_map(Slot::owner_tag).filter(closed).count() as u32,
         segments: layout.segments,
         segments_used: owners.count() as u32,
         seats,
+        groups,
     })
+}
+
+/// The groups of a server whose parcel table has these slots in use.
+async fn groups(conn: &Connection, table: &[Slot]) -> Result<Vec<GroupSnapshot>, Fault> {
+    let mut parts = BTreeMap::<u16, u32>::new();
+    table.iter().for_each(|slot| *parts.entry(slot.stamp.group()).or_default() += 1);
+    let mut entries = read_entries(conn).await?;
+    entries.retain(|entry| entry.word.may_have_parts());
+    let group = |(entry, name): (&Entry, Option<String>)| GroupSnapshot {
+        name: name.unwrap_or_default(),
+        state: entry.word.state,
+        parts: parts.get(&entry.number).copied().unwrap_or(0),
+        pages: entry.pages().min(conn.layout.geometry.pages.into()),
+        seconds_left: entry.word.time_left().as_secs(),
+    };
+    Ok(entries.iter().zip(read_names(conn, &entries).await?).map(group).collect())
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use futures_util::future::select;
 
-use super::handle::SERVERS_MAX;
+use super::handle::{Handle, SERVERS_MAX};
 use super::outbox::Outbox;
 use super::platform::Platform;
 use super::server_cache::Availability;
@@ -434,6 +434,25 @@ impl Refiller {
             self.listener.delivered(server, except);
             self.cache.counters.delivered.add(count);
             self.settle_flushes(server);
+        }
+    }
+
+    /// Hears that so many pages which workers held have left the server's ledger for a parcel.
+    pub(crate) fn sealed(&self, server: usize, pages: usize) {
+        self.cache.servers[server].released.add(pages);
+    }
+
+    /// Returns pages that workers handed in for a parcel, and that will not be sealed.
+    pub(crate) fn take_back(&self, lease: u32, pages: &[u32]) {
+        let server = Handle::server_of(lease);
+        if self.cache.holds(lease) && !pages.is_empty() {
+            let mut outbox = self.servers[server].outbox.borrow_mut();
+            if outbox.pages.is_empty() {
+                outbox.since = self.cache.platform().now();
+            }
+            outbox.pages.extend(pages);
+            self.cache.servers[server].released.add(pages.len());
+            self.cache.platform().wake_background();
         }
     }
 

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use crate::cache::Refiller;
 use crate::layout::{ClientId, ServerState};
 use crate::notify::Notify;
+use crate::parcels::Parcels;
 use crate::settings::{Revision, SERVERS_MAX, Settings};
 use crate::{Fault, Unusable};
 
@@ -25,6 +26,7 @@ pub struct Membership {
     pub(super) id: ClientId,
     file: Vec<String>,
     refiller: Rc<Refiller>,
+    pub(super) parcels: Rc<Parcels>,
     on_addresses: AddressListener,
     settings: RefCell<Settings>,
     addresses: RefCell<Vec<String>>,
@@ -61,6 +63,7 @@ impl Membership {
         id: ClientId,
         file: Vec<String>,
         refiller: Rc<Refiller>,
+        parcels: Rc<Parcels>,
         on_addresses: AddressListener,
     ) -> Membership {
         let (settings, addresses, servers, undriven, key_reload, keys_wanted) = Default::default();
@@ -69,6 +72,7 @@ impl Membership {
             id,
             file,
             refiller,
+            parcels,
             on_addresses,
             settings,
             addresses,
@@ -176,6 +180,7 @@ impl Membership {
                 member.changed.notify();
             }
         }
+        self.parcels.follow(&self.settings.borrow(), &addresses);
         self.addresses.replace(addresses);
         let limit = self.settings.borrow().limit_of(&self.name);
         self.refiller.set_limit(limit);

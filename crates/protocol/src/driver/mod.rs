@@ -6,6 +6,7 @@ mod membership;
 mod search;
 mod serve;
 mod warden;
+mod watch;
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -19,10 +20,11 @@ pub use listener::SessionListener;
 pub use membership::{AddressListener, Membership};
 use serve::Service;
 pub use warden::run_warden;
+use watch::Watch;
 
 use crate::cache::Refiller;
 use crate::layout::ServerState;
-use crate::lease::{FailureDetector, Seat};
+use crate::lease::Seat;
 use crate::settings;
 use crate::timing::{MISPLACED_LEASES, RECONNECT, SCAN_PERIOD, VALIDITY_WINDOW};
 use crate::{Branch, Connection, Fault, Server, Unusable};
@@ -45,7 +47,7 @@ impl Driver {
     /// Serves the workers until the client is closing and the seat has been left, or until the
     /// server is removed or the client evicted. Dropping this is a crash.
     pub async fn run(&self) {
-        let (mut seat, mut detector) = (None, FailureDetector::default());
+        let (mut seat, mut watch) = (None, Watch::default());
         // For how long other memory has answered since we last met our own.
         let mut misplaced = Duration::ZERO;
         loop {
@@ -54,7 +56,11 @@ impl Driver {
                 Err(fault) => fault,
                 Ok(conn) => {
                     misplaced = Duration::ZERO;
-                    let outcome = self.session(conn, &mut seat, &mut detector).await;
+                    let conn = Rc::new(conn);
+                    self.membership.parcels.set_session(self.number(), Some(conn.clone()));
+                    let outcome = self.session(&conn, &mut seat, &mut watch).await;
+                    self.membership.parcels.set_session(self.number(), None);
+                    conn.session.end();
                     let Err(fault) = outcome else { return };
                     fault
                 }
@@ -86,9 +92,9 @@ impl Driver {
 
     async fn session(
         &self,
-        conn: Connection,
+        conn: &Connection,
         seat: &mut Option<Seat>,
-        detector: &mut FailureDetector,
+        watch: &mut Watch,
     ) -> Result<(), Fault> {
         if seat.as_ref().is_some_and(|seat| seat.format_id() != conn.layout.format_id) {
             self.lose(seat);
@@ -98,21 +104,19 @@ impl Driver {
         let mut copy_read = None;
         if !resumes {
             // A limit or an eviction binds a client before its first page.
-            self.read_settings(&conn, &mut copy_read).await?;
-            *seat = self.try_to_join(&conn).await?;
+            self.read_settings(conn, &mut copy_read).await?;
+            *seat = self.try_to_join(conn).await?;
         }
         conn.own_seat.set(seat.as_ref().map(Seat::index));
-        let holding = pin!(self.hold(&conn, seat, resumes));
-        let watching = pin!(detector.run(&conn));
-        let following = pin!(self.follow_settings(&conn, copy_read));
-        let outcome = match select(holding, select(watching, following)).await {
+        let holding = pin!(self.hold(conn, seat, resumes));
+        let watching = pin!(watch.run(conn, &self.membership.parcels.members));
+        let following = pin!(self.follow_settings(conn, copy_read));
+        match select(holding, select(watching, following)).await {
             Either::Left((outcome, _)) => outcome,
             Either::Right((Either::Left((Err(fault), _)) | Either::Right((Err(fault), _)), _)) => {
                 Err(fault)
             }
-        };
-        conn.session.end();
-        outcome
+        }
     }
 
     /// Keeps the membership up to date, until the session fails or this driver must end. Every
@@ -193,7 +197,9 @@ impl Driver {
         if self.refiller.cache().is_closing() {
             return Ok(None);
         }
-        if !self.membership.lends(self.number()) {
+        // Reading and freeing parcels needs a seat, even on a server that lends nothing.
+        let lends = self.membership.lends(self.number());
+        if !lends && !conn.may_have_parts.get() {
             self.shut(&Unusable::Draining.into());
             return Ok(None);
         }
@@ -206,7 +212,7 @@ impl Driver {
         };
         // The join read the settings word after it took the seat. If that word says that the server
         // lends, a removal is yet to read the seats, and will find ours.
-        if conn.settings_word().state() == ServerState::Active {
+        if conn.settings_word().state() == ServerState::Active || !lends {
             return Ok(Some(seat));
         }
         conn.took(Branch::JoinedTooLate);
@@ -226,6 +232,7 @@ impl Driver {
         if seat.take().is_some() {
             self.listener.lease_lost();
             self.refiller.lose_lease(self.number());
+            self.membership.parcels.queue(self.number()).lose_lease();
         }
     }
 }

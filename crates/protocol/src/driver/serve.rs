@@ -9,6 +9,7 @@ use super::Driver;
 use super::search::{Search, Takes};
 use crate::cache::{Availability, Plan, Refiller};
 use crate::lease::Seat;
+use crate::parcels::Queue;
 use crate::policy::Backoff;
 use crate::timing::TICK;
 use crate::{Branch, Connection, DataPath, Fault, Instant, RingView};
@@ -17,6 +18,7 @@ use crate::{Branch, Connection, DataPath, Fault, Instant, RingView};
 pub(super) struct Service<'a> {
     driver: &'a Driver,
     refiller: &'a Refiller,
+    parcel_queue: &'a Queue,
     server: usize,
     conn: &'a Connection,
     seat: &'a mut Seat,
@@ -37,6 +39,7 @@ impl<'a> Service<'a> {
     pub fn new(driver: &'a Driver, conn: &'a Connection, seat: &'a mut Seat) -> Self {
         Service {
             refiller: &driver.refiller,
+            parcel_queue: driver.membership.parcels.queue(driver.number()),
             server: driver.number(),
             path: DataPath::new(conn),
             search: Search::default(),
@@ -57,6 +60,9 @@ impl<'a> Service<'a> {
         self.seat.renew(conn).await?;
         self.driver.listener.opened(self.path.clone());
         loop {
+            if !self.parcel_queue.is_idle() {
+                self.move_parts().await?;
+            }
             self.hand_over();
             if self.refiller.cache().is_closing() || self.is_drained() {
                 break;
@@ -80,6 +86,17 @@ impl<'a> Service<'a> {
         self.seat.held() == 0
             && self.seat.is_finished()
             && !self.driver.membership.lends(self.server)
+            && !self.conn.may_have_parts.get()
+    }
+
+    /// Seals or frees some parts of parcels. Freed pages serve the workers, unless they are many.
+    async fn move_parts(&mut self) -> Result<(), Fault> {
+        self.parcel_queue.serve(self.conn, self.seat, self.refiller).await?;
+        let is_batch = self.seat.arrived.len() >= self.conn.layout.geometry.batch as usize;
+        if is_batch || !self.driver.membership.lends(self.server) {
+            self.seat.leaving.append(&mut self.seat.arrived);
+        }
+        Ok(())
     }
 
     /// Does the next thing that needs doing, or waits for one.
@@ -116,7 +133,8 @@ impl<'a> Service<'a> {
             if plan.takes == 0 {
                 let wake_at = renew_at.min(finish_at).min(give_at);
                 self.refiller.expect_reply(self.server, wake_at);
-                select(self.refiller.work(self.server), conn.runtime.sleep_until(wake_at)).await;
+                let work = select(self.refiller.work(self.server), self.parcel_queue.work());
+                select(work, conn.runtime.sleep_until(wake_at)).await;
             }
             Ok(())
         }

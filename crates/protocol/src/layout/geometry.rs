@@ -23,6 +23,8 @@ pub struct Geometry {
     pub seats: u32,
     /// The bytes in which ledger space is handed out.
     pub segment_len: u32,
+    /// Slots in the parcel table. A parcel takes one for each MiB or part of one, on each server.
+    pub parcel_slots: u32,
     /// How long a silent client keeps its pages.
     pub lease: Duration,
     /// How long memory that a fenced WRITE could still hit is quarantined.
@@ -43,6 +45,8 @@ impl Geometry {
             lanes: 8,
             seats: 4096,
             segment_len: 8192,
+            // Enough to seal every page in parts of 1 MiB, and for many small parcels on top.
+            parcel_slots: pages / 256 + (pages / 16).clamp(16, 1 << 15),
             lease: LEASE,
             quarantine: QUARANTINE,
         }
@@ -68,6 +72,11 @@ impl Geometry {
         Geometry { seats, ..self }
     }
 
+    /// The same with another size of parcel table.
+    pub fn with_parcel_slots(self, parcel_slots: u32) -> Geometry {
+        Geometry { parcel_slots, ..self }
+    }
+
     /// The same with another quarantine.
     pub fn with_quarantine(self, quarantine: Duration) -> Geometry {
         Geometry { quarantine, ..self }
@@ -83,6 +92,7 @@ impl Geometry {
             ("lanes", self.lanes, 1, 64),
             ("seats", self.seats, 1, Self::SEATS_MAX),
             ("segment length", self.segment_len, 256, 1 << 16),
+            ("parcel slots", self.parcel_slots, 0, 1 << 24),
             ("lease in ms", millis(self.lease), millis(LEASE), day),
             ("quarantine in ms", millis(self.quarantine), millis(LEASE), day),
         ];

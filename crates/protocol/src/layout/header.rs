@@ -34,12 +34,16 @@ pub struct Header {
 impl Header {
     /// The header's bytes.
     pub fn encode(&self) -> Vec<u8> {
-        let Geometry { pages, batch, lanes, seats, segment_len, lease, quarantine } = self.geometry;
+        let Geometry { pages, batch, lanes, seats, segment_len, parcel_slots, lease, quarantine } =
+            self.geometry;
         let [lease, quarantine] = [lease, quarantine].map(|span| span.as_millis() as u32);
         let mut out = MAGIC.to_le_bytes().to_vec();
         put_ids(&mut out, &[VERSION, self.server]);
         out.extend(self.format_id.to_le_bytes());
-        put_ids(&mut out, &[pages, batch, lanes, seats, segment_len, lease, quarantine]);
+        put_ids(
+            &mut out,
+            &[pages, batch, lanes, seats, segment_len, parcel_slots, lease, quarantine],
+        );
         put_name(&mut out, &self.pool, NAME_LEN_MAX);
         out.resize(HEADER_LEN - 4, 0);
         out.extend(checksum([], &out).to_le_bytes());
@@ -69,6 +73,7 @@ impl Header {
                 lanes: reader.u32()?,
                 seats: reader.u32()?,
                 segment_len: reader.u32()?,
+                parcel_slots: reader.u32()?,
                 lease: Duration::from_millis(reader.u32()?.into()),
                 quarantine: Duration::from_millis(reader.u32()?.into()),
             },

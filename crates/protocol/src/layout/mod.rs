@@ -6,13 +6,17 @@
 //! | format word      | the format id, while the region may be used | format, last; CAS to poison |
 //! | settings word    | one [`SettingsWord`]                       | CAS |
 //! | lanes            | a head and a tail each                     | FAA, CAS |
+//! | groups used      | how many group entries were ever used      | CAS |
 //! | absences         | the milliseconds that resumed clients were away, in all | FAA |
 //! | lease words      | one [`LeaseWord`] a seat                   | CAS |
 //! | sequence numbers | one a seat: how often its holders have tried a CAS | FAA |
 //! | client infos     | a name and figures a seat, for operators   | WRITE; nothing depends on them |
-//! | slot words       | one [`Slot`] a slot                        | CAS |
+//! | slot words       | one [`Slot`] a slot: the ring's, then the parcel table's | CAS |
 //! | owner words      | one [`OwnerTag`] a segment, or zero        | CAS |
+//! | group words      | a [`GroupWord`] and a count of pages an entry | CAS; FAA |
 //! | slot bodies      | a batch of page ids                        | WRITE, by the FILLING claimer |
+//! | parts            | a [`Part`] for each slot of the table      | WRITE, by the FILLING claimer |
+//! | group names      | one an entry                               | WRITE, by the creator |
 //! | segments         | ledgers                                    | WRITE, by the owner |
 //! | settings         | copies of the pool's settings              | WRITE, by the claimer |
 //! | pages            | the users' data                            | WRITE, by the holder |
@@ -23,14 +27,21 @@ mod body;
 mod client_info;
 mod codec;
 mod geometry;
+mod group_word;
 mod header;
+mod part;
 mod settings_word;
 mod words;
+
+use std::ops::Range;
 
 pub use client_info::{ClientId, ClientInfo};
 pub(crate) use codec::{Reader, checksum, put_ids};
 pub use geometry::{Geometry, PAGE_SIZE};
+pub(crate) use group_word::GROUP_NAME_LEN;
+pub use group_word::{GroupId, GroupState, GroupWord};
 pub use header::{FORMAT_WORD_POISONED, HEADER_LEN, Header, NAME_LEN_MAX};
+pub use part::{Link, Part};
 pub use settings_word::{ServerState, SettingsWord};
 pub use words::{LeaseWord, OwnerTag, SeatState, Slot, SlotState, Stamp};
 
@@ -61,10 +72,15 @@ pub struct Layout {
     pub shallow: u32,
     /// Ledger segments.
     pub segments: u32,
+    /// Group entries.
+    pub groups: u32,
     client_infos: u64,
     slot_words: u64,
     owner_words: u64,
+    group_words: u64,
     bodies: u64,
+    parts: u64,
+    group_names: u64,
     ledgers: u64,
     settings: u64,
     pages: u64,
@@ -75,7 +91,7 @@ impl Layout {
 
     /// Lays out a geometry that has passed [`Geometry::check`].
     pub fn new(geometry: Geometry, format_id: u64) -> Layout {
-        let Geometry { pages, batch, lanes, seats, segment_len, .. } = geometry;
+        let Geometry { pages, batch, lanes, seats, segment_len, parcel_slots, .. } = geometry;
         // Batches are at least half full, but for those that entered a shallow lane. The rest of
         // the slack is for slots that are claimed or quarantined.
         let half_batches = (2 * pages.div_ceil(batch)).div_ceil(lanes);
@@ -83,12 +99,18 @@ impl Layout {
         let lane_len = half_batches + slack;
         let segments = ledger_segments(geometry);
 
+        let groups = parcel_slots.div_ceil(4).min(Stamp::GROUPS_MAX);
+
         let slots = u64::from(lane_len) * u64::from(lanes);
         let client_infos = Self::LEASE_WORDS + 2 * 8 * u64::from(seats);
         let slot_words = client_infos + ClientInfo::LEN as u64 * u64::from(seats);
-        let owner_words = slot_words + 8 * slots;
-        let bodies = owner_words + 8 * u64::from(segments);
-        let ledgers = (bodies + body::len(batch) as u64 * slots).next_multiple_of(PAGE_SIZE as u64);
+        let owner_words = slot_words + 8 * (slots + u64::from(parcel_slots));
+        let group_words = owner_words + 8 * u64::from(segments);
+        let bodies = group_words + group_word::WORDS_LEN as u64 * u64::from(groups);
+        let parts = bodies + body::len(batch) as u64 * slots;
+        let group_names = parts + Part::LEN as u64 * u64::from(parcel_slots);
+        let ledgers = group_names + GROUP_NAME_LEN as u64 * u64::from(groups);
+        let ledgers = ledgers.next_multiple_of(PAGE_SIZE as u64);
         let settings = ledgers + u64::from(segments) * u64::from(segment_len);
         let end = settings + u64::from(SettingsWord::BUFFERS) * SettingsWord::BUFFER_LEN as u64;
         Layout {
@@ -97,10 +119,14 @@ impl Layout {
             lane_len,
             shallow: slack / 2,
             segments,
+            groups,
             client_infos,
             slot_words,
             owner_words,
+            group_words,
             bodies,
+            parts,
+            group_names,
             ledgers,
             settings,
             pages: end.next_multiple_of(PAGE_SIZE as u64),
@@ -110,6 +136,16 @@ impl Layout {
     /// Slots in all lanes.
     pub fn slots(&self) -> u32 {
         self.lane_len * self.geometry.lanes
+    }
+
+    /// The slots of the parcel table, which follow the ring's.
+    pub fn table(&self) -> Range<u32> {
+        self.slots()..self.all_slots()
+    }
+
+    /// Slots in the ring and in the parcel table.
+    pub fn all_slots(&self) -> u32 {
+        self.slots() + self.geometry.parcel_slots
     }
 
     /// The most batches that one commit gives. A giver that dies leaves that many slots
@@ -137,6 +173,11 @@ impl Layout {
     /// The address of a lane's tail.
     pub fn tail(&self, lane: u32) -> u64 {
         self.head(lane) + 8
+    }
+
+    /// The address of the number of group entries that were ever used. It follows the last lane.
+    pub fn groups_used(&self) -> u64 {
+        self.head(self.geometry.lanes)
     }
 
     /// The address of the sum of the times, in milliseconds, for which clients that resumed had
@@ -168,6 +209,26 @@ impl Layout {
     /// The address of a slot's body.
     pub fn body(&self, slot: u32) -> u64 {
         self.bodies + self.body_len() as u64 * u64::from(slot)
+    }
+
+    /// The address of the body of a slot of the parcel table.
+    pub fn part(&self, slot: u32) -> u64 {
+        self.parts + Part::LEN as u64 * u64::from(slot - self.slots())
+    }
+
+    /// The address of a group entry's word.
+    pub fn group_word(&self, entry: u16) -> u64 {
+        self.group_words + group_word::WORDS_LEN as u64 * u64::from(entry)
+    }
+
+    /// The address of the count of a group's pages.
+    pub fn group_pages(&self, entry: u16) -> u64 {
+        self.group_word(entry) + 8
+    }
+
+    /// The address of a group's name.
+    pub fn group_name(&self, entry: u16) -> u64 {
+        self.group_names + GROUP_NAME_LEN as u64 * u64::from(entry)
     }
 
     /// The address of a segment's owner word.
@@ -207,9 +268,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn metadata_is_under_half_a_percent_of_a_full_size_server() {
-        let geometry = Geometry::new(1 << 26);
-        assert!(geometry.metadata_len() * 200 < (1 << 26) * PAGE_SIZE as u64);
+    fn metadata_is_under_half_a_percent_of_a_full_size_server_and_the_parcel_table_a_sixth() {
+        let (geometry, size) = (Geometry::new(1 << 26), (1 << 26) * PAGE_SIZE as u64);
+        let without_table = geometry.with_parcel_slots(0).metadata_len();
+        assert!(without_table * 200 < size);
+        assert!((geometry.metadata_len() - without_table) * 600 < size);
     }
 
     #[test]

@@ -31,6 +31,17 @@ impl Seat {
             }
         }
     }
+
+    /// Takes a free seat under a reclaimer's short lease, to pass pages through it that no worker
+    /// will use. Nobody mistakes that seat for a client's, and a crash holds the pages up only briefly.
+    pub async fn join_as_reclaimer(conn: &Connection, name: &str) -> Result<Seat, Fault> {
+        let mut seat = Seat::join(conn, name, ClientId::default()).await?;
+        let fenced = seat.lease.word().next_generation(SeatState::Fenced);
+        for word in [fenced, LeaseWord { state: SeatState::Reclaiming, ..fenced.renewed() }] {
+            seat.cas_lease_word(conn, WorkList::labelled("adopt.close"), word).await?;
+        }
+        Ok(seat)
+    }
 }
 
 async fn find_free_seat(conn: &Connection) -> Result<(u16, LeaseWord), Fault> {

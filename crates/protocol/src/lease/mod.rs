@@ -11,6 +11,7 @@
 //! | `transaction` | the `Transaction`: the moves that are claimed, committed or being finished |
 //! | `seat`        | the `Seat`: those three and the ledger, and how a lease is renewed |
 //! | `moves`       | taking and giving batches |
+//! | `table_moves` | sealing and freeing the parts of parcels |
 //! | `join`, `resume`, `release` | how a client begins, carries on in a new session, and ends |
 //! | `reclaim`     | giving a dead client's pages back |
 //! | `detector`    | deciding that a client is dead |
@@ -23,8 +24,10 @@ mod reclaim;
 mod release;
 mod resume;
 mod seat;
+mod table_moves;
 mod transaction;
 mod word;
 
-pub(crate) use detector::FailureDetector;
+pub(crate) use detector::{Evidence, FailureDetector, Jobs, ServiceHistory, alongside};
 pub(crate) use seat::Seat;
+pub(crate) use table_moves::{Claimed, Freed, parts_per_commit};

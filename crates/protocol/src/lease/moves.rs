@@ -70,16 +70,30 @@ impl Seat {
     /// Step 3: commits the claims, and puts `found` in the ledger as if it had been taken. If no
     /// ledger space is free, it withdraws the claims and says so.
     pub async fn commit(&mut self, conn: &Connection, found: &[u32]) -> Result<bool, Fault> {
+        self.commit_record(conn, WorkList::new(), found, None).await
+    }
+
+    /// The same, behind the verbs in `work`. If the FILLING slots are for the `sealed` pages, `work`
+    /// writes their bodies. Otherwise they get batches of `leaving`.
+    pub(super) async fn commit_record(
+        &mut self,
+        conn: &Connection,
+        mut work: WorkList,
+        found: &[u32],
+        sealed: Option<&[u32]>,
+    ) -> Result<bool, Fault> {
         let state = self.lease.word().state;
         assert!(matches!(state, SeatState::Live | SeatState::Reclaiming), "a commit in {state:?}");
         assert!(self.is_finished(), "a record's moves are finished before the next commit");
         let (layout, claims) = (&conn.layout, &self.transaction.claims);
         let lens = batch_lens(self.leaving.len(), layout.geometry.batch as usize);
-        let given = lens.clone().take(claims.filling.len()).sum();
+        let lens = lens.take(if sealed.is_some() { 0 } else { claims.filling.len() });
+        let gave = sealed.unwrap_or_else(|| &self.leaving[..lens.clone().sum()]);
+        let given = gave.len();
         let took = claims.taking.iter().map(|(_, ids)| &ids[..]).chain([found]);
         let took = took.collect::<Vec<_>>().concat();
         let moves: Vec<SlotRef> = claims.moves().collect();
-        let draft = self.ledger.draft(layout, &moves, &took, &self.leaving[..given]);
+        let draft = self.ledger.draft(layout, &moves, &took, gave);
 
         let segments = self.ledger.segments_for(layout, &draft);
         if !self.prepare_to_write(conn, segments).await? {
@@ -89,7 +103,6 @@ impl Seat {
 
         // A crash before the CAS leaves bytes that nothing names, in memory that is quarantined
         // with the seat. A crash after it leaves committed moves, which our reclaimer finishes.
-        let mut work = WorkList::new();
         let mut rest = &self.leaving[..];
         for (slot_ref, len) in self.transaction.claims.filling.iter().zip(lens) {
             work.label("give.commit");
@@ -113,8 +126,8 @@ impl Seat {
         // A crash leaves these tickets unused: a few skipped batches and holes.
         let claims = &self.transaction.claims;
         let (takes, gives) = (claims.taking.len(), claims.filling.len());
-        let ticket_requests = self
-            .prefetches_tickets
+        let is_in_ring = moves.iter().all(|slot_ref| slot_ref.slot < layout.slots());
+        let ticket_requests = (self.prefetches_tickets && is_in_ring)
             .then(|| self.transaction.tickets.next_tickets(conn, &mut work, takes, gives));
         let replies = self.cas_lease_word(conn, work, lease_word).await?;
         if let Some(ticket_requests) = ticket_requests {

@@ -7,7 +7,7 @@ use keelring_verbs::WorkList;
 use super::seat::Seat;
 use super::word::Lease;
 use crate::connection::CasOp;
-use crate::layout::{ClientInfo, Layout, LeaseWord, OwnerTag, SeatState, Slot};
+use crate::layout::{ClientInfo, Layout, LeaseWord, OwnerTag, SeatState};
 use crate::ledger::{Recovered, Segment, segments_by_seat};
 use crate::ring::SlotRef;
 use crate::timing::{RECLAIMER_LEASE, WRITE_AGE_MAX, with_drift};
@@ -154,12 +154,8 @@ async fn tagged(
     conn: &Connection,
     wanted: impl Fn(u16) -> bool,
 ) -> Result<(Vec<SlotRef>, Vec<Segment>), Fault> {
-    let words = conn.read_words("clean", conn.layout.slot(0), conn.layout.slots()).await?;
-    let slot_refs =
-        (0..).zip(words).map(|(slot, word)| SlotRef { slot, word: Slot::from_word(word) });
-    let slot_refs = slot_refs
-        .filter(|at| at.word.owner_tag().is_some_and(|owner_tag| wanted(owner_tag.seat)))
-        .collect();
+    let mut slot_refs = conn.read_slots("clean", 0..conn.layout.all_slots()).await?;
+    slot_refs.retain(|at| at.word.owner_tag().is_some_and(|owner_tag| wanted(owner_tag.seat)));
     let segments = segments_by_seat(conn, "clean", wanted).await?;
     Ok((slot_refs, segments.into_values().flatten().collect()))
 }

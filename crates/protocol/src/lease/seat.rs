@@ -15,6 +15,15 @@ use crate::{Branch, Connection, Fault, Instant};
 /// How long a task computes before it lets the thread's others run.
 const TIME_SLICE: Duration = Duration::from_millis(1);
 
+/// How far the commit of a seal has got. The pages that it gives are not those in `leaving`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Seal {
+    #[default]
+    None,
+    Begun,
+    Committed,
+}
+
 pub(crate) struct Seat {
     pub(super) lease: Lease,
     pub(super) transaction: Transaction,
@@ -22,6 +31,7 @@ pub(crate) struct Seat {
     pub(super) ledger: Ledger,
     pub(super) segment_cache: SegmentCache,
     pub(super) client_info: ClientInfo,
+    pub(super) seal: Seal,
     yielded_at: Instant,
 
     /// What the lease word should say about pages that no worker is using.
@@ -47,6 +57,7 @@ impl Seat {
             ledger: Ledger::new(&conn.layout),
             segment_cache: SegmentCache::default(),
             client_info: ClientInfo::default(),
+            seal: Seal::None,
             yielded_at: conn.now(),
             has_spare: false,
             prefetches_tickets: false,
@@ -193,7 +204,10 @@ impl Seat {
     fn apply_commit(&mut self, conn: &Connection) -> Vec<Used> {
         let (record, given) = self.transaction.commit(&conn.layout, &mut self.arrived);
         assert_eq!(record.log_tail, self.lease.word().log_tail, "another record was committed");
-        self.leaving.drain(..given);
+        match self.seal {
+            Seal::Begun => self.seal = Seal::Committed,
+            _ => drop(self.leaving.drain(..given)),
+        }
         let held = self.ledger.held();
         let unneeded = self.ledger.commit(&conn.layout, record);
         self.client_info =
@@ -210,6 +224,9 @@ impl Seat {
         if let Some(quiet_at) = quiet_at.filter(|_| self.transaction.is_staged()) {
             conn.took(Branch::Quarantined);
             self.ledger.close_segment(quiet_at);
+        }
+        if self.seal == Seal::Begun {
+            self.seal = Seal::None;
         }
         let segments = std::mem::take(&mut self.segment_cache.in_doubt);
         let quarantined = quiet_at.map(|until| (&mut self.quarantine, until));

@@ -41,6 +41,15 @@ impl Transaction {
         assert!(!self.has_claims() && !self.is_staged(), "the last transaction is still open");
         self.claims.acquire(conn, owner_tag, request, (&mut self.tickets, &mut self.due)).await?;
         self.claims.read_again(conn).await?;
+        self.let_go_of_unreadable(conn, corrupt).await
+    }
+
+    /// Undoes the claims on slots whose bodies fail their checksums, and adds those to `corrupt`.
+    pub async fn let_go_of_unreadable(
+        &mut self,
+        conn: &Connection,
+        corrupt: &mut Vec<SlotRef>,
+    ) -> Result<(), Fault> {
         while let Some(&slot_ref) = self.claims.unreadable.last() {
             // If the claim was still ours, nobody was writing the body, and it really is bad.
             if conn.cas_all(&[slot_ref.undo(&conn.layout)]).await? == 1 {

@@ -71,7 +71,7 @@ impl Record {
         let count = reader.u32().filter(|&count| count <= buckets)?;
         let (moves, toggles) = (reader.u32()?, reader.u32()?);
         let slot_ref = |_| {
-            let slot = reader.u32().filter(|&slot| slot < layout.slots())?;
+            let slot = reader.u32().filter(|&slot| slot < layout.all_slots())?;
             Some(SlotRef { slot, word: Slot::from_word(reader.u64()?) })
         };
         Some(Record {

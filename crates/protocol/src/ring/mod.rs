@@ -5,15 +5,16 @@
 //! can finish or undo the move later.
 
 mod claim;
+mod read;
 mod sweep;
 mod ticket;
 
 pub(crate) use claim::{Claims, Request};
-pub(crate) use sweep::{Finding, Sweeper};
+pub(crate) use sweep::{Finding, Sweeper, closed_claims};
 pub(crate) use ticket::Tickets;
 
 use crate::connection::CasOp;
-use crate::layout::{Layout, Slot};
+use crate::layout::{Layout, Slot, SlotState};
 
 /// A slot, and a word that it was seen or made to have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +33,11 @@ impl SlotRef {
     /// The CAS that withdraws this claim, once its move can never be committed.
     pub fn undo(self, layout: &Layout) -> CasOp {
         self.cas_op(layout, "undo", self.word.undone())
+    }
+
+    /// The same slot under the same stamp, with no claim on what it holds.
+    pub fn as_full(&self) -> SlotRef {
+        SlotRef { word: Slot { state: SlotState::Full, ..self.word }, ..*self }
     }
 
     pub fn cas_op(self, layout: &Layout, step: &'static str, to: Slot) -> CasOp {

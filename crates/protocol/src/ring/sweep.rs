@@ -259,7 +259,10 @@ impl Sweeper {
 }
 
 /// Those of the claims whose generations are closed.
-async fn closed_claims(conn: &Connection, tagged: &[SlotRef]) -> Result<Vec<SlotRef>, Fault> {
+pub(crate) async fn closed_claims(
+    conn: &Connection,
+    tagged: &[SlotRef],
+) -> Result<Vec<SlotRef>, Fault> {
     let mut closed = Vec::new();
     for tagged in tagged.chunks(NOTES_MAX) {
         let mut work = WorkList::new();

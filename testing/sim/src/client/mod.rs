@@ -10,6 +10,7 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use keelring_protocol::cache::{self, Cache, Flush, Handle, Refiller};
+use keelring_protocol::parcels::Parcels;
 use keelring_protocol::{DataPath, Driver, Instant, Membership, Policy, Runtime};
 
 pub(crate) use grab::Refusal;
@@ -45,6 +46,7 @@ impl Servers {
 pub(crate) struct Client {
     pub process: Rc<Process>,
     pub cache: Arc<Cache<Simulated>>,
+    pub parcels: Rc<Parcels>,
     pub path: RefCell<Option<Arc<DataPath>>>,
     /// When the last renewal that it knows of was posted, or when it began to wait for a seat.
     pub renewed_at: Cell<Time>,
@@ -85,15 +87,17 @@ impl Client {
             }
         });
 
+        let parcels = Rc::new(Parcels::new(refiller.clone(), first.clone()));
         let others = worlds[1..].iter().map(|world| first.facet_in(world));
         let facets = std::iter::once(first.clone()).chain(others);
         let clients: Vec<_> =
-            facets.map(|process| Client::new(process, &cache, &servers)).collect();
+            facets.map(|process| Client::new(process, &cache, &parcels, &servers)).collect();
         let membership = Rc::new(Membership::new(
             first.name().into(),
             first.id(),
             operator::pool_file(worlds),
             refiller.clone(),
+            parcels,
             Box::new(|_| {}),
         ));
         let all = clients.clone();
@@ -120,11 +124,13 @@ impl Client {
     fn new(
         process: Rc<Process>,
         cache: &Arc<Cache<Simulated>>,
+        parcels: &Rc<Parcels>,
         servers: &Rc<Servers>,
     ) -> Rc<Client> {
         let client = Rc::new_cyclic(|this| Client {
             process: process.clone(),
             cache: cache.clone(),
+            parcels: parcels.clone(),
             path: RefCell::default(),
             renewed_at: Cell::new(process.world.now()),
             opened_at: Cell::new(None),

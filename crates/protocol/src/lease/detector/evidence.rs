@@ -25,7 +25,7 @@ const ADMISSION_SLOWDOWN: f64 = 16.0;
 
 /// What one scan has shown about the time since the scan before it.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Evidence {
+pub(crate) struct Evidence {
     /// All of that time, outages included.
     pub elapsed: Duration,
     /// The part in which the server is known to have been answering.
@@ -47,7 +47,7 @@ impl Evidence {
 
 /// What a failure detector remembers of how the server has served it.
 #[derive(Default)]
-pub(super) struct ServiceHistory {
+pub(crate) struct ServiceHistory {
     scanned_at: Instant,
     session_began_at: Instant,
     /// When a session of ours last began, or a scan was slow.

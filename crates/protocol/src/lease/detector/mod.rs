@@ -22,7 +22,7 @@ use futures_util::future::{Either, select};
 use futures_util::stream::FuturesUnordered;
 use keelring_verbs::{Pending, WorkList};
 
-use evidence::ServiceHistory;
+pub(crate) use evidence::{Evidence, ServiceHistory};
 use window::Window;
 
 use super::reclaim::{end_quarantine, reclaim};
@@ -35,7 +35,7 @@ use crate::{Branch, Connection, Fault, Instant};
 const RECLAIMS_MAX: usize = 8;
 
 /// The reclaims and ends of quarantines that are under way.
-type Jobs<'a> = FuturesUnordered<Pending<'a, Result<(), Fault>>>;
+pub(crate) type Jobs<'a> = FuturesUnordered<Pending<'a, Result<(), Fault>>>;
 
 /// One client's watch over one server. It outlives sessions.
 #[derive(Default)]
@@ -151,7 +151,7 @@ impl FailureDetector {
 }
 
 /// Runs `main` to its end, and the jobs meanwhile.
-async fn alongside<T>(
+pub(crate) async fn alongside<T>(
     jobs: &mut Jobs<'_>,
     main: impl Future<Output = Result<T, Fault>>,
 ) -> Result<T, Fault> {

@@ -1,0 +1,213 @@
+//! A membership of a group.
+
+use std::fmt;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use keelring_protocol::cache::{Handle, Refusal};
+use keelring_protocol::layout::{NAME_LEN_MAX, Part};
+use keelring_protocol::parcels::{Failure, KEEP_MAX, Member, Parcels};
+
+use super::{ClientRef, ParcelWriter, explain};
+use crate::{Client, Invalid, ListedParcel, PAGE_SIZE, Page, ParcelRef, Result, clock};
+
+/// A membership of a group: a named lease that holds the parcels of one job.
+///
+/// The group lasts while any process has a `Group` of that name, and for its keep time after the
+/// last has been dropped or has died. Then its pages go back to the pool. Dropping a `Group`
+/// therefore frees nothing at once; [`close`](Self::close) does.
+///
+/// A group lives on each server separately. It loses its pages on a server that loses its memory, or
+/// that no member reaches for the keep time while other clients do.
+///
+/// Clones are the same membership. Every call fails with [`Error::Closed`](crate::Error::Closed) once
+/// the client has closed, and with [`Error::Forked`](crate::Error::Forked) in a forked child. A call
+/// waits for up to [`Options::transfer_deadline`](crate::Options::transfer_deadline), but only a few
+/// seconds for a server that is silent.
+///
+/// # Examples
+///
+/// ```
+/// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+/// use std::time::Duration;
+///
+/// use keelring::{Client, ParcelRef};
+///
+/// let writer = Client::open(&pool_file)?;
+/// let group = writer.join_group("query-17", Duration::from_secs(60))?;
+/// let message = group.put(b"partition 0", b"sorted rows")?.to_bytes();
+/// writer.close()?; // The parcel outlives its writer.
+///
+/// let (reader, reference) = (Client::open(&pool_file)?, ParcelRef::from_bytes(&message)?);
+/// let mut rows = [0; 4];
+/// reader.read_parcel(&reference, 7, &mut rows)?;
+/// assert_eq!(&rows, b"rows");
+/// reader.join_group("query-17", Duration::ZERO)?.close()?;
+/// # Ok::<(), keelring::Error>(())
+/// ```
+#[derive(Clone)]
+pub struct Group(Arc<Membership>);
+
+struct Membership {
+    client: ClientRef,
+    name: String,
+    /// The number under which the background thread keeps the [`Member`].
+    number: u64,
+}
+
+impl Client {
+    /// Joins the group of this name, and creates it if there is none.
+    ///
+    /// `keep` is how long the group outlasts its last member, and is raised to one lease. If the
+    /// members choose different times, the longest counts.
+    ///
+    /// # Errors
+    ///
+    /// - [`Invalid::GroupName`], [`Invalid::KeepTime`]: an argument is out of range.
+    /// - [`ParcelError::TooManyGroups`](crate::ParcelError::TooManyGroups): a server has no room.
+    /// - [`Error::Busy`](crate::Error::Busy): no server answers. If only some do not, the group is
+    ///   joined there when they come back.
+    pub fn join_group(&self, name: &str, keep: Duration) -> Result<Group> {
+        static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
+        let shared = self.shared()?;
+        if !(1..=NAME_LEN_MAX).contains(&name.len()) || name.contains(char::is_control) {
+            return Err(Invalid::GroupName.into());
+        } else if keep > KEEP_MAX {
+            return Err(Invalid::KeepTime.into());
+        }
+        let (client, number) =
+            (ClientRef(self.shared_unchecked().clone()), NEXT_NUMBER.fetch_add(1, Relaxed));
+        let group = Group(Arc::new(Membership { client, name: name.into(), number }));
+        let (name, wanted) = (name.to_owned(), Arc::downgrade(&group.0));
+        let joined = shared.calls.run(shared, async move |context| {
+            let member = context.parcels.join(&name, keep).await?;
+            // The caller may have stopped waiting, and has then left the group already.
+            if wanted.strong_count() > 0 {
+                context.members.borrow_mut().insert(number, member);
+            }
+            Ok(())
+        });
+        joined?.map(|()| group).map_err(|failure| explain(shared, failure))
+    }
+}
+
+impl Group {
+    /// The longest key of a parcel, in bytes.
+    pub const KEY_LEN_MAX: usize = Part::KEY_LEN_MAX;
+
+    /// The group's name.
+    pub fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    /// Makes a parcel of `bytes`, which go to the pool straight from the caller's memory. `key` is
+    /// for [`list`](Self::list), and need not be unique.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`ParcelWriter::append`] and [`seal`](Self::seal) do.
+    pub fn put(&self, key: &[u8], bytes: &[u8]) -> Result<ParcelRef> {
+        check_key(key)?;
+        let pages = super::writer::store(self.client().get()?, bytes)?;
+        self.seal(key, pages, bytes.len() as u64)
+    }
+
+    /// Begins a parcel whose bytes come bit by bit.
+    pub fn writer(&self) -> ParcelWriter {
+        ParcelWriter::new(self.clone())
+    }
+
+    /// Seals the first `len` bytes of pages that the caller has written. No byte is copied. From
+    /// now on the group holds the pages, and they outlive this process.
+    ///
+    /// # Errors
+    ///
+    /// The pages are returned after any error. Only if a server fell silent, or the deadline passed,
+    /// in the middle of the seal, may the parcel exist all the same. It then goes with the group.
+    ///
+    /// - [`Invalid`]: the key is too long, `len` does not end in the last page, or a page is
+    ///   another client's.
+    /// - [`Error::Parcel`](crate::Error::Parcel): the group has ended or is at its limit, or a
+    ///   server's parcel table is full.
+    /// - [`Error::LeaseLost`](crate::Error::LeaseLost): some of the pages are no longer ours.
+    /// - [`Error::Busy`](crate::Error::Busy): a server is silent, or the deadline has passed.
+    pub fn seal(&self, key: &[u8], pages: Vec<Page>, len: u64) -> Result<ParcelRef> {
+        let shared = self.client().get()?;
+        check_key(key)?;
+        if len.div_ceil(PAGE_SIZE as u64) != pages.len() as u64 {
+            return Err(Invalid::ParcelLength { len, pages: pages.len() }.into());
+        }
+        pages.iter().try_for_each(|page| shared.check(page.lease()))?;
+        let pages: Vec<Handle> = pages.into_iter().map(|page| Handle(page.into_raw())).collect();
+        let (key, until) = (key.to_vec(), clock::now() + shared.io.deadline);
+        self.call(async move |parcels, member| {
+            parcels.seal(member, &key, (&pages, len), until).await
+        })
+    }
+
+    /// Lists the group's parcels in the order of their keys, so that a process which has restarted
+    /// finds them again. It reads each server's whole parcel table, so do not call it for each parcel.
+    ///
+    /// A parcel that has lost a part, with a server or to an unfinished free, may still be listed.
+    ///
+    /// # Errors
+    ///
+    /// A server is silent, or the group has ended on one. A partial list is never given.
+    pub fn list(&self) -> Result<Vec<ListedParcel>> {
+        self.call(async |parcels, member| parcels.list(member).await)
+    }
+
+    /// Ends the group for all its members, and gives every parcel's pages back. Closing it again
+    /// does no harm. Joining the name again makes a new, empty group.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Busy`](crate::Error::Busy) if a server is silent. The group has then ended on the
+    /// others. On that server it ends when this is called again, or else after its keep time.
+    pub fn close(&self) -> Result<()> {
+        self.call(async |parcels, member| parcels.close(member).await)
+    }
+
+    pub(super) fn client(&self) -> &ClientRef {
+        &self.0.client
+    }
+
+    fn call<T: Send + 'static>(
+        &self,
+        work: impl AsyncFnOnce(&Parcels, &Member) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T> {
+        let (shared, number) = (self.client().get()?, self.0.number);
+        let outcome = shared.calls.run(shared, async move |context| {
+            let member: Option<Rc<Member>> = context.members.borrow().get(&number).cloned();
+            work(&context.parcels, &*member.ok_or(Failure::Refused(Refusal::Closed))?).await
+        });
+        outcome?.map_err(|failure| explain(shared, failure))
+    }
+}
+
+fn check_key(key: &[u8]) -> Result<()> {
+    match key.len() {
+        ..=Group::KEY_LEN_MAX => Ok(()),
+        len => Err(Invalid::ParcelKey { len }.into()),
+    }
+}
+
+impl Drop for Membership {
+    fn drop(&mut self) {
+        if let Ok(shared) = self.client.get() {
+            let number = self.number;
+            shared.calls.post(shared, async move |context| {
+                context.members.borrow_mut().remove(&number);
+            });
+        }
+    }
+}
+
+impl fmt::Debug for Group {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.debug_struct("Group").field("name", &self.name()).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,42 @@
+//! Groups and parcels: handing pages to other clients.
+//!
+//! Writing and reading are transfers like any others, made by the calling thread. Joining, sealing,
+//! freeing, listing and closing are [calls](crate::runtime::Calls) to the background thread.
+
+mod group;
+mod parcel;
+mod writer;
+
+use std::sync::Arc;
+
+use keelring_protocol::parcels::Failure;
+
+pub use group::Group;
+pub use parcel::Parcel;
+pub use writer::ParcelWriter;
+
+use crate::shared::Shared;
+use crate::{Busy, Error, Result, fork};
+
+/// A client, as a handle that may outlive it knows it.
+#[derive(Clone)]
+struct ClientRef(Arc<Shared>);
+
+impl ClientRef {
+    /// The client's state, unless it has closed or is another process's.
+    fn get(&self) -> Result<&Shared> {
+        // A later client may have the number of one that has closed, so this comes first.
+        if self.0.cache.is_closing() {
+            return Err(Error::Closed);
+        }
+        fork::check(self.0.number()).map(|()| &*self.0)
+    }
+}
+
+fn explain(shared: &Shared, failure: Failure) -> Error {
+    match failure {
+        Failure::Parcel(error) => error.into(),
+        Failure::Refused(refusal) => shared.explain(refusal),
+        Failure::TimedOut => Busy::TimedOut.into(),
+    }
+}

@@ -1,0 +1,162 @@
+//! Writing the bytes of a parcel to pages.
+
+use std::time::{Duration, Instant};
+use std::{fmt, io};
+
+use keelring_protocol::cache::Grab;
+use keelring_protocol::layout::Part;
+use keelring_verbs::channel::Direction;
+
+use super::Group;
+use crate::io::{Plan, run};
+use crate::platform::block_on;
+use crate::shared::Shared;
+use crate::sinks::VecSink;
+use crate::{Busy, Error, PAGE_SIZE, Page, ParcelRef, Result};
+
+/// Small appends are gathered until they fill a part.
+const BUFFER_LEN: usize = Part::PAGES_MAX * PAGE_SIZE;
+
+/// A returned page can be grabbed within a second, so a pool counts as full only after this long.
+const FULL_AFTER: Duration = Duration::from_millis(1_500);
+
+/// How long one attempt waits for pages, and the pause before the next.
+const GRAB_DEADLINE: Duration = Duration::from_millis(100);
+const RETRY: Duration = Duration::from_millis(10);
+
+/// A parcel that is being written. Its pages are this process's until it is sealed, and dropping it
+/// returns them. It keeps at most 1 MiB in local memory.
+///
+/// ```
+/// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+/// use std::io::{Read, Write};
+///
+/// let client = keelring::Client::open(pool_file)?;
+/// let group = client.join_group("query-17", std::time::Duration::from_secs(60))?;
+/// let mut writer = group.writer();
+/// writeln!(writer, "{} rows", 12)?;
+/// let reference = writer.seal(b"summary")?;
+///
+/// let mut text = String::new();
+/// client.open_parcel(&reference)?.read_to_string(&mut text)?;
+/// assert_eq!(text, "12 rows\n");
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+pub struct ParcelWriter {
+    group: Group,
+    /// These are full, and `buffer` has the bytes that follow them.
+    pages: Vec<Page>,
+    buffer: Vec<u8>,
+}
+
+impl ParcelWriter {
+    pub(super) fn new(group: Group) -> ParcelWriter {
+        ParcelWriter { group, pages: Vec::new(), buffer: Vec::new() }
+    }
+
+    /// Appends bytes. A long run of them goes to the pool straight from the caller's memory.
+    ///
+    /// # Errors
+    ///
+    /// Nothing has then been appended, and the writer can still be used.
+    ///
+    /// - [`Error::Empty`], [`Busy::TooFew`], [`Busy::OverLimit`]: no pages came for 1.5 s.
+    /// - Any other error of a grab or a write, if it lasts until
+    ///   [`Options::transfer_deadline`](crate::Options::transfer_deadline).
+    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        let (shared, buffered) = (self.group.client().get()?, self.buffer.len());
+        if buffered + bytes.len() < BUFFER_LEN {
+            self.buffer.extend_from_slice(bytes);
+            return Ok(());
+        }
+        let (first, rest) = bytes.split_at(buffered.next_multiple_of(PAGE_SIZE) - buffered);
+        let (whole, last) = rest.split_at(rest.len() - rest.len() % PAGE_SIZE);
+        self.buffer.extend_from_slice(first);
+        let stored = store(shared, &self.buffer).and_then(|at| Ok([at, store(shared, whole)?]));
+        self.pages
+            .extend(stored.inspect_err(|_| self.buffer.truncate(buffered))?.into_iter().flatten());
+        self.buffer.clear();
+        self.buffer.extend_from_slice(last);
+        Ok(())
+    }
+
+    /// How many bytes have been appended.
+    pub fn len(&self) -> u64 {
+        self.pages.len() as u64 * PAGE_SIZE as u64 + self.buffer.len() as u64
+    }
+
+    /// Whether nothing has been appended.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Seals what has been appended into a parcel of the group.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`append`](Self::append) and [`Group::seal`] do.
+    pub fn seal(mut self, key: &[u8]) -> Result<ParcelRef> {
+        let len = self.len();
+        self.pages.append(&mut store(self.group.client().get()?, &self.buffer)?);
+        self.group.seal(key, self.pages, len)
+    }
+}
+
+/// Grabs pages and writes `bytes` to them. Each attempt grabs afresh, and so gets round a server
+/// that has gone away.
+pub(super) fn store(shared: &Shared, bytes: &[u8]) -> Result<Vec<Page>> {
+    let began = Instant::now();
+    loop {
+        let error = match try_to_store(shared, bytes) {
+            Ok(pages) => return Ok(pages),
+            Err(error) => error,
+        };
+        let patience = match error {
+            Error::Empty | Error::Busy(Busy::TooFew | Busy::OverLimit) => FULL_AFTER,
+            // A lost lease costs these bytes nothing. If it took earlier pages, the seal says so.
+            Error::Busy(_) | Error::LeaseLost { .. } => Duration::MAX,
+            _ => Duration::ZERO,
+        };
+        if began.elapsed() >= patience.min(shared.io.deadline) {
+            return Err(error);
+        }
+        std::thread::sleep(RETRY);
+    }
+}
+
+fn try_to_store(shared: &Shared, bytes: &[u8]) -> Result<Vec<Page>> {
+    let mut pages = Vec::with_capacity(bytes.len().div_ceil(PAGE_SIZE));
+    for part in bytes.chunks(BUFFER_LEN) {
+        let (count, mut sink) = (part.len().div_ceil(PAGE_SIZE), VecSink(&mut pages));
+        let mut grab = Grab::new(&*shared.cache, count, count, GRAB_DEADLINE);
+        block_on(&shared.cache.platform().workers, || grab.poll(&mut sink))
+            .map_err(|refusal| shared.explain(refusal))?;
+    }
+    if !pages.is_empty() {
+        let mut plan = Plan::new(Direction::Write, shared.io.deadline);
+        for (page, bytes) in pages.iter().zip(bytes.chunks(PAGE_SIZE)) {
+            plan.add(page, 0, bytes.as_ptr().cast_mut(), bytes.len())?;
+        }
+        // SAFETY: `bytes` is borrowed for the call, and a write only reads it.
+        unsafe { run(shared, plan) }?;
+    }
+    Ok(pages)
+}
+
+impl io::Write for ParcelWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.append(bytes)?;
+        Ok(bytes.len())
+    }
+
+    /// Does nothing, since nobody can read the bytes before they are sealed.
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl fmt::Debug for ParcelWriter {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.debug_struct("ParcelWriter").field("len", &self.len()).finish_non_exhaustive()
+    }
+}

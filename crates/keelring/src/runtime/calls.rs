@@ -1,0 +1,115 @@
+//! Calls that a worker has the background thread make, because they need its sessions or its seats.
+//!
+//! The background thread never waits for a worker, which may have lost its processor. It only tries
+//! the queue's lock, and a worker that held the lock wakes it afterwards.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::Thread;
+use std::time::Duration;
+
+use keelring_protocol::cache::Platform;
+use keelring_protocol::parcels::{Member, Parcels};
+use tokio::task::spawn_local;
+
+use crate::shared::Shared;
+use crate::{Busy, Error, Result, clock};
+
+/// A call keeps to its own deadline, and then knows best why it failed. A caller waits this much
+/// longer, for the calls that have none.
+const GRACE: Duration = Duration::from_secs(1);
+
+/// What calls may use.
+pub(crate) struct Context {
+    pub parcels: Rc<Parcels>,
+    /// The client's memberships, by the numbers of their [`Group`](crate::Group)s.
+    pub members: RefCell<BTreeMap<u64, Rc<Member>>>,
+}
+
+type Call = Box<dyn FnOnce(Rc<Context>) + Send>;
+
+/// The calls that the background thread has yet to start.
+#[derive(Default)]
+pub(crate) struct Calls {
+    has_calls: AtomicBool,
+    queue: Mutex<Vec<Call>>,
+}
+
+impl Calls {
+    /// Starts a call, and does not wait for it. If the background thread has ended, it is dropped.
+    pub fn post(&self, shared: &Shared, call: impl AsyncFnOnce(&Context) + Send + 'static) {
+        let start = |context: Rc<Context>| drop(spawn_local(async move { call(&context).await }));
+        lock(&self.queue).push(Box::new(start));
+        self.has_calls.store(true, SeqCst);
+        shared.cache.platform().wake_background();
+        if shared.stopped.load(Acquire) {
+            self.drop_all();
+        }
+    }
+
+    /// Makes a call, and waits for its result.
+    pub fn run<T: Send + 'static>(
+        &self,
+        shared: &Shared,
+        call: impl AsyncFnOnce(&Context) -> T + Send + 'static,
+    ) -> Result<T> {
+        let (is_over, caller) = (AtomicBool::new(false), std::thread::current());
+        let reply = Arc::new(Reply { result: Mutex::new(None), is_over, caller });
+        let sender = Sender(reply.clone());
+        self.post(shared, async move |context| sender.send(call(context).await));
+
+        let until = clock::now() + shared.io.deadline + GRACE;
+        while !reply.is_over.load(Acquire) {
+            if clock::now() >= until {
+                return Err(Busy::TimedOut.into());
+            }
+            std::thread::park_timeout(until - clock::now());
+        }
+        lock(&reply.result).take().ok_or(Error::Closed)
+    }
+
+    /// Starts the calls that have been posted. Only the background thread does this.
+    pub(super) fn start(&self, context: &Rc<Context>) {
+        if self.has_calls.load(SeqCst) && self.has_calls.swap(false, SeqCst) {
+            let calls = self.queue.try_lock().map(|mut queue| std::mem::take(&mut *queue));
+            calls.into_iter().flatten().for_each(|start| start(context.clone()));
+        }
+    }
+
+    /// Fails the calls that will never be started.
+    pub(super) fn drop_all(&self) {
+        let calls = std::mem::take(&mut *lock(&self.queue));
+        drop(calls);
+    }
+}
+
+struct Reply<T> {
+    /// The caller locks this only when the call is over.
+    result: Mutex<Option<T>>,
+    is_over: AtomicBool,
+    caller: Thread,
+}
+
+/// Wakes the caller when it is dropped, with a result or without.
+struct Sender<T>(Arc<Reply<T>>);
+
+impl<T> Sender<T> {
+    fn send(self, result: T) {
+        *lock(&self.0.result) = Some(result);
+    }
+}
+
+impl<T> Drop for Sender<T> {
+    fn drop(&mut self) {
+        self.0.is_over.store(true, Release);
+        self.0.caller.unpark();
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

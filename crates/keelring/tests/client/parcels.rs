@@ -1,0 +1,291 @@
+//! Groups and parcels.
+
+use std::collections::BTreeSet;
+use std::io::{Read, Seek, SeekFrom, Write};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use keelring::admin::{self, Limit};
+use keelring::{Busy, Client, Error, Group, Invalid, PAGE_SIZE, ParcelError, ParcelRef};
+
+use crate::fixture::{Fixture, TIMEOUT, drain, eventually};
+use crate::small;
+
+const HOUR: Duration = Duration::from_secs(3_600);
+
+fn bytes(seed: u64, len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    fastrand::Rng::with_seed(seed).fill(&mut bytes);
+    bytes
+}
+
+fn read(client: &Client, reference: &ParcelRef) -> keelring::Result<Vec<u8>> {
+    let mut all = vec![0; reference.len() as usize];
+    client.read_parcel(reference, 0, &mut all).map(|()| all)
+}
+
+fn is_gone<T>(outcome: keelring::Result<T>) -> bool {
+    matches!(outcome, Err(Error::Parcel(ParcelError::Gone)))
+}
+
+fn sealed(fixture: &Fixture) -> u64 {
+    (0..fixture.pool.servers.len()).map(|server| fixture.audit(server).sealed).sum()
+}
+
+#[test]
+fn parcels_of_any_size_outlive_their_writer_and_are_found_again() {
+    let fixture = Fixture::new(3, small(4_000));
+    let lens = [0, 1, PAGE_SIZE, PAGE_SIZE + 1, 1 << 20, (9 << 20) + 5];
+    let writer = fixture.client();
+    let group = writer.join_group("job", HOUR).unwrap();
+    let put = |(key, len): (u8, usize)| group.put(&[key], &bytes(key.into(), len)).unwrap();
+    let references: Vec<ParcelRef> = (0..).zip(lens).map(put).collect();
+    assert_eq!(writer.stats().servers.iter().map(|server| server.held).sum::<u64>(), 0);
+    writer.close().unwrap();
+    assert!(matches!(group.list(), Err(Error::Closed)));
+    assert_eq!(sealed(&fixture), lens.iter().map(|len| len.div_ceil(PAGE_SIZE) as u64).sum());
+    assert!(fixture.format(0, false).is_err(), "a format must not destroy a group unasked");
+
+    let reader = fixture.client();
+    let group = reader.join_group("job", Duration::ZERO).unwrap();
+    assert!(reader.join_group("other", HOUR).unwrap().list().unwrap().is_empty());
+    let listed = group.list().unwrap();
+    assert!(listed.iter().map(|at| at.reference).eq(references.iter().copied()));
+    let mut random = fastrand::Rng::with_seed(1);
+    for (seed, (listed, len)) in (0..).zip(listed.iter().zip(lens)) {
+        let (parcel, expected) = (reader.open_parcel(&listed.reference).unwrap(), bytes(seed, len));
+        assert_eq!([parcel.key(), &listed.key], [[seed as u8]; 2]);
+        assert!(read(&reader, &listed.reference).unwrap() == expected);
+        for _ in 0..20 {
+            let start = random.usize(..=len);
+            let mut part = vec![0; random.usize(..=len - start)];
+            parcel.read_at(start as u64, &mut part).unwrap();
+            assert!(part == expected[start..][..part.len()]);
+        }
+        let overrun = parcel.read_at(len as u64, &mut [0]);
+        assert!(matches!(overrun, Err(Error::Invalid(Invalid::OutsideParcel { .. }))));
+    }
+
+    for _ in 0..2 {
+        reader.free_parcels(&references[3..]).unwrap();
+        assert!(references[3..].iter().all(|reference| is_gone(read(&reader, reference))));
+        assert_eq!((group.list().unwrap().len(), sealed(&fixture)), (3, 2));
+    }
+    for _ in 0..2 {
+        group.close().unwrap();
+        assert!(references.iter().all(|reference| is_gone(read(&reader, reference))));
+    }
+    assert!(matches!(group.put(b"", b"late"), Err(Error::Parcel(ParcelError::GroupEnded { .. }))));
+    assert!(reader.join_group("job", HOUR).unwrap().list().unwrap().is_empty());
+    reader.close().unwrap();
+    fixture.assert_all_free();
+}
+
+#[test]
+fn a_writer_takes_pieces_of_any_size_and_pages_may_lie_in_any_order() {
+    let fixture = Fixture::new(2, small(4_000).with_parcel_slots(1_000));
+    let client = fixture.client();
+    let (group, all) = (client.join_group("job", HOUR).unwrap(), bytes(1, 6 << 20));
+    let (mut writer, mut rest) = (group.writer(), &all[..]);
+    for len in [5, 4_091, 1 << 20, 7, (1 << 20) - 8, 3, 2 << 20, usize::MAX] {
+        writer.write_all(rest.split_off(..len.min(rest.len())).unwrap()).unwrap();
+    }
+    let reference = writer.seal(b"").unwrap();
+    let (mut parcel, mut copy) = (client.open_parcel(&reference).unwrap(), Vec::new());
+    parcel.seek(SeekFrom::End(-5_000_000)).unwrap();
+    parcel.read_to_end(&mut copy).unwrap();
+    assert!(copy == all[all.len() - 5_000_000..]);
+    client.free_parcels(&[reference]).unwrap();
+
+    // Pages that alternate between the servers make parts of many short runs.
+    let (first, second): (Vec<_>, Vec<_>) =
+        drain(&client).into_iter().partition(|at| at.server() == 0);
+    let mut pages: Vec<_> = first.into_iter().zip(second).flat_map(<[_; 2]>::from).collect();
+    let all = bytes(2, pages.len() * PAGE_SIZE);
+    client.write_pages(&mut pages, &all).unwrap();
+    let reference = group.seal(b"", pages, all.len() as u64).unwrap();
+    assert!(read(&client, &reference).unwrap() == all);
+    client.free_parcels(&[reference]).unwrap();
+    client.close().unwrap();
+    fixture.assert_all_free();
+}
+
+#[test]
+fn a_parcel_of_very_many_parts_has_links_in_several_levels() {
+    let fixture = Fixture::new(1, small(40_000));
+    let client = fixture.client();
+    let group = client.join_group("job", HOUR).unwrap();
+    // Only the last page is written, so that the region stays sparse.
+    let mut pages = drain(&client);
+    pages.last_mut().unwrap().write(0, b"last").unwrap();
+    let len = (pages.len() - 1) as u64 * PAGE_SIZE as u64 + 4;
+    let (reference, mut last) = (group.seal(b"", pages, len).unwrap(), [0; 4]);
+    client.read_parcel(&reference, len - 4, &mut last).unwrap();
+    assert_eq!(&last, b"last");
+    client.free_parcels(&[reference]).unwrap();
+    client.close().unwrap();
+    fixture.assert_all_free();
+}
+
+#[test]
+fn bad_input_and_a_full_table_are_refused_and_lose_no_page() {
+    let fixture = Fixture::new(1, small(2_000).with_parcel_slots(4));
+    let client = fixture.client();
+    let is =
+        |error: Error, expected: Invalid| matches!(error, Error::Invalid(why) if why == expected);
+    for name in ["", "a\nb", &"n".repeat(65)] {
+        assert!(is(client.join_group(name, HOUR).unwrap_err(), Invalid::GroupName));
+    }
+    assert!(is(client.join_group("job", 169 * HOUR).unwrap_err(), Invalid::KeepTime));
+    let group = client.join_group("job", HOUR).unwrap();
+    assert!(is(group.put(&[0; 65], b"").unwrap_err(), Invalid::ParcelKey { len: 65 }));
+    let short = group.seal(b"", vec![client.grab().unwrap()], 0).unwrap_err();
+    assert!(is(short, Invalid::ParcelLength { len: 0, pages: 1 }));
+    let other = client.join_group("other", HOUR);
+    assert!(matches!(other, Err(Error::Parcel(ParcelError::TooManyGroups { server: 0 }))));
+
+    // Four parts fit, but not their root as well. They are freed again.
+    let is_full = |outcome| matches!(outcome, Err(Error::Parcel(ParcelError::TableFull { .. })));
+    assert!(is_full(group.put(b"", &bytes(0, 4 << 20))));
+    let kept: Vec<_> = (0..4).map(|seed| group.put(b"", &bytes(seed, 100)).unwrap()).collect();
+    assert!(is_full(group.put(b"", b"one more")));
+    assert!(matches!(
+        group.put(b"", &vec![0; 9 << 20]),
+        Err(Error::Empty | Error::Busy(Busy::TooFew))
+    ));
+
+    // The slots go to other parcels, which the stale references can neither read nor free.
+    let opened = client.open_parcel(&kept[0]).unwrap();
+    client.free_parcels(&kept).unwrap();
+    let later: Vec<_> = (4..8).map(|seed| group.put(b"", &bytes(seed, 100)).unwrap()).collect();
+    let mut buffer = [1; 100];
+    assert!(is_gone(opened.read_at(0, &mut buffer)) && buffer == [0; 100]);
+    client.free_parcels(&kept).unwrap();
+
+    // Nor can a reference with the right slot and stamp that was made up.
+    let mut forged = later[0].to_bytes();
+    forged[12] ^= 1;
+    let sum = crc32fast::hash(&forged[..28]);
+    forged[28..].copy_from_slice(&sum.to_le_bytes());
+    let forged = ParcelRef::from_bytes(&forged).unwrap();
+    assert!(is_gone(read(&client, &forged)));
+    client.free_parcels(&[forged]).unwrap();
+    assert!((4..).zip(&later).all(|(seed, at)| read(&client, at).unwrap() == bytes(seed, 100)));
+    group.close().unwrap();
+    client.close().unwrap();
+    fixture.assert_all_free();
+}
+
+#[test]
+fn a_read_that_races_with_a_free_gives_the_sealed_bytes_or_gone() {
+    let fixture = Fixture::new(1, small(64));
+    let (writer, reader) = (fixture.client(), fixture.client());
+    let group = writer.join_group("job", HOUR).unwrap();
+    let (newest, is_over) = (std::sync::Mutex::new(None), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                let Some((round, reference)) = *newest.lock().unwrap() else { continue };
+                match read(&reader, &reference) {
+                    Ok(found) => assert!(found.iter().all(|&byte| byte == round)),
+                    outcome => assert!(is_gone(outcome)),
+                }
+            }
+        });
+        let rounds = (0..=255).try_for_each(|round| {
+            let reference = group.put(b"", &[round; 40 * PAGE_SIZE])?;
+            *newest.lock().unwrap() = Some((round, reference));
+            writer.free_parcels(&[reference])
+        });
+        is_over.store(true, Relaxed);
+        rounds.unwrap();
+    });
+}
+
+#[test]
+fn clients_that_create_one_group_at_once_share_it() {
+    let fixture = Fixture::new(2, small(4_000));
+    let clients: Vec<Client> = (0..8).map(|_| fixture.client()).collect();
+    for name in ["a", "b", "c"] {
+        let join = |client: &Client| {
+            let group = client.join_group(name, HOUR).unwrap();
+            (group.put(b"", b"rows").unwrap(), group)
+        };
+        let joined: Vec<(ParcelRef, Group)> = std::thread::scope(|scope| {
+            let threads: Vec<_> = clients.iter().map(|at| scope.spawn(|| join(at))).collect();
+            threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+        });
+        let all: BTreeSet<_> = joined.iter().map(|(reference, _)| *reference).collect();
+        for (_, group) in &joined {
+            assert!(group.list().unwrap().iter().map(|at| &at.reference).eq(&all));
+        }
+    }
+    assert_eq!(admin::Observer::connect(&fixture.pool, 0).unwrap().snapshot().unwrap().groups.len(), 3);
+}
+
+#[test]
+fn a_group_without_members_ends_and_one_with_a_member_does_not() {
+    let fixture = Fixture::new(1, small(1_000));
+    let client = fixture.client();
+    let [kept, left] =
+        ["kept", "left"].map(|name| client.join_group(name, Duration::ZERO).unwrap());
+    let [first, second] = [&kept, &left].map(|group| group.put(b"", b"rows").unwrap());
+    drop(left);
+    eventually(|| is_gone(read(&client, &second)).then_some(()));
+    assert_eq!(read(&client, &first).unwrap(), b"rows");
+}
+
+#[test]
+fn a_lost_server_gives_errors_and_a_member_carries_on_there_after_a_format() {
+    let mut fixture = Fixture::new(1, small(1_000));
+    let client = fixture.client();
+    let group = client.join_group("job", HOUR).unwrap();
+    let reference = group.put(b"", b"rows").unwrap();
+    let opened = client.open_parcel(&reference).unwrap();
+    fixture.stop(0);
+    assert!(matches!(read(&client, &reference), Err(Error::Busy(Busy::Unreachable(_)))));
+    assert!(matches!(group.list(), Err(Error::Busy(Busy::Unreachable(_)))));
+    fixture.restart(0);
+    assert_eq!(eventually(|| read(&client, &reference).ok()), b"rows");
+
+    fixture.format(0, true).unwrap();
+    let later = eventually(|| group.put(b"", b"more").ok());
+    assert!(is_gone(read(&client, &reference)) && is_gone(opened.read_at(0, &mut [0; 4])));
+    assert_eq!(read(&client, &later).unwrap(), b"more");
+}
+
+#[test]
+fn a_limit_binds_a_group_under_its_own_name() {
+    let fixture = Fixture::new(2, small(1_000));
+    admin::set_limit(&fixture.pool, "job-*", Some(Limit::Pages(10))).unwrap();
+    let client = fixture.client();
+    let (group, six) = (client.join_group("job-1", HOUR).unwrap(), [0; 6 * PAGE_SIZE]);
+    let first = group.put(b"", &six).unwrap();
+    assert!(matches!(group.put(b"", &six), Err(Error::Parcel(ParcelError::OverLimit))));
+    client.free_parcels(&[first]).unwrap();
+    group.put(b"", &six).unwrap();
+    client.flush(TIMEOUT).unwrap();
+    assert_eq!(client.stats().servers.iter().map(|server| server.held).sum::<u64>(), 0);
+}
+
+#[test]
+fn a_draining_server_serves_its_parcels_and_is_removed_only_without_them() {
+    let fixture = Fixture::new(2, small(300));
+    let writer = fixture.client();
+    let group = writer.join_group("job", HOUR).unwrap();
+    let mut pages = drain(&writer);
+    pages.retain(|page| page.server() == 1);
+    pages.truncate(1);
+    pages[0].write(0, b"rows").unwrap();
+    let reference = group.seal(b"", pages, 4).unwrap();
+    writer.close().unwrap();
+    admin::drain_server(&fixture.pool, 1).unwrap();
+    let refusal = admin::remove_server(&fixture.pool, 1).unwrap_err();
+    assert!(matches!(refusal, Error::Invalid(Invalid::ServerHasParcels { parts: 1 })));
+
+    let reader = fixture.client();
+    assert_eq!(eventually(|| read(&reader, &reference).ok()), b"rows");
+    reader.free_parcels(&[reference]).unwrap();
+    eventually(|| admin::remove_server(&fixture.pool, 1).ok());
+}

@@ -1,0 +1,175 @@
+//! A group's entry on one server: the word that is its lease, a count of its pages, and its name.
+//!
+//! ```text
+//!   FREE --claim--> CREATING --no rival--> LIVE --closed, or time is up--> ENDING
+//!     ^                 |                                                    |
+//!     |                 | a rival, or time is up                             | no part is left
+//!     |                 v                                                    |
+//!     +--time is up-- QUARANTINED <------------------------------------------+
+//! ```
+
+use std::time::Duration;
+
+use serde::Serialize;
+
+use super::codec::put_name;
+use super::{Layout, NAME_LEN_MAX, Reader, checksum};
+
+/// The bytes of an entry's two words.
+pub(super) const WORDS_LEN: usize = 16;
+
+/// The bytes of an entry's name, with the checksum before it.
+pub(crate) const GROUP_NAME_LEN: usize = 8 + NAME_LEN_MAX;
+
+/// The unit in which a group word counts time.
+const TIME_STEP: Duration = Duration::from_millis(100);
+
+/// Where a group's entry is in its life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupState {
+    /// Anyone may create a group here.
+    Free,
+    /// A client is writing the name, and making sure that no other entry has that name.
+    Creating,
+    /// Parcels may be sealed into the group.
+    Live,
+    /// The group is over, and its parts are being freed.
+    Ending,
+    /// The entry has no part, but a late WRITE could still hit its name.
+    Quarantined,
+}
+
+/// One life of one entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GroupId {
+    /// The entry's number.
+    pub entry: u16,
+    /// The entry's generation.
+    pub generation: u32,
+}
+
+/// A group's lease. The word itself says how much time is left, so no watcher has to outlive a
+/// long keep time: each subtracts the time for which it has seen the word stand still.
+///
+/// The state is in bits 63..61, the generation in 60..40, the heartbeat in 39..24, and the time
+/// that is left in 23..0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GroupWord {
+    /// Where the entry is in its life.
+    pub state: GroupState,
+    /// Rises with each group that the entry holds. It wraps after two years of quarantines.
+    pub generation: u32,
+    /// Rises with each renewal.
+    pub heartbeat: u16,
+    steps_left: u32,
+}
+
+impl GroupWord {
+    const GENERATION_MASK: u32 = (1 << 21) - 1;
+    const STEPS_MAX: u32 = (1 << 24) - 1;
+
+    /// The word of an entry that was never used.
+    pub const FORMATTED: GroupWord = GroupWord {
+        state: GroupState::Free,
+        generation: GroupWord::GENERATION_MASK - 1,
+        heartbeat: u16::MAX - 3,
+        steps_left: 0,
+    };
+
+    /// The packed word.
+    pub fn word(self) -> u64 {
+        (self.state as u64) << 61
+            | u64::from(self.generation) << 40
+            | u64::from(self.heartbeat) << 24
+            | u64::from(self.steps_left)
+    }
+
+    /// Unpacks a word. The unused states read as quarantined, which endangers no page.
+    pub fn from_word(word: u64) -> GroupWord {
+        use GroupState::*;
+        let states = [Free, Creating, Live, Ending];
+        GroupWord {
+            state: states.get((word >> 61) as usize).copied().unwrap_or(Quarantined),
+            generation: (word >> 40) as u32 & Self::GENERATION_MASK,
+            heartbeat: (word >> 24) as u16,
+            steps_left: word as u32 & Self::STEPS_MAX,
+        }
+    }
+
+    /// Whether this is the word of the group `id`, in this state.
+    pub fn is(self, id: GroupId, state: GroupState) -> bool {
+        (self.generation, self.state) == (id.generation, state)
+    }
+
+    /// Whether parts may carry the entry's number.
+    pub fn may_have_parts(self) -> bool {
+        matches!(self.state, GroupState::Live | GroupState::Ending)
+    }
+
+    /// For how long the word must stand still before its state ends.
+    pub fn time_left(self) -> Duration {
+        TIME_STEP * self.steps_left
+    }
+
+    /// The next heartbeat in this state, with at least so much time left.
+    pub fn becoming(self, state: GroupState, time_left: Duration) -> GroupWord {
+        let steps = time_left.as_nanos().div_ceil(TIME_STEP.as_nanos());
+        let is_new_group = state == GroupState::Creating;
+        GroupWord {
+            state,
+            generation: (self.generation + u32::from(is_new_group)) & Self::GENERATION_MASK,
+            heartbeat: self.heartbeat.wrapping_add(1),
+            steps_left: steps.min(Self::STEPS_MAX.into()) as u32,
+        }
+    }
+
+    /// The same with up to `silence` less time left.
+    pub fn aged(self, silence: Duration) -> GroupWord {
+        let steps = (silence.as_nanos() / TIME_STEP.as_nanos()).min(self.steps_left.into());
+        GroupWord { steps_left: self.steps_left - steps as u32, ..self }
+    }
+}
+
+impl Layout {
+    /// The bytes that give one group its name.
+    pub(crate) fn encode_group_name(&self, id: GroupId, name: &str) -> Vec<u8> {
+        let mut out = vec![0; 8];
+        put_name(&mut out, name, NAME_LEN_MAX);
+        let sum = checksum([self.format_id, id.entry.into(), id.generation.into()], &out[8..]);
+        out[..4].copy_from_slice(&sum.to_le_bytes());
+        out
+    }
+
+    /// A group's name, or `None` if these bytes were not written whole for that group.
+    pub(crate) fn decode_group_name(&self, id: GroupId, bytes: &[u8]) -> Option<String> {
+        let name = Reader(bytes.get(8..)?).name(NAME_LEN_MAX)?;
+        (self.encode_group_name(id, &name) == bytes).then_some(name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::Geometry;
+
+    #[test]
+    fn a_word_survives_packing_and_never_has_less_time_than_it_was_given() {
+        let mut word = GroupWord::FORMATTED;
+        for millis in [0, 1, 100, 4_001, 7 * 86_400_000] {
+            let time = Duration::from_millis(millis);
+            word = word.becoming(GroupState::Creating, time);
+            assert_eq!(GroupWord::from_word(word.word()), word);
+            assert!(word.time_left() >= time && word.time_left() < time + TIME_STEP);
+            assert!(word.aged(time / 3).time_left() >= time - time / 3);
+        }
+    }
+
+    #[test]
+    fn a_name_is_valid_only_for_its_own_generation() {
+        let (layout, id) = (Layout::new(Geometry::new(64), 7), GroupId { entry: 1, generation: 2 });
+        let bytes = layout.encode_group_name(id, "shuffle");
+        assert_eq!(layout.decode_group_name(id, &bytes).as_deref(), Some("shuffle"));
+        assert_eq!(layout.decode_group_name(GroupId { generation: 3, ..id }, &bytes), None);
+    }
+}

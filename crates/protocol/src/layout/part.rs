@@ -1,0 +1,188 @@
+//! The body of a slot in the parcel table: one part of a parcel.
+//!
+//! ```text
+//! checksum u32, nonce u64, the parcel's length u64
+//! is the root u8, key length u8, runs u16, links u16, pages u16
+//! the key
+//! runs     (position u32, count u16) each: where the next pages lie in the parcel
+//! links    (server u8, slot u32, stamp u32) each: further parts
+//! pages    a page id u32 each
+//! ```
+
+use super::{Layout, Reader, Slot, SlotState, Stamp, checksum, put_ids};
+
+const HEADER_LEN: usize = 28;
+const RUN_LEN: usize = 6;
+const LINK_LEN: usize = 9;
+
+/// The low bits of a table slot's stamp name the group's entry, and the others count the slot's
+/// uses. So the slots' words alone say which parts are a group's, even while they are being sealed.
+const ENTRY_BITS: u32 = 10;
+
+impl Stamp {
+    /// The most groups that stamps can tell apart.
+    pub(super) const GROUPS_MAX: u32 = 1 << ENTRY_BITS;
+
+    /// The stamp under which a table slot that has this stamp takes a part of a group.
+    pub(crate) fn next_for_group(self, entry: u16) -> Stamp {
+        Stamp(((self.0 >> ENTRY_BITS) + 1) << ENTRY_BITS | u32::from(entry))
+    }
+
+    /// The entry of the group that a table slot with this stamp was last claimed for.
+    pub fn group(self) -> u16 {
+        (self.0 % Stamp::GROUPS_MAX) as u16
+    }
+}
+
+/// Where a part is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Link {
+    /// Its server.
+    pub server: u8,
+    /// Its slot there.
+    pub slot: u32,
+    /// That slot's stamp.
+    pub stamp: u32,
+}
+
+impl Link {
+    /// The word that the slot has for as long as the part is sealed.
+    pub fn sealed(self) -> Slot {
+        Slot { state: SlotState::Full, stamp: Stamp(self.stamp) }
+    }
+
+    pub(crate) fn encode(self, out: &mut Vec<u8>) {
+        out.push(self.server);
+        put_ids(out, &[self.slot, self.stamp]);
+    }
+
+    pub(crate) fn decode(reader: &mut Reader) -> Option<Link> {
+        Some(Link { server: reader.bytes(1)?[0], slot: reader.u32()?, stamp: reader.u32()? })
+    }
+}
+
+/// Some of a parcel's pages on one server, or the way to further parts.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Part {
+    /// A random number that all parts of one parcel share with its reference.
+    pub nonce: u64,
+    /// The length of the whole parcel in bytes.
+    pub len: u64,
+    /// The caller's key. Only the root, which the reference names, has one.
+    pub key: Option<Vec<u8>>,
+    /// Further parts.
+    pub links: Vec<Link>,
+    /// The pages that this part holds.
+    pub pages: Vec<u32>,
+    /// Their positions in the parcel, as a first position and a count.
+    runs: Vec<(u32, u16)>,
+}
+
+impl Part {
+    /// The bytes that a body has room for.
+    pub const LEN: usize = 1280;
+    /// Where a body has its nonce.
+    pub const NONCE_AT: u64 = 4;
+    /// The longest key, in bytes.
+    pub const KEY_LEN_MAX: usize = 64;
+    /// The most pages in one part: 1 MiB.
+    pub const PAGES_MAX: usize = 256;
+    /// The most links in one part.
+    pub const LINKS_MAX: usize = (Part::LEN - HEADER_LEN - Part::KEY_LEN_MAX) / LINK_LEN;
+
+    /// A part that has nothing but links.
+    pub(crate) fn new(nonce: u64, len: u64, links: &[Link]) -> Part {
+        Part { nonce, len, links: links.to_vec(), ..Part::default() }
+    }
+
+    /// Adds the page at this position of the parcel, and says whether there was room.
+    pub(crate) fn push(&mut self, position: u32, page: u32) -> bool {
+        let used = RUN_LEN * self.runs.len() + LINK_LEN * self.links.len() + 4 * self.pages.len();
+        let is_full = HEADER_LEN + Part::KEY_LEN_MAX + used + RUN_LEN + 4 > Part::LEN;
+        if is_full || self.pages.len() == Part::PAGES_MAX {
+            return false;
+        }
+        match self.runs.last_mut() {
+            Some((first, count)) if *first + u32::from(*count) == position => *count += 1,
+            _ => self.runs.push((position, 1)),
+        }
+        self.pages.push(page);
+        true
+    }
+
+    /// Each page's position in the parcel, and its id.
+    pub(crate) fn placed_pages(&self) -> impl Iterator<Item = (u32, u32)> {
+        let run = |&(first, count): &(u32, u16)| first..first.saturating_add(count.into());
+        self.runs.iter().flat_map(run).zip(self.pages.iter().copied())
+    }
+}
+
+impl Layout {
+    /// The body that holds a part in one slot under one stamp.
+    pub(crate) fn encode_part(&self, slot: u32, stamp: Stamp, part: &Part) -> Vec<u8> {
+        let key = part.key.as_deref().unwrap_or_default();
+        let mut body = vec![0; 4];
+        body.extend([part.nonce, part.len].map(u64::to_le_bytes).as_flattened());
+        body.extend([u8::from(part.key.is_some()), key.len() as u8]);
+        let counts = [part.runs.len(), part.links.len(), part.pages.len()];
+        body.extend(counts.map(|count| (count as u16).to_le_bytes()).as_flattened());
+        body.extend(key);
+        for (first, count) in &part.runs {
+            body.extend(first.to_le_bytes().into_iter().chain(count.to_le_bytes()));
+        }
+        part.links.iter().for_each(|link| link.encode(&mut body));
+        put_ids(&mut body, &part.pages);
+        assert!(body.len() <= Part::LEN, "a part must fit its slot");
+        let sum = checksum([self.format_id, slot.into(), stamp.0.into()], &body[4..]);
+        body[..4].copy_from_slice(&sum.to_le_bytes());
+        body
+    }
+
+    /// The part in a body, or `None` if it was not written whole for this slot and stamp.
+    pub fn decode_part(&self, slot: u32, stamp: Stamp, body: &[u8]) -> Option<Part> {
+        let mut reader = Reader(body);
+        let (sum, nonce, len) = (reader.u32()?, reader.u64()?, reader.u64()?);
+        let &[is_root, key_len] = reader.bytes(2)? else { return None };
+        let (runs, links, pages) = (reader.u16()?, reader.u16()?, reader.u16()?);
+        let key = reader.bytes(key_len.into())?;
+        let part = Part {
+            nonce,
+            len,
+            key: (is_root == 1).then(|| key.to_vec()),
+            runs: (0..runs).map(|_| reader.u32().zip(reader.u16())).collect::<Option<_>>()?,
+            links: (0..links).map(|_| Link::decode(&mut reader)).collect::<Option<_>>()?,
+            pages: reader.ids(pages.into(), self.geometry.pages)?,
+        };
+        let covered = &body[4..body.len() - reader.0.len()];
+        (sum == checksum([self.format_id, slot.into(), stamp.0.into()], covered)).then_some(part)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::Geometry;
+
+    #[test]
+    fn the_fullest_parts_fit_and_are_valid_only_whole_and_in_their_own_place() {
+        let layout = Layout::new(Geometry::new(4096), 7);
+        let links = [Link { server: 31, slot: 5, stamp: 6 }; Part::LINKS_MAX];
+        for (links, stride) in [(&links[..], 1), (&[], 1), (&[], 2)] {
+            let key = Some(vec![7; Part::KEY_LEN_MAX]);
+            let mut part = Part { key, ..Part::new(1, 2, links) };
+            let count = (0..).take_while(|&at| part.push(at * stride, 4095 - at)).count();
+            assert_eq!(count == Part::PAGES_MAX, links.is_empty() && stride == 1);
+            assert!(part.placed_pages().eq((0..count as u32).map(|at| (at * stride, 4095 - at))));
+
+            let body = layout.encode_part(3, Stamp(9), &part);
+            assert_eq!(layout.decode_part(3, Stamp(9), &body), Some(part));
+            assert_eq!(layout.decode_part(4, Stamp(9), &body), None);
+            assert_eq!(layout.decode_part(3, Stamp(10), &body), None);
+            for bit in 0..8 * body.len() {
+                let mut flipped = body.clone();
+                flipped[bit / 8] ^= 1 << (bit % 8);
+                assert_eq!(layout.decode_part(3, Stamp(9), &flipped), None);
+            }
+        }
+    }
+}

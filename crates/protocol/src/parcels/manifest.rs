@@ -1,0 +1,253 @@
+//! Reading a parcel, with READs alone. A reader holds nothing, so its death harms nobody.
+//!
+//! 1. READ the root's word and body, and then those of the parts that it links to.
+//! 2. READ the pages.
+//! 3. When those READs have completed, READ the words of their parts again.
+//!
+//! A page leaves a part only after a free has changed that part's word, and the word comes back
+//! only if that free was never committed. So if step 3 finds the words unchanged, step 2 read the
+//! sealed bytes. Until then the bytes count for nothing.
+
+use std::ops::Range;
+
+use super::{ParcelError, ParcelRef};
+use crate::cache::SERVERS_MAX;
+use crate::layout::{Layout, Link, PAGE_SIZE, Part, Slot, SlotState};
+
+/// No parcel has more levels of links than this, since that many would name more pages than exist.
+const LEVELS_MAX: usize = 6;
+
+/// Bytes of one server's region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Span {
+    /// The server.
+    pub server: usize,
+    /// Where they start.
+    pub address: u64,
+    /// How many they are.
+    pub len: usize,
+}
+
+/// A way to READ from all servers.
+pub trait Remote {
+    /// Why a READ fails.
+    type Error: From<ParcelError>;
+
+    /// The layout that a server has now.
+    fn layout(&self, server: usize) -> impl Future<Output = Result<Layout, Self::Error>>;
+
+    /// Fills consecutive parts of `into` from the spans, in any order. It ends only when every READ
+    /// has completed.
+    fn read(
+        &self,
+        spans: &[Span],
+        into: &mut [u8],
+    ) -> impl Future<Output = Result<(), Self::Error>>;
+}
+
+/// Which pages make up a parcel. This never changes, so one manifest serves any number of reads.
+#[derive(Clone, Debug)]
+pub struct Manifest {
+    reference: ParcelRef,
+    key: Vec<u8>,
+    /// The root comes first.
+    parts: Vec<Located>,
+    /// For each position in the parcel, the number of a part and a page's address.
+    pages: Vec<(u32, u64)>,
+}
+
+/// Where a part's word and nonce are, under the format that the part belongs to.
+#[derive(Clone, Copy, Debug)]
+struct Located {
+    link: Link,
+    format_id: u64,
+    word: u64,
+    body: u64,
+}
+
+/// A part that was read.
+pub(super) struct Found {
+    pub link: Link,
+    pub layout: Layout,
+    /// FULL, unless somebody has begun to free the part.
+    pub state: SlotState,
+    pub part: Part,
+}
+
+impl Manifest {
+    /// Step 1.
+    ///
+    /// # Errors
+    ///
+    /// The parcel is gone or corrupt, or a READ has failed.
+    pub async fn load<R: Remote>(remote: &R, reference: ParcelRef) -> Result<Manifest, R::Error> {
+        let (levels, is_whole) = walk(remote, &[reference]).await?;
+        let found = || levels.iter().flatten();
+        if !is_whole || found().any(|at| at.state != SlotState::Full) {
+            return Err(ParcelError::Gone.into());
+        }
+        let (mut parts, mut placed) = (Vec::new(), Vec::new());
+        for (number, Found { link, layout, part, .. }) in (0..).zip(found()) {
+            let (word, body) = (layout.slot(link.slot), layout.part(link.slot));
+            parts.push(Located { link: *link, format_id: layout.format_id, word, body });
+            placed.extend(part.placed_pages().map(|(at, page)| (at, (number, layout.page(page)))));
+        }
+        placed.sort_unstable_by_key(|(position, _)| *position);
+        let positions = placed.iter().map(|(position, _)| u64::from(*position));
+        let is_complete = positions.eq(0..reference.len.div_ceil(PAGE_SIZE as u64));
+        match &levels[0][0].part.key {
+            Some(key) if is_complete => {
+                let pages = placed.into_iter().map(|(_, page)| page).collect();
+                Ok(Manifest { reference, key: key.clone(), parts, pages })
+            }
+            Some(_) => Err(ParcelError::Corrupt { server: reference.root.server.into() }.into()),
+            None => Err(ParcelError::Gone.into()),
+        }
+    }
+
+    /// The parcel's reference.
+    pub fn reference(&self) -> ParcelRef {
+        self.reference
+    }
+
+    /// The key that the parcel was sealed with.
+    pub fn key(&self) -> &[u8] {
+        &self.key
+    }
+
+    /// Steps 2 and 3: fills `into` from `offset` on.
+    ///
+    /// # Errors
+    ///
+    /// The parcel is gone, or a READ has failed. `into` is then all zeros, since the pages may have
+    /// had another holder's bytes.
+    ///
+    /// # Panics
+    ///
+    /// If the range is not inside the parcel.
+    pub async fn read<R: Remote>(
+        &self,
+        remote: &R,
+        offset: u64,
+        into: &mut [u8],
+    ) -> Result<(), R::Error> {
+        let (spans, mut touched) = self.spans(offset..offset + into.len() as u64);
+        if touched.is_empty() {
+            touched.push(self.parts[0]);
+        }
+        let steps = async {
+            check_formats(remote, &touched).await?;
+            remote.read(&spans, into).await?;
+            self.look_again(remote, &touched).await
+        };
+        steps.await.inspect_err(|_| into.fill(0))
+    }
+
+    /// Where some of the parcel's bytes are, and which parts hold them.
+    fn spans(&self, Range { mut start, end }: Range<u64>) -> (Vec<Span>, Vec<Located>) {
+        assert!(end <= self.reference.len, "a read must lie inside its parcel");
+        let (mut spans, mut numbers, page_size) = (Vec::new(), Vec::new(), PAGE_SIZE as u64);
+        while start < end {
+            let (number, address) = self.pages[(start / page_size) as usize];
+            let server = self.parts[number as usize].link.server.into();
+            let len = (end - start).min(page_size - start % page_size);
+            spans.push(Span { server, address: address + start % page_size, len: len as usize });
+            numbers.extend(Some(number).filter(|number| numbers.last() != Some(number)));
+            start += len;
+        }
+        numbers.sort_unstable();
+        numbers.dedup();
+        (spans, numbers.into_iter().map(|number| self.parts[number as usize]).collect())
+    }
+
+    /// Step 3. The nonce is read too, because a manifest may be kept while a stamp comes round.
+    async fn look_again<R: Remote>(&self, remote: &R, parts: &[Located]) -> Result<(), R::Error> {
+        let span = |at: &Located, address| Span { server: at.link.server.into(), address, len: 8 };
+        let spans =
+            parts.iter().flat_map(|at| [span(at, at.word), span(at, at.body + Part::NONCE_AT)]);
+        let mut found = vec![0; 16 * parts.len()];
+        remote.read(&spans.collect::<Vec<_>>(), &mut found).await?;
+        let sealed = parts.iter().flat_map(|at| [at.link.sealed().word(), self.reference.nonce]);
+        if !sealed.flat_map(u64::to_le_bytes).eq(found) {
+            return Err(ParcelError::Gone.into());
+        }
+        check_formats(remote, parts).await
+    }
+}
+
+/// Fails if a server has been formatted since the parts were read, so that their addresses mean
+/// nothing.
+async fn check_formats<R: Remote>(remote: &R, parts: &[Located]) -> Result<(), R::Error> {
+    for at in parts {
+        if remote.layout(at.link.server.into()).await?.format_id != at.format_id {
+            return Err(ParcelError::Gone.into());
+        }
+    }
+    Ok(())
+}
+
+/// Reads what is left of some parcels, level by level from their roots, and says whether that is all.
+pub(super) async fn walk<R: Remote>(
+    remote: &R,
+    references: &[ParcelRef],
+) -> Result<(Vec<Vec<Found>>, bool), R::Error> {
+    // A part is looked for under the same kind of name as a whole parcel.
+    let (mut wanted, mut levels, mut is_whole) = (references.to_vec(), Vec::new(), true);
+    while let Some(first) = wanted.first() {
+        if levels.len() == LEVELS_MAX {
+            return Err(ParcelError::Corrupt { server: first.root.server.into() }.into());
+        }
+        let level = read_parts(remote, &wanted).await?;
+        is_whole &= level.len() == wanted.len();
+        wanted.clear();
+        for Part { nonce, len, links, .. } in level.iter().map(|at| &at.part) {
+            wanted.extend(links.iter().map(|&root| ParcelRef { root, nonce: *nonce, len: *len }));
+        }
+        wanted.sort_unstable();
+        wanted.dedup();
+        levels.push(level);
+    }
+    Ok((levels, is_whole))
+}
+
+/// Reads those of the parts that exist.
+async fn read_parts<R: Remote>(remote: &R, wanted: &[ParcelRef]) -> Result<Vec<Found>, R::Error> {
+    let (mut spans, mut plausible) = (Vec::new(), Vec::new());
+    for at in wanted.iter().filter(|at| usize::from(at.root.server) < SERVERS_MAX) {
+        let (server, slot) = (at.root.server.into(), at.root.slot);
+        let layout = remote.layout(server).await?;
+        if layout.table().contains(&slot) {
+            spans.push(Span { server, address: layout.slot(slot), len: 8 });
+            spans.push(Span { server, address: layout.part(slot), len: Part::LEN });
+            plausible.push((at, layout));
+        }
+    }
+    let mut bytes = vec![0; plausible.len() * (8 + Part::LEN)];
+    remote.read(&spans, &mut bytes).await?;
+
+    let mut found = Vec::new();
+    for ((at, layout), bytes) in plausible.into_iter().zip(bytes.chunks(8 + Part::LEN)) {
+        let (word, body) = bytes.split_first_chunk().expect("each chunk starts with a word");
+        let (word, link) = (Slot::from_word(u64::from_le_bytes(*word)), at.root);
+        let has_part = matches!(word.state, SlotState::Full | SlotState::Taking(_));
+        if !has_part || word.stamp != link.sealed().stamp {
+            continue;
+        }
+        match layout.decode_part(link.slot, word.stamp, body) {
+            Some(part) if (part.nonce, part.len) == (at.nonce, at.len) => {
+                found.push(Found { link, layout, state: word.state, part });
+            }
+            Some(_) => {}
+            None => {
+                // The slot may have gone to another part between the two READs.
+                let (server, mut again) = (link.server.into(), [0; 8]);
+                let span = Span { server, address: layout.slot(link.slot), len: 8 };
+                remote.read(&[span], &mut again).await?;
+                if u64::from_le_bytes(again) == link.sealed().word() {
+                    return Err(ParcelError::Corrupt { server }.into());
+                }
+            }
+        }
+    }
+    Ok(found)
+}

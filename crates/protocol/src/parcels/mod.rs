@@ -1,0 +1,38 @@
+//! Groups and parcels: pages that outlive the client that wrote them.
+//!
+//! A *parcel* is a run of bytes in pages that a client has *sealed*. It consists of *parts*, each
+//! in one slot of one server's parcel table. A *group* is a named lease, and every part belongs to
+//! one. The group is the holder of those pages until the part is freed or the group ends.
+//!
+//! | module      | idea |
+//! |-------------|------|
+//! | `reference` | the 32 bytes that name a parcel |
+//! | `manifest`  | reading a parcel, and knowing that the bytes are the sealed ones |
+//! | `entries`   | one server's groups, and joining one by its name |
+//! | `member`    | one client's membership, on all servers |
+//! | `ending`    | giving back the pages of a group that has ended |
+//! | `watcher`   | renewing groups, and finding those whose time is up |
+//! | `queue`     | the seals and frees that wait for a driver |
+//! | `calls`     | a client's calls, which span servers |
+//!
+//! The moves themselves are the seat's, in `lease::table_moves`.
+
+mod calls;
+mod ending;
+mod entries;
+mod error;
+mod manifest;
+mod member;
+mod queue;
+mod reference;
+mod watcher;
+
+pub use calls::{KEEP_MAX, ListedParcel, Parcels};
+pub(crate) use entries::{Entry, read_entries, read_names};
+pub use error::{Failure, ParcelError};
+pub use manifest::{Manifest, Remote, Span};
+pub use member::Member;
+pub(crate) use member::Members;
+pub(crate) use queue::Queue;
+pub use reference::{BadReference, ParcelRef};
+pub(crate) use watcher::GroupWatcher;
