@@ -73,8 +73,12 @@ impl Finding {
             (None, Some(audit)) => {
                 let [pages, free, held, moving] =
                     [audit.pages, audit.free, audit.held, audit.moving].map(grouped);
+                let sealed = match audit.sealed {
+                    0 => String::new(),
+                    pages => format!(", {} in parcels", grouped(pages)),
+                };
                 say(format!(
-                    "server {server}: sound; {pages} pages: {free} free, {held} held, {moving} moving"
+                    "server {server}: sound; {pages} pages: {free} free, {held} held, {moving} moving{sealed}"
                 ));
             }
             (None, None) => {}
@@ -92,7 +96,7 @@ fn flaws(audit: &Audit) -> Option<String> {
         ("pages in two places", &audit.doubled),
         ("slots that fail their checksum", &audit.corrupt_slots),
         ("seats with a damaged ledger", &seats),
-        ("slots with an unfinished move", &audit.orphaned_slots),
+        ("slots with an unfinished move or a part of no group", &audit.orphaned_slots),
     ];
     let found = kinds.into_iter().filter(|(_, ids)| !ids.is_empty());
     let found: String = found.map(|(kind, ids)| format!("\n  {kind}: {}", sample(ids))).collect();

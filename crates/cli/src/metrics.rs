@@ -70,6 +70,9 @@ fn render(view: &PoolView, warden: &Stats) -> String {
     });
     servers("free_pages", "Pages in the ring.", |usage| usage.free);
     servers("held_pages", "Pages of clients with a lease.", |usage| usage.held);
+    servers("sealed_pages", "Pages in the parcels of groups.", |usage| usage.sealed);
+    servers("parcel_slots", "Room for parts of parcels.", |usage| usage.parcel_slots);
+    servers("used_parcel_slots", "Room that parcels take.", |usage| usage.parcel_slots_used);
     servers("set_aside_pages", "Pages of dead clients, not yet back.", |usage| usage.set_aside);
     servers("taken_pages_per_second", "Leaving the ring.", |usage| usage.taken_per_s as u64);
     servers("given_pages_per_second", "Entering the ring.", |usage| usage.given_per_s as u64);
@@ -85,6 +88,10 @@ fn render(view: &PoolView, warden: &Stats) -> String {
     };
     leases("pages", "Pages that a client answers for.", |client| client.pages as f64);
     leases("silent_seconds", "For how long it has not renewed.", |client| client.silent_s);
+
+    let live = view.groups.iter().filter(|group| !group.ending);
+    let samples = live.map(|group| (&group.name, group.pages as f64));
+    page.gauges("group_pages", "Pages in a group's parcels.", "group", samples);
 
     for (name, help, value) in [
         ("adoptions_total", "Dead clients' seats that this warden emptied.", warden.adoptions),

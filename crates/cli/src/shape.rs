@@ -24,6 +24,10 @@ pub struct Shape {
     /// Independent rings on each server [default: 8]
     #[arg(long, value_name = "N")]
     lanes: Option<u32>,
+    /// Slots in each server's parcel table. A parcel takes one for each MiB or part of one
+    /// [default: one for each MiB of the server, and up to 32768 more]
+    #[arg(long, value_name = "N")]
+    parcel_slots: Option<u32>,
     /// The textbook ring: one lane, and one page id a slot
     #[arg(long, conflicts_with_all = ["batch", "lanes"])]
     plain: bool,
@@ -74,6 +78,7 @@ impl Shape {
             batch: self.batch.unwrap_or(base.batch),
             lanes: self.lanes.unwrap_or(base.lanes),
             seats: self.seats.unwrap_or(shared.seats),
+            parcel_slots: self.parcel_slots.unwrap_or(base.parcel_slots),
             lease: self.lease_s.map_or(shared.lease, Duration::from_secs),
             quarantine: self.quarantine_s.map_or(shared.quarantine, Duration::from_secs),
             ..base

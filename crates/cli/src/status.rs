@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 
 use crate::common::{PoolFile, grouped, say, table};
-use crate::view::{ClientView, PoolView, ServerView};
+use crate::view::{ClientView, GroupView, PoolView, ServerView};
 
 #[derive(clap::Args)]
 #[command(after_help = "It fails if a server cannot be used.")]
@@ -39,6 +39,10 @@ fn print(view: &PoolView) {
     } else if view.usages().count() > 0 {
         say("\nNo clients.");
     }
+    if !view.groups.is_empty() {
+        let header = ["GROUP", "KEPT FOR", "PAGES", "PARTS", "SERVERS"];
+        say(format!("\n{}", table(&header, 2, view.groups.iter().map(group_row))));
+    }
 }
 
 fn server_row(view: &ServerView) -> Vec<String> {
@@ -48,6 +52,12 @@ fn server_row(view: &ServerView) -> Vec<String> {
         row.push(format!("{}/{}", usage.seats_used, usage.seats));
     }
     row
+}
+
+fn group_row(group: &GroupView) -> Vec<String> {
+    let kept = if group.ending { "ending".into() } else { format!("{} s", grouped(group.left_s)) };
+    let servers: Vec<_> = group.servers.iter().map(usize::to_string).collect();
+    vec![group.name.clone(), kept, grouped(group.pages), grouped(group.parts), servers.join(",")]
 }
 
 fn client_row(client: &ClientView) -> Vec<String> {

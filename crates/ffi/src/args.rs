@@ -7,7 +7,7 @@ use crate::status::Status::KEELRING_INVALID;
 use crate::status::{Failure, Result};
 
 #[cold]
-fn null(name: &str) -> Failure {
+pub(crate) fn null(name: &str) -> Failure {
     KEELRING_INVALID.because(format_args!("`{name}` is null; give a valid pointer"))
 }
 

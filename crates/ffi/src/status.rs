@@ -4,7 +4,7 @@ use std::any::Any;
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use keelring::{Busy, Error};
+use keelring::{Busy, Error, ParcelError};
 
 use crate::message;
 
@@ -45,10 +45,18 @@ pub enum Status {
     KEELRING_FORKED = 13,
     /// A write found no memory behind its page, because the server's file system is full.
     KEELRING_NO_SPACE = 14,
-    /// The grab would take the client beyond the limit that an operator has set. Return some pages.
+    /// The call would take the client, or the group, beyond the limit that an operator has set.
     KEELRING_OVER_LIMIT = 15,
     /// An operator has evicted the client. Its pages are gone, and it will not rejoin.
     KEELRING_EVICTED = 16,
+    /// The parcel was freed, or its group has ended, or a server has lost its memory.
+    KEELRING_GONE = 17,
+    /// The group was closed, or no member renewed it in time. Leave it, and join it anew.
+    KEELRING_GROUP_ENDED = 18,
+    /// A server has no room for another parcel, or for another group.
+    KEELRING_TABLE_FULL = 19,
+    /// A parcel's list of pages is damaged. The pool needs a repair.
+    KEELRING_CORRUPT = 20,
 }
 
 pub(crate) type Result<T = ()> = std::result::Result<T, Failure>;
@@ -78,6 +86,13 @@ impl From<Error> for Failure {
             }
             Error::Busy(Busy::TooFew) => Status::KEELRING_TOO_FEW,
             Error::Busy(Busy::OverLimit) => Status::KEELRING_OVER_LIMIT,
+            Error::Parcel(ParcelError::OverLimit) => Status::KEELRING_OVER_LIMIT,
+            Error::Parcel(ParcelError::Gone) => Status::KEELRING_GONE,
+            Error::Parcel(ParcelError::GroupEnded { .. }) => Status::KEELRING_GROUP_ENDED,
+            Error::Parcel(ParcelError::TableFull { .. } | ParcelError::TooManyGroups { .. }) => {
+                Status::KEELRING_TABLE_FULL
+            }
+            Error::Parcel(ParcelError::Corrupt { .. }) => Status::KEELRING_CORRUPT,
             Error::Evicted => Status::KEELRING_EVICTED,
             Error::LeaseLost { .. } => Status::KEELRING_LEASE_LOST,
             Error::Closed => Status::KEELRING_CLOSED,

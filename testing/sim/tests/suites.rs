@@ -19,6 +19,18 @@ const BY_LEASES: [&str; 1] = ["OutOfDate"];
 /// The one that only an operator brings about.
 const BY_OPERATOR: &str = "JoinedTooLate";
 
+/// Those that need groups and parcels.
+const BY_PARCELS: [&str; 8] = [
+    "CreationRaceLost",
+    "GroupExpired",
+    "EndWaitedForSeal",
+    "SealedTooLate",
+    "TableFull",
+    "SealRolledBack",
+    "FreeWaited",
+    "FreeUndone",
+];
+
 /// `scripts/mutants` looks for these words.
 fn passes(name: &str) -> Report {
     let (_, suite) = Suite::ALL.into_iter().find(|(known, _)| *known == name).unwrap();
@@ -34,8 +46,9 @@ fn passes(name: &str) -> Report {
 fn storms_break_no_promise_and_take_every_rare_path() {
     let report = passes("storms");
     for (branch, count) in &report.branches {
-        let is_left = [&BY_ORDEAL[..], &BY_CROWD, &BY_LEASES].concat().contains(&&**branch)
-            || branch == BY_OPERATOR;
+        let is_left =
+            [&BY_ORDEAL[..], &BY_CROWD, &BY_LEASES, &BY_PARCELS].concat().contains(&&**branch)
+                || branch == BY_OPERATOR;
         assert!(*count > 0 || is_left, "no seed reached {branch}");
     }
     let rare =

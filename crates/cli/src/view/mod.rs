@@ -6,6 +6,7 @@ mod poller;
 use std::collections::BTreeMap;
 
 use keelring::Pool;
+use keelring::admin::{GroupSnapshot, GroupState};
 use serde::Serialize;
 
 pub use live::LiveView;
@@ -19,6 +20,8 @@ pub struct PoolView {
     pub servers: Vec<ServerView>,
     /// Those with the most pages first. Processes that share a name count as one.
     pub clients: Vec<ClientView>,
+    /// Those with the most pages first.
+    pub groups: Vec<GroupView>,
 }
 
 #[derive(Clone, Serialize)]
@@ -41,6 +44,8 @@ pub struct Usage {
     pub free: u64,
     /// By clients with a lease, their reserves and outboxes included.
     pub held: u64,
+    /// In the parcels of groups.
+    pub sealed: u64,
     /// Of dead clients: on their way back, or waiting for a repair.
     pub set_aside: u64,
     pub taken_per_s: f64,
@@ -51,6 +56,8 @@ pub struct Usage {
     /// Slots that a dead client's late write could still hit. They hold no pages.
     #[serde(rename = "slots_set_aside")]
     pub slots_quarantined: u64,
+    pub parcel_slots: u64,
+    pub parcel_slots_used: u64,
     pub ledger_segments: u64,
     pub ledger_segments_used: u64,
     /// The bytes of its region that have no memory behind them yet.
@@ -59,6 +66,21 @@ pub struct Usage {
     pub file_system_free_bytes: u64,
     #[serde(skip)]
     pub clients: Vec<ClientView>,
+    #[serde(skip)]
+    pub groups: Vec<GroupSnapshot>,
+}
+
+#[derive(Default, Serialize)]
+pub struct GroupView {
+    pub name: String,
+    pub pages: u64,
+    /// The slots that its parcels take in the servers' parcel tables.
+    pub parts: u64,
+    /// Whether it has ended, and its pages are being given back.
+    pub ending: bool,
+    /// For about how long it lasts if no member renews it, on the server where that is shortest.
+    pub left_s: u64,
+    pub servers: Vec<usize>,
 }
 
 #[derive(Clone, Serialize)]
@@ -151,6 +173,29 @@ impl PoolView {
         }
         let mut clients: Vec<_> = by_name.into_values().collect();
         clients.sort_by_key(|client| std::cmp::Reverse(client.pages));
-        PoolView { pool: pool.name.clone(), servers, clients }
+        PoolView { pool: pool.name.clone(), groups: groups(&servers), servers, clients }
     }
+}
+
+/// Adds up each group over the servers. A group that is ending is kept apart from a later namesake.
+fn groups(servers: &[ServerView]) -> Vec<GroupView> {
+    let mut by_name = BTreeMap::new();
+    for view in servers {
+        for here in view.usage.iter().flat_map(|usage| &usage.groups) {
+            let ending = here.state != GroupState::Live;
+            let group = by_name.entry((&here.name, ending)).or_insert_with(|| GroupView {
+                name: here.name.clone(),
+                ending,
+                left_s: u64::MAX,
+                ..Default::default()
+            });
+            group.pages += here.pages;
+            group.parts += u64::from(here.parts);
+            group.left_s = group.left_s.min(here.seconds_left);
+            group.servers.push(view.server);
+        }
+    }
+    let mut groups: Vec<_> = by_name.into_values().collect();
+    groups.sort_by_key(|group| std::cmp::Reverse(group.pages));
+    groups
 }

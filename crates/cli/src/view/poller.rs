@@ -71,6 +71,10 @@ impl<'a> Poller<'a> {
             seats: snapshot.geometry.seats.into(),
             seats_used: snapshot.seats.len() as u64,
             slots_quarantined: snapshot.slots_quarantined.into(),
+            sealed: snapshot.sealed,
+            parcel_slots: snapshot.geometry.parcel_slots.into(),
+            parcel_slots_used: snapshot.parcel_slots_used.into(),
+            groups: snapshot.groups,
             ledger_segments: snapshot.segments.into(),
             ledger_segments_used: snapshot.segments_used.into(),
             ..Usage::default()

@@ -9,5 +9,6 @@ mod arguments;
 #[path = "../../../keelring/tests/client/fixture.rs"]
 mod fixture;
 mod handles;
+mod parcels;
 mod races;
 mod transfers;

@@ -221,7 +221,10 @@ fn clients_that_create_one_group_at_once_share_it() {
             assert!(group.list().unwrap().iter().map(|at| &at.reference).eq(&all));
         }
     }
-    assert_eq!(admin::Observer::connect(&fixture.pool, 0).unwrap().snapshot().unwrap().groups.len(), 3);
+    assert_eq!(
+        admin::Observer::connect(&fixture.pool, 0).unwrap().snapshot().unwrap().groups.len(),
+        3
+    );
 }
 
 #[test]

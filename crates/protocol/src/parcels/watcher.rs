@@ -7,6 +7,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::try_join;
 
 use super::ending::{ending, give_back};
@@ -59,7 +60,7 @@ impl GroupWatcher {
             }
             let next_scan =
                 conn.runtime.sleep_until(conn.runtime.next_tick(conn.now(), SCAN_PERIOD));
-            alongside(&mut jobs, async { Ok(next_scan.await) }).await?;
+            alongside(&mut jobs, next_scan.map(Ok)).await?;
         }
     }
 

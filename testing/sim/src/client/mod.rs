@@ -46,7 +46,6 @@ impl Servers {
 pub(crate) struct Client {
     pub process: Rc<Process>,
     pub cache: Arc<Cache<Simulated>>,
-    pub parcels: Rc<Parcels>,
     pub path: RefCell<Option<Arc<DataPath>>>,
     /// When the last renewal that it knows of was posted, or when it began to wait for a seat.
     pub renewed_at: Cell<Time>,
@@ -91,7 +90,7 @@ impl Client {
         let others = worlds[1..].iter().map(|world| first.facet_in(world));
         let facets = std::iter::once(first.clone()).chain(others);
         let clients: Vec<_> =
-            facets.map(|process| Client::new(process, &cache, &parcels, &servers)).collect();
+            facets.map(|process| Client::new(process, &cache, &servers)).collect();
         let membership = Rc::new(Membership::new(
             first.name().into(),
             first.id(),
@@ -124,13 +123,11 @@ impl Client {
     fn new(
         process: Rc<Process>,
         cache: &Arc<Cache<Simulated>>,
-        parcels: &Rc<Parcels>,
         servers: &Rc<Servers>,
     ) -> Rc<Client> {
         let client = Rc::new_cyclic(|this| Client {
             process: process.clone(),
             cache: cache.clone(),
-            parcels: parcels.clone(),
             path: RefCell::default(),
             renewed_at: Cell::new(process.world.now()),
             opened_at: Cell::new(None),

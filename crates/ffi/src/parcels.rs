@@ -1,0 +1,328 @@
+//! Groups and parcels.
+
+use std::ffi::{c_char, c_void};
+use std::time::Duration;
+
+use keelring::{Error, Invalid, PAGE_SIZE};
+
+use crate::handle::{self, Handle};
+use crate::status::{Result, Status, call};
+use crate::{Client, args};
+
+/// The longest key of a parcel, in bytes.
+pub const KEELRING_KEY_MAX: usize = 64;
+const _: () = assert!(KEELRING_KEY_MAX == keelring::Group::KEY_LEN_MAX);
+
+/// A membership of a group: a named lease that holds the parcels of one job. The group lasts while
+/// any process is a member, and for its keep time after that. Once the client has closed, every
+/// call but keelring_leave_group() fails with KEELRING_CLOSED.
+pub struct Group(keelring::Group);
+
+/// A parcel that is being written. One thread at a time may use it.
+pub struct ParcelWriter(keelring::ParcelWriter);
+
+/// A parcel that is open for reading. It holds nothing in the pool.
+pub struct Parcel(keelring::Parcel);
+
+/// The name of a parcel. It is plain bytes that own nothing, and are the same on every machine.
+/// They may be anything: they are checked.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ParcelRef {
+    /// The encoded reference.
+    pub bytes: [u8; 32],
+}
+
+impl ParcelRef {
+    fn decode(&self) -> Result<keelring::ParcelRef> {
+        Ok(keelring::ParcelRef::from_bytes(&self.bytes).map_err(Error::from)?)
+    }
+}
+
+impl From<keelring::ParcelRef> for ParcelRef {
+    fn from(reference: keelring::ParcelRef) -> ParcelRef {
+        ParcelRef { bytes: reference.to_bytes() }
+    }
+}
+
+/// Hears of one parcel of a group. The pointers are valid until it returns.
+pub type ParcelVisitor = Option<
+    unsafe extern "C" fn(
+        context: *mut c_void,
+        key: *const c_void,
+        key_len: usize,
+        reference: *const ParcelRef,
+    ),
+>;
+
+/// # Safety
+///
+/// `pointer` is null, or valid for `'a`.
+unsafe fn borrow<'a, T>(pointer: *const T, name: &str) -> Result<&'a T> {
+    // SAFETY: the caller's promise.
+    Ok(unsafe { args::not_null(pointer, name)?.as_ref() })
+}
+
+/// # Safety
+///
+/// `first` is null, or valid for `len` bytes and for `'a`.
+unsafe fn bytes<'a>(first: *const c_void, len: usize, name: &str) -> Result<&'a [u8]> {
+    // SAFETY: the caller's promise.
+    Ok(unsafe { args::array(first.cast::<u8>(), len, name)?.as_ref() })
+}
+
+/// # Safety
+///
+/// `pointer` is null, or came from `Box::into_raw` and is not used again.
+unsafe fn release<T>(pointer: *mut T, name: &str) -> Result<T> {
+    // SAFETY: the caller's promise.
+    Ok(*unsafe { Box::from_raw(args::not_null(pointer, name)?.as_ptr()) })
+}
+
+/// Joins the group of this name, and creates it if there is none. The name is 1 to 64 bytes of
+/// printable UTF-8. The group outlasts its last member by `keep_us`, which is raised to one lease
+/// and may be up to 7 days.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_join_group(
+    client: *const Client,
+    name: *const c_char,
+    keep_us: u64,
+    group: *mut *mut Group,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        let (client, group) = (Client::open(client)?, args::not_null(group, "group")?);
+        let name = str::from_utf8(args::text(name, "name")?);
+        let name = name.map_err(|_| Error::from(Invalid::GroupName))?;
+        let joined = client.join_group(name, Duration::from_micros(keep_us))?;
+        group.write(Box::into_raw(Box::new(Group(joined))));
+        Ok(())
+    })
+}
+
+/// Ends this membership, and frees `group`. The parcels stay until the group's keep time is up. No
+/// other call that was given this group may be running.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_leave_group(group: *mut Group) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe { release(group, "group") }.map(drop))
+}
+
+/// Ends the group for all its members, and gives every parcel's pages back. Closing it again does
+/// no harm. Call keelring_leave_group() afterwards.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_close_group(group: *const Group) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| Ok(unsafe { borrow(group, "group") }?.0.close()?))
+}
+
+/// Calls `visit` for each of the group's parcels, in the order of their keys. It fails, and visits
+/// none, unless every server answers.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_list_parcels(
+    group: *const Group,
+    visit: ParcelVisitor,
+    context: *mut c_void,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        let visit = visit.ok_or_else(|| args::null("visit"))?;
+        for listed in borrow(group, "group")?.0.list()? {
+            visit(context, listed.key.as_ptr().cast(), listed.key.len(), &listed.reference.into());
+        }
+        Ok(())
+    })
+}
+
+/// Makes a parcel of `len` bytes. The key is for keelring_list_parcels(), has up to
+/// KEELRING_KEY_MAX bytes, and need not be unique.
+///
+/// After KEELRING_BUSY or KEELRING_UNREACHABLE the parcel may exist all the same, and then goes
+/// with its group. That also holds for the other two calls that seal.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_put_parcel(
+    group: *const Group,
+    key: *const c_void,
+    key_len: usize,
+    from: *const c_void,
+    len: usize,
+    reference: *mut ParcelRef,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        let (group, reference) = (borrow(group, "group")?, args::not_null(reference, "reference")?);
+        reference
+            .write(group.0.put(bytes(key, key_len, "key")?, bytes(from, len, "from")?)?.into());
+        Ok(())
+    })
+}
+
+/// Seals the first `len` bytes of `count` pages that the caller has written. They must end in the
+/// last page. No byte is copied.
+///
+/// The handles are spent, unless one of them is bad or an argument is out of range. If the seal
+/// fails, the pages are returned.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_seal_pages(
+    group: *const Group,
+    key: *const c_void,
+    key_len: usize,
+    pages: *const Handle,
+    count: usize,
+    len: u64,
+    reference: *mut ParcelRef,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        let (group, reference) = (borrow(group, "group")?, args::not_null(reference, "reference")?);
+        let (key, handles) = (bytes(key, key_len, "key")?, args::array(pages, count, "pages")?);
+        if key_len > KEELRING_KEY_MAX {
+            return Err(Error::from(Invalid::ParcelKey { len: key_len }).into());
+        } else if len.div_ceil(PAGE_SIZE as u64) != count as u64 {
+            return Err(Error::from(Invalid::ParcelLength { len, pages: count }).into());
+        }
+        let pages = handle::redeem_all(None, handles.as_ref())?.collect();
+        reference.write(group.0.seal(key, pages, len)?.into());
+        Ok(())
+    })
+}
+
+/// Begins a parcel whose bytes come bit by bit. End it with keelring_seal_parcel() or
+/// keelring_discard_parcel(). Until then the process stays a member of the group.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_begin_parcel(
+    group: *const Group,
+    writer: *mut *mut ParcelWriter,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        let (group, writer) = (borrow(group, "group")?, args::not_null(writer, "writer")?);
+        writer.write(Box::into_raw(Box::new(ParcelWriter(group.0.writer()))));
+        Ok(())
+    })
+}
+
+/// Appends bytes to a parcel that has been begun.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_append_to_parcel(
+    writer: *mut ParcelWriter,
+    from: *const c_void,
+    len: usize,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        Ok(args::not_null(writer, "writer")?.as_mut().0.append(bytes(from, len, "from")?)?)
+    })
+}
+
+/// Seals what has been appended. It frees `writer` even if it fails.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_seal_parcel(
+    writer: *mut ParcelWriter,
+    key: *const c_void,
+    key_len: usize,
+    reference: *mut ParcelRef,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        let (writer, reference) =
+            (release(writer, "writer")?, args::not_null(reference, "reference")?);
+        reference.write(writer.0.seal(bytes(key, key_len, "key")?)?.into());
+        Ok(())
+    })
+}
+
+/// Returns the pages of a parcel that has been begun, and frees `writer`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_discard_parcel(writer: *mut ParcelWriter) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe { release(writer, "writer") }.map(drop))
+}
+
+/// Gives a parcel's length in bytes. The reference alone says that, so the parcel may be gone.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_parcel_len(reference: *const ParcelRef, len: *mut u64) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        args::not_null(len, "len")?.write(borrow(reference, "reference")?.decode()?.len());
+        Ok(())
+    })
+}
+
+/// Reads exactly `len` sealed bytes of a parcel, from `offset` on. The client need not be a member
+/// of the parcel's group. After a failure the buffer is unchanged or all zeros.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_read_parcel(
+    client: *const Client,
+    reference: *const ParcelRef,
+    offset: u64,
+    into: *mut c_void,
+    len: usize,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        let (client, reference) =
+            (Client::open(client)?, borrow(reference, "reference")?.decode()?);
+        Ok(client.read_parcel(
+            &reference,
+            offset,
+            args::array(into.cast(), len, "into")?.as_mut(),
+        )?)
+    })
+}
+
+/// Opens a parcel for many reads, which saves each of them a round trip or more.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_open_parcel(
+    client: *const Client,
+    reference: *const ParcelRef,
+    parcel: *mut *mut Parcel,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        let (client, parcel) = (Client::open(client)?, args::not_null(parcel, "parcel")?);
+        let opened = client.open_parcel(&borrow(reference, "reference")?.decode()?)?;
+        parcel.write(Box::into_raw(Box::new(Parcel(opened))));
+        Ok(())
+    })
+}
+
+/// The same as keelring_read_parcel(), for a parcel that is open.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_read_open_parcel(
+    parcel: *const Parcel,
+    offset: u64,
+    into: *mut c_void,
+    len: usize,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        let into = args::array(into.cast(), len, "into")?.as_mut();
+        Ok(borrow(parcel, "parcel")?.0.read_at(offset, into)?)
+    })
+}
+
+/// Frees `parcel`, and leaves the parcel itself in the pool.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_close_parcel(parcel: *mut Parcel) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe { release(parcel, "parcel") }.map(drop))
+}
+
+/// Frees parcels of any groups. One that is gone already counts as freed. After KEELRING_BUSY or
+/// KEELRING_UNREACHABLE some may be freed, and calling this again finishes the job.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_free_parcels(
+    client: *const Client,
+    references: *const ParcelRef,
+    count: usize,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        let (client, references) =
+            (Client::open(client)?, args::array(references, count, "references")?);
+        let references: Result<Vec<_>> =
+            references.as_ref().iter().map(ParcelRef::decode).collect();
+        Ok(client.free_parcels(&references?)?)
+    })
+}

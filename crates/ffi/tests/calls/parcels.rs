@@ -1,0 +1,80 @@
+//! Groups and parcels.
+
+use std::ffi::c_void;
+use std::ptr::{null, null_mut};
+
+use keelring_ffi::Status::*;
+use keelring_ffi::*;
+
+use crate::api::{C, ok, pool_of};
+
+unsafe extern "C" fn collect(
+    to: *mut c_void,
+    key: *const c_void,
+    len: usize,
+    at: *const ParcelRef,
+) {
+    unsafe {
+        let key = std::slice::from_raw_parts(key.cast::<u8>(), len).to_vec();
+        (*to.cast::<Vec<(Vec<u8>, ParcelRef)>>()).push((key, *at));
+    }
+}
+
+#[test]
+fn parcels_are_sealed_in_three_ways_and_read_by_another_client() {
+    let fixture = pool_of(2, 1_000);
+    let (writer, reader) = (C::connect(&fixture), C::connect(&fixture));
+    let (mut group, mut begun, mut opened) = (null_mut(), null_mut(), null_mut());
+    let [mut a, mut b, mut c] = [ParcelRef::default(); 3];
+    let (rows, mut copy) = (b"rows".as_ptr().cast(), [0u8; 4]);
+    let key = |key: &'static [u8; 1]| key.as_ptr().cast();
+    unsafe {
+        assert_eq!(keelring_join_group(writer.0, c"".as_ptr(), 0, &mut group), KEELRING_INVALID);
+        ok(keelring_join_group(writer.0, c"job".as_ptr(), 3_600_000_000, &mut group));
+        ok(keelring_put_parcel(group, key(b"a"), 1, rows, 4, &mut a));
+        ok(keelring_begin_parcel(group, &mut begun));
+        ok(keelring_append_to_parcel(begun, rows, 4));
+        ok(keelring_seal_parcel(begun, key(b"b"), 1, &mut b));
+        ok(keelring_begin_parcel(group, &mut begun));
+        ok(keelring_discard_parcel(begun));
+
+        let page = writer.try_grab().unwrap();
+        ok(keelring_write(page, 0, rows, 4));
+        let mut seal = |len| keelring_seal_pages(group, key(b"c"), 1, &page, 1, len, &mut c);
+        assert_eq!(
+            [4_097, 4, 4].map(&mut seal),
+            [KEELRING_INVALID, KEELRING_OK, KEELRING_BAD_HANDLE]
+        );
+        drop(writer);
+        assert_eq!(keelring_close_group(group), KEELRING_CLOSED);
+        ok(keelring_leave_group(group));
+
+        let (mut listed, mut len) = (Vec::<(Vec<u8>, ParcelRef)>::new(), 0);
+        ok(keelring_join_group(reader.0, c"job".as_ptr(), 0, &mut group));
+        assert_eq!(keelring_list_parcels(group, None, null_mut()), KEELRING_INVALID);
+        ok(keelring_list_parcels(group, Some(collect), (&raw mut listed).cast()));
+        assert_eq!(listed, [(b"a".to_vec(), a), (b"b".to_vec(), b), (b"c".to_vec(), c)]);
+        for reference in [a, b, c] {
+            copy.fill(0);
+            ok(keelring_parcel_len(&reference, &mut len));
+            ok(keelring_read_parcel(reader.0, &reference, 0, copy.as_mut_ptr().cast(), 4));
+            assert_eq!((len, &copy), (4, b"rows"));
+        }
+
+        let into = copy.as_mut_ptr().cast();
+        assert_eq!(keelring_read_parcel(reader.0, null(), 0, into, 4), KEELRING_INVALID);
+        assert_eq!(keelring_free_parcels(reader.0, &ParcelRef::default(), 1), KEELRING_INVALID);
+        ok(keelring_open_parcel(reader.0, &a, &mut opened));
+        ok(keelring_read_open_parcel(opened, 1, into, 3));
+        assert_eq!(keelring_read_open_parcel(opened, 1, into, 4), KEELRING_INVALID);
+        ok(keelring_free_parcels(reader.0, [a, a].as_ptr(), 2));
+        assert_eq!(keelring_read_open_parcel(opened, 0, into, 4), KEELRING_GONE);
+        ok(keelring_close_parcel(opened));
+
+        ok(keelring_close_group(group));
+        assert_eq!(keelring_put_parcel(group, null(), 0, rows, 4, &mut a), KEELRING_GROUP_ENDED);
+        ok(keelring_leave_group(group));
+    }
+    drop(reader);
+    fixture.assert_all_free();
+}
