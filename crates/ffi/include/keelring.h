@@ -21,6 +21,9 @@
 // The size of a page in bytes.
 #define KEELRING_PAGE_SIZE 4096
 
+// The longest key of a parcel, in bytes.
+#define KEELRING_KEY_MAX 64
+
 // How a call ended. Later versions may add codes.
 typedef enum keelring_status {
   // It succeeded.
@@ -54,16 +57,35 @@ typedef enum keelring_status {
   KEELRING_FORKED = 13,
   // A write found no memory behind its page, because the server's file system is full.
   KEELRING_NO_SPACE = 14,
-  // The grab would take the client beyond the limit that an operator has set. Return some pages.
+  // The call would take the client, or the group, beyond the limit that an operator has set.
   KEELRING_OVER_LIMIT = 15,
   // An operator has evicted the client. Its pages are gone, and it will not rejoin.
   KEELRING_EVICTED = 16,
+  // The parcel was freed, or its group has ended, or a server has lost its memory.
+  KEELRING_GONE = 17,
+  // The group was closed, or no member renewed it in time. Leave it, and join it anew.
+  KEELRING_GROUP_ENDED = 18,
+  // A server has no room for another parcel, or for another group.
+  KEELRING_TABLE_FULL = 19,
+  // A parcel's list of pages is damaged. The pool needs a repair.
+  KEELRING_CORRUPT = 20,
 } keelring_status;
 
 // A connection to a pool, for all the threads of a process. It has one background thread, which
 // does not survive a fork(). In the child, every call on the client or its pages fails with
 // KEELRING_FORKED and leaves the parent unharmed. The child may connect a client of its own.
 typedef struct keelring_client keelring_client;
+
+// A membership of a group: a named lease that holds the parcels of one job. The group lasts while
+// any process is a member, and for its keep time after that. Once the client has closed, every
+// call but keelring_leave_group() fails with KEELRING_CLOSED.
+typedef struct keelring_group keelring_group;
+
+// A parcel that is open for reading. It holds nothing in the pool.
+typedef struct keelring_parcel keelring_parcel;
+
+// A parcel that is being written. One thread at a time may use it.
+typedef struct keelring_parcel_writer keelring_parcel_writer;
 
 // Holds submitted transfers until their completions are collected. Any threads may share a queue,
 // and it may serve any clients.
@@ -106,6 +128,19 @@ typedef struct keelring_page {
   // Private: tells this grab from others that were recorded there.
   uint32_t serial;
 } keelring_page;
+
+// The name of a parcel. It is plain bytes that own nothing, and are the same on every machine.
+// They may be anything: they are checked.
+typedef struct keelring_parcel_ref {
+  // The encoded reference.
+  uint8_t bytes[32];
+} keelring_parcel_ref;
+
+// Hears of one parcel of a group. The pointers are valid until it returns.
+typedef void (*keelring_parcel_visitor)(void *context,
+                                        const void *key,
+                                        size_t key_len,
+                                        const struct keelring_parcel_ref *reference);
 
 // Bytes of one page, and the local memory that they are read into or written from. One list may
 // name a page many times. The buffers of a read must not overlap.
@@ -255,6 +290,104 @@ enum keelring_status keelring_grab_up_to(const struct keelring_client *client,
 // Why this thread's last failed call failed, and the remedy. It is never null, and is good until
 // the thread's next failure.
 const char *keelring_last_error(void);
+
+// Joins the group of this name, and creates it if there is none. The name is 1 to 64 bytes of
+// printable UTF-8. The group outlasts its last member by `keep_us`, which is raised to one lease
+// and may be up to 7 days.
+enum keelring_status keelring_join_group(const struct keelring_client *client,
+                                         const char *name,
+                                         uint64_t keep_us,
+                                         struct keelring_group **group);
+
+// Ends this membership, and frees `group`. The parcels stay until the group's keep time is up. No
+// other call that was given this group may be running.
+enum keelring_status keelring_leave_group(struct keelring_group *group);
+
+// Ends the group for all its members, and gives every parcel's pages back. Closing it again does
+// no harm. Call keelring_leave_group() afterwards.
+enum keelring_status keelring_close_group(const struct keelring_group *group);
+
+// Calls `visit` for each of the group's parcels, in the order of their keys. It fails, and visits
+// none, unless every server answers.
+enum keelring_status keelring_list_parcels(const struct keelring_group *group,
+                                           keelring_parcel_visitor visit,
+                                           void *context);
+
+// Makes a parcel of `len` bytes. The key is for keelring_list_parcels(), has up to
+// KEELRING_KEY_MAX bytes, and need not be unique.
+//
+// After KEELRING_BUSY or KEELRING_UNREACHABLE the parcel may exist all the same, and then goes
+// with its group. That also holds for the other two calls that seal.
+enum keelring_status keelring_put_parcel(const struct keelring_group *group,
+                                         const void *key,
+                                         size_t key_len,
+                                         const void *from,
+                                         size_t len,
+                                         struct keelring_parcel_ref *reference);
+
+// Seals the first `len` bytes of `count` pages that the caller has written. They must end in the
+// last page. No byte is copied.
+//
+// The handles are spent, unless one of them is bad or an argument is out of range. If the seal
+// fails, the pages are returned.
+enum keelring_status keelring_seal_pages(const struct keelring_group *group,
+                                         const void *key,
+                                         size_t key_len,
+                                         const struct keelring_page *pages,
+                                         size_t count,
+                                         uint64_t len,
+                                         struct keelring_parcel_ref *reference);
+
+// Begins a parcel whose bytes come bit by bit. End it with keelring_seal_parcel() or
+// keelring_discard_parcel(). Until then the process stays a member of the group.
+enum keelring_status keelring_begin_parcel(const struct keelring_group *group,
+                                           struct keelring_parcel_writer **writer);
+
+// Appends bytes to a parcel that has been begun.
+enum keelring_status keelring_append_to_parcel(struct keelring_parcel_writer *writer,
+                                               const void *from,
+                                               size_t len);
+
+// Seals what has been appended. It frees `writer` even if it fails.
+enum keelring_status keelring_seal_parcel(struct keelring_parcel_writer *writer,
+                                          const void *key,
+                                          size_t key_len,
+                                          struct keelring_parcel_ref *reference);
+
+// Returns the pages of a parcel that has been begun, and frees `writer`.
+enum keelring_status keelring_discard_parcel(struct keelring_parcel_writer *writer);
+
+// Gives a parcel's length in bytes. The reference alone says that, so the parcel may be gone.
+enum keelring_status keelring_parcel_len(const struct keelring_parcel_ref *reference,
+                                         uint64_t *len);
+
+// Reads exactly `len` sealed bytes of a parcel, from `offset` on. The client need not be a member
+// of the parcel's group. After a failure the buffer is unchanged or all zeros.
+enum keelring_status keelring_read_parcel(const struct keelring_client *client,
+                                          const struct keelring_parcel_ref *reference,
+                                          uint64_t offset,
+                                          void *into,
+                                          size_t len);
+
+// Opens a parcel for many reads, which saves each of them a round trip or more.
+enum keelring_status keelring_open_parcel(const struct keelring_client *client,
+                                          const struct keelring_parcel_ref *reference,
+                                          struct keelring_parcel **parcel);
+
+// The same as keelring_read_parcel(), for a parcel that is open.
+enum keelring_status keelring_read_open_parcel(const struct keelring_parcel *parcel,
+                                               uint64_t offset,
+                                               void *into,
+                                               size_t len);
+
+// Frees `parcel`, and leaves the parcel itself in the pool.
+enum keelring_status keelring_close_parcel(struct keelring_parcel *parcel);
+
+// Frees parcels of any groups. One that is gone already counts as freed. After KEELRING_BUSY or
+// KEELRING_UNREACHABLE some may be freed, and calling this again finishes the job.
+enum keelring_status keelring_free_parcels(const struct keelring_client *client,
+                                           const struct keelring_parcel_ref *references,
+                                           size_t count);
 
 // Makes an empty queue.
 enum keelring_status keelring_queue_open(struct keelring_queue **queue);

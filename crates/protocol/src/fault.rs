@@ -97,7 +97,9 @@ pub enum Unusable {
     #[error("its last free pages failed their checksum; run `keelring audit --repair`")]
     CorruptBatches,
     /// A command needs the pool to itself.
-    #[error("{0} of its seats are in use; stop the clients, and let a warden clear dead ones")]
+    #[error(
+        "{0} of its seats and groups are in use; stop the clients, and let a warden clear dead ones"
+    )]
     InUse(usize),
 }
 

@@ -46,6 +46,23 @@ fn status_shows_who_holds_what_and_which_server_is_down() {
 }
 
 #[test]
+fn status_audit_and_format_know_of_a_group_that_has_no_client() {
+    let cluster = cluster(&spec(2));
+    let (file, client) =
+        (cluster.pool_file(), keelring::Client::open(cluster.pool_file()).unwrap());
+    let group = client.join_group("query-17", std::time::Duration::from_secs(3_600)).unwrap();
+    group.put(b"", &[7; 10 * keelring::PAGE_SIZE]).unwrap();
+    client.close().unwrap();
+
+    let status = json(&file, "status");
+    assert_eq!([total(&status, "sealed"), total(&status, "free")], [10, 2 * u64::from(PAGES) - 10]);
+    assert!(status["groups"][0]["name"] == "query-17" && status["groups"][0]["pages"] == 10);
+    assert!(succeeds(&file, "status").contains("query-17"));
+    assert_eq!(total(&json(&file, "audit"), "sealed"), 10);
+    fails(&file, "format", "--force");
+}
+
+#[test]
 fn the_warden_takes_back_a_silent_clients_pages_and_its_metrics_say_so() {
     let cluster = cluster(&spec(1));
     let file = cluster.pool_file();
