@@ -59,7 +59,7 @@ fn status_audit_and_format_know_of_a_group_that_has_no_client() {
     assert!(status["groups"][0]["name"] == "query-17" && status["groups"][0]["pages"] == 10);
     assert!(succeeds(&file, "status").contains("query-17"));
     assert_eq!(total(&json(&file, "audit"), "sealed"), 10);
-    fails(&file, "format", "--force");
+    fails(&file, "format --seats 16", "seats and groups are in use");
 }
 
 #[test]
