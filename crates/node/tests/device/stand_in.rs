@@ -6,11 +6,14 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join, join_all};
-use keelring_verbs::channel::{Class, Direction, LIST_BYTES_MAX};
+use keelring_verbs::channel::{ChannelError, Class, Direction, Extent, LIST_BYTES_MAX};
 use keelring_verbs::conformance::channels::{open, put, transfer};
 use keelring_verbs::conformance::{Fixture, KEY, connect, load, run, store};
 use keelring_verbs::ibverbs::RdmaFabric;
+use keelring_verbs::memory::Registration;
 use keelring_verbs::{ConnectError, Fabric, KEEP_ALIVE, RdmaDevice, Session, WorkList};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::process::{NodeProcess, Process};
@@ -57,14 +60,15 @@ async fn outlive(session: &dyn Session, fabric: &RdmaFabric) -> Rc<dyn Session> 
     }
 }
 
-/// Each of these clients holds up a call of the node for a second, and they outnumber its turns.
+/// Each of these clients holds up a call of the node for a second. If they kept their turns for that
+/// long, the last of them would give up in the queue.
 #[test]
 fn clients_whose_addresses_do_not_resolve_cost_the_others_nothing() {
     let fixture = RdmaFixture::start(true);
     let (address, is_done) = (fixture.config.listen.to_string(), Cell::new(false));
     run(async {
         let healthy = connect(&fixture).await;
-        let bad = join_all((0..24).map(async |_| {
+        let bad = join_all((0..96).map(async |_| {
             let device = device_with(|device| device.gid_index = Some(1));
             let fabric = RdmaFabric::new(address.clone(), KEY, device);
             for _ in 0..2 {
@@ -89,6 +93,8 @@ fn clients_whose_addresses_do_not_resolve_cost_the_others_nothing() {
 #[test]
 fn a_fleet_waits_in_the_queue_of_a_slow_node_and_is_let_in_at_the_first_try() {
     let node = NodeProcess::with(&[("NODE_KEEP_ALIVE", "true"), ("STAND_IN_FIRMWARE_US", "8000")]);
+    let files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files }).unwrap();
     let is_done = Cell::new(false);
     run(async {
         let early = node.fabric().connect().await.unwrap();
@@ -193,12 +199,23 @@ fn writer() {
     let Ok(address) = std::env::var("WRITER_NODE") else { return };
     run(async {
         let session = RdmaFabric::new(address, KEY, RdmaDevice::default()).connect().await.unwrap();
-        let mut channel = put(open(&*session, Class::Bulk), 0, 1).await;
-        let mut bytes = vec![1; LIST_BYTES_MAX];
-        eprintln!("writing");
-        while let Ok(working) = channel {
-            channel = transfer(working, Direction::Write, 0, &mut bytes).await;
-        }
+        let mut channel = put(open(&*session, Class::Bulk), 0, 1).await.unwrap();
+        let write = move || -> Result<(), ChannelError> {
+            let bytes = vec![1; LIST_BYTES_MAX].leak();
+            let extent = Extent { address: 0, local: bytes.as_mut_ptr(), len: bytes.len() };
+            // SAFETY: the bytes are never freed.
+            let _registration = unsafe { Registration::new(bytes.into()) };
+            for round in 0.. {
+                // SAFETY: as above, and nothing changes them.
+                unsafe { channel.post(Direction::Write, &[extent]) };
+                while channel.poll()?.completed == 0 {}
+                if round == 1 {
+                    eprintln!("writing");
+                }
+            }
+            Ok(())
+        };
+        spawn_blocking(write).await.unwrap().unwrap_err();
     });
 }
 
