@@ -18,7 +18,7 @@ stayed up on a dead device.
 | `sideway`, with its values never dropped | not built | Each holds counted references to the others, so the device could never be closed. |
 | **Own the calls, on `sideway`'s own `rdma-mummy-sys`** | reconnects, and exits with 0 when asked | Chosen. |
 
-The transport needs five kinds of object, and their wrappers are about 700 lines. They also post without allocating.
+The transport needs five kinds of object, and their wrappers are about 900 lines. They also post without allocating.
 
 ## What a reset now does
 

@@ -8,12 +8,12 @@ use std::{io, mem};
 
 use rustix::event::{EventfdFlags, eventfd};
 
+use super::completion::SPIN;
 use super::driver_thread;
 use super::error::Error;
 use super::nic::Nic;
 use super::node_stream::{NodeHandle, RemotePair};
 use super::send_queue::{RETRIES, SendQueue};
-use super::session::SPIN;
 use super::transfers::{DEPTH, Transfers};
 use super::wire::{Traffic, Window};
 use crate::channel::{Channel, ChannelError, Class, Direction, Extent, Progress, Readiness};

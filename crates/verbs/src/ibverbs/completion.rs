@@ -5,11 +5,16 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::ptr::{self, NonNull};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rdma_mummy_sys as sys;
 
 use super::error::{Error, destroyed, failed, object, status};
 use super::nic::Nic;
+
+/// How long a thread polls for a completion before it sleeps. A round trip takes a few
+/// microseconds, and an interrupt and a wake-up take several times that.
+pub(super) const SPIN: Duration = Duration::from_micros(20);
 
 /// A completion queue with its own completion channel.
 #[derive(Debug)]

@@ -18,6 +18,7 @@ use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::channel::Opener;
+use super::completion::SPIN;
 use super::driver_thread;
 use super::error::Error;
 use super::node_stream::{NodeStream, Socket};
@@ -29,10 +30,6 @@ use crate::tcp::wire::check;
 use crate::{
     InDoubt, KeepAliveToken, Pending, Replies, SILENCE_MAX, ServerHello, Session, WorkList,
 };
-
-/// How long a thread polls for a completion before it sleeps. A round trip takes a few
-/// microseconds, and an interrupt and a wake-up take several times that.
-pub(super) const SPIN: Duration = Duration::from_micros(20);
 
 /// How long a work list polls before the thread's other tasks get a turn.
 const SPIN_SLICE: Duration = Duration::from_micros(1);
