@@ -49,6 +49,18 @@ kernel changes when the mutex's owner dies.
   is too small. So the stand-in pins, and the transport gained a real setting, `on_demand`, which the benchmark uses
   for regions that do not fit.
 
+## The first runs
+
+These are at b3028c2 on a quiet machine with 32 cores, except the storm, which ran at a4d36d5 on a busy one.
+
+| `scripts/stand-in keelring-lab ...` | Result |
+|---|---|
+| `bench workloads/tidewell-rdma.toml --seconds 8 --set warm_up_s=3`, twice | 25.52 M pages/s; p99 0.86 and 0.93 us; 0.033% and 0.038% misses; 7.3 cores in background threads, 1.5 in servers; no violation (the second run had no final drain) |
+| `bench workloads/storm.toml --set 'pool.rdma={}'` | no violation |
+| `data --rdma --systems keelring`, with `STAND_IN_PREFAULT=1` | 4 KiB: 3.7 us to write, 3.8 us to read; 256 KiB from one thread: 8.3 GB/s; from eight threads: 17 to 19 GB/s |
+
+The servers execute no verb, so their 1.5 cores are the price of the keep-alive's pings.
+
 ## What it found at once
 
 The conformance suite assumed in two cases that a READ never overtakes an atomic or a READ. Those cases now have the

@@ -35,7 +35,6 @@ The second table is `scripts/stand-in keelring-lab restart --rdma`. A client is 
 |---|---|---|
 | One queue pair a session, which the node leaves in RTR; channels made on first use (1f30b31 with the command added, busy machine) | 1.11 s | 1.23 s |
 | The wait in the queue counts towards the node's uptime, and a channel is made ahead of need (e3ac9f0, busy machine) | 0.77 s | 0.79 s |
-RESTART
 
 After a restart, every client waits until the node has been up for 735 ms, in case the node's memory went back in
 time. At first the fleet queued for its sessions, then waited those 735 ms, and then queued again for its channels.

@@ -75,10 +75,10 @@ pub fn run(program: &Path, plan: &Plan) -> Result<Recovery> {
         command.arg(SUBCOMMAND).arg(cluster.pool_file()).arg(count.to_string());
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut process = Process::spawn(command)?;
-        let mut output = BufReader::new(process.child().stdout.take().expect("it is piped"));
-        receive::<()>(&mut output)?;
+        let output = BufReader::new(process.child().stdout.take().expect("it is piped"));
         processes.push((process, output));
     }
+    processes.iter_mut().try_for_each(|(_, output)| receive::<()>(output))?;
     cluster.kill(0);
     thread::sleep(plan.outage);
     cluster.restart(0)?;
