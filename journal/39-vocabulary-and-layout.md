@@ -1,7 +1,7 @@
 # Use the field's own words, and keep test code out of the product
 
-**Status:** done. Entries in this journal that are older than commit `27aa57a` use the old names,
-and so do the commits that they cite. The tables below translate.
+**Status:** done. Commits before `27aa57a` use the old names, and so do the older logs in `runs/`.
+The older decisions use the new names in their prose, and the old names for code that they cite. The tables below translate.
 
 ## The problem
 
@@ -24,7 +24,7 @@ simulator. The protocol performs no I/O, and yet it could not be built without T
 | How `admin` avoids a panic inside Tokio | Detect a runtime, and return an error | Not built. A service's health check is a natural caller. |
 | | Give the event loop a thread of its own | Chosen: `e5a5682`. It costs one thread for each call, which makes several round trips anyway. `Observer` became `Send`. |
 | How to check the published archives | `cargo package`, with its own verification | It passed from a clean state, in 51 s. The second run failed, because it compiled today's crates against the first run's copy of `keelring-verbs`. |
-| | `cargo package --no-verify`, then compile the unpacked archives | Chosen: `scripts/package`. |
+| | `cargo package --no-verify`, then compile the unpacked archives | Chosen: `scripts/pack-crates`. |
 | How to check unsafe code | Miri | Not installed where this was done. `scripts/sanitize` calls Miri where it exists, but that branch has never run. |
 | | AddressSanitizer on every test | 8 min 44 s. The loom models took 7 minutes of that, and LeakSanitizer reported leaks in both of their programs. The test of glibc's heap failed, since the sanitizer replaces that heap. |
 | | AddressSanitizer on the tests that run the real code | Chosen: `scripts/sanitize`. It found nothing. It first proves that it can find a planted use after free. |

@@ -1,6 +1,6 @@
 # Two bits for a handle
 
-**Status:** adopted, in `crates/ffi/src/table/`. It replaces [the first table](c-handles.md).
+**Status:** adopted, in `crates/ffi/src/table/`. It replaces [the first table](22-c-handles-in-blocks.md).
 
 ## The problem
 

@@ -1,35 +1,131 @@
 # Journal
 
-One file for each decision: the problem, the options with their numbers, the choice, and what we got wrong.
+The README and [`docs/`](../docs) say what is true now. This journal says why. Each numbered file records one decision: its
+status, the problem, the options with their numbers, commits and commands, the choice, and what we guessed wrong.
 
-| The design | |
-|---|---|
-| [Remote atomics](remote-atomics.md) | what NICs and earlier queues offer, and what followed |
-| [The baseline](baseline.md) | the plain ring, and where it stops |
-| [The ledger](ledger.md) | a log with no compaction pause |
-| [Stragglers and Empty](stragglers-and-empty.md) | who sweeps, and when "empty" is true |
-| [Set-aside memory](set-aside-memory.md) | what a late WRITE can hit |
-| [The workers' hand-off](worker-hand-off.md) | why not the usual queues |
-| [The memory node](memory-node.md), [real verbs](real-verbs.md) | the two fabrics |
-| [C handles](c-handles.md), [spilling](spilling.md) | the two kinds of client |
+If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-one-word-is-lease-commit-and-fence.md) for the protocol, and
+[17](17-lists-of-ids-not-owner-words.md) and [20](20-compare-with-the-best-redis.md) for its strongest rivals.
 
-| Speed | |
-|---|---|
-| Bottlenecks [1](bottleneck-1-collapse.md), [2](bottleneck-2-round-trips.md), [3](bottleneck-3-scarcity.md) | a collapse, wake-ups, and takers that chase the tail |
-| Bottlenecks [4](bottleneck-4-one-planner.md), [5](bottleneck-5-crowds.md) | one planner for all servers, and a crowd at a dry ring |
-| Bottleneck [6](bottleneck-6-wide.md) | four times the clients |
-| [FAA or CAS](faa-or-cas.md), [ids or owner words](ids-or-owner-words.md), [local reuse](local-reuse.md) | trade-offs built both ways |
-| [Sweeps](sweeps.md) | batch, lanes, linger and reserve |
-| [Redis](redis.md) | the allocator that a user would pick instead |
-| [Footprint](footprint.md), [recovery volume](recovery-volume.md) | memory, idle cost, and how much can die at once |
-| [Many machines](many-machines.md) | real networks, real partitions |
+- Decisions 01 to 33 led to commit `f0d1979`, and the later decisions build on that commit. The numbers have gaps.
+- A figure belongs to the commit that is named beside it. [Performance](../docs/performance.md) has the present figures.
+- A command is given as it was run at that commit. `keelring bench` and `keelring sim` have since become `keelring-lab bench` and `keelring-lab sim`.
+  [Decision 39](39-vocabulary-and-layout.md) translates the other old names, and [the glossary](../docs/architecture.md#glossary) defines the present ones.
+- The baseline, a plain ring with one page in each slot, is commit `f77fd30`.
 
-| Checking | |
+## The ring and the ledger
+
+| No. | Decision | Status |
+|---|---|---|
+| 01 | [A claim names its claimer, and a ticket is only a hint](01-a-claim-names-its-claimer.md) | stands |
+| 02 | [One word is the lease, the commit point and the fence](02-one-word-is-lease-commit-and-fence.md) | stands |
+| 05 | [A ledger with no compaction pause](05-a-ledger-with-no-compaction-pause.md) | stands |
+| 06 | [Whoever needs pages sweeps, and "empty" needs proof](06-whoever-needs-pages-sweeps.md) | stands |
+| 07 | [The seat itself is quarantined](07-the-seat-itself-is-quarantined.md) | stands |
+| 12 | [Batches and a reserve, in place of the plain ring](12-batches-and-a-reserve.md) | stands |
+| 15 | [A taker that is just behind its giver tries again](15-a-taker-waits-briefly-for-its-giver.md) | partly superseded by the one cache |
+| 16 | [Draw tickets by FAA, and by CAS only in a shallow lane](16-draw-tickets-by-faa.md) | stands |
+| 17 | [Lists of ids with a ledger, in place of owner words](17-lists-of-ids-not-owner-words.md) | stands |
+| 19 | [Batches of 1,024 ids, eight lanes, and a long linger](19-the-default-geometry.md) | partly superseded by the one cache |
+
+## Leases, failure detection and recovery
+
+| No. | Decision | Status |
+|---|---|---|
+| 03 | [The memory node ends the sessions of silent clients](03-the-node-ends-silent-sessions.md) | stands |
+| 04 | [Clients watch their neighbours' lease words](04-clients-watch-their-neighbours.md) | largely superseded by the present failure detector |
+| 26 | [A warden has a thread for each server](26-a-warden-thread-for-each-server.md) | stands |
+| 32 | [The heartbeat tells the time](32-the-heartbeat-tells-the-time.md) | stands |
+
+## The client's cache and its refill policy
+
+| No. | Decision | Status |
+|---|---|---|
+| 08 | [No thread waits for a worker](08-no-thread-waits-for-a-worker.md) | partly superseded by the one cache |
+| 13 | [Refuse early in a shortage](13-refuse-early-in-a-shortage.md) | partly superseded by the one cache |
+| 14 | [Refill at each renewal, to save wake-ups](14-refill-at-each-renewal.md) | partly superseded by the one cache |
+| 18 | [Every return goes through the ring, unless the user asks for reuse](18-returns-go-through-the-ring.md) | stands |
+| 27 | [One planner decides for all of a client's servers](27-one-planner-for-all-servers.md) | partly superseded by the one cache |
+| 28 | [A large fleet takes turns at a dry ring](28-a-large-fleet-takes-turns.md) | largely superseded by the one cache |
+| 29 | [Keep scarce pages where they will be used](29-keep-pages-where-they-will-be-used.md) | largely superseded by the one cache |
+| 30 | [Each block of memory is freed by the thread that made it](30-each-side-frees-its-own-memory.md) | superseded by the one cache and by 76 |
+| 31 | [Fewer, larger transactions for a wide fleet](31-fewer-larger-transactions.md) | partly superseded by the one cache |
+| 76 | [Heap headroom for the background thread](76-heap-headroom-for-the-background-thread.md) | stands |
+
+## Reading and writing pages
+
+| No. | Decision | Status |
+|---|---|---|
+| 23 | [A query engine spills to an append-only, checksummed stream](23-spill-to-a-checksummed-stream.md) | stands; its times are out of date |
+
+## The memory node and RDMA
+
+| No. | Decision | Status |
+|---|---|---|
+| 09 | [Emulate the NIC over TCP, on a few threads that never nap](09-emulate-the-nic-over-tcp.md) | stands |
+| 21 | [Test on Soft-RoCE, in a guest whose clock counts instructions](21-test-on-soft-roce.md) | stands; the transport was rebuilt in 68 to 72 |
+| 55 | [A node on the wrong region costs no data](55-the-wrong-region.md) | stands |
+| 56 | [A full file system fails one write](56-a-full-file-system.md) | stands |
+| 57 | [Strangers at the ports](57-strangers-at-the-ports.md) | stands |
+| 68 | [A stand-in for the NIC, in which the requester executes its own verbs](68-a-stand-in-for-the-nic.md) | stands |
+| 69 | [Driver calls leave the threads that answer pings and renew leases](69-driver-calls-leave-the-threads-that-keep-time.md) | stands |
+| 70 | [A NIC's reset is an error, not an abort](70-a-reset-is-an-error-not-an-abort.md) | stands |
+| 71 | [The cold grab is measured in real time, and the control queue polls before it sleeps](71-the-cold-grab-is-measured.md) | stands |
+| 72 | [A region on huge pages](72-a-region-on-huge-pages.md) | stands |
+
+## Running a pool
+
+| No. | Decision | Status |
+|---|---|---|
+| 58 | [The pool's settings are copies that merge](58-settings-that-merge.md) | stands |
+| 59 | [Evicting a client, and removing a server](59-evicting-and-removing.md) | stands |
+| 60 | [The key changes in two steps, and no session breaks](60-changing-the-key.md) | stands |
+| 61 | [A Debian package, made with debhelper](61-the-debian-package.md) | stands |
+
+## C and Python
+
+| No. | Decision | Status |
+|---|---|---|
+| 22 | [C handles are recorded in blocks that a thread takes whole](22-c-handles-in-blocks.md) | superseded by 75 |
+| 73 | [A forked child is refused](73-a-forked-child-is-refused.md) | stands |
+| 74 | [Warm calls through C touch no fresh memory](74-warm-calls-touch-no-fresh-memory.md) | stands |
+| 75 | [Two bits for a handle](75-two-bits-for-a-handle.md) | stands |
+
+## Testing
+
+| No. | Decision | Status |
+|---|---|---|
+| 10 | [Check every page, from only what clients saw](10-check-only-what-clients-saw.md) | tightened by 77 |
+| 11 | [Simulate the shipped code, and check it after every step](11-simulate-the-shipped-code.md) | stands |
+| 24 | [Each feared fault has a named test that proves that the fault struck](24-a-named-test-for-each-fault.md) | stands |
+| 25 | [Model-check the hand-offs between threads, with loom](25-model-check-the-hand-offs.md) | stands |
+| 33 | [Count lost pages only after every client has stopped](33-count-lost-pages-after-all-have-stopped.md) | stands |
+| 77 | [What the checkers excuse](77-what-the-checkers-excuse.md) | stands |
+| 78 | [Faults that leave a process running](78-faults-that-leave-a-process-running.md) | stands |
+
+## Benchmarks
+
+| No. | Decision | Status |
+|---|---|---|
+| 20 | [Compare with the best Redis allocator that we can build](20-compare-with-the-best-redis.md) | stands |
+| 80 | [A benchmark that sees uneven traffic](80-a-benchmark-that-sees-uneven-traffic.md) | stands |
+
+## Names and layout
+
+| No. | Decision | Status |
+|---|---|---|
+| 39 | [Use the field's own words, and keep test code out of the product](39-vocabulary-and-layout.md) | stands |
+
+## Run logs
+
+These are records of runs, and the throwaway programs that made some of them.
+
+| Log | What it records |
 |---|---|
-| [Measuring](measuring.md) | judging without trusting the allocator |
-| [Lost pages](lost-pages.md) | a count that was wrong in both directions |
-| [Pages passed round](passing-pages-round.md), [starved workers](starved-workers.md) | two promises that broke only on full cores |
-| [The simulator](simulator.md) | its faults, its findings, and the planted bugs |
-| [Fault tests](fault-tests.md), [hand-offs](checking-the-hand-offs.md) | real processes, and threads under loom |
-| [The independent check](independent-check.md) | a second checker, from the documents alone |
-| [Changed tests](changed-tests.md) | each fault test that was replaced, and its review |
+| [changed-tests.md](runs/changed-tests.md) | Each fault test that was replaced, and its review by somebody else |
+| [footprint.md](runs/footprint.md) | A client's memory and idle cost, and a run of fifteen minutes |
+| [independent-check.md](runs/independent-check.md) | The runs and findings of a second checker, written from the documents alone |
+| [main-job-before.md](runs/main-job-before.md) | Uneven traffic, before the cache was rewritten |
+| [many-machines.md](runs/many-machines.md) | Real networks and real partitions |
+| [simulator.md](runs/simulator.md) | Millions of seeds, and cold grabs in simulated time |
+| [rdma/](runs/rdma/) | Loads that were run on the stand-in for a NIC |
+| [starved/](runs/starved/) | The load generator of decision 76 |

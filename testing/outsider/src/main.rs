@@ -1,7 +1,7 @@
 //! A second check of Keelring's promises, by someone who read its documents and not its code.
 //!
 //! Real client processes record what they send and get back while clients, wardens, nodes and
-//! links fail. The record is then held against each promise. See journal/independent-check.md.
+//! links fail. The record is then held against each promise. See journal/runs/independent-check.md.
 
 mod client;
 mod director;

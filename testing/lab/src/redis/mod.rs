@@ -12,7 +12,7 @@
 //! | `page:N` | what was written to a page |
 //!
 //! The cache and the refill policy in front of it are the library's own code, so a comparison
-//! measures only what is behind them. journal/redis.md has the reasons, and what is left out.
+//! measures only what is behind them. journal/20-compare-with-the-best-redis.md has the reasons, and what is left out.
 
 mod client;
 mod link;

@@ -1,0 +1,58 @@
+# The simulator's recorded runs
+
+These runs belong to [decision 11](../11-simulate-the-shipped-code.md), which lists the numbered faults. They are all of `f0d1979` or earlier commits.
+
+## The recorded run
+
+`keelring sim --seeds 100000 --first-seed N --threads 8 --json`, ten times, took 22 minutes of a busy
+machine: **1,000,000 seeds, of which 6 failed**. They ran 4.06 billion verbs, 676 million audits and 176
+days of virtual time, with 1.8 million crashes (329,000 of reclaimers) and 2,375 repairs. The rarest path
+was taken 432 times. The faults were fixed while it ran, so no one commit has had the whole million.
+
+| Seeds | Code | Failed |
+|---|---|---|
+| 0 to 499,999 | 4dfc82a, with the resume of fab8cfe | 212803 (fault 8); 278066, 323092 (7); 386925, 447230 (9) |
+| 500,000 to 799,999 | 4e8d777 | 617626 (9) |
+| 800,000 to 999,999 | 1c26162 | none |
+
+All six pass at 1c26162, but a fix changes what a seed does, so that alone proves little. Seeds 212803,
+386925 and 447230 were also replayed with only the fix, which leaves them the same up to the fault.
+
+**A second million**, all at 803548e (`keelring sim --seeds 1000000`), had one failure: seed 186475, without the
+keep-alive. A superseded reclaimer posted a WRITE more than a second after it was fenced, which a lease of 2 s
+allowed, and so the WRITE had less than the whole quarantine to land in. We first made seats rest 2 s longer;
+that failed two of the ordeals, so we left them alone and took it out. Now a reclaimer posts no WRITE
+on a lease older than its own 500 ms (5f14e0c).
+
+**A third million**, at 9b2015c, had two failures; 2,000 crowds had none. Both are missed deadlines.
+
+- Seed 915180: a taker retried its kept tickets four times each, for dead givers' slots, and did not reach the batches
+  behind them in 300 ms. A kept ticket now gets one try a transaction (8634ea7).
+- Seed 455569: a dead client's commit landed late and renewed its lease. See [decision 32](../32-the-heartbeat-tells-the-time.md).
+
+**Half a million more** (seeds 400,000 to 899,999), with the fixes of decision 32 and of faults 10 to 12, had no failure.
+
+**A fourth million**, at 5f49a15 and again at 5b96397, had **no failure**: 3.99 billion verbs, 631 million audits and 177 days of
+virtual time. Nor had 100,000 `pools` at each, or 200 `crowds` at the first.
+
+`cargo +nightly fuzz run -s none memory` made 25,853 runs in 200 s, and `--suite garbage` 50,000 seeds,
+with no failure.
+
+## Cold grabs, in simulated time
+
+A grab that finds the reserve empty should take at most four round trips. `keelring sim --cold-grabs`
+runs one of Tidewell's servers for 4 s: 67,108,864 shuffled pages, 80% held by 640 clients, 6.25 M
+pages/s each way at random times, 3 us a round trip, 2 M atomics/s. Processors and bandwidth are free.
+Few grabs are cold with the shipped reserve, so it also runs with none.
+
+| Code, with no reserve | Cold grabs | p50 | p99 | p99.9 | max | within 12 us |
+|---|---|---|---|---|---|---|
+| three round trips a take | 24,674 | 9.1 us | 10.1 | 10.6 | 20.7 | 99.98% |
+| tickets drawn ahead, owner tags removed later | 33,218 | 8.5 | 15.0 | 18.8 | 21.5 | 93.3% |
+| and spare segments claimed while owner tags wait | 33,436 | 8.5 | 12.0 | 13.5 | 17.4 | 99.3% |
+| **and no optional give on a cold transaction** | 28,030 | **7.0** | **9.5** | **10.4** | 15.8 | **99.99%** |
+
+Saving a round trip first made the tail worse. A seat that always had owner tags waiting was never idle, so
+it claimed ledger space on the grab's path; and the give that came along added a round trip and half a
+microsecond for each atomic. With the shipped reserve, 31 of 1,817,363 grabs were cold, and the slowest
+took 12.0 us. Before the last two changes it was 41, and only 41% of them were within 12 us.
