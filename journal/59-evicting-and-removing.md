@@ -14,8 +14,13 @@ and planted bugs show that the chosen steps are needed.
 | A seat state `Evicted`, which every failure detector times for a whole lease | A victim that sleeps until its seat is free again sees an ordinary lost lease, and rejoins. |
 | **That state, and first a ban on the client's random id in the settings** | Chosen. A client reads the settings before it joins. |
 
-A seat shows its previous holder's id for a moment after a join. The command therefore fences only seats that have committed
-something, and reads the id after the lease word that its CAS expects.
+A seat shows its previous holder's id for a moment after a join, so the command must pass over a seat that is new. At first it passed
+over every seat with an empty ledger, since such a seat has no pages to lose. One simulated seed in 10,000 showed the flaw: the victim's
+first commit was still in the network, and landed after the command had looked. The victim then grabbed a page after its eviction. Now a join
+always writes the same heartbeat, and only a seat that still has that heartbeat is passed over.
+
+Another seed showed a mistake in the new check. A victim stopped on reading its ban, and the fence came 4 s later, which rightly
+started the wait of one lease again. The deadline for its pages now runs from the fence.
 
 ## Removing
 

@@ -28,7 +28,7 @@
 //! | `ledger`  | the log of what a seat holds |
 //! | `lease`    | the lease, and moving batches between the ring and a ledger |
 //! | `lease::detector`   | finding and reclaiming the seats of dead clients |
-//! | [`policy`] | how many pages a client takes from which server, and when it gives |
+//! | `policy` | how many pages a client takes from which server, and when it gives |
 //! | [`cache`] | the reserves and outboxes between the workers and the background thread |
 //! | [`parcels`] | groups, and the pages that are sealed into them |
 //! | `data`    | when the contents of pages may be read and written |

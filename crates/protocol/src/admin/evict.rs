@@ -41,9 +41,9 @@ impl Operator<'_> {
 /// Moves each of a client's seats on one server to the state [`SeatState::Evicted`]. The wait of
 /// one lease is part of that state, so it binds whoever finishes the job.
 async fn fence(conn: &Connection, client: ClientId) -> Result<(), Fault> {
-    // A joiner writes its client info before its first commit. Until then the seat shows its
-    // previous holder, and has no pages to take away.
-    let is_candidate = |word: LeaseWord| word.state.is_clients() && word.log_tail != 0;
+    // A seat that is new may show its previous holder. If it is the victim's after all, the victim
+    // reads the ban with its first renewal, which comes before it takes any page.
+    let is_candidate = |word: LeaseWord| word.state.is_clients() && !word.may_be_new();
     let words = conn.read_lease_words("evict").await?;
     let infos = conn.read_client_infos("evict", words.len()).await?;
     for ((seat, mut word), info) in (0..).zip(words).zip(infos) {

@@ -277,6 +277,19 @@ impl LeaseWord {
             && later.generation.wrapping_sub(self.generation) <= resumes
     }
 
+    /// The word with which a client joins a seat that has this word.
+    pub fn joined(self) -> LeaseWord {
+        let (heartbeat, log_tail) = (LeaseWord::FORMATTED.heartbeat, 0);
+        LeaseWord { heartbeat, log_tail, ..self.next_generation(SeatState::Live) }
+    }
+
+    /// Whether a joiner may have written this word. Its seat may then still show the client info of
+    /// the holder before, since a joiner writes its own only before its first renewal.
+    pub fn may_be_new(self) -> bool {
+        let joined = self.joined();
+        (self.state, self.heartbeat, self.log_tail) == (joined.state, joined.heartbeat, 0)
+    }
+
     /// The same ledger under the next generation.
     pub fn next_generation(self, state: SeatState) -> LeaseWord {
         LeaseWord { state, generation: self.generation.wrapping_add(1), suspected: false, ..self }

@@ -19,7 +19,7 @@ impl Seat {
     pub async fn join(conn: &Connection, name: &str, id: ClientId) -> Result<Seat, Fault> {
         loop {
             let (index, free) = find_free_seat(conn).await?;
-            let live = LeaseWord { log_tail: 0, ..free.next_generation(SeatState::Live) };
+            let live = free.joined();
             let mut lease = Lease::seen(conn, index, free);
             if lease.cas(conn, WorkList::labelled("join"), live).await?.is_ok() {
                 let client_info = ClientInfo { name: name.into(), id, ..ClientInfo::default() };

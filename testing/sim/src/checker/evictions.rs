@@ -6,6 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use keelring_protocol::admin::Holder;
 use keelring_protocol::layout::{LeaseWord, SeatState};
 
 use super::{Checker, PAUSE_MAX, Verdict};
@@ -38,6 +39,10 @@ impl Checker {
         let (now, lease) = (by.world.now(), by.world.scenario.geometry.lease);
         if new.state == SeatState::Evicted {
             self.evicted_at.insert(seat, now);
+            // The seat's pages must wait a whole lease from now, even if its client stopped earlier.
+            let is_bound = |holder| holder == Holder::Seat(seat) || holder == Holder::Moving;
+            let bound = self.pages.iter_mut().filter(|page| page.holder.is_some_and(is_bound));
+            bound.for_each(|page| page.since = now);
             by.world.count_fault("seat_evicted");
             if let Some(Renewal { process, .. }) =
                 last.as_ref().filter(|last| !by.world.orders.is_evicted(&last.process))
