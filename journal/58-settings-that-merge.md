@@ -43,7 +43,7 @@ Now only usable reserves count, and a reserve is trimmed before its server comes
 
 ## Checks
 
-    keelring-lab sim --suite operations --seeds 4000
+    keelring-lab sim --suite operations --seeds 20000
     cargo test -p keelring-lab --test faults operations
 
 The simulator runs the shipped commands during storms, and kills about half of them on the way. Its first 1,000 seeds had 11

@@ -36,6 +36,10 @@ One race remains: a client that saw the server lending, and joins after the remo
 algorithm. The command writes "draining" and then reads the seats. The client takes its seat and then reads the settings word. The
 server's state is in that word itself, so this holds even if the copy of the settings is corrupt.
 
+One seed in 12,000 found a false `Empty`. A client was cut off from a server while that server was draining. The drain was called off, and
+the only other server was removed. The client still believed the word that it had last read, so it knew of no lender, and none of no lenders had
+a page. A server's word now counts only during a session, and a client that knows of no lender answers `Busy`.
+
 A client without a seat keeps its failure detector running, since the last holder of a draining server may die.
 
 Servers keep their numbers, and a pool file has an empty address where one was removed. I had planned to take a removed server out of

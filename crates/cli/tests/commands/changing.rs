@@ -271,6 +271,25 @@ fn a_drain_can_be_called_off_and_a_dead_server_given_up() {
 }
 
 #[test]
+fn a_server_that_is_down_counts_against_empty_again_once_its_drain_is_called_off() {
+    let mut cluster = cluster(&spec(2));
+    let (file, address) = (cluster.pool_file(), cluster.pool().servers[0].clone());
+    succeeds(&file, "server drain 0");
+    let (client, mut pages) = (connect(&file, "holder"), Vec::new());
+    assert!(matches!(gets_exactly(&client, &mut pages, PAGES), Error::Empty));
+
+    // The node comes back at another address, which only the operator knows.
+    cluster.kill(0);
+    let (elsewhere, moved) = (free_address(None).unwrap(), file.with_extension("moved"));
+    fs::write(&moved, fs::read_to_string(&file).unwrap().replace(&address, &elsewhere)).unwrap();
+    let (size, region) = (spec(2).geometry().region_len(), cluster.region(0));
+    let line = format!("memnode --server 0 --size {size} --region {}", region.display());
+    let _node = start(command(&moved, &line));
+    succeeds(&moved, &format!("server add {elsewhere}"));
+    eventually(|| matches!(client.grab(), Err(Error::Busy(Busy::Unreachable(_)))).then_some(()));
+}
+
+#[test]
 fn the_key_changes_without_breaking_a_session_and_the_old_one_stops_working() {
     let cluster = cluster(&spec(2));
     let nodes = cluster.pool_file();

@@ -228,6 +228,8 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     /// When the oldest of the servers' findings was made, if all are recent and say "no pages".
     fn empty_since(&self, now: Instant) -> Option<Instant> {
         let mut lenders = self.cache.members().filter(|(_, server)| server.lends.load(Relaxed));
+        // An operator cannot drain the last lender, so if we know of none, we are out of date.
+        lenders.clone().next()?;
         lenders.try_fold(now, |oldest, (_, server)| match server.availability() {
             Availability::Empty(at) | Availability::Corrupt(at) => {
                 (now - at < EMPTY_AGE_MAX && server.is_valid(now)).then_some(oldest.min(at))

@@ -41,7 +41,7 @@ pub struct Membership {
 #[derive(Default)]
 struct Member {
     is_driven: Cell<bool>,
-    /// What the server's own settings word last said. It can be ahead of every copy that we have
+    /// What the server's own settings word says in this session. It can be ahead of every copy that we have
     /// read, or behind them.
     own_state: Cell<ServerState>,
     /// Tells its driver to look at its standing again.
@@ -148,11 +148,15 @@ impl Membership {
         self.servers[server].changed.notified()
     }
 
+    /// Forgets what a server's own word said, since a drain may be called off while we are away.
+    pub(super) fn session_ended(&self, server: usize) {
+        self.servers[server].own_state.take();
+        self.refiller.set_draining(server, !self.lends(server));
+    }
+
     /// Hears that a driver has ended. Its number may be another server's by now.
     pub(super) fn driver_ended(&self, server: usize) {
         self.servers[server].is_driven.set(false);
-        self.servers[server].own_state.take();
-        self.refiller.set_draining(server, !self.lends(server));
         self.undriven.notify();
     }
 

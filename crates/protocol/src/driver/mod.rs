@@ -65,6 +65,7 @@ impl Driver {
                     fault
                 }
             };
+            self.membership.session_ended(self.number());
             if let Err(dismissal) = self.check_membership() {
                 // An evicted client leaves its seat as a dead one would. Its workers may be writing.
                 self.shut(&dismissal);

@@ -55,11 +55,12 @@ impl Checker {
             return Err(("double_hold", format!("{by} did not wait a lease after an eviction")));
         }
         // A join does not count, since a client abandons a join whose reply was lost.
+        let rejoined_at = self.rejoined_at.get_mut(&by.id());
         if old.state == SeatState::Free {
-            self.leaving.remove(&by.id());
+            rejoined_at.into_iter().for_each(|at| *at = posted_at.min(*at));
         } else if old.state.is_clients()
             && new.state.is_clients()
-            && !self.leaving.contains(&by.id())
+            && rejoined_at.is_none_or(|at| posted_at >= *at)
         {
             self.renewals.insert(seat, Renewal { process: by.clone(), posted_at });
         }

@@ -8,7 +8,7 @@ mod deadlines;
 mod evictions;
 mod remote_state;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -103,8 +103,9 @@ pub(crate) struct Checker {
     setbacks: Vec<Time>,
     /// The last renewal of each seat that a client holds.
     renewals: BTreeMap<u16, evictions::Renewal>,
-    /// The clients that have given up an empty seat, and have not taken another.
-    leaving: BTreeSet<ClientId>,
+    /// For each client that has given up an empty seat on a draining server, when it posted its
+    /// next join. What it posted before that was for the seat that it gave up.
+    rejoined_at: BTreeMap<ClientId, Time>,
     /// When each seat was last fenced by an operator.
     evicted_at: BTreeMap<u16, Time>,
 }
@@ -306,7 +307,7 @@ impl Checker {
     /// Hears that a client is leaving its seat on a draining server, and may abandon it.
     pub fn left_seat(&mut self, client: &Rc<Client>) -> Verdict {
         self.forget_renewals(&client.process);
-        self.leaving.insert(client.process.id());
+        self.rejoined_at.insert(client.process.id(), Time::MAX);
         let hands = self.pages.iter().flat_map(|page| &page.hands);
         match hands.filter(|hand| !hand.is_leaving()).any(|hand| Rc::ptr_eq(&hand.client, client)) {
             true => Err(("lost", format!("{} leaves a seat that has pages", client.process))),
