@@ -11,8 +11,8 @@ use std::time::Duration;
 use futures_util::future::{Either, select};
 use keelring_verbs::{Replies, WorkList};
 
-use crate::layout::{FORMAT_WORD, FORMAT_WORD_POISONED, LeaseWord, OwnerTag, SeatState};
-use crate::timing::{PROMPT_REPLY, RENEWAL, RENEWAL_GAP_MIN, TICK, WRITE_AGE_MAX};
+use crate::layout::{FORMAT_WORD, FORMAT_WORD_POISONED, LeaseWord, OwnerTag};
+use crate::timing::{PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, WRITE_AGE_MAX};
 use crate::{Branch, Connection, Fault, Instant, Unusable};
 
 /// After this many CASes by others, a lease word may have wrapped round to a value that we know.
@@ -89,12 +89,18 @@ impl Lease {
         self.renewed_at + WRITE_AGE_MAX
     }
 
-    /// When the next renewal is due. A reclaimer, whose lease is short, renews at every tick. So
-    /// does a client on a slow link, whose validity window would otherwise close.
+    /// When the next renewal is due.
     pub fn renewal_at(&self, conn: &Connection) -> Instant {
         let is_slow = self.confirmed_at - self.renewed_at > TICK;
-        let is_usual = self.word.state == SeatState::Live && !is_slow;
-        let period = if is_usual { RENEWAL } else { TICK };
+        let period = match (self.word.state.is_clients(), is_slow) {
+            (true, false) => RENEWAL,
+            // A client on a slow link must keep its validity window open and its session alive.
+            (true, true) => TICK,
+            (false, false) => TICK,
+            // A slow reclaimer lets its short lease run out, so that a prompt one can take over.
+            // A failure detector that is as slow as this reclaimer waits much longer.
+            (false, true) => return self.confirmed_at + 2 * RECLAIMER_LEASE,
+        };
         let tick = conn.runtime.next_tick(self.renewed_at + RENEWAL_GAP_MIN, period);
         tick.max(self.confirmed_at + RENEWAL_GAP_MIN)
     }

@@ -19,7 +19,7 @@ use crate::world::World;
 use crate::{Outcome, fleet, lifecycle};
 
 /// The seeds after which the runs repeat, with other details.
-pub(super) const COUNT: u64 = 38;
+pub(super) const COUNT: u64 = 40;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let pool = |clients, wardens, seats| Scenario {
@@ -52,6 +52,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         12 => ordeal(pool(6, 1, 8), traced, slow_links),
         13 => ordeal(pool(0, 1, 12), traced, late_renewal),
         14 => ordeal(pool(0, 0, 4), traced, spare_pages_after_a_restart),
+        15 => ordeal(pool(8, 0, 16), traced, slow_reclaimer),
         // The network drops some of a broken session's verbs, so this one is run more often.
         _ => {
             let exact =
@@ -364,5 +365,22 @@ async fn spare_pages_after_a_restart(world: &Rc<World>) {
         if !LeaseWord::from_word(world.node.word(world.node.layout.lease_word(seat))).has_spare {
             world.fail("false_empty", "a lease word hides the pages that have arrived".into());
         }
+    }
+}
+
+/// A reclaimer's link turns slow just after its fence. Others are near, so the deadline holds.
+async fn slow_reclaimer(world: &Rc<World>) {
+    for round_trip in [200, 300, 400, 500].map(ms) {
+        let victim = start_holder(world).await;
+        for _ in 0..6 {
+            _ = victim.grab(2, REFUSAL_LIMIT).await;
+        }
+        inject(Kind::Crash, 0, &victim.process);
+        let nothing = Injection { kind: Kind::Pause, span: ms(0) };
+        world.failpoints.spring(Failpoint::at_step("adopt.fence", 0, nothing)).await;
+        let latest = |process: &&Rc<Process>| process.reclaimed_at.get();
+        let reclaimer = world.processes.borrow().iter().max_by_key(latest).cloned();
+        faults::slow_link(&reclaimer.expect("somebody fenced"), round_trip, ms(10_000));
+        world.sleep(ms(12_000)).await;
     }
 }
