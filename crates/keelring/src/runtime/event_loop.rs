@@ -9,7 +9,6 @@ use keelring_verbs::Pending;
 use rustix::process::{getpriority_process, setpriority_process};
 use tokio::task::LocalSet;
 
-use super::timers::{Timers, sleep_until};
 use crate::stats::ServerCounters;
 use crate::{Error, Options, Pool, Result, clock};
 
@@ -17,7 +16,6 @@ use crate::{Error, Options, Pool, Result, clock};
 pub(crate) struct OsRuntime {
     // Tasks hold sockets, so they are dropped before the loop is.
     tasks: LocalSet,
-    timers: Rc<Timers>,
     event_loop: tokio::runtime::Runtime,
 }
 
@@ -25,17 +23,11 @@ impl OsRuntime {
     pub fn new() -> Result<OsRuntime> {
         let event_loop = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let event_loop = event_loop.map_err(Error::io("start an event loop"))?;
-        let timers = event_loop.block_on(async { Timers::new() });
-        let (timers, tasks) = (timers.map_err(Error::io("create a timer"))?, LocalSet::new());
-        tasks.spawn_local(timers.clone().run());
-        Ok(OsRuntime { tasks, timers, event_loop })
+        Ok(OsRuntime { tasks: LocalSet::new(), event_loop })
     }
 
     pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
-        Timers::install(Some(self.timers.clone()));
-        let outcome = self.tasks.block_on(&self.event_loop, future);
-        Timers::install(None);
-        outcome
+        self.tasks.block_on(&self.event_loop, future)
     }
 }
 
@@ -48,6 +40,13 @@ pub(crate) fn outrank_workers() {
 pub(crate) fn raise_priority(by: i32) {
     let thread = Some(rustix::thread::gettid());
     _ = getpriority_process(thread).and_then(|nice| setpriority_process(thread, nice - by));
+}
+
+/// Waits until the lease clock shows `deadline`.
+pub(super) async fn sleep_until(deadline: Instant) {
+    while clock::now() < deadline {
+        tokio::time::sleep(deadline - clock::now()).await;
+    }
 }
 
 /// A number that differs between processes, also between those that were forked from one parent.

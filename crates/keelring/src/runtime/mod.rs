@@ -6,7 +6,6 @@ mod event_loop;
 mod headroom;
 mod keys;
 mod listener;
-mod timers;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -27,11 +26,10 @@ use tokio::task::spawn_local;
 pub(crate) use calls::Calls;
 use calls::Context;
 pub(crate) use event_loop::{OsRuntime, outrank_workers, raise_priority, server};
-use event_loop::{machine, random};
+use event_loop::{machine, random, sleep_until};
 use headroom::Headroom;
 pub(crate) use keys::reload as reload_keys;
 use listener::{RefillHook, ServerListener};
-use timers::sleep_until;
 
 use crate::shared::Shared;
 use crate::stats::ServerCounters;
