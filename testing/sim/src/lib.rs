@@ -24,6 +24,7 @@
 //! | `lifecycle`             | how a run ends: healing, a drain, and a search for leaks |
 //! | `suites`            | the kinds of run |
 //! | `model`             | no checker, but a full-size pool under traffic, to measure the policy |
+//! | `watching`          | what a fleet of idle clients costs, and how soon it reclaims its dead |
 
 mod checker;
 mod client;

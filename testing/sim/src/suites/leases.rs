@@ -52,7 +52,11 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         12 => ordeal(pool(6, 1, 8), traced, slow_links),
         13 => ordeal(pool(0, 1, 12), traced, late_renewal),
         14 => ordeal(pool(0, 0, 4), traced, spare_pages_after_a_restart),
-        15 => ordeal(pool(8, 0, 16), traced, slow_reclaimer),
+        15 => {
+            let mut scenario = pool(4, 0, 16);
+            scenario.geometry.pages = 100;
+            ordeal(scenario, traced, slow_reclaimer)
+        }
         // The network drops some of a broken session's verbs, so this one is run more often.
         _ => {
             let exact =
@@ -372,7 +376,7 @@ async fn spare_pages_after_a_restart(world: &Rc<World>) {
 async fn slow_reclaimer(world: &Rc<World>) {
     for round_trip in [200, 300, 400, 500].map(ms) {
         let victim = start_holder(world).await;
-        for _ in 0..6 {
+        for _ in 0..25 {
             _ = victim.grab(2, REFUSAL_LIMIT).await;
         }
         inject(Kind::Crash, 0, &victim.process);
