@@ -23,9 +23,9 @@ pub struct Server {
     pub pool: String,
     /// The server's place in the pool file.
     pub index: u32,
-    /// The way there.
+    /// The means of opening sessions to the server.
     pub fabric: Box<dyn Fabric>,
-    /// Our own machine.
+    /// The clock and the randomness of the machine that we run on.
     pub runtime: Rc<dyn Runtime>,
 }
 
@@ -60,7 +60,7 @@ pub(crate) async fn read_header(session: &dyn Session) -> Result<(Header, u64), 
     Ok((Header::decode(replies.bytes(header))?, replies.word(format_word)))
 }
 
-/// A lane's counters, as last seen. They say where to look, and nothing that safety rests on.
+/// A lane's counters, as last seen. They only say where to look, and safety never depends on them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Lane {
     pub head: u64,
@@ -68,7 +68,7 @@ pub(crate) struct Lane {
 }
 
 impl Lane {
-    /// About how many batches it has.
+    /// About how many batches the lane has.
     pub fn depth(self) -> u64 {
         self.tail.saturating_sub(self.head).min(u32::MAX.into())
     }
@@ -76,7 +76,7 @@ impl Lane {
 
 /// A session with a server, its layout, and what was last seen of it.
 pub struct Connection {
-    /// Where everything is.
+    /// The address of each part of the server's memory.
     pub layout: Layout,
     /// The server's number in its pool.
     pub server: usize,
@@ -127,7 +127,7 @@ impl Connection {
         })
     }
 
-    /// One round trip.
+    /// Posts a work list and waits for its replies. This is one round trip.
     pub(crate) async fn post(&self, work: WorkList) -> Result<Replies, Fault> {
         let atomics = work.verbs().iter().filter(|verb| verb.op.is_atomic()).count();
         self.runtime.report(Event::RoundTrip { atomics });
@@ -157,7 +157,7 @@ impl Connection {
 
     fn see(&self, replies: &Replies, read: Bytes) -> Result<(), Unusable> {
         let mut words = replies.words(read);
-        let mut next = || words.next().expect("the READ covers the seal and every lane");
+        let mut next = || words.next().expect("the READ covers the format word and every lane");
         Header::check_format_word(self.layout.format_id, next())?;
         let settings_word = SettingsWord::from_word(next());
         if self.settings_word.replace(settings_word) != settings_word {
@@ -269,7 +269,7 @@ impl Connection {
 }
 
 /// A CAS that lets go of a claim, closes a hole or makes a repair. Its `from` names one lap or one
-/// generation, so it is harmless to repeat.
+/// generation, so a late or repeated copy of the CAS simply loses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct CasOp {
     pub step: &'static str,

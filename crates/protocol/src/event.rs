@@ -7,30 +7,30 @@ use crate::layout::SeatState;
 pub enum Event {
     /// A work list of allocator verbs was posted.
     RoundTrip {
-        /// How many of them were atomics.
+        /// How many of its verbs were atomics.
         atomics: usize,
     },
     /// A dead client's pages are all back in the ring.
     Reclaimed {
-        /// The seat that it had.
+        /// The seat that the dead client had.
         seat: u16,
         /// How many pages this reclaimer found there.
         pages: usize,
-        /// The name that it chose.
+        /// The name that the dead client chose.
         client: String,
-        /// The state in which its seat stood still.
+        /// The state in which the seat's lease word stood still.
         found: SeatState,
     },
     /// A closing client has given back some more of its own pages.
     Releasing,
     /// A batch failed its checksum. It stays in its slot until the pool is repaired.
     CorruptBatch {
-        /// Where it is.
+        /// The slot that has the batch.
         slot: u32,
     },
     /// A dead client's ledger failed its checksum. Its pages stay out until the pool is repaired.
     CorruptLedger {
-        /// Whose it is.
+        /// The seat that has the ledger.
         seat: u16,
     },
     /// A rare path was taken.
@@ -61,9 +61,9 @@ branches! {
     HeadPulledUp,
     /// A giver pulled a tail up to its head.
     TailPulledUp,
-    /// Tickets were drawn along with a commit, for the next.
+    /// Tickets were drawn along with a commit, for the next transaction.
     DrewAhead,
-    /// A commit's owner tags were left to the next transaction or renewal.
+    /// Finishing a commit's moves was left to the next transaction or renewal.
     FinishPostponed,
     /// A taker passed a slot that was empty or claimed.
     TakerPassed,
@@ -119,7 +119,7 @@ branches! {
     JoinedTooLate,
     /// A seat's quarantine ended.
     QuarantineEnded,
-    /// A client saw its lease word go back in time.
+    /// A client saw its seat's sequence number go back in time.
     Poisoned,
     /// A client found that its seat had gone on without it for long, or under its own generation.
     OutOfDate,

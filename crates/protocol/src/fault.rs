@@ -39,35 +39,35 @@ pub enum Unusable {
     /// No session can be opened, for a reason that waiting will not mend.
     #[error(transparent)]
     Refused(ConnectError),
-    /// It was never formatted, or it lost its memory.
+    /// The server was never formatted, or has lost its memory.
     #[error("its region is blank; run `keelring format`, unless the node has the wrong --region")]
     Blank,
     /// A format began and has not ended.
     #[error("its format is unfinished; wait for it, or run `keelring format` again")]
     Unfinished,
-    /// It was formatted again while we used it.
+    /// The server was formatted again while we used it.
     #[error("it was formatted again; connect again")]
     Reformatted,
-    /// It holds something else.
+    /// The region holds something other than a pool.
     #[error("its region is not a Keelring pool; check the address, or `keelring format --force`")]
     NotKeelring,
-    /// Another release formatted it.
+    /// Another release formatted the server.
     #[error(
         "it has format version {0}; use the release that wrote it, or `keelring format --force`"
     )]
     Version(u32),
-    /// It belongs to another pool, or to another place in this one.
+    /// The region belongs to another pool, or to another server of this pool.
     #[error("it is server {server} of pool {pool:?}; check the pool file's name and server order")]
     Foreign {
-        /// The pool that it belongs to.
+        /// The pool that the region belongs to.
         pool: String,
-        /// Its place there.
+        /// The region's server number in that pool.
         server: u32,
     },
-    /// Its header fails its checksum, or describes something impossible.
+    /// The region's header fails its checksum, or describes something impossible.
     #[error("its header is damaged; run `keelring format --force`")]
     CorruptHeader,
-    /// A client saw its memory go back in time.
+    /// A client saw the server's memory go back in time.
     #[error("its memory went back in time; run `keelring format --force`")]
     Poisoned,
     /// The geometry does not fit.
@@ -78,10 +78,10 @@ pub enum Unusable {
         /// What the geometry needs.
         needed: u64,
     },
-    /// It lends nothing more, and we hold none of its pages.
+    /// The server lends nothing more, and we hold none of its pages.
     #[error("it is draining, and lends no pages; `keelring server add` calls that off")]
     Draining,
-    /// It is no longer part of the pool.
+    /// The server is no longer part of the pool.
     #[error("it was removed from the pool; get a newer pool file")]
     Removed,
     /// An operator has ended our leases.
@@ -93,7 +93,7 @@ pub enum Unusable {
          or format with more --seats"
     )]
     NoSeat(u32),
-    /// Its only free pages are in batches that fail their checksums.
+    /// The server's only free pages are in batches that fail their checksums.
     #[error("its last free pages failed their checksum; run `keelring audit --repair`")]
     CorruptBatches,
     /// A command needs the pool to itself.

@@ -14,7 +14,8 @@
 //! - a TAKING slot whose move is not committed;
 //! - a FILLING slot whose move is committed.
 //!
-//! [`admin::audit`] is its executable form.
+//! [`admin::audit`] checks the invariant. `docs/protocol.md` in the repository explains why it
+//! holds, and `docs/architecture.md` has a glossary.
 //!
 //! # The modules, from the bottom up
 //!

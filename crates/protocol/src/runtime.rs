@@ -30,7 +30,7 @@ pub trait Runtime {
         after.next_tick(period, self.phase())
     }
 
-    /// Hears what the protocol does.
+    /// Receives an event, for statistics and traces.
     fn report(&self, event: Event);
 }
 

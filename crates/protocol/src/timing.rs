@@ -18,7 +18,8 @@ const fn ms(count: u64) -> Duration {
 /// How often a client renews its lease, unless a commit does that sooner.
 pub const RENEWAL: Duration = ms(450);
 
-/// The period of what is more urgent than that. It divides [`RENEWAL`], so the two share wake-ups.
+/// The period of work that is more urgent than a renewal, such as a warden's scans. It divides
+/// [`RENEWAL`], so timers with the two periods share their wake-ups.
 pub const TICK: Duration = ms(150);
 
 /// The least time from a renewal's reply to the next renewal. On a slow link, this is the time

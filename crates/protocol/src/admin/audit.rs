@@ -1,4 +1,5 @@
-//! Accounting for every page by id: the invariant, made executable.
+//! The audit, which finds every page by its id. It checks the protocol's invariant: each page is in
+//! exactly one place.
 
 use keelring_verbs::WorkList;
 use serde::Serialize;
@@ -14,13 +15,14 @@ use crate::{Connection, Fault};
 /// Where an audit found a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Holder {
-    /// In a FULL slot.
+    /// The page is in a FULL slot.
     Ring,
-    /// In a tagged slot that still, or already, has it.
+    /// The page is in a TAKING slot whose take is not committed, or in a FILLING slot whose give is
+    /// committed.
     Moving,
-    /// In this seat's committed ledger.
+    /// The page is in this seat's committed ledger.
     Seat(u16),
-    /// In a part of the group with this entry, whether or not the part is moving.
+    /// The page is in a part of the group with this entry, whether or not the part is moving.
     Group(u16),
 }
 
@@ -28,7 +30,7 @@ pub enum Holder {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 #[non_exhaustive]
 pub struct Audit {
-    /// Whether nothing moved while it ran.
+    /// Whether no page moved while the audit ran.
     pub quiet: bool,
     /// Pages on the server.
     pub pages: u64,
@@ -40,10 +42,10 @@ pub struct Audit {
     pub held: u64,
     /// Pages in parcels.
     pub sealed: u64,
-    /// Pages that are nowhere.
+    /// The pages that the audit found nowhere.
     #[serde(serialize_with = "summarise")]
     pub missing: Vec<u32>,
-    /// Pages that are in two places.
+    /// The pages that the audit found in more than one place.
     #[serde(serialize_with = "summarise")]
     pub doubled: Vec<u32>,
     /// Slots that should have a batch, and fail their checksums.
@@ -77,7 +79,7 @@ impl Audit {
     }
 }
 
-/// Hears where an audit finds each run of pages.
+/// A function that an audit calls with each list of pages that it finds, and with their place.
 pub type Whereabouts<'a> = &'a mut dyn FnMut(Holder, &[u32]);
 
 /// Reads every ledger and every batch. It changes nothing.
@@ -119,7 +121,7 @@ pub(super) async fn audit_renewing(
         };
         let lease_word = lease_words.get(usize::from(owner_tag.seat));
         if lease_word.is_none() || count.audit.corrupt_seats.contains(&owner_tag.seat) {
-            // Nobody can tell whether its move was committed.
+            // Nobody can tell whether this slot's move was committed.
             count.audit.corrupt_slots.push(slot);
             continue;
         }
@@ -141,7 +143,8 @@ pub(super) async fn audit_renewing(
             .missing
             .extend((first..pages.min(first + 64)).filter(|id| word >> (id % 64) & 1 == 0));
     }
-    // Every move changes a slot's word for good, and every other commit a lease word's `log_tail`.
+    // Every move changes a slot's word for good, and every other commit changes a lease word's
+    // `log_tail`. So if all those are unchanged, no page has moved.
     let ledgers = |lease_words: Vec<LeaseWord>| {
         lease_words.into_iter().map(|lease_word| (lease_word.generation, lease_word.log_tail))
     };

@@ -1,4 +1,4 @@
-//! Formatting a server: every page free, in full batches.
+//! Formatting a server. Afterwards every page is free, and lies in the ring in a full batch.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use crate::{Connection, Fault, Server, Unusable};
 /// How to format a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Format {
-    /// Its shape, which must pass [`Geometry::check`].
+    /// The server's geometry, which must pass [`Geometry::check`].
     pub geometry: Geometry,
     /// A seed with which to shuffle the ids, as long use would.
     pub shuffle: Option<u64>,
@@ -51,7 +51,7 @@ pub async fn format_with_settings(
     writer.write(FORMAT_WORD, &[0; 8]).await?;
     writer.flush().await?;
     if let Some(grace) = grace {
-        // Within a lease, every client has seen that or lost its session.
+        // Within a lease, every client has either seen the zero or lost its session.
         let until = conn.now() + grace;
         while conn.now() < until {
             conn.sleep(crate::timing::TICK).await;
@@ -70,7 +70,8 @@ pub async fn format_with_settings(
     writer.flush().await
 }
 
-/// A session, the new header, and how long the old pool's clients may take to notice.
+/// Opens a session and checks that the format is allowed. Also gives the new header, and the time
+/// that the old format's clients may need to notice the new format.
 async fn prepare(
     server: &Server,
     format: &Format,
@@ -98,7 +99,8 @@ async fn occupancy(server: &Server, new: &Connection) -> Result<Option<(usize, G
         Err(Fault::Unusable(Unusable::Blank)) => return Ok(None),
         outcome => outcome?,
     };
-    // An interrupted format left nothing to protect, but maybe clients that are yet to notice.
+    // An interrupted format left no page to protect. But some clients may not have noticed that
+    // format yet.
     if format_word == 0 {
         return Ok(Some((0, header.geometry)));
     }

@@ -1,4 +1,4 @@
-//! What an operator does to a server, with the same four verbs as everyone else.
+//! What an operator does to a server, using only the four verbs that clients use.
 
 mod audit;
 mod evict;

@@ -1,4 +1,5 @@
-//! Recovering the pages of corrupt batches and corrupt ledgers, on a quiet pool.
+//! Recovering the pages of corrupt batches and corrupt ledgers, while no client is using the
+//! server.
 
 use super::audit::audit_renewing;
 use crate::connection::CasOp;
@@ -34,7 +35,8 @@ async fn repair_from(conn: &Connection, seat: &mut Seat) -> Result<u64, Fault> {
         return Err(Unusable::InUse(others).into());
     }
 
-    // First discard, so that nothing is left from which a missing page could come back twice.
+    // First discard the corrupt batches and ledgers. Otherwise a page that we put back could later
+    // come back a second time from one of them.
     let found =
         audit_renewing(conn, &mut |_, _| {}, async || seat.renew_or_yield(conn).await).await?;
     if !found.quiet {

@@ -1,4 +1,5 @@
-//! A quick look at a server in use. Its figures are the clients' own, and may lag.
+//! A cheap summary of a server that is in use. The counts of pages are those that the clients wrote
+//! with their last commits, so they may lag.
 
 use std::collections::BTreeMap;
 
@@ -10,13 +11,13 @@ use crate::layout::{
 use crate::parcels::{Entry, read_entries, read_names};
 use crate::{Connection, Fault};
 
-/// How a server stands.
+/// The state of one server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[non_exhaustive]
 pub struct Snapshot {
-    /// Its shape.
+    /// The server's geometry.
     pub geometry: Geometry,
-    /// Whether it lends pages.
+    /// Whether the server lends pages.
     pub state: ServerState,
     /// Pages that no seat and no group holds.
     pub free: u64,
@@ -29,9 +30,9 @@ pub struct Snapshot {
     /// Slots that a closed generation left tagged.
     #[serde(rename = "slots_set_aside")]
     pub slots_quarantined: u32,
-    /// Ledger segments.
+    /// The number of ledger segments.
     pub segments: u32,
-    /// Those that a seat owns.
+    /// The number of segments that a seat owns.
     pub segments_used: u32,
     /// The seats that are not free.
     pub seats: Vec<SeatSnapshot>,
@@ -39,45 +40,45 @@ pub struct Snapshot {
     pub groups: Vec<GroupSnapshot>,
 }
 
-/// How a group stands on one server.
+/// The state of a group on one server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[non_exhaustive]
 pub struct GroupSnapshot {
-    /// Its name.
+    /// The group's name.
     pub name: String,
-    /// Where it is in its life.
+    /// Where the group is in its life.
     pub state: GroupState,
-    /// Its parts.
+    /// The number of the group's parts.
     pub parts: u32,
-    /// Their pages. A client that dies while it seals or frees can leave this too low.
+    /// The pages in those parts. A client that dies while it seals or frees can leave this too low.
     pub pages: u64,
-    /// For about how many more seconds it lasts if no member renews it.
+    /// For about how many more seconds the group lasts if no member renews it.
     pub seconds_left: u64,
 }
 
-/// How a seat stands.
+/// The state of one seat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[non_exhaustive]
 pub struct SeatSnapshot {
-    /// Its number.
+    /// The seat's number.
     pub seat: u16,
-    /// Where it is in its life.
+    /// Where the seat is in its life.
     pub state: SeatState,
-    /// Rises each time that it changes hands or sessions.
+    /// A number that rises each time that the seat changes hands or sessions.
     #[serde(rename = "tenure")]
     pub generation: u16,
-    /// Rises with each renewal.
+    /// A number that rises with each renewal.
     #[serde(rename = "beat")]
     pub heartbeat: u16,
-    /// The name that its client chose.
+    /// The name that the seat's client chose.
     pub name: String,
-    /// Tells its client from others of the same name.
+    /// The id that tells the seat's client from others of the same name.
     pub id: ClientId,
-    /// Pages that it holds.
+    /// The pages that the seat holds.
     pub held: u64,
-    /// Pages that its holder has taken from the ring.
+    /// The pages that the seat's holder has taken from the ring.
     pub took: u64,
-    /// Pages that its holder has given to the ring.
+    /// The pages that the seat's holder has given to the ring.
     pub gave: u64,
 }
 

@@ -1,4 +1,4 @@
-//! How fast a server is, from here.
+//! Measuring a server's round trip and its rate of atomics, as this machine sees them.
 
 use std::time::Duration;
 
@@ -31,7 +31,7 @@ pub async fn measure(conn: &Connection) -> Result<Speed, Fault> {
     }
     trips.sort_unstable();
 
-    // Batches start small, so that a slow server is not swamped.
+    // Work lists start small, so that a slow server is not swamped.
     let (mut count, mut spent, mut atomics_per_s) = (16, Duration::ZERO, 0.0_f64);
     while spent < BUDGET + 5 * trips[trips.len() - 1] {
         let mut work = WorkList::new();

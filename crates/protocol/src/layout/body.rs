@@ -7,12 +7,13 @@ pub(super) fn len(batch: u32) -> usize {
 }
 
 impl Layout {
-    /// The bytes that a body has room for.
+    /// The size in bytes of each slot's body.
     pub fn body_len(&self) -> usize {
         len(self.geometry.batch)
     }
 
-    /// The body that holds `ids` in one slot under one stamp.
+    /// Encodes `ids` as a body. The checksum makes the body valid only in this slot, under this
+    /// stamp.
     pub fn encode_body(&self, slot: u32, stamp: Stamp, ids: &[u32]) -> Vec<u8> {
         assert!((1..=self.geometry.batch as usize).contains(&ids.len()));
         let mut body = Vec::with_capacity(self.body_len());
@@ -23,7 +24,7 @@ impl Layout {
         body
     }
 
-    /// The ids in a body, or `None` if it was not written whole for this slot and stamp.
+    /// The ids in a body, or `None` if the body was not written whole for this slot and stamp.
     pub fn decode_body(&self, slot: u32, stamp: Stamp, body: &[u8]) -> Option<Vec<u32>> {
         let mut reader = Reader(body);
         let sum = reader.u32()?;

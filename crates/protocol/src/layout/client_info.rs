@@ -1,6 +1,7 @@
 //! What a seat's holder tells operators about itself.
 //!
-//! A fenced client's WRITE may land here late, so a client info informs and never decides.
+//! A fenced client's WRITE may land here late, so the protocol bases no decision about pages on a
+//! client info.
 
 use super::codec::put_name;
 use super::{NAME_LEN_MAX, Reader};
@@ -21,14 +22,14 @@ impl serde::Serialize for ClientId {
     }
 }
 
-/// A seat's name and figures, as of its last commit.
+/// A seat's name and counters, as of the seat's last commit.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClientInfo {
-    /// Pages in its ledger.
+    /// The pages in the seat's ledger.
     pub held: u64,
-    /// Pages that it has taken from the ring.
+    /// The pages that the seat's holder has taken from the ring.
     pub took: u64,
-    /// Pages that it has given to the ring.
+    /// The pages that the seat's holder has given to the ring.
     pub gave: u64,
     /// The name that the client chose.
     pub name: String,
@@ -40,10 +41,10 @@ impl ClientInfo {
     /// The size of a client info.
     pub const LEN: usize = Self::COUNTERS_LEN + NAME_LEN_MAX + 8;
 
-    /// The size of the figures, which come first. A commit rewrites only those.
+    /// The size of the counters, which come first. A commit rewrites only the counters.
     pub const COUNTERS_LEN: usize = 24;
 
-    /// The figures after a commit that takes and gives so many pages.
+    /// The counters after a commit that takes and gives so many pages.
     pub fn after(&self, took: usize, gave: usize) -> ClientInfo {
         let (took, gave) = (took as u64, gave as u64);
         let held = (self.held + took).saturating_sub(gave);

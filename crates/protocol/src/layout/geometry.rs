@@ -1,4 +1,4 @@
-//! The choices that a format fixes.
+//! The sizes and periods that are fixed when a server is formatted.
 
 use std::time::Duration;
 
@@ -13,21 +13,21 @@ pub const PAGE_SIZE: usize = 4096;
 /// The shape of one server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Geometry {
-    /// Pages to lend.
+    /// The number of pages that the server lends.
     pub pages: u32,
     /// The most page ids in one slot.
     pub batch: u32,
-    /// Independent rings, each with a head and a tail.
+    /// The number of lanes. Each lane is an independent ring with a head and a tail.
     pub lanes: u32,
     /// The most clients, counting dead ones that are still in quarantine.
     pub seats: u32,
-    /// The bytes in which ledger space is handed out.
+    /// The size in bytes of a segment, which is the unit in which ledger space is claimed.
     pub segment_len: u32,
     /// Slots in the parcel table. A parcel takes one for each MiB or part of one, on each server.
     pub parcel_slots: u32,
     /// How long a silent client keeps its pages.
     pub lease: Duration,
-    /// How long memory that a fenced WRITE could still hit is quarantined.
+    /// For how long memory is left unused while a fenced client's WRITE could still hit it.
     pub quarantine: Duration,
 }
 
@@ -37,7 +37,8 @@ impl Geometry {
     /// The most seats on one server.
     pub const SEATS_MAX: u32 = 1 << 14;
 
-    /// The defaults. A small pool gets smaller batches, so that it still has many.
+    /// The default geometry. A small server gets smaller batches, so that it still has many
+    /// batches.
     pub fn new(pages: u32) -> Geometry {
         Geometry {
             pages,
@@ -57,27 +58,27 @@ impl Geometry {
         Geometry::new(pages).with_batch(1).with_lanes(1)
     }
 
-    /// The same with another batch size.
+    /// This geometry with another batch size.
     pub fn with_batch(self, batch: u32) -> Geometry {
         Geometry { batch, ..self }
     }
 
-    /// The same with another number of lanes.
+    /// This geometry with another number of lanes.
     pub fn with_lanes(self, lanes: u32) -> Geometry {
         Geometry { lanes, ..self }
     }
 
-    /// The same with another number of seats.
+    /// This geometry with another number of seats.
     pub fn with_seats(self, seats: u32) -> Geometry {
         Geometry { seats, ..self }
     }
 
-    /// The same with another size of parcel table.
+    /// This geometry with another size of parcel table.
     pub fn with_parcel_slots(self, parcel_slots: u32) -> Geometry {
         Geometry { parcel_slots, ..self }
     }
 
-    /// The same with another quarantine.
+    /// This geometry with another length of quarantine.
     pub fn with_quarantine(self, quarantine: Duration) -> Geometry {
         Geometry { quarantine, ..self }
     }
@@ -117,7 +118,8 @@ impl Geometry {
         Layout::new(*self, 0).page(self.pages)
     }
 
-    /// The most pages for which `shape` fits in a region; zero if none does.
+    /// The most pages that fit in a region, or zero if none does. `shape` gives the geometry for a
+    /// number of pages.
     pub fn pages_fitting(region_len: u64, shape: impl Fn(u32) -> Geometry) -> u32 {
         let fits = |pages| shape(pages).check().is_ok() && shape(pages).region_len() <= region_len;
         let (mut low, mut high) = (0, Self::PAGES_MAX + 1);
@@ -128,7 +130,7 @@ impl Geometry {
         low
     }
 
-    /// Whether so few pages would fill less than half a slot.
+    /// Whether so many pages make a *short* batch, which is one that fills less than half a slot.
     pub(crate) fn is_short(&self, pages: usize) -> bool {
         2 * pages < self.batch as usize
     }

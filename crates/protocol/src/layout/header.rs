@@ -1,4 +1,4 @@
-//! The first bytes of a region: whose it is, and its geometry.
+//! The first bytes of a region. They say which pool the region belongs to, and give its geometry.
 
 use std::time::Duration;
 
@@ -18,14 +18,15 @@ pub const FORMAT_WORD_POISONED: u64 = u64::MAX;
 const MAGIC: u64 = u64::from_le_bytes(*b"keelring");
 const VERSION: u32 = 3;
 
-/// What a format writes first.
+/// A region's header, which a format writes before any other part.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
     /// The pool's name.
     pub pool: String,
     /// The server's place in the pool file.
     pub server: u32,
-    /// Differs for each format; neither zero nor [`FORMAT_WORD_POISONED`].
+    /// A random number that differs for each format. It is neither zero nor
+    /// [`FORMAT_WORD_POISONED`].
     pub format_id: u64,
     /// The server's shape.
     pub geometry: Geometry,
@@ -81,7 +82,7 @@ impl Header {
         })
     }
 
-    /// Whether `format_word` lets the format with this format id be used.
+    /// Checks that a region's format word still names the format with this id.
     pub fn check_format_word(format_id: u64, format_word: u64) -> Result<(), Unusable> {
         match format_word {
             0 => Err(Unusable::Unfinished),

@@ -1,4 +1,5 @@
-//! What a server's memory holds. Only clients understand it.
+//! The map of a server's memory. Only clients understand these parts, and `docs/protocol.md`
+//! explains how they use them.
 //!
 //! | part             | content                                    | changed by |
 //! |------------------|--------------------------------------------|------------|
@@ -8,15 +9,15 @@
 //! | lanes            | a head and a tail each                     | FAA, CAS |
 //! | groups used      | how many group entries were ever used      | CAS |
 //! | absences         | the milliseconds that resumed clients were away, in all | FAA |
-//! | lease words      | one [`LeaseWord`] a seat                   | CAS |
-//! | sequence numbers | one a seat: how often its holders have tried a CAS | FAA |
-//! | client infos     | a name and figures a seat, for operators   | WRITE; nothing depends on them |
-//! | slot words       | one [`Slot`] a slot: the ring's, then the parcel table's | CAS |
-//! | owner words      | one [`OwnerTag`] a segment, or zero        | CAS |
-//! | group words      | a [`GroupWord`] and a count of pages an entry | CAS; FAA |
+//! | lease words      | a [`LeaseWord`] for each seat              | CAS |
+//! | sequence numbers | for each seat, how often its holders have tried a CAS | FAA |
+//! | client infos     | each seat's name and counts, for operators | WRITE; nothing depends on them |
+//! | slot words       | a [`Slot`] for each slot: the ring's, then the parcel table's | CAS |
+//! | owner words      | an [`OwnerTag`] or zero for each segment   | CAS |
+//! | group words      | a [`GroupWord`] and a count of pages for each entry | CAS; FAA |
 //! | slot bodies      | a batch of page ids                        | WRITE, by the FILLING claimer |
 //! | parts            | a [`Part`] for each slot of the table      | WRITE, by the FILLING claimer |
-//! | group names      | one an entry                               | WRITE, by the creator |
+//! | group names      | a name for each entry                      | WRITE, by the creator |
 //! | segments         | ledgers                                    | WRITE, by the owner |
 //! | settings         | copies of the pool's settings              | WRITE, by the claimer |
 //! | pages            | the users' data                            | WRITE, by the holder |
@@ -52,8 +53,8 @@ pub const FORMAT_WORD: u64 = HEADER_LEN as u64;
 /// The address of the [`SettingsWord`], which the same READ fetches.
 pub const SETTINGS_WORD: u64 = FORMAT_WORD + 8;
 
-/// Ledger fragments start at multiples of this, so that a lease word has room for the address of
-/// one.
+/// Ledger fragments start at multiples of this, so that a fragment's position fits in the 28 bits
+/// of a lease word's `log_tail`.
 pub(crate) const FRAGMENT_ALIGN: usize = 64;
 
 /// The most batches that one commit moves each way.
@@ -62,17 +63,18 @@ pub(crate) const MOVES_MAX: usize = 32;
 /// The sizes and addresses that follow from a [`Header`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Layout {
-    /// What was asked for.
+    /// The geometry from which everything else follows.
     pub geometry: Geometry,
-    /// Differs for each format. Every checksum covers it.
+    /// A random number that differs for each format. Every checksum covers the format id.
     pub format_id: u64,
-    /// Slots in each lane.
+    /// The number of slots in each lane.
     pub lane_len: u32,
-    /// A short batch may enter a lane only while it has fewer batches than this.
+    /// A batch that is less than half full may enter a lane only while that lane has fewer batches
+    /// than this.
     pub shallow: u32,
-    /// Ledger segments.
+    /// The number of ledger segments.
     pub segments: u32,
-    /// Group entries.
+    /// The number of group entries.
     pub groups: u32,
     client_infos: u64,
     slot_words: u64,
@@ -92,8 +94,8 @@ impl Layout {
     /// Lays out a geometry that has passed [`Geometry::check`].
     pub fn new(geometry: Geometry, format_id: u64) -> Layout {
         let Geometry { pages, batch, lanes, seats, segment_len, parcel_slots, .. } = geometry;
-        // Batches are at least half full, but for those that entered a shallow lane. The rest of
-        // the slack is for slots that are claimed or quarantined.
+        // Batches are at least half full, except for those that entered a shallow lane. Half of the
+        // slack is for those short batches, and half for slots that are claimed or quarantined.
         let half_batches = (2 * pages.div_ceil(batch)).div_ceil(lanes);
         let slack = half_batches / 16 + seats / (2 * lanes) + 4;
         let lane_len = half_batches + slack;
@@ -133,7 +135,7 @@ impl Layout {
         }
     }
 
-    /// Slots in all lanes.
+    /// The number of slots in all lanes together.
     pub fn slots(&self) -> u32 {
         self.lane_len * self.geometry.lanes
     }
@@ -252,9 +254,11 @@ impl Layout {
     }
 }
 
+/// The number of segments that a server needs for all its ledgers.
+///
 /// A ledger needs about 6 bytes for each page held (see `ledger`), and gets 8. Each seat also has
-/// two partly used segments, two spare ones and a small ledger's overheads, and a few of the
-/// largest records must fit on top, so that somebody can always commit.
+/// two partly used segments, two spare segments, and the overheads of a small ledger. A few of the
+/// largest records must fit on top of that, so that some client can always commit.
 fn ledger_segments(geometry: Geometry) -> u32 {
     let [pages, batch, seats, segment_len] =
         [geometry.pages, geometry.batch, geometry.seats, geometry.segment_len].map(u64::from);

@@ -6,12 +6,12 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ServerState {
-    /// It lends pages.
+    /// The server lends pages.
     #[default]
     Active,
-    /// It lends nothing more. Its pages' holders keep them for as long as they like.
+    /// The server lends nothing more. The holders of its pages keep them for as long as they like.
     Draining,
-    /// It is no longer part of the pool.
+    /// The server is no longer part of the pool.
     Removed,
 }
 

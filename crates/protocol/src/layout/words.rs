@@ -1,6 +1,7 @@
-//! The words that atomics act on.
+//! The 8-byte words that atomics act on, and how their fields are packed.
 //!
-//! Every field wraps, so each starts just short of its wrap, and every run crosses over.
+//! Every field wraps round. A format starts each field just short of its wrap, so that every run,
+//! and so every test, crosses the wrap.
 //!
 //! | field | bits | wraps after | why that does no harm |
 //! |-------|------|-------------|-----------------------|
@@ -10,8 +11,9 @@
 //! | sequence number, head, tail | 64 | 290,000 years of a NIC's atomics | |
 //!
 //! A holder that comes back learns from the seat's sequence number whether the lease word could
-//! have wrapped meanwhile. It then believes neither its lease word nor its owner tags. That leaves
-//! a single verb that is late by exactly 65,536 generations. The keep-alive rules such a verb out.
+//! have wrapped meanwhile. If so, the holder trusts neither its lease word nor its owner tags. The
+//! one remaining danger is a verb that is late by exactly 65,536 generations, and the keep-alive
+//! rules such a verb out.
 
 use std::time::Duration;
 
@@ -19,7 +21,8 @@ use serde::Serialize;
 
 use crate::timing::HEARTBEAT_STEP;
 
-/// The lap in which a slot was last filled or closed. A slot's stamp only rises.
+/// The lap in which a slot was last filled, or in which a sweep closed it as a hole. A slot's stamp
+/// only rises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp(pub u32);
 
@@ -43,9 +46,9 @@ impl Stamp {
 /// The name under which a client claims a slot or a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OwnerTag {
-    /// Its seat.
+    /// The claimer's seat.
     pub seat: u16,
-    /// The seat's generation at the time.
+    /// The generation that the seat had when the claim was made.
     pub generation: u16,
 }
 
@@ -58,12 +61,12 @@ impl OwnerTag {
         OwnerTag { seat: (bits >> 16) as u16 & 0x3fff, generation: bits as u16 }
     }
 
-    /// The owner word of a segment with this owner tag. That of a free segment is zero.
+    /// The owner word of a segment with this owner tag. The owner word of a free segment is zero.
     pub fn to_owner(self) -> u64 {
         1 << 63 | self.bits()
     }
 
-    /// The owner tag in an owner word.
+    /// The owner tag in an owner word, or `None` if the segment is free.
     pub fn from_owner(word: u64) -> Option<OwnerTag> {
         (word != 0).then(|| OwnerTag::from_bits(word))
     }
@@ -72,22 +75,22 @@ impl OwnerTag {
 /// Where a slot is in its cycle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SlotState {
-    /// It has no batch.
+    /// The slot has no batch.
     Empty,
-    /// A giver has claimed it. It has the batch once that giver has committed.
+    /// A giver has claimed the slot. The batch belongs to the slot once that giver has committed.
     Filling(OwnerTag),
-    /// It has a batch that anyone may take.
+    /// The slot has a batch that anyone may take.
     Full,
-    /// A taker has claimed it. It has the batch until that taker has committed.
+    /// A taker has claimed the slot. The batch belongs to the slot until that taker has committed.
     Taking(OwnerTag),
 }
 
 /// A slot's word: the stamp in bits 63..32, the state in 31..30, and the owner tag in 29..0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slot {
-    /// Where it is in its cycle.
+    /// Where the slot is in its cycle.
     pub state: SlotState,
-    /// Which cycle that is.
+    /// The lap that this cycle belongs to.
     pub stamp: Stamp,
 }
 
@@ -114,7 +117,7 @@ impl Slot {
         Slot { state, stamp: Stamp((word >> 32) as u32) }
     }
 
-    /// Who has claimed it.
+    /// The owner tag of the slot's claimer, if the slot is claimed.
     pub fn owner_tag(self) -> Option<OwnerTag> {
         match self.state {
             SlotState::Filling(owner_tag) | SlotState::Taking(owner_tag) => Some(owner_tag),
@@ -122,7 +125,7 @@ impl Slot {
         }
     }
 
-    /// Whether a giver has claimed it.
+    /// Whether a giver has claimed the slot.
     pub fn is_filling(self) -> bool {
         matches!(self.state, SlotState::Filling(_))
     }
@@ -142,27 +145,29 @@ impl Slot {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SeatState {
-    /// Anyone may join here.
+    /// Any client may take the seat.
     #[serde(rename = "vacant")]
     Free,
-    /// A client holds it under a lease.
+    /// A client holds the seat under a lease.
     Live,
-    /// Its client lost a session, and is finishing what was in flight.
+    /// The seat's client lost a session, and is finishing the moves that were in flight.
     Resuming,
-    /// A reclaimer has fenced it, and is finishing what was in flight.
+    /// A reclaimer has fenced the seat, and is finishing the moves that were committed.
     #[serde(rename = "settling")]
     Fenced,
-    /// A reclaimer is giving its pages back.
+    /// A reclaimer is giving the seat's pages back.
     #[serde(rename = "adopted")]
     Reclaiming,
-    /// It holds no page, but a fenced WRITE could still hit memory with its owner tag.
+    /// The seat holds no page. But a late WRITE of its former holder could still hit the slots and
+    /// segments that carry the seat's owner tags.
     #[serde(rename = "resting")]
     Quarantined,
-    /// Its ledger cannot be read. Only a repair frees it.
+    /// The seat's ledger cannot be read. Only a repair frees the seat.
     #[serde(rename = "damaged")]
     Corrupt,
-    /// An operator has ended its client's lease. The client may be using its pages until that
-    /// lease would have expired, so the seat is reclaimed only after a whole lease in this state.
+    /// An operator has ended the lease of the seat's client. The client may be using its pages
+    /// until that lease would have expired, so the seat is reclaimed only after a whole lease in
+    /// this state.
     Evicted,
 }
 
@@ -172,19 +177,20 @@ impl SeatState {
         [Free, Live, Resuming, Fenced, Reclaiming, Quarantined, Corrupt, Evicted]
     };
 
-    /// Whether it is held by the client that joined it, and not by a reclaimer.
+    /// Whether the seat is held by the client that joined it, and not by a reclaimer.
     pub fn is_clients(self) -> bool {
         matches!(self, SeatState::Live | SeatState::Resuming)
     }
 
-    /// Whether it is reclaimed if nobody renews it.
+    /// Whether the seat is reclaimed if nobody renews its lease word.
     pub fn is_leased(self) -> bool {
         !matches!(self, SeatState::Free | SeatState::Quarantined | SeatState::Corrupt)
     }
 }
 
 /// A seat's lease word: its lease, its commit point and its fence in one word. A renewal raises the
-/// heartbeat, a commit names a new record, and whoever raises the generation ends both.
+/// heartbeat, and a commit makes `log_tail` name a new record. Whoever raises the generation makes
+/// every later renewal and commit of the old holder lose.
 ///
 /// The state is in bits 63..61, `has_spare` in 60, the generation in 59..44, `suspected` in 43,
 /// the heartbeat in 42..28, and `log_tail` in 27..0.
@@ -192,16 +198,16 @@ impl SeatState {
 pub struct LeaseWord {
     /// Where the seat is in its life.
     pub state: SeatState,
-    /// Whether its holder may have pages that no worker is using.
+    /// Whether the seat's holder may have pages that no worker is using.
     pub has_spare: bool,
-    /// Rises each time that the seat changes hands or sessions.
+    /// A fencing token, which rises each time that the seat changes hands or sessions.
     pub generation: u16,
     /// Whether a failure detector has seen this word stand still for half a lease. A detector that
     /// comes later counts on from there. The holder's next CAS clears it.
     pub suspected: bool,
-    /// Rises with each renewal and commit, and by more after a silence.
+    /// A count that rises with each renewal and commit. It rises by more after a silence.
     pub heartbeat: u16,
-    /// The end of its ledger; zero if it has none.
+    /// The position of the end of the seat's ledger, or zero if the seat has no ledger.
     pub log_tail: u32,
 }
 
@@ -244,26 +250,26 @@ impl LeaseWord {
         }
     }
 
-    /// The same, one heartbeat on.
+    /// This word with the next heartbeat, as a renewal writes it.
     pub fn renewed(self) -> LeaseWord {
         LeaseWord { suspected: false, heartbeat: self.heartbeat_after(Duration::ZERO), ..self }
     }
 
-    /// The same, as a failure detector marks it after half a lease.
+    /// This word with `suspected` set, as a failure detector writes it after half a lease.
     pub fn under_suspicion(self) -> LeaseWord {
         LeaseWord { suspected: true, ..self }
     }
 
-    /// The heartbeat of a client's next lease word, if it posts that `silence` after it posted this
-    /// one.
+    /// The heartbeat for a client's next lease word. `silence` is the time between the posting of
+    /// this word and the posting of the next word.
     pub fn heartbeat_after(self, silence: Duration) -> u16 {
         // A silence of hours must not wrap, and read as a short one.
         let steps = (silence.as_nanos() / HEARTBEAT_STEP.as_nanos()).min(1 << 14) as u16;
         (self.heartbeat + 1 + steps) % LeaseWord::HEARTBEATS
     }
 
-    /// How long after this lease word, at most, a client posted `later`. `None` unless it wrote
-    /// both.
+    /// The longest time that can have passed between a client's posting of this word and its
+    /// posting of `later`. It is `None` unless the same client wrote both words.
     pub fn time_until(self, later: LeaseWord) -> Option<Duration> {
         let steps = later.heartbeat.wrapping_sub(self.heartbeat) % LeaseWord::HEARTBEATS;
         self.has_same_client(later).then(|| HEARTBEAT_STEP * u32::from(steps))
@@ -290,12 +296,13 @@ impl LeaseWord {
         (self.state, self.heartbeat, self.log_tail) == (joined.state, joined.heartbeat, 0)
     }
 
-    /// The same ledger under the next generation.
+    /// This word with the next generation and a new state. It still names the same ledger.
     pub fn next_generation(self, state: SeatState) -> LeaseWord {
         LeaseWord { state, generation: self.generation.wrapping_add(1), suspected: false, ..self }
     }
 
-    /// Whether a holder may replace this word by `next`. These are all the arrows of a seat's life.
+    /// Whether a holder may replace this word by `next`. This function lists every transition
+    /// between the states of a seat.
     pub fn may_become(self, next: LeaseWord) -> bool {
         use SeatState::*;
         let is_arrow = match (self.state, next.state, next.generation.wrapping_sub(self.generation))
@@ -310,9 +317,10 @@ impl LeaseWord {
         is_arrow && !next.suspected
     }
 
-    /// Whether a generation is over and all its committed moves are finished, so that its remaining
-    /// owner tags will never be committed. The lease word must have been read *after* the owner
-    /// tag.
+    /// Whether a generation is closed: it is over, and all its committed moves are finished. Any
+    /// owner tag that remains from such a generation is a claim that will never be committed.
+    ///
+    /// The caller must have read this lease word *after* it read the owner tag.
     pub fn has_closed(self, generation: u16) -> bool {
         use SeatState::*;
         self.generation != generation

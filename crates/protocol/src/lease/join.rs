@@ -1,7 +1,8 @@
 //! Taking a free seat.
 //!
-//! A client sits down at random. A join then reads only a few lease words however large the fleet
-//! is, joiners seldom want the same seat, and machines that fail together are seldom neighbours.
+//! A client chooses its seat at random. A join then reads only a few lease words, however large the
+//! fleet is. Two joiners seldom want the same seat, and machines that fail together seldom have
+//! neighbouring seats.
 
 use keelring_verbs::WorkList;
 

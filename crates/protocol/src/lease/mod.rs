@@ -1,8 +1,8 @@
 //! Seats: holding one under a lease, moving batches through its ledger, and recovering the seats
 //! of dead clients.
 //!
-//! Clients, reclaimers and repairs all hold a seat in the same way. One thing happens at a time, so
-//! a holder has at most one CAS on the lease word in flight.
+//! Clients, reclaimers and repairs all hold a seat in the same way. A holder does one thing at a
+//! time, and so has at most one CAS on the lease word in flight.
 //!
 //! | module        | idea |
 //! |---------------|------|

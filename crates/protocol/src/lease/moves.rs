@@ -9,8 +9,8 @@
 //!
 //! Workers may have a taken page after step 3. A return is confirmed after step 4.
 //!
-//! While the ring is deep, one transaction after another needs only two: step 1 goes along with the
-//! commit before, and step 4 with the next claim or renewal.
+//! While the ring is deep, each transaction of a series needs only two round trips. Step 1 goes
+//! along with the previous commit, and step 4 goes along with the next claim or renewal.
 
 use keelring_verbs::WorkList;
 
@@ -30,8 +30,9 @@ impl Seat {
     ) -> Result<bool, Fault> {
         let geometry = &conn.layout.geometry;
         let short = |leaving: &[u32]| !leaving.is_empty() && geometry.is_short(leaving.len());
-        // Short batches in deep lanes would fill the ring. So we take one first: the pages then
-        // make batches that are half full, or one that replaces a shorter one.
+        // Short batches in deep lanes would fill the ring. So we first take a batch, and merge it
+        // with our pages. The result is either batches that are at least half full, or a single
+        // batch that replaces a shorter batch.
         if short(&self.leaving) && !conn.has_shallow_lane() {
             if self.claim_and_commit(conn, Request { takes: 1, ..Request::default() }).await? {
                 conn.took(Branch::Merged);

@@ -1,4 +1,5 @@
-//! Recovering a dead client's seat. Whoever dies on the way is recovered by the same steps.
+//! Recovering a dead client's seat. If the reclaimer dies on the way, the next reclaimer starts the
+//! same steps again.
 
 use std::collections::BTreeMap;
 
@@ -69,8 +70,9 @@ impl Seat {
             return Ok(());
         };
 
-        // Reclaim 3: finish the committed moves. Each CAS expects the very word of the claim, kind
-        // and all, since one seat can give a slot and take it back under the same stamp.
+        // Reclaim 3: finish the committed moves. Each CAS expects the exact word of the claim,
+        // including its state, since one seat can give a slot and take it back under the same
+        // stamp.
         let finishes: Vec<_> = moves.iter().map(|slot_ref| slot_ref.finish(&conn.layout)).collect();
         if conn.cas_all(&finishes).await? > 0 {
             conn.took(Branch::MoveFinished);

@@ -59,7 +59,7 @@ impl Seat {
             if self.leaving.is_empty() {
                 return self.finish(conn).await;
             }
-            // The last rounds use up the tickets, so that they leave no holes.
+            // The last rounds draw no tickets ahead, because an unused ticket would leave a hole.
             let held = self.ledger.held();
             self.prefetches_tickets = held >= 3 * round;
             let moved = self.transact(conn, 0, Vec::new()).await?;

@@ -112,7 +112,8 @@ impl Seat {
         Ok(())
     }
 
-    /// Keeps the lease, and the thread's other tasks, going. Long work calls this often.
+    /// Renews the lease if that is due, or else lets the thread's other tasks run. Long work calls
+    /// this often.
     pub async fn renew_or_yield(&mut self, conn: &Connection) -> Result<(), Fault> {
         let now = conn.now();
         if now >= self.renewal_at(conn) {
@@ -134,7 +135,7 @@ impl Seat {
         self.unless_lost(conn, outcome).await
     }
 
-    /// Does nothing but keep the lease until then.
+    /// Waits until the given time, and renews the lease meanwhile.
     pub async fn renew_until(&mut self, conn: &Connection, until: Instant) -> Result<(), Fault> {
         while conn.now() < until {
             conn.runtime.sleep_until(self.renewal_at(conn).min(until)).await;
@@ -233,7 +234,7 @@ impl Seat {
         self.transaction.withdraw(&conn.layout, segments, quarantined);
     }
 
-    /// Makes it due to free the segments that hold no record.
+    /// Queues the CASes that free the segments which hold no record.
     pub(super) fn release_cached_segments(&mut self, conn: &Connection) {
         let segments = self.segment_cache.ready.drain(..);
         self.transaction.due.extend(segments.map(|at| at.release(&conn.layout)));

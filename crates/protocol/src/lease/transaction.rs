@@ -97,7 +97,8 @@ impl Transaction {
         Ok(())
     }
 
-    /// Makes the newest record's finishes due once more. They are harmless to repeat.
+    /// Queues the CASes that finish the newest record's moves once more. They are harmless to
+    /// repeat.
     pub fn repeat_finishes(&mut self) {
         self.due.retain(|cas_op| !self.finishes.contains(cas_op));
         self.due.extend(&self.finishes);

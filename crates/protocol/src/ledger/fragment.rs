@@ -15,7 +15,8 @@ pub(crate) struct Segment {
     pub owner: OwnerTag,
 }
 
-/// How a lease word or a fragment names the fragment at `offset` in a segment. It is never zero.
+/// The number by which a lease word or a later fragment names the fragment at `offset` in a
+/// segment. That number is never zero.
 pub(super) fn pointer(layout: &Layout, segment: u32, offset: usize) -> u32 {
     let position = layout.segment(segment) - layout.segment(0) + offset as u64;
     (position / FRAGMENT_ALIGN as u64) as u32 + 1
@@ -29,7 +30,7 @@ pub(super) fn follow(layout: &Layout, pointer: u32) -> Option<(u32, usize)> {
 }
 
 pub(super) struct Fragment<'a> {
-    /// The pointer to the fragment before; zero for a ledger's first.
+    /// The pointer to the previous fragment, or zero in a ledger's first fragment.
     pub previous: u32,
     pub generation: u16,
     pub starts_record: bool,
@@ -64,8 +65,8 @@ impl<'a> Fragment<'a> {
     }
 }
 
-/// The checksum covers the owner's owner tag, so an earlier owner's late WRITE cannot pass for
-/// ours.
+/// The checksum covers the segment's owner tag. So a late WRITE of the segment's previous owner
+/// cannot pass for a fragment of its present owner.
 fn sum(layout: &Layout, segment: Segment, offset: usize, bytes: &[u8]) -> u32 {
     let pointer = pointer(layout, segment.index, offset);
     checksum([layout.format_id, segment.owner.to_owner(), pointer.into()], bytes)

@@ -1,10 +1,13 @@
 //! A seat's ledger: the log, in the server's memory, of the pages that it holds.
 //!
-//! Each commit appends one record, which names the slots that it moved and lists their page ids.
-//! Each record also checkpoints a slice of the whole set, as many ids as it moved, and the slices
-//! go round and round the range of ids. Once they have been all the way round, older records say
-//! nothing new and their segments are reused. So there is no compaction pause, and a ledger stays
-//! at about 6 bytes a page held: 2 for its place in a slice, and 4 for one move.
+//! Each commit appends one record, which names the slots that it moved and lists their page ids. A
+//! record is stored as one *fragment* in each *segment* that it touches.
+//!
+//! The range of page ids is divided into *buckets*. Each record also checkpoints the next few
+//! buckets: it lists all the ids that the seat holds in them, about as many ids as the record
+//! moved. Once the checkpoints have covered every bucket, older records say nothing new, and their
+//! segments are reused. So there is no pause for compaction. A ledger stays at about 6 bytes for
+//! each page held: 2 for the page's place in a checkpoint, and 4 for one move.
 
 mod fragment;
 mod id_set;
@@ -27,17 +30,19 @@ use crate::Instant;
 use crate::layout::{FRAGMENT_ALIGN, Layout};
 use crate::ring::SlotRef;
 
-/// Ids that each record checkpoints for its own headers' sake.
+/// The ids that each record checkpoints on top of those that it moves. They make up for the space
+/// that the record's headers take.
 const CHECKPOINT_MIN: usize = 16;
 
-/// Ids that a record checkpoints when it is written only to shorten the ledger.
+/// The ids that a record checkpoints when it is written only to shorten the ledger.
 const CHECKPOINT_WHEN_COMPACTING: usize = 16 << 10;
 
 /// A segment that has committed records.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Used {
     pub segment: Segment,
-    /// Until then, a WRITE of an earlier generation may still land in its unused part.
+    /// Until this time, a WRITE of an earlier generation may still land in the segment's unused
+    /// part.
     pub quiet_at: Instant,
 }
 
@@ -59,9 +64,9 @@ pub(crate) struct Draft {
 /// A draft whose WRITEs have been added to a work list.
 pub(crate) struct Staged {
     draft: Draft,
-    /// What the lease word must name to commit it.
+    /// The value that the lease word's `log_tail` must get to commit this record.
     pub log_tail: u32,
-    /// The segments that it begins.
+    /// The segments of which this record is the first user.
     pub fresh: Vec<Segment>,
     offset: usize,
 }
@@ -73,7 +78,7 @@ pub(crate) struct Ledger {
     /// The bucket that the next record checkpoints first.
     cursor: u32,
     entries: VecDeque<Entry>,
-    /// The sum of the entries' buckets.
+    /// How many buckets the records in `entries` have checkpointed, in all.
     covered: u32,
     chain: VecDeque<Used>,
     /// How many segments have left the front of `chain`.
@@ -101,12 +106,12 @@ impl Ledger {
         self.held
     }
 
-    /// The pages are listed in this many parts.
+    /// The number of buckets into which the page ids are divided.
     pub fn buckets(&self) -> u32 {
         self.set.buckets()
     }
 
-    /// Appends one part of the pages to `out`.
+    /// Appends the seat's pages in one bucket to `out`.
     pub fn list(&mut self, bucket: u32, out: &mut Vec<u32>) {
         self.set.list(bucket, out);
     }
@@ -116,14 +121,16 @@ impl Ledger {
         self.chain.iter().any(|used| used.segment == segment)
     }
 
-    /// Whether the ledger is much longer than what it holds, as it is after a bulk return.
+    /// Whether the ledger takes much more space than its pages need, as it does after a bulk
+    /// return.
     pub fn is_bloated(&self, layout: &Layout) -> bool {
         let fair = 7 * self.held + 8 * self.held.min(self.buckets() as usize);
         let room = layout.geometry.segment_len as usize - FRAGMENT_ALIGN;
         self.chain.len() > fair.div_ceil(room) + 2
     }
 
-    /// The record of some moves, or with none, a record that only shortens the ledger.
+    /// Encodes the record of some moves. With no pages to move, the record only checkpoints
+    /// buckets, which shortens the ledger.
     pub fn draft(
         &mut self,
         layout: &Layout,
@@ -200,7 +207,8 @@ impl Ledger {
         self.cursor = (checkpoint_range.first + checkpoint_range.count) % self.buckets();
     }
 
-    /// Writes no more in the last segment, which a WRITE in doubt may hit until `quiet_at`.
+    /// Stops appending to the last segment, because a WRITE in doubt may hit that segment until
+    /// `quiet_at`.
     pub fn close_segment(&mut self, quiet_at: Instant) {
         if let (Some(_), Some(last)) = (self.offset.take(), self.chain.back_mut()) {
             last.quiet_at = quiet_at;

@@ -31,16 +31,16 @@ pub(crate) async fn segments_by_seat(
 /// A ledger that was read back.
 pub(crate) struct Recovered {
     pub ledger: Ledger,
-    /// The claims of its newest record. A seat finishes one record's moves before it commits the
-    /// next, so these are the only committed moves that can still be tagged.
+    /// The claims that the ledger's newest record names. A seat finishes one record's moves before
+    /// it commits the next, so these are the only committed moves that can still be tagged.
     pub moves: Vec<SlotRef>,
 }
 
 impl Recovered {
-    /// Reads the ledger that ends at `log_tail` from a seat's segments, or gives `None` if it fails
-    /// a check. The result counts only if the lease word still names `log_tail` afterwards, since
-    /// the segments may have been reused meanwhile. `renew_or_yield` runs between the steps of a
-    /// long read.
+    /// Reads the ledger that ends at `log_tail` from a seat's segments, or gives `None` if the
+    /// ledger fails a check. The result counts only if the lease word still names `log_tail`
+    /// afterwards, since the segments may have been reused meanwhile. `renew_or_yield` runs between
+    /// the steps of a long read.
     pub async fn read(
         conn: &Connection,
         log_tail: u32,
@@ -69,7 +69,7 @@ impl Recovered {
             renew_or_yield().await?;
         }
 
-        // Backwards, until the records have checkpointed every bucket or the ledger begins.
+        // Walk backwards, until the records have checkpointed every bucket or the ledger begins.
         let (mut records, mut covered) = (Vec::new(), 0);
         while walk.next != 0 && covered < ledger.buckets() {
             let Some(record) = walk.record(layout, ledger.buckets()) else { return Ok(None) };
@@ -102,7 +102,7 @@ impl Recovered {
 struct Walk {
     contents: BTreeMap<u32, (Segment, Vec<u8>)>,
     next: u32,
-    /// Ends a walk that corrupt pointers lead in a circle.
+    /// A bound on the walk, since corrupt pointers could lead it in a circle.
     steps_left: usize,
     /// The segments passed so far.
     chain: Vec<Used>,
@@ -120,8 +120,9 @@ impl Walk {
             if self.chain.last().is_none_or(|used| used.segment != *segment) {
                 self.chain.push(Used { segment: *segment, quiet_at: Instant(0) });
             }
-            // A generation's last WRITE in doubt lies just behind its last committed fragment. That
-            // segment is left to the seat's quarantine.
+            // A WRITE that a generation left in doubt aims just behind that generation's last
+            // committed fragment. So that segment is not reused until the seat's quarantine has
+            // ended.
             if self.later_generation.replace(fragment.generation) != Some(fragment.generation) {
                 self.chain.last_mut()?.quiet_at = Instant::NEVER;
             }

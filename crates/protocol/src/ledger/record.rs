@@ -7,7 +7,10 @@
 //! runs       (bucket u16, count - 1 u16, that many offsets u16) for each bucket that has ids
 //! ```
 //!
-//! To replay it, set the buckets that it covers to its runs, and then toggle its ids.
+//! A *toggle* is a page that the commit took or gave. A *run* lists all the pages that the seat
+//! held in one bucket before the commit. To replay a record, replace each bucket that it
+//! checkpoints by that bucket's run. Then add each toggle that is absent, and remove each that is
+//! present.
 
 use super::id_set::IdSet;
 use crate::layout::{Layout, Reader, Slot, put_ids};
@@ -54,7 +57,7 @@ pub(super) fn encode(
 
 /// A record that was read back.
 pub(super) struct Record {
-    /// Pages in the ledger after this record.
+    /// The number of pages in the ledger after this record.
     pub held: usize,
     pub checkpoint_range: CheckpointRange,
     pub moves: Vec<SlotRef>,

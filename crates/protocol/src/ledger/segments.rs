@@ -1,6 +1,7 @@
 //! Finding room for a ledger: segments are claimed by CAS on their owner words.
 //!
-//! A crash leaves them tagged with the seat, and they are freed when its quarantine ends.
+//! A crash leaves the segments tagged with the seat. They are freed when the seat's quarantine
+//! ends.
 
 use keelring_verbs::WorkList;
 
@@ -9,13 +10,14 @@ use crate::connection::CasOp;
 use crate::layout::{Layout, OwnerTag};
 use crate::{Branch, Connection, Fault, Instant};
 
-/// Spare segments that even an idle seat keeps, so that a small take need not wait for any.
+/// The spare segments that even an idle seat keeps, so that a small take need not claim one first.
 const SPARE_MIN: usize = 2;
 
-/// Owner words that the first look for free segments reads. Each further look reads 4 times more.
+/// How many owner words the first search for free segments reads. Each further search reads four
+/// times as many.
 const WINDOW: u32 = 128;
 
-/// Round trips in one attempt to find room.
+/// The most round trips in one attempt to find room.
 const TRIPS_MAX: usize = 12;
 
 impl Segment {
@@ -26,23 +28,24 @@ impl Segment {
     }
 }
 
-/// A seat's segments that hold no committed record. A busy ledger feeds on its own old segments,
-/// so it claims and frees none.
+/// A seat's segments that hold no committed record. A busy ledger reuses its own old segments, so
+/// it need not claim or free any.
 #[derive(Default)]
 pub(crate) struct SegmentCache {
-    /// Ours, and safe to write.
+    /// Segments that this seat owns, and that are safe to write.
     pub ready: Vec<Segment>,
     /// Claims that were posted and not answered.
     pub in_doubt: Vec<Segment>,
     /// Segments that were free when last seen.
     candidates: Vec<u32>,
-    /// How many the recent records needed, at most.
+    /// The most segments that any recent record needed. This figure decays.
     recent_need: f64,
 }
 
 impl SegmentCache {
-    /// Claims segments until `count` are ready, or says that too few are free. No claim is
-    /// posted after `until`: it might land when the seat has been cleaned, and never be freed.
+    /// Claims segments until `count` are ready, or says that too few are free. No claim is posted
+    /// after `until`: such a claim might land after the seat's quarantine has ended, and then
+    /// nobody would free the segment.
     pub async fn ensure(
         &mut self,
         conn: &Connection,
@@ -52,12 +55,13 @@ impl SegmentCache {
     ) -> Result<bool, Fault> {
         self.claim(conn, owner, until, count).await?;
         let enough = self.ready.len() >= count;
-        // A seat that cannot get enough must not sit on what it got.
+        // A seat that cannot get enough segments must free those that it got, since others need
+        // them.
         self.recent_need = if enough { self.recent_need.max(count as f64) } else { 0.0 };
         Ok(enough)
     }
 
-    /// Removes segments that were [ensured](Self::ensure).
+    /// Hands over `count` segments that [`ensure`](Self::ensure) has made ready.
     pub fn take(&mut self, count: usize) -> Vec<Segment> {
         self.ready.split_off(self.ready.len() - count)
     }
@@ -72,7 +76,7 @@ impl SegmentCache {
         self.claim(conn, owner, until, SPARE_MIN.max(self.recent_need.round() as usize)).await
     }
 
-    /// Removes the segments that the next records are unlikely to need.
+    /// Hands over the segments that the next records are unlikely to need, to be freed.
     pub fn surplus(&mut self) -> Vec<Segment> {
         let keep = SPARE_MIN + (3.0 * self.recent_need) as usize;
         self.recent_need *= 15.0 / 16.0;

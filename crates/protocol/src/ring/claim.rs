@@ -8,28 +8,29 @@ use crate::connection::CasOp;
 use crate::layout::{OwnerTag, Slot, SlotState};
 use crate::{Branch, Connection, Fault, Instant};
 
-/// Round trips in which new tickets may be drawn.
+/// The most round trips in which new tickets may be drawn.
 const TICKET_TRIPS_MAX: usize = 6;
 
-/// Round trips in all. The last ones only use up tickets that are already drawn.
+/// The most round trips in all. The last round trips only use up tickets that are already drawn.
 const TRIPS_MAX: usize = TICKET_TRIPS_MAX + 1 + EXTRA_TRIES as usize;
 
 /// A taker that is just behind a giver tries the slot this many more times, which is as long as a
-/// give takes. Otherwise hungry takers would make a skipped batch of every batch.
+/// give takes. Otherwise takers at a nearly empty ring would pass every batch just before it
+/// arrived.
 const EXTRA_TRIES: u8 = 3;
 
 /// The slots that a client would like to claim.
 #[derive(Debug, Default)]
 pub(crate) struct Request {
-    /// FULL slots to find by ticket.
+    /// How many FULL slots to find by ticket.
     pub takes: usize,
     /// FULL slots that a sweep has found already.
     pub skipped_batches: Vec<SlotRef>,
-    /// EMPTY slots.
+    /// How many EMPTY slots to find by ticket.
     pub gives: usize,
     /// Whether the batch to give is short.
     pub short: bool,
-    /// Nothing is claimed after this.
+    /// No claim is posted after this time.
     pub until: Instant,
 }
 
@@ -52,7 +53,8 @@ struct Attempt {
     expect: Slot,
     claim: SlotRef,
     extra_tries: u8,
-    /// The ticket to keep for a later transaction, if its giver takes longer than our patience.
+    /// The ticket to keep for a later transaction, if its giver has still not finished after our
+    /// extra tries.
     pending: Option<PendingTicket>,
 }
 
@@ -138,7 +140,8 @@ impl Attempt {
 
 impl Claims {
     /// Claims what it can of `request`. If nobody is in the way, that takes one round trip with
-    /// tickets at hand, and two without. The CASes that are `due` go along with the first.
+    /// tickets at hand, and two round trips without. The CASes that are `due` go along with the
+    /// first round trip.
     pub async fn acquire(
         &mut self,
         conn: &Connection,
@@ -218,7 +221,7 @@ impl Claims {
         Ok(())
     }
 
-    /// Applies an attempt that won, or gives the word that made it lose.
+    /// Records an attempt that won. For an attempt that lost, gives the word that the CAS found.
     fn apply(
         &mut self,
         conn: &Connection,

@@ -1,8 +1,8 @@
 //! The ring of free batches.
 //!
-//! A ticket only says where to look. A batch changes hands by one CAS on its slot's word, which
-//! leaves the claimer's owner tag there, so nobody ever waits for a slot: others pass it now, and
-//! can finish or undo the move later.
+//! A ticket only says where to look. A client claims a slot by one CAS on the slot's word, which
+//! leaves the claimer's owner tag there. So nobody ever waits for a slot. Other clients pass a
+//! claimed slot now, and can finish or undo the move later.
 
 mod claim;
 mod read;
@@ -16,7 +16,7 @@ pub(crate) use ticket::Tickets;
 use crate::connection::CasOp;
 use crate::layout::{Layout, Slot, SlotState};
 
-/// A slot, and a word that it was seen or made to have.
+/// A slot's number, together with the word that we last read from that slot or wrote to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct SlotRef {
     pub slot: u32,

@@ -1,9 +1,10 @@
 //! The sweep: what a client does when it needs pages and every head has reached its tail.
 //!
-//! A *skipped batch* is a batch behind the head: its taker stopped after drawing the ticket, its
-//! giver was passed, or its claim was undone. While the ring has other batches nobody can tell, and
-//! the next lap takes it. So nobody sweeps until the ring runs dry, and then the one who needs
-//! pages does. The same sweep is the evidence for answering "empty".
+//! A *skipped batch* is a batch that lies behind the head. Its taker may have stopped after drawing
+//! the ticket, or passed the slot before the giver had finished, or had its claim undone. While the
+//! ring has other batches, a skipped batch harms nobody, and the next lap takes it. So nobody
+//! sweeps until the ring runs dry, and then a client that needs pages does. The same sweep is the
+//! evidence for answering "empty".
 
 use std::ops::Range;
 use std::time::Duration;
@@ -25,7 +26,8 @@ const NOTES_MAX: usize = 8 * MOVES_MAX;
 /// Those of every lane count, since a taker may draw them all before it comes to that batch.
 const STALE_TICKETS_MAX: u64 = 8;
 
-/// How long a look at the seats stands, if it found spare pages and if it found none.
+/// For how long a scan of all the lease words is reused: first if the scan found spare pages, and
+/// second if it found none.
 const FULL_SCAN_AGE: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
 
 /// What a sweep found.
@@ -33,11 +35,11 @@ const FULL_SCAN_AGE: [Duration; 2] = [Duration::from_millis(10), Duration::from_
 pub(crate) enum Finding {
     /// Batches to take.
     SkippedBatches(Vec<SlotRef>),
-    /// No batch, but pages may be on their way.
+    /// The sweep found no batch, but pages may be on their way.
     Unsure,
     /// No page is in the ring, on its way there, or idle in another client's reserve.
     Empty,
-    /// The same, but for batches that fail their checksums.
+    /// The only free pages are in batches that fail their checksums.
     Corrupt,
 }
 
@@ -204,11 +206,11 @@ impl Sweeper {
 
         if !notes.full.is_empty() {
             conn.took(Branch::SkippedBatchFound);
-            // Other sweepers have the same list. Start somewhere else than they do.
+            // Other sweepers have the same list, so each sweeper starts at a random place in it.
             let start = conn.pick(notes.full.len());
             notes.full.rotate_left(start);
-            // But chance alone could pass one batch over for seconds, while new skipped batches
-            // come.
+            // The oldest batch goes first all the same. Chance alone could pass one batch over for
+            // seconds, while new batches are skipped.
             if let Some((_, oldest)) = notes.oldest {
                 notes.full.retain(|&slot_ref| slot_ref != oldest);
                 notes.full.insert(0, oldest);

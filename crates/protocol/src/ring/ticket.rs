@@ -24,8 +24,8 @@ pub(super) struct Ticket {
     pub number: u64,
 }
 
-/// A ticket for taking that is kept for a while if its giver has not finished. To drop it would
-/// make a skipped batch of the batch.
+/// A ticket for taking that is kept for a while if its giver has not finished. If the taker dropped
+/// the ticket, the giver's batch would lie behind the head, and only a sweep would find it.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PendingTicket {
     pub ticket: Ticket,
@@ -42,7 +42,8 @@ fn is_due_for_retry(&(pending, tried_at): &(PendingTicket, Instant), now: Instan
     (tried_at + RETRY..pending.until).contains(&now)
 }
 
-/// Tickets that were drawn along with one commit for the next, which then saves a round trip.
+/// Tickets that were drawn along with one commit, for use in the next transaction. That saves the
+/// next transaction a round trip.
 #[derive(Default)]
 pub(crate) struct Tickets {
     takes: Vec<Ticket>,
@@ -152,7 +153,8 @@ impl TicketRequest {
         }
         work.label("take.draw");
         let address = conn.layout.head(lane as u32);
-        // Givers that find no room run the tail ahead. Its last lap names every slot there is.
+        // Givers that find no room can run the tail many laps ahead. The last lap before the tail
+        // names every slot, so the head may skip the earlier laps.
         let surplus = (lanes[lane].tail - head).saturating_sub(conn.layout.lane_len.into());
         let (old, kind) = if surplus == 0 && depth >= DEEP + count {
             (work.faa(address, count), Kind::Head)
@@ -206,7 +208,8 @@ impl TicketRequest {
                 first + surplus..end + surplus
             }
             Kind::Head | Kind::HeadIfStill(..) => first..end,
-            // A batch behind the head would be a skipped batch from the start.
+            // No taker would draw a ticket that the head has already passed, so we do not give
+            // there.
             Kind::Tail => first.max(seen.head)..end,
         };
         numbers.map(|number| Ticket { lane: self.lane, number })
