@@ -20,7 +20,7 @@ use crate::view::{Lease, PoolView, Usage};
 /// The round trips that a grab waits for when the reserve is empty.
 const COLD_GRAB_TRIPS: u32 = 3;
 
-/// Ample for the renewals and trades of several thousand clients.
+/// Ample for the renewals and transactions of several thousand clients.
 const ATOMICS_PER_S_MIN: f64 = 300_000.0;
 
 #[derive(clap::Args)]

@@ -14,7 +14,7 @@ use crate::common::{PoolFile, at_once, pages_text, say, table, warn_of_missed};
 const POLL: Duration = Duration::from_millis(250);
 
 /// How long it waits for them beyond the lease, before it leaves them to the wardens.
-const PATIENCE: Duration = Duration::from_secs(60);
+const RECLAIM_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(
@@ -88,7 +88,7 @@ pub fn run(args: Args) -> Result<()> {
     let _warden = Warden::start(&pool, Options::default())?;
     let started = Instant::now();
     while Seats::read(&pool).processes.keys().any(|id| victims.contains_key(id)) {
-        let is_overdue = started.elapsed() > longest_lease + PATIENCE;
+        let is_overdue = started.elapsed() > longest_lease + RECLAIM_TIMEOUT;
         ensure!(!is_overdue, "the pages are not back yet; run `keelring doctor`");
         std::thread::sleep(POLL);
     }

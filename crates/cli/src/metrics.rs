@@ -77,7 +77,7 @@ fn render(view: &PoolView, warden: &Stats) -> String {
     servers("taken_pages_per_second", "Leaving the ring.", |usage| usage.taken_per_s as u64);
     servers("given_pages_per_second", "Entering the ring.", |usage| usage.given_per_s as u64);
     servers("seats", "The most clients.", |usage| usage.seats);
-    servers("used_seats", "Seats that are taken or resting.", |usage| usage.seats_used);
+    servers("used_seats", "Seats that are taken or in quarantine.", |usage| usage.seats_used);
     servers("set_aside_slots", "Slots in quarantine.", |usage| usage.slots_quarantined);
     servers("ledger_segments", "Room for ledgers.", |usage| usage.ledger_segments);
     servers("used_ledger_segments", "Room that ledgers take.", |usage| usage.ledger_segments_used);

@@ -34,8 +34,8 @@ pub struct Shape {
     /// How long a silent client keeps its pages [default: as on the other servers, or 4]
     #[arg(long, value_name = "SECONDS")]
     lease_s: Option<u64>,
-    /// How long a dead client's seat rests before it is used again [default: as on the other
-    /// servers, or 30]
+    /// How long a dead client's seat stays in quarantine before it is used again [default: as on
+    /// the other servers, or 30]
     #[arg(long, value_name = "SECONDS")]
     quarantine_s: Option<u64>,
 }

@@ -1,6 +1,6 @@
 //! A memory node executes the four verbs on bytes, and never interprets them.
 //!
-//! It stands in for a NIC in front of a server's memory. One thread keeps the [`Listener`] and
+//! It stands in for a NIC in front of a server's memory. One thread runs the [`Listener`], and
 //! hands each admitted socket to a worker. A worker reads requests, asks the NIC model when each is
 //! due, and executes it on the [`Region`] if the barrier finds its session alive.
 

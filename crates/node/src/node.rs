@@ -60,7 +60,7 @@ impl Node {
         let runtime = Builder::new_current_thread().enable_all().build().map_err(Error::from)?;
         let (ready, is_ready) = std::sync::mpsc::channel();
         let (stop, stopped) = oneshot::channel();
-        let thread = thread::Builder::new().name("memnode-door".into()).spawn(move || {
+        let thread = thread::Builder::new().name("memnode-listen".into()).spawn(move || {
             outrank_clients();
             LocalSet::new().block_on(&runtime, async {
                 match open() {
@@ -98,7 +98,7 @@ impl Drop for Node {
     }
 }
 
-/// The state of the thread that keeps the listener.
+/// The state of the thread that accepts connections.
 struct Acceptor {
     listener: Listener,
     origin: Origin,
@@ -111,7 +111,7 @@ struct Acceptor {
     /// Each open channel has a clone of this.
     channel_count: Arc<()>,
     session_table: SessionTable<Arc<Session>>,
-    tidied: Instant,
+    pruned_at: Instant,
     server_hello: ServerHello,
     started: Instant,
 }
@@ -141,7 +141,7 @@ impl Acceptor {
             admitted: [0; 3],
             channel_count: Arc::new(()),
             session_table,
-            tidied: started,
+            pruned_at: started,
             server_hello,
             started,
         })
@@ -151,10 +151,10 @@ impl Acceptor {
         loop {
             let client = self.listener.next(&self.machine.region).await;
             if let Err(error) = self.admit(client).await {
-                log::debug!("lost a client while greeting it: {error}");
+                log::debug!("lost a client while sending the server hello: {error}");
             }
-            if self.tidied.elapsed() > KEEP_ALIVE {
-                self.tidied = Instant::now();
+            if self.pruned_at.elapsed() > KEEP_ALIVE {
+                self.pruned_at = Instant::now();
                 // A session that no connection refers to has nothing left to execute.
                 self.session_table.retain(|session| Arc::strong_count(session) > 1);
             }

@@ -29,24 +29,24 @@ const SWEEP_NS: u64 = 1_000_000_000;
 
 /// Few enough that the first request of a round does not wait long for the last one to be read.
 const EVENTS_MAX: usize = 32;
-const BELL: u64 = u64::MAX;
+const WAKE_UP: u64 = u64::MAX;
 const TIMER: u64 = u64::MAX - 1;
 
 type Arrivals = mpsc::Sender<Box<dyn Peer>>;
 
 /// The listener's handle on a worker. Dropping it closes the worker's connections.
 pub(crate) struct Worker {
-    bell: Arc<OwnedFd>,
+    wake_up: Arc<OwnedFd>,
     running: Option<(Arrivals, JoinHandle<()>)>,
 }
 
 impl Worker {
     pub(crate) fn start(index: usize, machine: Arc<Machine>) -> io::Result<Self> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        let bell = Arc::new(eventfd(0, EventfdFlags::CLOEXEC)?);
+        let wake_up = Arc::new(eventfd(0, EventfdFlags::CLOEXEC)?);
         let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
         // Edge-triggered, so that neither has to be read.
-        epoll::add(&epoll, &bell, EventData::new_u64(BELL), EventFlags::IN | EventFlags::ET)?;
+        epoll::add(&epoll, &wake_up, EventData::new_u64(WAKE_UP), EventFlags::IN | EventFlags::ET)?;
         epoll::add(&epoll, &timer, EventData::new_u64(TIMER), EventFlags::IN | EventFlags::ET)?;
         let (sender, arrivals) = mpsc::channel();
         let (watched, agenda, scratch) = (Slab::new(), BinaryHeap::new(), vec![0; TURN_BYTES]);
@@ -54,7 +54,7 @@ impl Worker {
         let thread = thread::Builder::new().name(format!("memnode-{index}")).spawn(move || {
             state.run(&arrivals).expect("epoll and timerfd accept valid arguments");
         })?;
-        Ok(Self { bell, running: Some((sender, thread)) })
+        Ok(Self { wake_up, running: Some((sender, thread)) })
     }
 
     pub(crate) fn hand(&self, connection: Box<dyn Peer>) {
@@ -65,7 +65,7 @@ impl Worker {
     }
 
     fn ring(&self) {
-        let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
+        let _ = rustix::io::write(&self.wake_up, &1u64.to_ne_bytes());
     }
 }
 
@@ -107,7 +107,7 @@ impl Loop {
             self.wait(&mut events, sweep_at)?;
             for event in events.drain(..) {
                 match event.data.u64() {
-                    BELL => loop {
+                    WAKE_UP => loop {
                         match arrivals.try_recv() {
                             Ok(connection) => self.watch(connection),
                             Err(TryRecvError::Empty) => break,

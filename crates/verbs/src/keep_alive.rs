@@ -1,4 +1,5 @@
-//! A node's records on its sessions: which may still execute verbs, and which replace which.
+//! A node's records of its sessions. They say which sessions may still execute verbs, and which
+//! earlier sessions a new session replaces.
 //!
 //! Stopping a session's verbs is up to the transport. This module only says when.
 
@@ -34,8 +35,8 @@ pub struct SessionDeadline(AtomicU64);
 
 impl SessionDeadline {
     /// For a session whose server hello carried this token.
-    pub fn new(greeted: KeepAliveToken, keep_alive: bool) -> Self {
-        Self(AtomicU64::new(if keep_alive { greeted.0 + KEEP_ALIVE_NS } else { u64::MAX }))
+    pub fn new(first_token: KeepAliveToken, keep_alive: bool) -> Self {
+        Self(AtomicU64::new(if keep_alive { first_token.0 + KEEP_ALIVE_NS } else { u64::MAX }))
     }
 
     /// The time from which nothing may execute, unless an ack comes first.
@@ -43,7 +44,8 @@ impl SessionDeadline {
         self.0.load(SeqCst)
     }
 
-    /// Takes in an ack. One from the future was never issued, and counts for nothing.
+    /// Extends the deadline after an ack. A token from the future was never issued, so its ack is
+    /// ignored.
     pub fn ack(&self, token: KeepAliveToken, now: u64) {
         if token.0 <= now {
             let extended = token.0 + KEEP_ALIVE_NS;
@@ -77,8 +79,9 @@ impl<S> SessionTable<S> {
         Self { sessions: BTreeMap::new(), keep_alive }
     }
 
-    /// Enters a session and hands over those that it replaces, which must have ended before it is
-    /// greeted. `None` refuses a handshake that a newer one of its fabric has overtaken.
+    /// Enters a session and hands over those that it replaces, which must have ended before the new
+    /// session gets its server hello. `None` refuses a handshake that a newer one of its fabric has
+    /// overtaken.
     #[must_use]
     pub fn admit(&mut self, id: SessionId, session: S) -> Option<Vec<S>> {
         if self.sessions.range(id..=SessionId { attempt: u64::MAX, ..id }).next().is_some() {

@@ -65,13 +65,13 @@ pub trait Session {
 /// What a node says about itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ServerHello {
-    /// The size of its region in bytes.
+    /// The size of the node's region in bytes.
     pub region_len: u64,
-    /// Differs for each start of the node, as a remote key does.
+    /// A number that differs for each start of the node, as a remote key does.
     pub incarnation: u64,
-    /// How long ago it started.
+    /// How long ago the node started.
     pub uptime: Duration,
-    /// Whether it ends sessions that stop acking, and those that a newer one replaces.
+    /// Whether the node ends sessions that stop acking, and sessions that a newer session replaces.
     pub keep_alive: bool,
 }
 

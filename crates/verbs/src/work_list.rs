@@ -188,6 +188,6 @@ impl Replies {
 
     /// The word that a READ or an atomic fetched.
     pub fn word(&self, word: Word) -> u64 {
-        u64::from_le_bytes(*self.0[word.0..].first_chunk().expect("replies match their batch"))
+        u64::from_le_bytes(*self.0[word.0..].first_chunk().expect("replies match their work list"))
     }
 }

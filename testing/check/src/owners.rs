@@ -114,17 +114,18 @@ impl<'a> Owners<'a> {
     }
 
     /// How many pages each lease holds.
-    pub fn census(&self) -> HashMap<Lease, u64> {
-        let mut census = HashMap::new();
+    pub fn held_by_lease(&self) -> HashMap<Lease, u64> {
+        let mut held_by_lease = HashMap::new();
         for (server, entries) in (0..).zip(self.entries.chunks(self.pages_per_server as usize)) {
             let mut counts = vec![0_u64; 1 << 16];
             for entry in entries {
                 counts[usize::from(entry.load(Relaxed))] += 1;
             }
             let held = (0..=u16::MAX).zip(counts).filter(|&(at, count)| at >= HELD && count > 0);
-            census.extend(held.map(|(entry, count)| (self.lease(Holder { server, entry }), count)));
+            held_by_lease
+                .extend(held.map(|(entry, count)| (self.lease(Holder { server, entry }), count)));
         }
-        census
+        held_by_lease
     }
 
     #[inline]

@@ -30,24 +30,25 @@ pub(crate) fn check(
         excuses.entry(server).or_insert_with(|| Excuses::on(server, history, &leases.silences));
     }
     let crashes = history.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::Crash(_)));
-    let judge = Judge { witnesses: Witnesses::of(history), excuses, crashes: crashes.collect() };
+    let checker =
+        Checker { witnesses: Witnesses::of(history), excuses, crashes: crashes.collect() };
     for event in ownership.iter().filter(|event| event.span.seconds() >= 0.0) {
         if let Seen::Unheld(server) = event.seen {
-            judge.check_absence(server, event.span, verdict);
+            checker.check_absence(server, event.span, verdict);
         }
     }
     let last_takings = last_takings(ownership, leases);
-    for crash in &judge.crashes {
+    for crash in &checker.crashes {
         if let FaultKind::Crash(client) = crash.kind
             && let Some(takings) = last_takings.get(&client)
         {
-            judge.check_reclaim(crash, takings, verdict);
+            checker.check_reclaim(crash, takings, verdict);
         }
     }
     if let Some(measured) = history.measured {
         let share = |only_stalls| {
-            let shares = judge.excuses.values().map(|on| on.share_of(measured, only_stalls));
-            shares.fold(0.0, |sum, share| sum + share) / judge.excuses.len().max(1) as f64
+            let shares = checker.excuses.values().map(|on| on.share_of(measured, only_stalls));
+            shares.fold(0.0, |sum, share| sum + share) / checker.excuses.len().max(1) as f64
         };
         verdict.excused.time_share = share(false);
         verdict.excused.stall_time_share = share(true);
@@ -72,13 +73,13 @@ fn last_takings(ownership: &[Event], leases: &Leases) -> BTreeMap<ClientId, Taki
     last
 }
 
-struct Judge<'a> {
+struct Checker<'a> {
     witnesses: Witnesses,
     excuses: BTreeMap<u32, Excuses>,
     crashes: Vec<&'a Fault>,
 }
 
-impl Judge<'_> {
+impl Checker<'_> {
     /// Judges the time from a page's return until its next grab.
     fn check_absence(&self, server: u32, absence: Span, verdict: &mut Verdict) {
         let (witnesses, Span { from, to }) = (&self.witnesses, absence);

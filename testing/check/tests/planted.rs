@@ -217,7 +217,7 @@ fn the_table_tells_who_had_a_page_or_since_when_nobody() {
     assert_eq!(owners.claim(PAGE, a, 0), Before::Free(0));
     assert_eq!(owners.claim(PAGE, b, 0), Before::Held(a));
     owners.release(PAGE, a, Owners::tick(1.0));
-    assert_eq!(owners.census(), [(B, 1)].into());
+    assert_eq!(owners.held_by_lease(), [(B, 1)].into());
     owners.release(PAGE, b, Owners::tick(2.0));
     let Before::Free(age) = owners.claim(PAGE, a, Owners::tick(5.0)) else {
         panic!("it was released")

@@ -190,8 +190,8 @@ impl Fleet {
 
     /// How many pages the table does not show as held by an agent that has not crashed.
     pub(crate) fn missing(&self) -> u64 {
-        let census = self.table.owners().census();
-        let held = census.iter().filter(|(lease, _)| !self.crashed.contains(&lease.client));
+        let held_by_lease = self.table.owners().held_by_lease();
+        let held = held_by_lease.iter().filter(|(lease, _)| !self.crashed.contains(&lease.client));
         self.next.workload.pool.pages() - held.map(|(_, pages)| pages).sum::<u64>()
     }
 

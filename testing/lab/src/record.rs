@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::service::Service;
 
-/// Measurements, and the history that the checker checks.
+/// Measurements, and the history that is held against the promises.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Record {
     /// What clients saw and what struck them.

@@ -1,7 +1,8 @@
 //! Times recovery by the allocator's own records: when are a crashed client's seats empty?
 //!
 //! Workers see a recovered page only after its wait in the ring, which says more about the load
-//! than about recovery. This figure leaves that wait out. It is information, and is never checked.
+//! than about recovery. This figure leaves that wait out. The figure only informs, and no verdict
+//! uses it.
 
 use std::collections::HashMap;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
@@ -83,8 +84,8 @@ fn watch(pool: &Pool, server: usize, clock: Clock, expiries: &Receiver<Expiry>) 
     }
 }
 
-/// A seat keeps its client's name while it is reclaimed, and rests once all its pages are in the
-/// ring.
+/// A seat keeps its client's name while it is reclaimed, and enters its quarantine once all its
+/// pages are in the ring.
 fn is_seated(snapshot: &Snapshot, client: ClientId) -> bool {
     let name = client_name(client);
     snapshot.seats.iter().any(|seat| seat.name == name && seat.state != SeatState::Quarantined)

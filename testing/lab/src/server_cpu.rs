@@ -1,6 +1,7 @@
 //! Measures the processor time that the memory nodes use during the measured seconds.
 //!
-//! The nemesis cannot: when the cores are full, one turn of its loop may take longer than the run.
+//! The nemesis cannot take those readings, because when the cores are full, one turn of its loop
+//! may take longer than the run.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::JoinHandle;
@@ -28,7 +29,7 @@ impl ServerCpu {
         self.lock().running.push(process);
     }
 
-    /// Books a process that is about to be killed.
+    /// Records the processor time of a process that is about to be killed.
     pub(crate) fn remove(&self, process: u32) {
         let mut nodes = self.lock();
         nodes.running.retain(|&other| other != process);

@@ -130,7 +130,7 @@ impl Report {
         if let Some(emptied_s) = self.seats_emptied_s_max {
             let crashes = self.seats_emptied_measured;
             let time = format!("within {emptied_s:.2} s of expiry, in {crashes} crashes");
-            row(f, "seats emptied", format_args!("{time} (by the servers' books)"))?;
+            row(f, "seats emptied", format_args!("{time} (by the servers' records)"))?;
         }
         if let Some(reclaim_s) = verdict.reclaim_s_max {
             let crashes = verdict.reclaims_measured;

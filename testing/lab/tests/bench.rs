@@ -25,13 +25,13 @@ const SMALL: &str = "
 ";
 
 /// A directory with a workload in it.
-struct Desk(TempDir);
+struct Fixture(TempDir);
 
-impl Desk {
+impl Fixture {
     fn new(more: &str) -> Self {
-        let desk = Self(TempDir::new().unwrap());
-        fs::write(desk.0.path().join("small.toml"), format!("{SMALL}{more}")).unwrap();
-        desk
+        let fixture = Self(TempDir::new().unwrap());
+        fs::write(fixture.0.path().join("small.toml"), format!("{SMALL}{more}")).unwrap();
+        fixture
     }
 
     fn bench(&self, args: &str) -> Command {
@@ -99,7 +99,7 @@ fn eventually<T>(mut look: impl FnMut() -> Option<T>) -> T {
 
 #[test]
 fn a_run_reports_its_load_and_says_what_it_could_not_check() {
-    let (report, is_clean) = Desk::new("").report("small.toml --seconds 2 --seed 7");
+    let (report, is_clean) = Fixture::new("").report("small.toml --seconds 2 --seed 7");
     assert!(is_clean, "{}", report["findings"]);
     assert_checked(&report, "double_hold corrupt lost evicted wrong_page hung");
     for unmeasured in ["/violations/late_reclaim", "/violations/guessed", "/reclaim_s_max"] {
@@ -123,7 +123,7 @@ fn scheduled_faults_strike_and_are_counted() {
         { kind = 'kill', at_s = 1, for_s = 0.5, target = 'server', server = 0 },
         { kind = 'cut', at_s = 0.5, for_s = 2, target = 'server', server = 1 },
     ]";
-    let (report, is_clean) = Desk::new(faults).report("small.toml --seconds 5");
+    let (report, is_clean) = Fixture::new(faults).report("small.toml --seconds 5");
     assert!(is_clean, "{}", report["findings"]);
     assert_checked(&report, "double_hold corrupt lost guessed");
     let faults =
@@ -140,7 +140,7 @@ const EVICTIONS: &str = "small.toml --seconds 8 --set pool.servers=1 \
 
 #[test]
 fn clients_that_end_the_load_evicted_and_untold_do_not_spoil_the_count() {
-    let (report, is_clean) = Desk::new("").report(EVICTIONS);
+    let (report, is_clean) = Fixture::new("").report(EVICTIONS);
     assert!(is_clean, "{}", report["findings"]);
     assert_checked(&report, "double_hold corrupt lost evicted");
 }
@@ -148,8 +148,8 @@ fn clients_that_end_the_load_evicted_and_untold_do_not_spoil_the_count() {
 /// To the benchmark, a page that a stranger keeps is lost. Some of these were an evicted client's.
 #[test]
 fn every_page_that_is_lost_among_evictions_is_counted() {
-    let desk = Desk::new("");
-    let mut bench = desk.bench(EVICTIONS);
+    let fixture = Fixture::new("");
+    let mut bench = fixture.bench(EVICTIONS);
     bench.arg("--json").stdout(Stdio::piped());
     let mut bench = Process::spawn(bench).unwrap();
     let pid = Pid::from_child(bench.child());
@@ -172,14 +172,14 @@ fn every_page_that_is_lost_among_evictions_is_counted() {
 
 #[test]
 fn redis_runs_the_same_workload_and_gets_a_killed_clients_pages_back() {
-    let desk = Desk::new("fault = [{ kind = 'kill', at_s = 2 }]");
+    let fixture = Fixture::new("fault = [{ kind = 'kill', at_s = 2 }]");
     let args = "small.toml --set pool.redis=true";
-    let output = desk.bench(args).env("PATH", desk.path_with_only("sh")).output().unwrap();
+    let output = fixture.bench(args).env("PATH", fixture.path_with_only("sh")).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("apt-get install redis-server"));
 
     let install = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/apt-install");
     assert!(Command::new(install).arg("redis-server").status().unwrap().success());
-    let (report, is_clean) = desk.report(args);
+    let (report, is_clean) = fixture.report(args);
     assert!(is_clean, "{}", report["findings"]);
     assert_checked(&report, "double_hold corrupt lost");
     assert_eq!(report["faults"], json!({ "client_kill": 1 }));
@@ -195,7 +195,7 @@ fn via_c() -> String {
 /// benchmark finds that out, the checker sees a client that went on without being told.
 #[test]
 fn the_c_library_is_checked_through_a_lost_lease_and_an_outage() {
-    let desk = Desk::new(
+    let fixture = Fixture::new(
         "fault = [
             { kind = 'cut', at_s = 0.2, for_s = 1.5, target = 'server' },
             { kind = 'pause', at_s = 2, for_s = 7 },
@@ -203,18 +203,18 @@ fn the_c_library_is_checked_through_a_lost_lease_and_an_outage() {
     );
     let parts = "--set load.handed_over_share=0.5 --set load.long_lived_share=0.5";
     let args = format!("small.toml --seconds 11 --history history.json {parts} {}", via_c());
-    let (report, is_clean) = desk.report(&args);
+    let (report, is_clean) = fixture.report(&args);
     assert!(is_clean, "{}", report["findings"]);
     assert_checked(&report, "double_hold corrupt lost evicted guessed");
     assert_eq!(report["faults"], json!({ "client_pause": 1, "server_pause": 1 }));
     assert!(report["silent_handout_s_max"].is_f64() && report["transfer_us"].is_object());
-    let history = fs::read_to_string(desk.0.path().join("history.json")).unwrap();
+    let history = fs::read_to_string(fixture.0.path().join("history.json")).unwrap();
     assert!(history.contains("LeaseLost"));
 }
 
 #[test]
 fn another_builds_command_runs_the_servers_for_its_library() {
-    let (report, is_clean) = Desk::new("")
+    let (report, is_clean) = Fixture::new("")
         .report(&format!("small.toml --seconds 1 --set pool.program='{LAB}' {}", via_c()));
     assert!(is_clean, "{}", report["findings"]);
     assert_checked(&report, "double_hold corrupt lost");
@@ -227,7 +227,7 @@ fn grabs_that_begin_after_the_last_second_still_count_as_late() {
     let one_thread = "--set clients.count=1 --set clients.threads=1 --set load.returns_min=0";
     let args =
         format!("small.toml --via nothing --seconds 1 --set warm_up_s=0 {load} {one_thread}");
-    let (report, is_clean) = Desk::new("").report(&format!("{args} --set data.token_share=0"));
+    let (report, is_clean) = Fixture::new("").report(&format!("{args} --set data.token_share=0"));
     assert!(is_clean && report["violations"]["double_hold"].is_null());
     let scheduled = report["calls"]["scheduled"].as_f64().unwrap();
     assert!((0.9e9..1.1e9).contains(&scheduled), "{scheduled}");
@@ -238,7 +238,7 @@ fn grabs_that_begin_after_the_last_second_still_count_as_late() {
 fn a_pool_that_runs_dry_shows_its_refusals() {
     let dry = "--set load.phases=[{at_s=1,returns=false}] --set pool.held_share=0.95";
     let (report, is_clean) =
-        Desk::new("").report(&format!("small.toml {dry} --set load.fresh_thread_share=0.5"));
+        Fixture::new("").report(&format!("small.toml {dry} --set load.fresh_thread_share=0.5"));
     assert!(is_clean, "{}", report["findings"]);
     assert!(report["refused_share"].as_f64() > Some(0.0), "{}", report["calls"]);
     for measured in ["/refusal_us/p999", "/first_grab_us/p50", "/dry_wait_s_max"] {
@@ -248,12 +248,17 @@ fn a_pool_that_runs_dry_shows_its_refusals() {
 
 #[test]
 fn a_report_can_be_plotted_three_ways() {
-    let desk = Desk::new("fault = [{ kind = 'pause', at_s = 1, for_s = 0.5 }]");
-    fs::write(desk.0.path().join("run.json"), desk.report("small.toml").0.to_string()).unwrap();
+    let fixture = Fixture::new("fault = [{ kind = 'pause', at_s = 1, for_s = 0.5 }]");
+    fs::write(fixture.0.path().join("run.json"), fixture.report("small.toml").0.to_string())
+        .unwrap();
     let plot = |args: &str| {
         let mut command = Command::new(LAB);
-        let output =
-            command.current_dir(desk.0.path()).arg("plot").args(args.split(' ')).output().unwrap();
+        let output = command
+            .current_dir(fixture.0.path())
+            .arg("plot")
+            .args(args.split(' '))
+            .output()
+            .unwrap();
         String::from_utf8(if output.status.success() { output.stdout } else { output.stderr })
             .unwrap()
     };
@@ -269,7 +274,7 @@ fn a_report_can_be_plotted_three_ways() {
 
 #[test]
 fn a_bad_workload_is_refused_with_the_key_at_fault() {
-    let output = Desk::new("").bench("small.toml --set pool.lane=2").output().unwrap();
+    let output = Fixture::new("").bench("small.toml --set pool.lane=2").output().unwrap();
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stderr).contains("unknown field `lane`"));
 }
@@ -277,8 +282,8 @@ fn a_bad_workload_is_refused_with_the_key_at_fault() {
 #[test]
 fn nothing_is_left_behind_however_it_ends() {
     for signal in [Signal::INT, Signal::KILL] {
-        let desk = Desk::new("");
-        let mut bench = Process::spawn(desk.bench("small.toml --seconds 600")).unwrap();
+        let fixture = Fixture::new("");
+        let mut bench = Process::spawn(fixture.bench("small.toml --seconds 600")).unwrap();
         let pid = Pid::from_child(bench.child());
         // Two memory nodes, four clients, a warden, and the janitors of two directories.
         let children = eventually(|| Some(children_of(pid)).filter(|children| children.len() == 9));
@@ -310,15 +315,15 @@ fn children_of(parent: Pid) -> Vec<PathBuf> {
 
 #[test]
 fn the_records_of_two_machines_are_checked_as_one() {
-    let (desk, cluster) = (Desk::new(""), cluster());
-    desk.shares([&cluster.pool_file(); 2].map(PathBuf::as_path)).into_iter().for_each(finish);
-    desk.drain(&cluster);
-    let (report, is_clean) = desk.report("merge 0.gz 1.gz drain.gz");
+    let (fixture, cluster) = (Fixture::new(""), cluster());
+    fixture.shares([&cluster.pool_file(); 2].map(PathBuf::as_path)).into_iter().for_each(finish);
+    fixture.drain(&cluster);
+    let (report, is_clean) = fixture.report("merge 0.gz 1.gz drain.gz");
     assert!(is_clean, "{}", report["findings"]);
     assert_checked(&report, "double_hold corrupt lost evicted");
     assert!((1e-9..1.0).contains(&report["clock_error_s"].as_f64().unwrap()));
 
-    let (partial, is_clean) = desk.report("merge 1.gz");
+    let (partial, is_clean) = fixture.report("merge 1.gz");
     assert!(is_clean, "{}", partial["findings"]);
     assert_eq!(partial["faults"]["record_missing"], 1);
     assert_eq!(partial["violations"]["lost"], Value::Null);
@@ -327,15 +332,15 @@ fn the_records_of_two_machines_are_checked_as_one() {
 
 #[test]
 fn a_machine_that_dies_leaves_a_record_and_loses_no_page() {
-    let (desk, cluster) = (Desk::new(""), cluster());
-    let [survivor, victim] = desk.shares([&cluster.pool_file(); 2].map(PathBuf::as_path));
+    let (fixture, cluster) = (Fixture::new(""), cluster());
+    let [survivor, victim] = fixture.shares([&cluster.pool_file(); 2].map(PathBuf::as_path));
     let has_worked =
-        || fs::metadata(desk.0.path().join("1.gz")).is_ok_and(|record| record.len() > 5000);
+        || fs::metadata(fixture.0.path().join("1.gz")).is_ok_and(|record| record.len() > 5000);
     eventually(|| has_worked().then_some(()));
     drop(victim);
     finish(survivor);
-    desk.drain(&cluster);
-    let (report, is_clean) = desk.report("merge 0.gz 1.gz drain.gz");
+    fixture.drain(&cluster);
+    let (report, is_clean) = fixture.report("merge 0.gz 1.gz drain.gz");
     assert!(is_clean, "{}", report["findings"]);
     assert_checked(&report, "double_hold lost");
     assert_eq!(report["faults"]["machine_kill_inferred"], 1);
@@ -345,7 +350,7 @@ fn a_machine_that_dies_leaves_a_record_and_loses_no_page() {
 /// own table is then in order, and only the merged holds can show that pages were held twice.
 #[test]
 fn a_double_hold_between_machines_is_caught() {
-    let (desk, cluster) = (Desk::new(""), cluster());
+    let (fixture, cluster) = (Fixture::new(""), cluster());
     let geometry = Workload::parse(SMALL).unwrap().pool.geometry();
     let mut twin = Command::new(LAB);
     twin.args([
@@ -355,7 +360,7 @@ fn a_double_hold_between_machines_is_caught() {
         "--size",
         &geometry.region_len().to_string(),
     ]);
-    twin.arg("--pool").arg(cluster.pool_file()).arg("--region").arg(desk.0.path().join("twin"));
+    twin.arg("--pool").arg(cluster.pool_file()).arg("--region").arg(fixture.0.path().join("twin"));
     twin.stdout(Stdio::piped());
     let mut twin = Process::spawn(twin).unwrap();
     let listening =
@@ -363,12 +368,12 @@ fn a_double_hold_between_machines_is_caught() {
     let mut pool = cluster.pool().clone();
     pool.servers[1] = listening.rsplit(' ').next().unwrap().into();
     admin::format(&pool, 1, &Format { geometry, shuffle: Some(9), force: true }).unwrap();
-    let twin_file = desk.0.path().join("twin.toml");
+    let twin_file = fixture.0.path().join("twin.toml");
     pool.save(&twin_file).unwrap();
 
-    desk.shares([&cluster.pool_file(), &twin_file]).into_iter().for_each(finish);
-    assert!(desk.report("merge 0.gz").1 && desk.report("merge 1.gz").1);
-    let (report, is_clean) = desk.report("merge 0.gz 1.gz");
+    fixture.shares([&cluster.pool_file(), &twin_file]).into_iter().for_each(finish);
+    assert!(fixture.report("merge 0.gz").1 && fixture.report("merge 1.gz").1);
+    let (report, is_clean) = fixture.report("merge 0.gz 1.gz");
     assert!(!is_clean);
     assert!(report["violations"]["double_hold"].as_u64() > Some(0));
 }

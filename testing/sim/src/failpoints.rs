@@ -61,7 +61,7 @@ impl Failpoint {
         Failpoint { victim: Some(victim.clone()), ..self }
     }
 
-    /// Sees a work list, and says whether its place is in there.
+    /// Counts the places of a work list, and says whether the failpoint's place is among them.
     fn springs(&mut self, process: &Rc<Process>, work: &WorkList) -> bool {
         if self.victim.as_ref().is_some_and(|victim| !Rc::ptr_eq(victim, process)) {
             return false;

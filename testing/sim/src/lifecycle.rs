@@ -77,7 +77,7 @@ pub(crate) async fn expect(world: &World, what: &str, limit: Duration, done: imp
     }
 }
 
-/// Time for a seat to be reclaimed and cleaned, twice over.
+/// Twice the time that a seat needs to be reclaimed and to pass its quarantine.
 fn limit(world: &World) -> Duration {
     2 * (world.scenario.geometry.lease + world.scenario.geometry.quarantine)
 }
@@ -110,7 +110,7 @@ async fn inspect(world: &Rc<World>) {
     let left = snapshot(world).expect("the server is formatted");
     let leaked = left.slots_quarantined > 0 || left.segments_used > 0;
     if leaked && !world.ask(|checker| checker.overdue || checker.rolled_back) {
-        world.fail("leaked", format!("every seat is vacant, but {left:?}"));
+        world.fail("leaked", format!("every seat is free, but {left:?}"));
     }
 }
 
@@ -126,7 +126,7 @@ async fn heal(world: &Rc<World>) {
         }
         world.executor.sleep_until(until.max(world.now()) + GLANCE).await;
     }
-    trace!(world, "judge", "every fault has healed");
+    trace!(world, "checker", "every fault has healed");
     if world.processes.borrow().iter().all(|it| it.is_closing() || world.orders.is_evicted(it)) {
         start_warden(world);
     }
@@ -134,7 +134,7 @@ async fn heal(world: &Rc<World>) {
     world.sleep(ms(1_500)).await;
     let recovered = || world.ask(|checker| checker.is_recovered() || !checker.is_timely());
     expect(world, "the dead are recovered", limit(world), recovered).await;
-    world.quarantined.set(true);
+    world.workers_stopped.set(true);
     world.sleep(REFUSAL_LIMIT).await;
 }
 
@@ -172,7 +172,7 @@ async fn close_all(world: &Rc<World>) {
         world.clients().is_empty()
             && snapshot(world).is_some_and(|at| at.seats.iter().all(is_corrupt))
     };
-    expect(world, "every seat is vacant", limit(world), free).await;
+    expect(world, "every seat is free", limit(world), free).await;
     world.processes.take().iter().for_each(Process::kill);
 }
 

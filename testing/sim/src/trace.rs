@@ -41,7 +41,7 @@ fn locate(layout: &Layout, address: u64) -> (String, Show) {
         ("body", layout.body(0), layout.body(1), plain),
         ("owner", layout.owner(0), layout.owner(1), owner),
         ("slot", layout.slot(0), layout.slot(1), slot),
-        ("nameplate", layout.client_info(0), layout.client_info(1), plain),
+        ("client info", layout.client_info(0), layout.client_info(1), plain),
         ("sequence", layout.sequence(0), layout.sequence(1), plain),
         ("lease word", layout.lease_word(0), layout.lease_word(1), lease_word),
         ("absences", layout.absences(), layout.lease_word(0), plain),
@@ -51,7 +51,7 @@ fn locate(layout: &Layout, address: u64) -> (String, Show) {
         Some((name, first, second, show)) => {
             (format!("{name} {}", (address - first) / (second - first)), show)
         }
-        None => (if address == FORMAT_WORD { "seal" } else { "header" }.into(), plain),
+        None => (if address == FORMAT_WORD { "format word" } else { "header" }.into(), plain),
     }
 }
 
@@ -78,7 +78,7 @@ fn lease_word(word: u64) -> String {
     let LeaseWord { state, has_spare, generation, suspected, heartbeat, log_tail } =
         LeaseWord::from_word(word);
     format!(
-        "{state:?}/{generation} beat {heartbeat} @{log_tail}{}{}",
+        "{state:?}/{generation} heartbeat {heartbeat} @{log_tail}{}{}",
         if has_spare { " spare" } else { "" },
         if suspected { " suspected" } else { "" }
     )

@@ -39,8 +39,8 @@ pub(crate) async fn work(mut servers: Vec<Worker>) {
         let heartbeat = world.now().div_duration_f64(scenario.heartbeat) as u32;
         let next: Time = scenario.heartbeat * (heartbeat + rng.within(1..=pace) as u32);
         world.executor.sleep_until(next + rng.up_to(4 * scenario.latency)).await;
-        let is_quarantined = servers.iter().all(|at| at.client.world().quarantined.get());
-        if is_quarantined || servers[0].client.is_closing() {
+        let is_stopped = servers.iter().all(|at| at.client.world().workers_stopped.get());
+        if is_stopped || servers[0].client.is_closing() {
             return;
         }
         servers[0].client.cache.platform().thread.set(thread);

@@ -95,7 +95,7 @@ pub(crate) struct World {
     pub processes: RefCell<Vec<Rc<Process>>>,
     pub births: Rc<Cell<u32>>,
     /// Whether workers have been told to stop, and keep what they hold.
-    pub quarantined: Cell<bool>,
+    pub workers_stopped: Cell<bool>,
     /// What the operator has ordered for the whole pool.
     pub orders: Rc<Orders>,
     /// Since when the server lends again, if it was ever withdrawn; never, while it is.
@@ -165,7 +165,7 @@ impl World {
             checker: scenario.checked.then(RefCell::default),
             processes: RefCell::default(),
             births: Rc::clone(&births),
-            quarantined: Cell::new(false),
+            workers_stopped: Cell::new(false),
             orders: Rc::clone(&orders),
             lends_since: Cell::new(None),
             is_removed: Cell::new(false),
@@ -235,7 +235,7 @@ impl World {
     pub fn fail(&self, name: &'static str, detail: String) {
         if !self.over.replace(true) {
             let detail = format!("{detail} {}", self.suffix()).trim_end().to_owned();
-            trace!(self, "judge", "{name}: {detail}");
+            trace!(self, "checker", "{name}: {detail}");
             self.violation.replace(Some(Violation { name, detail, at: self.now() }));
         }
     }
@@ -251,7 +251,7 @@ impl World {
 
     /// Asks the checker of a run that has one.
     pub fn ask<T>(&self, question: impl FnOnce(&Checker) -> T) -> T {
-        question(&self.checker.as_ref().expect("the run is judged").borrow())
+        question(&self.checker.as_ref().expect("the run has a checker").borrow())
     }
 
     pub fn count_fault(&self, kind: &'static str) {

@@ -84,7 +84,7 @@ mod tests {
 
     #[test]
     fn unsafe_devices_fail_and_slow_ones_are_warned_of() {
-        let judge = |change: fn(&mut Preflight)| {
+        let count_findings = |change: fn(&mut Preflight)| {
             let mut found = Preflight::default();
             (found.are_atomics_exact, found.is_revocation_enforced) = (true, true);
             (found.timeout, found.page_len) = (Some(Duration::from_millis(537)), 2 << 20);
@@ -93,11 +93,11 @@ mod tests {
             report.judge_devices(&found);
             (report.failures, report.text.matches("WARN").count())
         };
-        assert_eq!(judge(|_| ()), (0, 0));
-        assert_eq!(judge(|found| found.are_atomics_exact = false), (1, 0));
-        assert_eq!(judge(|found| found.reordered_writes = 1), (1, 0));
-        assert_eq!(judge(|found| found.is_revocation_enforced = false), (1, 0));
-        assert_eq!(judge(|found| found.timeout = None), (0, 1));
-        assert_eq!(judge(|found| found.page_len = 4096), (0, 1));
+        assert_eq!(count_findings(|_| ()), (0, 0));
+        assert_eq!(count_findings(|found| found.are_atomics_exact = false), (1, 0));
+        assert_eq!(count_findings(|found| found.reordered_writes = 1), (1, 0));
+        assert_eq!(count_findings(|found| found.is_revocation_enforced = false), (1, 0));
+        assert_eq!(count_findings(|found| found.timeout = None), (0, 1));
+        assert_eq!(count_findings(|found| found.page_len = 4096), (0, 1));
     }
 }

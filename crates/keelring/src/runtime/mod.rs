@@ -51,7 +51,7 @@ pub(crate) fn start(shared: Arc<Shared>, options: Options) -> Result<JoinHandle<
         let _headroom = Headroom::reserve();
         OsRuntime::new()?.block_on(run(shared.clone(), options))
     };
-    let builder = std::thread::Builder::new().name("keelring-links".into());
+    let builder = std::thread::Builder::new().name("keelring-client".into());
     builder.spawn(body).map_err(Error::io("start the background thread"))
 }
 

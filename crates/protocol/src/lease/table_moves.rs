@@ -156,13 +156,13 @@ impl Seat {
 
         // The groups' counts fall along with the commit. If that loses, they are too low.
         let mut work = WorkList::labelled("free.commit");
-        let (mut outcomes, mut rivals) = (Vec::new(), Vec::new());
+        let (mut outcomes, mut contenders) = (Vec::new(), Vec::new());
         for ((claim, found), body) in claims.into_iter().zip(found).zip(bodies) {
             let (found, stamp) = (Slot::from_word(replies.word(found)), claim.word.stamp);
             outcomes.push(if found.stamp != stamp || found.state == SlotState::Empty {
                 Some(Freed::Done)
             } else if found.state != SlotState::Full {
-                rivals.push(SlotRef { word: found, ..claim });
+                contenders.push(SlotRef { word: found, ..claim });
                 Some(Freed::NotYet)
             } else if let Some(part) = layout.decode_part(claim.slot, stamp, replies.bytes(body)) {
                 let pages = part.pages.len() as u64;
@@ -175,7 +175,7 @@ impl Seat {
             });
         }
         let is_committed = self.commit_frees(conn, work).await?;
-        self.keep_during(conn, undo_abandoned_frees(conn, &rivals)).await?;
+        self.keep_during(conn, undo_abandoned_frees(conn, &contenders)).await?;
         let ours = if is_committed { Freed::Done } else { Freed::NotYet };
         Ok(outcomes.into_iter().map(|outcome| outcome.unwrap_or(ours)).collect())
     }

@@ -24,14 +24,15 @@ pub async fn acks_keep_a_session_alive<R: Fixture>() {
     session.post(store(0, 2)).await.unwrap();
 }
 
-/// Nor does an ack that comes too late revive the session.
+/// An ack that comes too late must not revive the session either.
 pub async fn traffic_without_acks_keeps_nothing_alive<R: Fixture>() {
     let fixture = R::start(true);
     let session = connect(&fixture).await;
     dies_by(Instant::now() + KEEP_ALIVE, &fixture, &*session).await;
 }
 
-/// Not from when it arrived: a client that slept on a token gains nothing.
+/// The time does not count from when the ack arrived, so a client gains nothing by sending an old
+/// token late.
 pub async fn an_ack_counts_from_when_it_was_issued<R: Fixture>() {
     let fixture = R::start(true);
     let session = connect(&fixture).await;
@@ -46,9 +47,9 @@ pub async fn an_ack_counts_from_when_it_was_issued<R: Fixture>() {
 pub async fn a_token_that_was_never_issued_counts_for_nothing<R: Fixture>() {
     let fixture = R::start(true);
     let session = connect(&fixture).await;
-    let greeted = Instant::now();
+    let hello_at = Instant::now();
     session.ack(KeepAliveToken(u64::MAX - 1));
-    dies_by(greeted + KEEP_ALIVE, &fixture, &*session).await;
+    dies_by(hello_at + KEEP_ALIVE, &fixture, &*session).await;
 }
 
 /// Keeps a session busy until shortly before `deadline`, and checks that nothing runs after it.
@@ -75,7 +76,7 @@ pub async fn a_new_session_ends_its_predecessor<R: Fixture>() {
     assert_eq!(load(&*bystander, 0).await, Ok(0));
 }
 
-/// Whatever it had in flight has run by the time of the server hello, or never will.
+/// Whatever the old session had in flight has run by the time of the server hello, or never will.
 pub async fn a_predecessor_has_nothing_left_to_run<R: Fixture>() {
     let fixture = R::start(true);
     let fabric = fixture.fabric(KEY);

@@ -63,7 +63,7 @@ impl RdmaFabric {
         }
         let id = self.dialer.next_session();
         let (mut stream, server_hello, token) = self.dialer.dial(Purpose::Rdma, id).await?;
-        let greeted = Instant::now();
+        let hello_at = Instant::now();
         let offer: Offer = patiently(receive(&mut stream)).await??;
         let mut queue = self.send_queue(stream.local_addr()?.ip()).await?;
 
@@ -94,7 +94,7 @@ impl RdmaFabric {
         session.finish_waiting();
         session.channels = Some(Arc::new(channels));
         // The session begins only now, and the node has been up for the wait in its queue too.
-        session.server_hello.uptime += greeted.elapsed();
+        session.server_hello.uptime += hello_at.elapsed();
         Ok(session)
     }
 

@@ -88,7 +88,7 @@ impl Pipeline {
     pub fn fill(&mut self, piece: Verb, buffer: &mut [u8]) {
         if let Op::Write { len } = piece.op {
             let bytes = &mut buffer[..len as usize];
-            self.payload.read_exact(bytes).expect("a batch's payload matches its WRITEs");
+            self.payload.read_exact(bytes).expect("a work list's payload matches its WRITEs");
         } else if let Some(end) = buffer[..piece.op.reply_len()].last_chunk_mut() {
             *end = *NO_REPLY;
         }
@@ -112,7 +112,7 @@ impl Pipeline {
 
     fn deliver(&mut self) {
         while self.lists.front().is_some_and(|work| work.pieces_left == 0) {
-            let work = self.lists.pop_front().expect("there is a first batch");
+            let work = self.lists.pop_front().expect("there is a first work list");
             // Whoever posted it may have stopped waiting.
             let _ = work.done.send(Replies(work.replies));
         }

@@ -117,7 +117,7 @@ impl Session for TcpSession {
             {
                 return Ok(replies);
             }
-            Err(shared.ended.borrow().clone().expect("only an ended session drops a batch"))
+            Err(shared.ended.borrow().clone().expect("only an ended session drops a work list"))
         })
     }
 

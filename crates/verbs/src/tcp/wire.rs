@@ -30,7 +30,7 @@ pub enum Fault {
     #[error("a malformed frame")]
     Malformed = 1,
     /// The work list is beyond [`WORK_LIST_VERBS_MAX`] or [`WORK_LIST_BYTES_MAX`].
-    #[error("a batch that is too large")]
+    #[error("a work list that is too large")]
     TooLarge = 2,
     /// A verb reaches past the region.
     #[error("a verb outside the region")]

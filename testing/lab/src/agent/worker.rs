@@ -140,12 +140,12 @@ impl<'a, A: Allocator> Worker<'a, A> {
                     if load.bursts.is_none() && load.phase_at(due).0.returns {
                         // Returns follow the schedule, within bounds that steer the holdings.
                         let least = (pages as f64 * load.returns_min) as usize;
-                        self.shed(self.excess(due).clamp(least, pages * 2), due);
+                        self.return_pages(self.excess(due).clamp(least, pages * 2), due);
                     }
                 }
                 Step::Free(due) => {
                     self.sleep_until(start + due);
-                    self.shed(self.excess(due), due);
+                    self.return_pages(self.excess(due), due);
                 }
                 Step::End => break,
             }
@@ -353,7 +353,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
 
     /// Returns pages, picked at random: some from the newest, a few from the long-lived ones, and
     /// the others from all that are not long-lived.
-    fn shed(&mut self, count: usize, time: f64) {
+    fn return_pages(&mut self, count: usize, time: f64) {
         let load = &self.workload.load;
         let count = count.min(self.held.len());
         let short_lived = (count as f64 * load.short_lived_share + self.rng.f64()) as usize;

@@ -16,7 +16,7 @@ use crate::{Mark, Record, Report};
 const AGES: f64 = 1e7;
 /// How much of what a client saw may have been unsent when it crashed.
 const UNSENT_S: f64 = 1.5;
-/// How long a cut may have lasted before the first failed server hello, and after the last.
+/// How long a cut may have lasted before the first failed handshake, and after the last.
 const SILENCE_SLACK_S: f64 = 1.5;
 /// A shorter freeze may be a busy machine. It excuses the allocator, but its misses still count.
 const PAUSE_S_MIN: f64 = 1.0;
@@ -71,7 +71,7 @@ fn read_all(record_files: &[PathBuf]) -> Result<(Header, BTreeMap<u32, Part>)> {
 }
 
 /// Moves each machine's times to the clock of the median machine, by the start of a memory node
-/// that all have greeted. Returns how far apart two machines can still be.
+/// from which all have had a server hello. Returns how far apart two machines can still be.
 fn align(parts: &mut BTreeMap<u32, Part>) -> f64 {
     let mut witnesses: Vec<_> =
         parts.values_mut().filter(|part| !part.observations.births.is_empty()).collect();

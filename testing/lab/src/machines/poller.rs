@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Clock;
 
 const PING_EVERY: Duration = Duration::from_millis(200);
-/// A server hello that takes longer than this may have waited out a cut.
+/// A handshake that takes longer than this may have waited out a cut.
 const SLOW_S: f64 = 0.3;
 const BEAT_EVERY: Duration = Duration::from_millis(20);
 const FROZEN_S: f64 = 0.3;
@@ -22,7 +22,7 @@ const FROZEN_S: f64 = 0.3;
 pub(super) struct Observations {
     /// For each start of a memory node, by its incarnation: when that was.
     pub(super) births: BTreeMap<u64, Birth>,
-    /// The attempts to greet a server that failed or were slow.
+    /// The handshakes with a server that failed or were slow.
     pub(super) silences: Vec<(u32, Span)>,
     pub(super) freezes: Vec<Span>,
 }

@@ -14,7 +14,7 @@ use crate::{Cluster, Process};
 const KILL_US_MAX: u64 = 20_000;
 
 /// For how long a command is repeated if it fails, as it may while a server is down.
-const PATIENCE: Duration = Duration::from_secs(60);
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// An operation that is under way, on a thread of its own.
 pub(super) struct Operation(JoinHandle<Result<Duration>>);
@@ -89,7 +89,7 @@ impl Shell {
                 return Ok(());
             }
             let said = String::from_utf8_lossy(&output.stderr);
-            ensure!(started.elapsed() < PATIENCE, "`keelring {line}` keeps failing: {said}");
+            ensure!(started.elapsed() < COMMAND_TIMEOUT, "`keelring {line}` keeps failing: {said}");
             thread::sleep(Duration::from_millis(200));
         }
     }

@@ -26,7 +26,7 @@ fn a_very_late_commit_corrupts_the_batches_in_its_old_slots() {
     sleeper.tell(Order::Drop(BATCH));
     sleeper.await_freeze();
     let claimed: Vec<u32> = remote_state.claims().iter().map(|&(slot, _)| slot).collect();
-    assert!(!claimed.is_empty(), "the trap missed");
+    assert!(!claimed.is_empty(), "the failpoint missed");
 
     // Its slots are quarantined, then freed, and then get other batches.
     let heir = bystander(cluster.pool());

@@ -39,7 +39,8 @@ fn clients_that_are_too_far_away_to_get_through_keep_their_leases() {
     assert_eq!(report.verdict.excused.evictions, 0);
 }
 
-/// The loop outlasts the recovery, so this fails if each restart makes the watchers start over.
+/// The loop outlasts the recovery, so this fails if each restart makes the failure detectors start
+/// over.
 #[test]
 fn a_node_that_never_runs_for_a_whole_lease_does_not_put_recovery_off() {
     let workload = "

@@ -1,9 +1,8 @@
 //! The promises under faults, with real processes and real signals. Each scenario has a file.
 //!
-//! A scenario is either a workload, which the checker checks from what clients saw, or a script
-//! that stops a [`fixture::ScriptedClient`] between two verbs. Either way it also shows that the
-//! fault struck where it was aimed. Only that, and the final audit, look at the allocator's own
-//! records.
+//! A scenario is either a workload, which is checked from what clients saw, or a script that stops
+//! a [`fixture::ScriptedClient`] between two verbs. Either way it also shows that the fault struck
+//! where it was aimed. Only that, and the final audit, look at the allocator's own records.
 
 #[allow(dead_code)]
 #[path = "../../../../crates/cli/tests/commands/fixture.rs"]

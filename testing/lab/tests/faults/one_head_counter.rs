@@ -8,7 +8,7 @@ use crate::fixture::check;
 const ATOMICS_PER_S: f64 = 4_000.0;
 const PAGES_PER_S: f64 = 4_000.0;
 
-fn crowd(name: &str, is_plain: bool) -> Report {
+fn run_fleet(name: &str, is_plain: bool) -> Report {
     let ring = if is_plain {
         "pages_per_server = 2_000"
     } else {
@@ -29,7 +29,7 @@ fn share_of_cap(report: &Report) -> f64 {
 
 #[test]
 fn a_page_a_slot_is_held_to_the_cap_and_breaks_no_promise() {
-    let report = crowd("one-head-plain", true);
+    let report = run_fleet("one-head-plain", true);
     assert!((0.7..1.1).contains(&share_of_cap(&report)), "the cap was not what held it back");
     assert!(report.grabs_per_s < PAGES_PER_S / 2.0);
     assert!(report.series.iter().all(|second| second.grabs > 0), "{:?}", report.series);
@@ -37,7 +37,7 @@ fn a_page_a_slot_is_held_to_the_cap_and_breaks_no_promise() {
 
 #[test]
 fn batches_serve_the_same_load_well_under_the_cap() {
-    let report = crowd("one-head-batched", false);
+    let report = run_fleet("one-head-batched", false);
     assert!(report.grabs_per_s > 0.9 * PAGES_PER_S);
     assert!(share_of_cap(&report) < 0.7);
 }

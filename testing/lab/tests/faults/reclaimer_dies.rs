@@ -37,7 +37,7 @@ fn reclaimer_dies(step: &str, state: SeatState, has_claims: bool) {
     assert_eq!(
         (remote_state.lease_words()[seat].state, !remote_state.claims().is_empty()),
         (state, has_claims),
-        "the trap missed"
+        "the failpoint missed"
     );
     drop(release);
 

@@ -52,7 +52,7 @@ impl Scene {
     fn others_pass_the_claims(&self) {
         let (claims, laps) = (self.remote_state.claims(), self.remote_state.laps());
         let is_aimed_at = |(_, slot): &(u32, Slot)| slot.is_filling() == (self.role == Role::Giver);
-        assert!(claims.iter().any(is_aimed_at), "the trap missed: {claims:?}");
+        assert!(claims.iter().any(is_aimed_at), "the failpoint missed: {claims:?}");
 
         let left = admin::audit(self.cluster.pool(), 0).unwrap().free as usize;
         let taken = claims.iter().filter(|(_, slot)| !slot.is_filling()).count() * BATCH;

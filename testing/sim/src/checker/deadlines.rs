@@ -105,7 +105,7 @@ impl Checker {
                 None => Ok(()),
             },
             Refusal::Corrupt if !self.corruptible => {
-                Err(("unsound", format!("{who} was told of a spoiled batch")))
+                Err(("unsound", format!("{who} was told of a corrupt batch")))
             }
             Refusal::Busy if world.now() >= began + REFUSAL_LIMIT => {
                 let settled_at = who.troubled_until().max(world.node.troubled_until()) + RETURN;

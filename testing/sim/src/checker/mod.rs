@@ -24,7 +24,7 @@ use crate::client::Client;
 use crate::executor::{Time, ms};
 use crate::process::Process;
 
-/// Nothing, or the name of a broken promise and the story of it.
+/// Nothing, or the name of a broken promise and a description of how it was broken.
 pub(crate) type Verdict = Result<(), (&'static str, String)>;
 
 /// The pause that must cost a client nothing.
@@ -160,15 +160,18 @@ impl Checker {
         }
         for &id in pages {
             self.set_stage(client, id, Stage::Held);
-            if let Some(rival) = self.rival(who, id) {
-                return Err(("double_hold", format!("{who} got page {id}, which {rival} has")));
+            if let Some(other_holder) = self.other_holder(who, id) {
+                return Err((
+                    "double_hold",
+                    format!("{who} got page {id}, which {other_holder} has"),
+                ));
             }
         }
         Ok(())
     }
 
     /// Another live client that has the page at hand.
-    fn rival(&self, process: &Rc<Process>, page: u32) -> Option<&Process> {
+    fn other_holder(&self, process: &Rc<Process>, page: u32) -> Option<&Process> {
         let hands = self.pages[page as usize].hands.iter();
         let mut live = hands.filter(|hand| !hand.is_leaving() && self.is_live(&hand.client));
         live.find(|hand| !Rc::ptr_eq(&hand.client.process, process)).map(|at| &*at.client.process)
@@ -180,7 +183,7 @@ impl Checker {
         Ok(())
     }
 
-    /// Hears that the link has fetched pages to give them.
+    /// Hears that the driver has fetched pages to give them.
     pub fn collected(&mut self, client: &Rc<Client>, pages: &[u32]) -> Verdict {
         for &id in pages {
             let mut hands = self.pages[id as usize].hands.iter_mut();
@@ -230,9 +233,9 @@ impl Checker {
 
     /// Hears that a write has landed on a page. Only the keep-alive can stop a late one.
     pub fn written(&mut self, writer: &Rc<Process>, page: u32) -> Verdict {
-        match self.rival(writer, page) {
-            Some(rival) if writer.world.scenario.keep_alive && !self.rolled_back => {
-                Err(("corrupt", format!("{writer} wrote to page {page}, which {rival} has")))
+        match self.other_holder(writer, page) {
+            Some(other_holder) if writer.world.scenario.keep_alive && !self.rolled_back => {
+                Err(("corrupt", format!("{writer} wrote to page {page}, which {other_holder} has")))
             }
             _ => Ok(()),
         }
@@ -241,10 +244,10 @@ impl Checker {
     /// Hears that a client has let a transfer begin, or has called it a success. Neither relies on
     /// the keep-alive, because the client can tell from its own clock that the page may be gone.
     pub fn touches(&mut self, process: &Rc<Process>, page: u32, how: &str) -> Verdict {
-        match self.rival(process, page) {
-            Some(rival) if !self.rolled_back && !process.life.is_dead() => Err((
+        match self.other_holder(process, page) {
+            Some(other_holder) if !self.rolled_back && !process.life.is_dead() => Err((
                 "corrupt",
-                format!("{process} {how} a transfer of page {page}, which {rival} has"),
+                format!("{process} {how} a transfer of page {page}, which {other_holder} has"),
             )),
             _ => Ok(()),
         }

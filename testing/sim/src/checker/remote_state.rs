@@ -31,7 +31,8 @@ impl Checker {
         let mut note = |holder, ids: &[u32]| {
             ids.iter().for_each(|&id| holders[id as usize] = Some(holder));
         };
-        let found = at_once(audit(remote_state, &mut note)).expect("the seal was just checked");
+        let found =
+            at_once(audit(remote_state, &mut note)).expect("the format word was just checked");
         if !found.doubled.is_empty() {
             return Err(("double_hold", format!("pages {:?} are in two places", found.doubled)));
         }
@@ -48,7 +49,8 @@ impl Checker {
         self.check_hands(world)
     }
 
-    /// Starts the remote state afresh, if the server is formatted.
+    /// Forgets what the checker knew of the server's memory, and reads it afresh if the server is
+    /// formatted.
     fn reopen(&mut self, world: &Rc<World>) {
         self.remote_state = at_once(Direct(world.clone()).server().open()).ok();
         self.pages.resize_with(world.scenario.geometry.pages as usize, Page::default);
@@ -68,7 +70,7 @@ impl Checker {
                     let (who, stage, holder) = (&hand.client.process, hand.stage, page.holder);
                     let age = world.now() - hand.client.renewed_at.get();
                     let what = format!("page {id} is {stage:?} in {who}, renewed {age:.3?} ago");
-                    return Err(("double_hold", format!("{what}, but the books say {holder:?}")));
+                    return Err(("double_hold", format!("{what}, but the audit says {holder:?}")));
                 }
             }
         }

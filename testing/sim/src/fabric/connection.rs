@@ -225,7 +225,7 @@ impl Session for Handle {
         assert!(
             work.verbs().len() <= WORK_LIST_VERBS_MAX
                 && work.payload().len().max(work.reply_len()) <= WORK_LIST_BYTES_MAX,
-            "a batch is too large"
+            "a work list is too large"
         );
         connection.check(&work);
         Box::pin(connection.pipelines[Queue::Control as usize].post(connection, work, None))

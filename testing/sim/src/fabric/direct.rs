@@ -13,7 +13,7 @@ use super::node::{len, with_offsets};
 use crate::process::POOL;
 use crate::world::World;
 
-/// A host whose clock stands still, and a fabric and a session that answer at once.
+/// A runtime whose clock stands still, and a fabric and a session that answer at once.
 #[derive(Clone)]
 pub(crate) struct Direct(pub Rc<World>);
 

@@ -13,7 +13,7 @@ use crate::executor::Time;
 use crate::process::{Outage, Slowness};
 
 pub(crate) struct Node {
-    /// Only to make sense of addresses, for the checker and the trace.
+    /// The layout serves only to make sense of addresses, for the checker and the trace.
     pub layout: Layout,
     /// The metadata, and then the first word of each page, which is all that workers use.
     pub memory: RefCell<Vec<u8>>,
@@ -23,7 +23,7 @@ pub(crate) struct Node {
     pub started_at: Cell<Time>,
     /// It executes nothing: it is paused, or not running.
     pub away: Outage,
-    /// It greets nobody. An RDMA device goes on serving a stopped node's sessions.
+    /// The node opens no new session. An RDMA device goes on serving a stopped node's sessions.
     pub deaf: Outage,
     /// While it is away, a node on a blank region answers at its address.
     pub misplaced: Outage,

@@ -81,7 +81,7 @@ fn run_input(input: Vec<u8>, traced: bool) -> Outcome {
 /// Lets the dead be reclaimed, and then runs the operator's commands. They may fail or wait.
 async fn operate(world: &Rc<World>) {
     world.sleep(ms(1_000)).await;
-    world.quarantined.set(true);
+    world.workers_stopped.set(true);
     world.sleep(world.scenario.geometry.lease).await;
     world.clients().iter().for_each(|client| client.close());
     world.sleep(ms(100)).await;

@@ -194,8 +194,8 @@ async fn slow_admission(world: &Rc<World>) {
     }
 }
 
-/// A dead client's only watchers are far away. They must neither make a round trip for each
-/// bucket of its ledger, nor keep taking its seat from each other.
+/// A dead client's only failure detectors are far away. They must neither make a round trip for
+/// each bucket of its ledger, nor keep taking its seat from each other.
 async fn recovery_from_afar(world: &Rc<World>) {
     for round_trip in [210, 550, 900].map(ms) {
         let limit = ms(9_000) + 50 * round_trip;
@@ -308,7 +308,7 @@ async fn short_lived_fleet(world: &Rc<World>) {
     }
 }
 
-/// Each busy client in turn is half a second away, while its watchers are near.
+/// Each busy client in turn is half a second away, while the failure detectors are near.
 async fn slow_links(world: &Rc<World>) {
     for client in world.clients() {
         faults::slow_link(&client.process, ms(500), ms(20_000));

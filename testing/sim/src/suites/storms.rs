@@ -74,7 +74,7 @@ pub(super) fn run_with_stalled_workers(seed: u64, traced: bool) -> Outcome {
     unleash(storm, scenario, traced)
 }
 
-/// The same without a hunt, which might reshape the pool.
+/// The same without aiming at one step, which might reshape the pool.
 pub(super) fn run_faults_on(scenario: Scenario, rng: &Rng, traced: bool) -> Outcome {
     unleash(storm(rng), scenario, traced)
 }
@@ -192,7 +192,8 @@ fn storm(rng: &Rng) -> Storm {
     }
 }
 
-/// Chooses a hunt for some of the runs, and gives it the ground that it needs.
+/// For some of the runs, chooses one step to aim the faults at, and shapes the scenario so that the
+/// step is reached.
 fn targeted(rng: &Rng, scenario: &mut Scenario, storm: &mut Storm) -> Option<TargetedSeed> {
     let commit = rng.pick(&["give.commit", "take.commit"]);
     let late = rng.pick(&[Kind::Reset, Kind::Stall, Kind::Pause]);

@@ -1,7 +1,7 @@
 //! Which seats a failure detector reads.
 //!
 //! The seats form a circle. A client reads the seats after its own, as far as the 16th running
-//! client, and relies on those clients for the rest. Each seat then has about 16 watchers, so a
+//! client, and relies on those clients for the rest. About 16 clients then read each seat, so a
 //! fleet of any size reads the lease words about 16 times in each period, between all its clients.
 //!
 //! When clients stop, the windows of the survivors before them grow. A client that has no running
