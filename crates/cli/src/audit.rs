@@ -26,7 +26,7 @@ pub struct Args {
 struct Finding {
     server: usize,
     sound: bool,
-    /// Why it is not sound, and what to do.
+    /// Why the server is not sound, and what to do.
     problem: Option<String>,
     repaired: u64,
     #[serde(flatten)]

@@ -41,7 +41,7 @@ pub(crate) unsafe fn text<'a>(text: *const c_char, name: &str) -> Result<&'a [u8
 ///
 /// It is `repr(C)` without padding, begins with its size as a `usize`, and any bytes are valid.
 pub(crate) unsafe trait Versioned: Sized {
-    /// Its size in the first version that had it.
+    /// The struct's size in the first version of the library that had the struct.
     const SIZE_MIN: usize;
 
     /// Replaces the fields that the caller knows with the caller's.

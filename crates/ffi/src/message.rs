@@ -16,7 +16,8 @@ use keelring::{Busy, Error, LeaseId, Pool};
 const MESSAGE_LEN: usize = 1024;
 
 thread_local! {
-    /// It has no destructor, so it works while the thread exits.
+    /// The text of the thread's last error. This variable has no destructor, so it works while the
+    /// thread exits.
     static MESSAGE: Cell<[u8; MESSAGE_LEN]> = const { Cell::new([0; _]) };
 }
 

@@ -23,7 +23,7 @@ use crate::{Error, Invalid, LeaseId, Options, Page, Pool, Result, Stats, clock, 
 /// client or its pages fails with [`Error::Forked`], and dropping them does nothing. The child may
 /// connect a client of its own.
 pub struct Client {
-    /// Its number in this process.
+    /// The client's number in this process.
     number: usize,
     /// The cache in `shared`, one pointer closer for the fast path.
     cache: Arc<Cache<Os>>,

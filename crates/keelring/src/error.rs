@@ -49,9 +49,9 @@ pub enum Error {
     /// A server answers, but cannot be used.
     #[error("server {server} ({address}) cannot be used: {reason}")]
     Unusable {
-        /// Its place in the pool file.
+        /// The server's place in the pool file.
         server: usize,
-        /// Its address there.
+        /// The server's address in the pool file.
         address: String,
         /// Why not, and the remedy.
         reason: Unusable,
@@ -68,9 +68,9 @@ pub enum Error {
     /// An operator's command got no answer from its server.
     #[error("server {server} ({address}) does not answer: {detail}")]
     NoAnswer {
-        /// Its place in the pool file.
+        /// The server's place in the pool file.
         server: usize,
-        /// Its address there.
+        /// The server's address in the pool file.
         address: String,
         /// What the transport said.
         detail: String,

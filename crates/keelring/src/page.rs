@@ -38,25 +38,25 @@ impl LeaseId {
 pub struct Page(pub(crate) Handle);
 
 impl Page {
-    /// Its server's place in the pool file.
+    /// The place of the page's server in the pool file.
     #[inline]
     pub fn server(&self) -> usize {
         self.lease().server()
     }
 
-    /// Its number on that server.
+    /// The page's number on its server.
     #[inline]
     pub fn index(&self) -> u32 {
         self.0.index()
     }
 
-    /// The lease that it is held under.
+    /// The lease under which the page is held.
     #[inline]
     pub fn lease(&self) -> LeaseId {
         LeaseId(self.0.lease())
     }
 
-    /// Whether its client is open and has not learnt that the lease is lost.
+    /// Whether the page's client is open, and has not learnt that the lease is lost.
     pub fn is_held(&self) -> bool {
         !fork::is_inherited(self.lease().client()) && registry::is_current(self.lease())
     }

@@ -46,7 +46,7 @@ pub struct Stats {
     pub round_trips: u64,
     /// Dead clients' seats that this one emptied.
     pub adoptions: u64,
-    /// The pages that it found there.
+    /// The pages that were found in those seats.
     pub pages_reclaimed: u64,
     /// Batches and ledgers that failed their checksums. `keelring audit --repair` mends them.
     pub spoiled: u64,
@@ -62,15 +62,15 @@ pub struct Stats {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 #[non_exhaustive]
 pub struct ServerStats {
-    /// Its address. It is empty if no server has this number.
+    /// The server's address, which is empty if no server has this number.
     pub address: String,
-    /// Whether it has answered lately and may be used.
+    /// Whether the server has answered lately and may be used.
     pub reachable: bool,
     /// If not, the last thing that went wrong.
     pub problem: Option<String>,
-    /// Its pages in the reserve.
+    /// The server's pages that are in the client's reserve.
     pub reserved: u64,
-    /// Its pages that workers have.
+    /// The server's pages that the client's workers have.
     pub held: u64,
 }
 

@@ -23,7 +23,7 @@ use crate::{Error, Options, Pool, Result, ServerStats, Stats};
 const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 
 /// Watches every seat of a pool and reclaims the dead ones. It holds no seat and no page, and any
-/// number may run. Dropping it stops it; another failure detector finishes what it was doing.
+/// number may run. Dropping a warden stops it, and another failure detector then finishes its work.
 ///
 /// It follows servers that are added or removed, and gives each server the changes to the pool's
 /// settings that this server has missed.
@@ -78,7 +78,7 @@ impl Warden {
         Ok(Warden { shared, supervisor: Some(supervisor) })
     }
 
-    /// What it has done so far.
+    /// What the warden has done so far.
     pub fn stats(&self) -> Stats {
         let (mut stats, pool) = (Stats::default(), self.shared.pool());
         for (server, (counters, reachable)) in self.shared.servers.iter().enumerate() {

@@ -23,15 +23,15 @@ use crate::worker::SPIN_NS_MAX;
 /// What a channel is doing with its current request.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// It receives the head.
+    /// The channel is receiving the head of a request.
     Head,
-    /// It receives a WRITE's bytes into the region.
+    /// The channel is receiving a WRITE's bytes into the region.
     Storing,
-    /// It throws away so many more bytes of a WRITE that it refuses.
+    /// The channel is throwing away so many more bytes of a WRITE that it refuses.
     Discarding(usize),
-    /// It waits until the NIC model allows the reply.
+    /// The channel is waiting until the NIC model allows the reply.
     Waiting,
-    /// It sends the reply, with a READ's bytes from the region.
+    /// The channel is sending the reply, with a READ's bytes from the region.
     Replying,
 }
 

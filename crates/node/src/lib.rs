@@ -94,7 +94,7 @@ pub enum Error {
     Resized {
         /// The region's file.
         path: PathBuf,
-        /// The size that it has.
+        /// The size that the region has.
         len: u64,
     },
     /// The file is a region that a node has served under another name, and was left as it is.

@@ -48,11 +48,11 @@ pub struct Listener {
 /// A client that has proved a key, and is waiting for [`keelring_verbs::handshake::answer`].
 #[derive(Debug)]
 pub struct Admitted {
-    /// Its connection.
+    /// The client's connection.
     pub stream: TcpStream,
-    /// What it asks for.
+    /// What the client asks for.
     pub hello: Hello,
-    /// Its session must keep this, and end when it is revoked.
+    /// The client's session must keep this credential, and must end when the credential is revoked.
     pub credential: Credential,
 }
 
@@ -89,7 +89,7 @@ impl Listener {
         Ok(Self { address, keyring, credentials, proven, acceptor })
     }
 
-    /// Where it listens.
+    /// The address on which the listener listens.
     pub fn address(&self) -> SocketAddr {
         self.address
     }
@@ -133,9 +133,9 @@ impl Drop for Listener {
 /// The handshakes that are under way, each in a task of its own.
 struct Handshakes {
     keyring: Keyring,
-    /// Those whose first message has not come.
+    /// The handshakes whose first message has not come.
     anonymous: RefCell<Pending<AbortHandle>>,
-    /// Those whose first message was made with a key.
+    /// The handshakes whose first message was made with a key.
     tagged: RefCell<Pending<AbortHandle>>,
     /// The sources from which somebody has proved a key.
     known: RefCell<HashSet<Source>>,

@@ -78,12 +78,12 @@ impl Node {
         Ok(Self { address, origin, running: Some((stop, thread)) })
     }
 
-    /// Where it listens.
+    /// The address on which the node listens.
     pub fn address(&self) -> SocketAddr {
         self.address
     }
 
-    /// Whether it kept the region's contents.
+    /// Whether the node kept the region's contents.
     pub fn origin(&self) -> Origin {
         self.origin
     }

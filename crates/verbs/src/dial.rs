@@ -43,7 +43,7 @@ impl Dialer {
         }
     }
 
-    /// The keys that it proves.
+    /// The keys that the dialer proves.
     pub fn keyring(&self) -> &Keyring {
         &self.keyring
     }

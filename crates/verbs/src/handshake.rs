@@ -167,9 +167,9 @@ pub struct Opening {
 /// A client that has proved a key.
 #[derive(Debug)]
 pub struct Proof {
-    /// What it asks for.
+    /// What the client asks for.
     pub hello: Hello,
-    /// The name of its keyring.
+    /// The name of the client's keyring.
     pub keyring: KeyringId,
     /// The newest of the node's keys that it has.
     pub key: Key,

@@ -61,7 +61,7 @@ pub struct Keyring {
 pub struct KeyringId(pub(crate) u128);
 
 impl Keyring {
-    /// Its name, which is random.
+    /// The keyring's name, which is random.
     pub fn id(&self) -> KeyringId {
         self.id
     }

@@ -12,7 +12,7 @@ pub struct NodeReport {
     pub allocated: u64,
     /// How many more bytes the region's file system can provide.
     pub available: u64,
-    /// Whether it accepts an old key beside its newest.
+    /// Whether the node accepts an old key beside its newest.
     pub has_old_key: bool,
     /// Whether the asker has the node's newest key.
     pub shares_newest_key: bool,

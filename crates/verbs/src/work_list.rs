@@ -23,7 +23,7 @@ pub enum Op {
     Cas {
         /// The value that the word must have.
         expect: u64,
-        /// The value that it gets.
+        /// The value that the word gets if the CAS wins.
         swap: u64,
     },
     /// Adds to an aligned word, wrapping, and fetches the old value.
@@ -56,7 +56,7 @@ pub struct Verb {
     pub address: u64,
     /// What happens there.
     pub op: Op,
-    /// Whether it waits for the session's earlier READs and atomics.
+    /// Whether the verb waits for the session's earlier READs and atomics.
     pub fenced: bool,
 }
 

@@ -22,7 +22,7 @@ pub(crate) struct Excuses {
 
 struct Excuse {
     span: Span,
-    /// It concerns the pages that became free during this.
+    /// The excuse concerns the pages that became free during this span.
     freed: Span,
     /// Whether the run's own machine caused it, and not a fault that was injected.
     is_stall: bool,

@@ -8,9 +8,9 @@ pub type ClientId = u32;
 /// A stretch of time, in seconds on the history's clock.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Span {
-    /// Its beginning.
+    /// When the span begins.
     pub from: f64,
-    /// Its end.
+    /// When the span ends.
     pub to: f64,
 }
 
@@ -25,7 +25,7 @@ impl Span {
         Self::new(moment, moment)
     }
 
-    /// Its length, which is negative for the intersection of spans that do not meet.
+    /// The span's length, which is negative for the intersection of spans that do not meet.
     pub fn seconds(self) -> f64 {
         self.to - self.from
     }
@@ -73,18 +73,18 @@ impl Span {
 /// A page of the pool.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PageId {
-    /// Its server.
+    /// The page's server.
     pub server: u32,
-    /// Its number there.
+    /// The page's number on that server.
     pub index: u32,
 }
 
 /// One client's one lease on one server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lease {
-    /// Whose it is.
+    /// The client that has the lease.
     pub client: ClientId,
-    /// Where it is.
+    /// The server that the lease is on.
     pub server: u32,
     /// The number that the client's library gave it.
     pub id: u32,
@@ -93,11 +93,11 @@ pub struct Lease {
 /// Something that one client saw.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Event {
-    /// Who saw it.
+    /// The client that saw the event.
     pub client: ClientId,
     /// Unless [`Seen`] says otherwise, a time that includes the whole call.
     pub span: Span,
-    /// What it saw.
+    /// What the client saw.
     pub seen: Seen,
 }
 
@@ -206,9 +206,10 @@ pub struct Fault {
     /// What.
     #[serde(rename = "blow")]
     pub kind: FaultKind,
-    /// It was not in force outside this span. This is what excuses the allocator.
+    /// The fault was not in force outside this span. Only this span can excuse the allocator.
     pub possible: Span,
-    /// It was in force throughout this span, if one is known. This is what can convict it.
+    /// The fault was in force throughout this span, if such a span is known. Only this span can
+    /// convict the allocator.
     pub certain: Option<Span>,
 }
 

@@ -20,9 +20,9 @@ pub struct Holder {
 /// What the table said about a page before a claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Before {
-    /// It was returned this many ticks ago; see [`Owners::returned_at`].
+    /// The page was returned this many ticks ago; see [`Owners::returned_at`].
     Free(u16),
-    /// It had not been returned.
+    /// The page had not been returned.
     Held(Holder),
     /// The pool has no such page.
     Foreign,

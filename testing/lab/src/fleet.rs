@@ -51,9 +51,9 @@ struct Member {
     role: Role,
     born: f64,
     process: Process,
-    /// How many times it has yet to say `Done`.
+    /// How many times the agent has yet to say `Done`.
     owes: u32,
-    /// Whether it has been told to exit, or has said that it will.
+    /// Whether the agent has been told to exit, or has said that it will.
     is_leaving: bool,
     /// Whether it has been denied memory, so that an abort is a crash and not a bug.
     may_abort: bool,

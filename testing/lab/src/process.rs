@@ -77,12 +77,12 @@ impl Process {
         &mut self.0
     }
 
-    /// Freezes it with SIGSTOP.
+    /// Freezes the process with SIGSTOP.
     pub fn pause(&mut self) {
         self.signal(Signal::STOP);
     }
 
-    /// Wakes it with SIGCONT.
+    /// Wakes the process with SIGCONT.
     pub fn resume(&mut self) {
         self.signal(Signal::CONT);
     }
@@ -92,7 +92,7 @@ impl Process {
         self.signal(Signal::KILL);
     }
 
-    /// How it ended, if it has.
+    /// How the process ended, if it has.
     pub fn exited(&mut self) -> Option<ExitStatus> {
         self.0.try_wait().ok().flatten()
     }

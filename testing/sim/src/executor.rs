@@ -41,7 +41,7 @@ impl Life {
 }
 
 struct Task {
-    /// Absent while it is being polled.
+    /// The future is absent while it is being polled.
     future: Option<Pending<'static, ()>>,
     life: Rc<Life>,
     waker: Waker,

@@ -102,7 +102,7 @@ impl Failpoints {
         self.armed.borrow_mut().retain(|failpoint| !is_for(failpoint));
     }
 
-    /// Disarms them all, for good.
+    /// Disarms every failpoint, for good.
     pub fn retire(&self) {
         self.retired.set(true);
         self.armed.take();

@@ -28,7 +28,7 @@ pub(crate) enum Kind {
     /// Every process at once.
     MassCrash,
     Pause,
-    /// No fault, but it has crash points of its own.
+    /// The client closes. That is no fault, but a close has crash points of its own.
     Close,
     CutRequests,
     CutReplies,

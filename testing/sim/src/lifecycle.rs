@@ -88,7 +88,7 @@ pub(crate) async fn conclude(world: &Rc<World>) {
     inspect(world).await;
 }
 
-/// The same for several servers. Workers rest only when all of them have healed.
+/// The same for several servers. Workers stop only when all the servers have healed.
 pub(crate) async fn conclude_pool(pool: &[Rc<World>]) {
     join_all(pool.iter().map(heal)).await;
     for world in pool {

@@ -50,7 +50,7 @@ impl Outage {
         self.until.get()
     }
 
-    /// For how long it has been going on; zero if it is over.
+    /// For how long the outage has been going on, or zero if it is over.
     pub fn age(&self, now: Time) -> Duration {
         if now < self.until() { now - self.since.get() } else { Duration::ZERO }
     }
@@ -84,7 +84,7 @@ impl Slowness {
 #[derive(Clone, Copy)]
 struct Clock {
     drift: i64,
-    /// What it showed when the run began.
+    /// What the clock showed when the run began.
     origin: u64,
     phase: u64,
 }
@@ -96,21 +96,21 @@ pub(crate) struct Process {
     facets: Rc<RefCell<Vec<Weak<Process>>>>,
     name: String,
     pub life: Rc<Life>,
-    /// Its workers' side, unless it is a warden or an operator.
+    /// The workers' side of the process, unless the process is a warden or an operator.
     pub client: RefCell<Weak<Client>>,
     clock: Clock,
 
     pub connections: RefCell<Vec<Weak<Connection>>>,
     pub requests_cut: Outage,
     pub replies_cut: Outage,
-    /// What its own link adds to a round trip.
+    /// What the process's own link adds to a round trip.
     pub slow_link: Slowness,
     /// The times in which a fault of its own link kept it from renewing.
     pub cuts: RefCell<Vec<Range<Time>>>,
     pub session_ended_at: Cell<Time>,
     /// When the last fault of its link ends.
     pub link_troubled_until: Cell<Time>,
-    /// Until when its session is stalled. A new session ends that.
+    /// Until when the process's session is stalled. A new session ends that.
     pub stalled_until: Cell<Time>,
     /// For each commit whose WRITEs may still land, the end of its quarantine.
     broken_commits: RefCell<Vec<Time>>,
@@ -118,7 +118,7 @@ pub(crate) struct Process {
     pub born_at: Time,
     /// When its main task for this server last began, which is when it heard of the server.
     started_at: Cell<Time>,
-    /// When it last began or advanced a reclaim.
+    /// When the process last began or advanced a reclaim.
     pub reclaimed_at: Cell<Option<Time>>,
 }
 
@@ -186,7 +186,7 @@ impl Process {
         Process::new(world, OPERATOR)
     }
 
-    /// Its name on all servers.
+    /// The process's name on all servers.
     pub fn name(&self) -> &str {
         &self.name
     }
@@ -237,7 +237,7 @@ impl Process {
         self.leave();
     }
 
-    /// Whether it has neither ended nor died.
+    /// Whether the process has neither ended nor died.
     pub fn is_listed(self: &Rc<Self>) -> bool {
         self.world.processes.borrow().iter().any(|other| Rc::ptr_eq(other, self))
     }
@@ -281,7 +281,7 @@ impl Process {
         self.world.flight() + self.delay() / 2
     }
 
-    /// From when it runs, and its link works, as far as is known yet.
+    /// From when the process runs, and its link works, as far as is known yet.
     pub fn troubled_until(&self) -> Time {
         let link = self.link_troubled_until.get().max(self.stalled_until.get());
         self.started_at.get().max(self.life.frozen_until.get()).max(link)

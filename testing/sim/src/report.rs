@@ -15,7 +15,7 @@ use crate::Outcome;
 pub struct Report {
     /// How many ran.
     pub seeds: u64,
-    /// Those that broke a promise, in order.
+    /// The seeds that broke a promise, in order.
     pub failed_seeds: Vec<u64>,
     /// How each of those failed.
     pub failures: BTreeMap<u64, String>,

@@ -26,7 +26,8 @@ const SPIN_STEPS: u64 = 1 << 20;
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
-    /// Its name in the promises, or `unsound`, `leaked`, `stuck`, `bad_verb` or `panic`.
+    /// The violation's name in the promises, or `unsound`, `leaked`, `stuck`, `bad_verb` or
+    /// `panic`.
     pub name: &'static str,
     /// What happened.
     pub detail: String,

@@ -16,7 +16,8 @@ const LIST_PERIOD: Duration = Duration::from_secs(2);
 /// Each server's latest view, by number. A server's thread ends when its entry is dropped.
 type Views = Mutex<BTreeMap<usize, Arc<Mutex<ServerView>>>>;
 
-/// It has a thread for each server, so that a silent server delays no other.
+/// A view that keeps itself up to date. It has a thread for each server, so that a silent server
+/// delays no other.
 pub struct LiveView {
     pool: Pool,
     views: Arc<Views>,

@@ -18,9 +18,10 @@ use crate::common::at_once;
 pub struct PoolView {
     pub pool: String,
     pub servers: Vec<ServerView>,
-    /// Those with the most pages first. Processes that share a name count as one.
+    /// The clients, starting with those that have the most pages. Processes that share a name count
+    /// as one.
     pub clients: Vec<ClientView>,
-    /// Those with the most pages first.
+    /// The groups, starting with those that have the most pages.
     pub groups: Vec<GroupView>,
 }
 
@@ -29,16 +30,17 @@ pub struct ServerView {
     pub server: usize,
     pub address: String,
     pub reachable: bool,
-    /// Why it cannot be used, and what to do.
+    /// Why the server cannot be used, and what to do.
     pub problem: Option<String>,
-    /// Absent while it cannot be used: old figures would be a guess.
+    /// The server's figures. They are absent while the server cannot be used, because old figures
+    /// would be a guess.
     #[serde(flatten)]
     pub usage: Option<Usage>,
 }
 
 #[derive(Clone, Default, Serialize)]
 pub struct Usage {
-    /// Whether it lends nothing more.
+    /// Whether the server lends nothing more.
     pub draining: bool,
     pub pages: u64,
     pub free: u64,
@@ -60,7 +62,7 @@ pub struct Usage {
     pub parcel_slots_used: u64,
     pub ledger_segments: u64,
     pub ledger_segments_used: u64,
-    /// The bytes of its region that have no memory behind them yet.
+    /// The bytes of the server's region that have no memory behind them yet.
     pub sparse_bytes: u64,
     /// The bytes that the file system under its region can still provide.
     pub file_system_free_bytes: u64,
@@ -93,7 +95,7 @@ pub struct ClientView {
     pub silent_s: f64,
     pub taken_per_s: f64,
     pub given_per_s: f64,
-    /// Where it has a seat.
+    /// The servers on which the client has a seat.
     pub servers: Vec<usize>,
 }
 
@@ -102,15 +104,15 @@ pub struct ClientView {
 #[serde(rename_all = "lowercase")]
 pub enum Lease {
     Live,
-    /// Its client is reconnecting.
+    /// The client is reconnecting.
     Resuming,
-    /// It is not being renewed, and will expire unless that changes.
+    /// The lease is not being renewed, and will expire unless that changes.
     Silent,
     /// An operator has ended it. Its pages stay where they are for one more lease.
     Evicted,
-    /// It expired, and its pages are being given back.
+    /// The lease has expired, and its pages are being given back.
     Expired,
-    /// Its ledger cannot be read.
+    /// The seat's ledger cannot be read.
     #[serde(rename = "damaged")]
     Corrupt,
 }
@@ -155,7 +157,7 @@ impl PoolView {
         PoolView::take_of(pool, pool.numbers())
     }
 
-    /// The same, of only some servers.
+    /// Takes a view of only some of the pool's servers.
     pub fn take_of(pool: &Pool, servers: impl IntoIterator<Item = usize>) -> PoolView {
         PoolView::of(pool, at_once(servers, |server| Poller::new(pool, server).look_twice()))
     }

@@ -49,7 +49,7 @@ pub(crate) enum Refusal {
 #[derive(Clone, Copy)]
 pub(crate) struct Slots<'a> {
     pub word: &'a Word,
-    /// It is below 2^31, so a listed word never has it.
+    /// The generation is below 2^31, so it never matches a word that is on the free list.
     pub generation: u32,
     /// A bit for each slot that is meant.
     pub mask: u16,

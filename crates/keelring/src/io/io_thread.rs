@@ -49,7 +49,7 @@ struct Inbox {
 
 struct Running {
     eventfd: Arc<OwnedFd>,
-    /// It is missing while somebody joins the thread.
+    /// The thread's handle, which is missing while somebody joins the thread.
     handle: Option<JoinHandle<()>>,
 }
 

@@ -16,7 +16,7 @@ pub(super) struct Job {
     /// The job runs only while the client holds this lease. The pages need not be the client's own.
     pub lease: LeaseId,
     pub direction: Direction,
-    /// Their addresses count from the start of page zero.
+    /// The extents to move. Their addresses count from the start of page zero.
     pub extents: Vec<Extent>,
     pub deadline: Instant,
 }
@@ -27,7 +27,7 @@ pub(crate) struct Plan {
     pub(super) jobs: Vec<Job>,
     pub(super) began: Instant,
     deadline: Instant,
-    /// How many bytes it moves.
+    /// How many bytes the job moves.
     pub(super) len: usize,
 }
 

@@ -26,13 +26,13 @@ const BREAKS_MAX: u8 = 2;
 /// What a pipeline waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Waiting {
-    /// Nothing: it has no jobs.
+    /// The pipeline has no jobs, and waits for nothing.
     Idle,
-    /// A slot of its pool.
+    /// The pipeline waits for a free slot in its pool of channels.
     Slot,
     /// A renewal that opens the validity window again.
     Renewal,
-    /// Its channel.
+    /// The pipeline waits for its channel.
     Channel,
 }
 

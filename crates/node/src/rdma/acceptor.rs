@@ -146,7 +146,7 @@ impl Acceptor {
         due
     }
 
-    /// One session, from its server hello to its end.
+    /// Serves one session, from its server hello to its end.
     async fn attend(self: Rc<Self>, Admitted { mut stream, hello, credential }: Admitted) {
         if hello.purpose != Purpose::Rdma {
             _ = handshake::answer(&mut stream, Verdict::WrongTransport).await;

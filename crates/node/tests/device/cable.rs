@@ -103,7 +103,7 @@ fn an_atomic_behind_a_write_is_answered_truly_or_not_at_all() {
     });
 }
 
-/// The same error, whether the verb was lost on its way there or ran and lost its reply.
+/// The error is the same, whether the verb was lost on its way there or ran and lost its reply.
 #[test]
 fn a_cut_link_is_in_doubt_within_the_silence() {
     run(async {

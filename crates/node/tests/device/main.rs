@@ -120,7 +120,7 @@ fn the_preflight_finds_a_sound_device_sound() {
     assert!(found.page_len >= 4096);
 }
 
-/// Each tries until it gets in, as clients do after a node's restart.
+/// Each client tries until it gets in, as clients do after a node's restart.
 #[test]
 fn a_crowd_connects_at_once() {
     let fixture = RdmaFixture::start(false);

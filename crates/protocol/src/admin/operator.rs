@@ -44,7 +44,7 @@ pub struct PoolSettings {
 /// Why a change was not made, or not finished.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ChangeError {
-    /// It would be wrong. The text says why, and what to do.
+    /// The change would be wrong. The text says why, and what to do.
     Refused(String),
     /// The server that is to be removed has so many clients.
     InUse(usize),
@@ -52,9 +52,9 @@ pub enum ChangeError {
     HasParcels(usize),
     /// A server that the change needs cannot be used. The change may have been made or not.
     Server {
-        /// Its number.
+        /// The server's number.
         server: usize,
-        /// Its address.
+        /// The server's address.
         address: String,
         /// What went wrong.
         fault: Fault,

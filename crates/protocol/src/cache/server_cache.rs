@@ -17,7 +17,8 @@ pub enum Availability {
     /// No page was free at some moment after this instant. Workers may be told so for
     /// [`EMPTY_AGE_MAX`](crate::timing::EMPTY_AGE_MAX).
     Empty(Instant),
-    /// The same, except for batches that fail their checksums.
+    /// A sweep that began at this time found no free page, except in batches that fail their
+    /// checksums.
     Corrupt(Instant),
 }
 

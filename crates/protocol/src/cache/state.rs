@@ -212,7 +212,7 @@ impl<P: Platform + ?Sized> Cache<P> {
         closed.fold(0, |set, (number, _)| set | 1 << number)
     }
 
-    /// The same for the servers that lend pages.
+    /// The servers that lend pages and are unreachable, with one bit for each.
     pub(super) fn unreachable_lenders(&self, now: Instant) -> u32 {
         let lenders =
             bits(self.unreachable(now)).filter(|&at| self.servers[at].lends.load(Relaxed));

@@ -8,9 +8,9 @@ use crate::{Branch, Connection, Fault};
 /// The batches that the next transaction tries to take.
 #[derive(Default)]
 pub(super) struct Takes {
-    /// How many to find by ticket.
+    /// How many batches to find by ticket.
     pub by_ticket: usize,
-    /// Those that a sweep has found.
+    /// The batches that a sweep has found.
     pub skipped: Vec<SlotRef>,
 }
 

@@ -82,7 +82,7 @@ impl Seat {
         self.lease.len
     }
 
-    /// The pages in its ledger.
+    /// The number of pages in the seat's ledger.
     pub fn held(&self) -> usize {
         self.ledger.held()
     }

@@ -35,7 +35,7 @@ pub(super) struct Lease {
     sequence: Option<u64>,
     /// When the last CAS that won was *posted*. The lease runs from then.
     pub renewed_at: Instant,
-    /// When its reply came.
+    /// When the reply to that CAS came.
     pub confirmed_at: Instant,
 }
 

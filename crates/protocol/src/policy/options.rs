@@ -22,19 +22,19 @@ impl Policy {
     pub const PLAIN: Policy =
         Policy { reserve: Duration::ZERO, linger: Duration::ZERO, reuse: false };
 
-    /// The same with another [`reserve`](Self::reserve).
+    /// This policy with another [`reserve`](Self::reserve).
     #[must_use]
     pub const fn with_reserve(self, reserve: Duration) -> Policy {
         Policy { reserve, ..self }
     }
 
-    /// The same with another [`linger`](Self::linger).
+    /// This policy with another [`linger`](Self::linger).
     #[must_use]
     pub const fn with_linger(self, linger: Duration) -> Policy {
         Policy { linger, ..self }
     }
 
-    /// The same with another choice of [`reuse`](Self::reuse).
+    /// This policy with another choice of [`reuse`](Self::reuse).
     #[must_use]
     pub const fn with_reuse(self, reuse: bool) -> Policy {
         Policy { reuse, ..self }

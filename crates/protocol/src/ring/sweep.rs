@@ -260,7 +260,7 @@ impl Sweeper {
     }
 }
 
-/// Those of the claims whose generations are closed.
+/// Reads the claimers' lease words, and gives the claims whose generations are closed.
 pub(crate) async fn closed_claims(
     conn: &Connection,
     tagged: &[SlotRef],

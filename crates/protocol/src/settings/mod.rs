@@ -40,7 +40,7 @@ pub struct Revision(pub u64);
 pub enum Limit {
     /// So many, on all servers together.
     Pages(u64),
-    /// As many as it can get.
+    /// A client may hold as many pages as it can get.
     Unlimited,
 }
 

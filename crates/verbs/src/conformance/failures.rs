@@ -7,7 +7,7 @@ use super::{Fixture, KEY, REGION_LEN, connect, load, store, work_list_of};
 use crate::channel::Class::Small;
 use crate::{ConnectError, SILENCE_MAX, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList};
 
-/// And the node goes on serving the right one.
+/// The node must also go on serving a client that has the right key.
 pub async fn a_wrong_key_is_refused<R: Fixture>() {
     let fixture = R::start(true);
     let mut key = KEY;
@@ -16,7 +16,7 @@ pub async fn a_wrong_key_is_refused<R: Fixture>() {
     assert_eq!(load(&*connect(&fixture).await, 0).await, Ok(0));
 }
 
-/// Also when its end wraps around the address space.
+/// That must also hold when the verb's end wraps around the address space.
 pub async fn a_verb_out_of_range_ends_only_its_session<R: Fixture>() {
     each_ends_only_its_session::<R>([
         work_list_of(|work| work.read(REGION_LEN - 7, 8)),
@@ -61,7 +61,7 @@ async fn each_ends_only_its_session<R: Fixture>(bad: impl IntoIterator<Item = Wo
     }
 }
 
-/// Those posted after the end never run.
+/// Work lists that are posted after the end must never run.
 pub async fn ending_a_session_fails_all_its_work_lists<R: Fixture>() {
     let fixture = R::start(true);
     let session = connect(&fixture).await;
@@ -102,7 +102,7 @@ pub async fn a_restart_keeps_the_bytes_and_changes_the_incarnation<R: Fixture>()
     assert!(after.server_hello().uptime <= stopped.elapsed());
 }
 
-/// Whether it strikes before the work list has left, or after.
+/// That must hold whether the pause begins before the work list has left, or after.
 pub async fn a_pause_of_the_client_is_not_silence<R: Fixture>() {
     let fixture = R::start(false);
     let session = connect(&fixture).await;

@@ -112,7 +112,7 @@ pub async fn work_lists_run_in_the_order_of_posting<R: Fixture>() {
     }
 }
 
-/// Its reply is not mistaken for the next work list's either.
+/// The dropped work list's reply must not be mistaken for the next work list's reply either.
 pub async fn a_dropped_result_recalls_nothing<R: Fixture>() {
     let fixture = R::start(true);
     let session = connect(&fixture).await;
@@ -121,7 +121,8 @@ pub async fn a_dropped_result_recalls_nothing<R: Fixture>() {
     assert_eq!(load(&*session, 0).await, Ok(41));
 }
 
-/// Several of them at once, far more than any buffer on the way holds.
+/// Several of the largest work lists are posted at once, which is far more than any buffer on the
+/// way holds.
 pub async fn the_largest_work_lists_fit<R: Fixture>() {
     let fixture = R::start(false);
     let session = connect(&fixture).await;

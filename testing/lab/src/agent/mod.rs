@@ -66,9 +66,9 @@ pub(crate) struct Assignment {
     pub(crate) dir: PathBuf,
     pub(crate) table: PathBuf,
     pub(crate) clock: Clock,
-    /// When it was started. It takes no part in what was scheduled before.
+    /// When the agent was started. The agent takes no part in what was scheduled before then.
     pub(crate) born: f64,
-    /// Whether it replaces a killed agent while the load runs.
+    /// Whether the agent replaces a killed agent while the load runs.
     pub(crate) replaces: bool,
     /// Whether other machines have clients too, so that the table knows only part of the truth.
     pub(crate) partial_table: bool,

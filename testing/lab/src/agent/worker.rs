@@ -50,8 +50,8 @@ pub(super) struct Worker<'a, A: Allocator> {
     card: usize,
     /// The first `load.long_lived_share` of these are the long-lived pages.
     held: Vec<A::Page>,
-    /// When it last returned pages, in measured seconds.
-    last_shed: f64,
+    /// When the worker last returned pages, in measured seconds.
+    last_return: f64,
     /// Pages that have just been grabbed, or are about to be returned.
     moving: Vec<A::Page>,
     ownership: OwnershipTracker<'a>,
@@ -80,7 +80,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
             is_busy: workload.clients.busy.is_some_and(|busy| worker_pool.number < busy.clients),
             worker_pool,
             card: rng.usize(..worker_pool.deck.len()),
-            last_shed: -workload.warm_up_s,
+            last_return: -workload.warm_up_s,
             held: Vec::with_capacity(pace.holding(0.0) * 3 / 2),
             moving: Vec::with_capacity(2 * workload.load.run as usize),
             pace,
@@ -358,7 +358,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
         let count = count.min(self.held.len());
         let short_lived = (count as f64 * load.short_lived_share + self.rng.f64()) as usize;
         let long_lived = ((self.held.len() - count) as f64 * load.long_lived_share) as usize;
-        let aged_s = time - std::mem::replace(&mut self.last_shed, time);
+        let aged_s = time - std::mem::replace(&mut self.last_return, time);
         let expired = match long_lived {
             0 => 0,
             _ => (long_lived as f64 * aged_s / load.long_lived_s + self.rng.f64()) as usize,

@@ -25,7 +25,7 @@ use crate::{Cluster, Mark, Process, Workload};
 pub(crate) struct Nemesis {
     start: f64,
     injections: Vec<Injection>,
-    /// How many of them have begun, or been left to the agents to aim.
+    /// How many injections have begun, or been left to the agents to aim.
     begun: usize,
     lasting: Vec<Lasting>,
     /// How many strikes have each paused client in their grip.
@@ -40,7 +40,7 @@ pub(crate) struct Nemesis {
 struct Lasting {
     injection: Injection,
     undo: Undo,
-    /// It took effect at some moment of this.
+    /// The injection took effect at some moment of this span.
     onset: Span,
 }
 

@@ -37,7 +37,7 @@ fn expired(server: &mut Connection) -> RedisResult<Vec<Holder>> {
         .collect())
 }
 
-/// It is one transaction, so wardens may race or die.
+/// A reclaim is one Redis transaction, so wardens may race or die.
 fn reclaim(server: &mut Connection, holder: Holder, batch: usize) -> RedisResult<()> {
     // If the client is only paused, it must add nothing to its log from now on.
     redis::cmd("CLIENT").arg("KILL").arg("ID").arg(holder.0).exec(server)?;

@@ -28,7 +28,7 @@ pub struct FaultSpec {
     /// How many are struck at once.
     #[serde(default = "one")]
     pub count: u32,
-    /// How often it happens.
+    /// How often the fault happens.
     #[serde(default = "one")]
     pub times: u32,
     /// The time from one to the next.
@@ -167,7 +167,7 @@ pub(crate) enum Victim {
 }
 
 impl Injection {
-    /// When it is in force, if it begins on time.
+    /// When the fault is in force, if it begins on time.
     pub(crate) fn span(&self) -> Span {
         Span::new(self.at_s, self.at_s + self.for_s.unwrap_or(f64::INFINITY))
     }
@@ -178,7 +178,7 @@ impl Injection {
         self.target == Target::Server || born < start + self.at_s
     }
 
-    /// Its name in the report.
+    /// The fault's name in the report.
     pub(crate) fn name(&self) -> String {
         let manner = match self.victim {
             Victim::At(_) => "_aimed",

@@ -4,7 +4,7 @@ use keelring_lab::Report;
 
 use crate::fixture::check;
 
-/// So low that two busy cores can reach it.
+/// The cap on atomics is so low that two busy cores can reach it.
 const ATOMICS_PER_S: f64 = 4_000.0;
 const PAGES_PER_S: f64 = 4_000.0;
 

@@ -12,7 +12,7 @@ use crate::commands::{TIMEOUT, cluster};
 use crate::fixture::*;
 
 const HELD: usize = 4 * BATCH;
-/// More than its reserve can have left over.
+/// This is more pages than the claimer's reserve can have left over.
 const MOVED: usize = 2 * BATCH;
 const PAUSE: Duration = Duration::from_secs(2);
 

@@ -67,7 +67,7 @@ enum Ownership {
     Ring,
     /// The one that claimed it from the ring.
     Claimed(Rc<Process>),
-    /// That one has since died, or lost its lease or its session.
+    /// The page's holder has since died, or lost its lease or its session.
     Orphaned,
 }
 

@@ -21,19 +21,19 @@ pub(crate) struct Node {
     pub changed: Cell<bool>,
     pub incarnation: Cell<u64>,
     pub started_at: Cell<Time>,
-    /// It executes nothing: it is paused, or not running.
+    /// While this lasts, the node executes nothing, because it is paused, or not running.
     pub away: Outage,
     /// The node opens no new session. An RDMA device goes on serving a stopped node's sessions.
     pub deaf: Outage,
-    /// While it is away, a node on a blank region answers at its address.
+    /// While the real node is away, a node on a blank region answers at its address.
     pub misplaced: Outage,
-    /// What it adds to everybody's round trips.
+    /// What the node adds to everybody's round trips.
     pub slow: Slowness,
     /// How long it takes to let one client in, and when it has let in all that are waiting.
     pub admission: Slowness,
     pub admits_until: Cell<Time>,
     pub crash_loops_until: Cell<Time>,
-    /// When it has done the atomics and round trips that have arrived.
+    /// When the node will have done the atomics and round trips that have arrived.
     pub busy_until: Cell<Time>,
     /// When the last verb that is on its way will arrive.
     pub last_arrival: Cell<Time>,
@@ -80,12 +80,12 @@ impl Node {
         self.admits_until.take();
     }
 
-    /// From when it lets clients in, as far as is known yet.
+    /// From when the node lets clients in, as far as is known yet.
     pub fn closed_until(&self) -> Time {
         self.away.until().max(self.deaf.until())
     }
 
-    /// From when it serves everybody promptly, as far as is known yet.
+    /// From when the node serves everybody promptly, as far as is known yet.
     pub fn troubled_until(&self) -> Time {
         let slow = self.slow.until().max(self.admission.until()).max(self.admits_until.get());
         self.closed_until().max(slow).max(self.crash_loops_until.get())

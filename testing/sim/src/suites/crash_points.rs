@@ -62,7 +62,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     })
 }
 
-/// It goes by the clock, so that it goes on whoever is struck.
+/// The script follows the clock, so that it goes on whichever process is struck.
 async fn script(world: &Rc<World>) {
     let at = |millis| world.executor.sleep_until(ms(millis));
     let aim = |client: &Client, step, places, kind| {

@@ -28,7 +28,7 @@ impl Observation {
         Observation { seat, word, silence: Duration::ZERO, has_renewed: false, trusted_from }
     }
 
-    /// The same after a scan that found `word`.
+    /// This observation, brought up to date after a scan that found `word`.
     pub fn after(self, word: LeaseWord, evidence: &Evidence, geometry: &Geometry) -> Observation {
         let silence = match self.allowed(geometry) {
             // A quarantine only waits for time to pass, whoever was running.

@@ -24,7 +24,7 @@ pub(super) struct Window {
     len: u32,
     /// The seats that the last scan read.
     scanned: [Range<u32>; 2],
-    /// Those of them that are not free, in the order of their numbers.
+    /// An observation of each of those seats that is not free, in the order of their numbers.
     pub observations: Vec<Observation>,
     /// The buffer that `observations` had before the last scan.
     earlier: Vec<Observation>,
