@@ -1,0 +1,217 @@
+import io
+import os
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, Final, Protocol, Self, TypeAlias, final
+
+from typing_extensions import Buffer
+
+from keelring.files import ParcelWriter, Stream
+
+__all__ = [
+    "PAGE_SIZE",
+    "Client",
+    "Group",
+    "LocalPool",
+    "Pages",
+    "ParcelRef",
+    "RawParcelWriter",
+    "RawReader",
+    "RawStream",
+]
+
+PAGE_SIZE: Final[int]
+
+# Before Python 3.12, NumPy's stubs cannot say that an array is a buffer.
+class _Array(Protocol):
+    @property
+    def __array_interface__(self) -> dict[str, Any]: ...
+
+# Any C-contiguous object with the buffer protocol, whatever the type of its items.
+_Buffer: TypeAlias = Buffer | _Array
+
+@final
+class Client:
+    """A connection to a pool, for all the threads of a process.
+
+    `name` is what `keelring status` calls this client. `timeout` is the most seconds that one step
+    of a call waits for the pool. Leaving a `with` block closes the client.
+    """
+
+    def __new__(
+        cls, pool_file: str | os.PathLike[str], *, name: str | None = None, timeout: float = 30.0
+    ) -> Self: ...
+    def grab(self, count: int = 1, *, timeout: float | None = None) -> Pages:
+        """Borrows `count` pages of 4 KiB, or raises `PoolFullError` and borrows none."""
+
+    def stream(self) -> Stream:
+        """Starts a temporary file that lives in the pool."""
+
+    def join_group(self, name: str, *, keep: float = 0.0) -> Group:
+        """Joins a group, and creates it if it does not exist.
+
+        The group outlasts its last member by `keep` seconds, and by at least one lease.
+        """
+
+    def read_parcel(
+        self, reference: ParcelRef, *, offset: int = 0, size: int | None = None
+    ) -> bytes:
+        """Reads a parcel, or `size` bytes of it from `offset` on. Any client may do so."""
+
+    def read_parcel_into(self, reference: ParcelRef, buffer: _Buffer, *, offset: int = 0) -> None:
+        """Fills a buffer with the bytes of a parcel from `offset` on.
+
+        After an exception, the buffer may hold anything.
+        """
+
+    def read_parcels_into(self, reads: Sequence[tuple[ParcelRef, _Buffer, int]]) -> None:
+        """Fills a buffer for each `(reference, buffer, offset)`, and releases the GIL only once."""
+
+    def open_parcel(self, reference: ParcelRef) -> io.BufferedReader:
+        """Opens a parcel as a seekable binary file."""
+
+    def free_parcels(self, *references: ParcelRef) -> None:
+        """Frees parcels. Any client may do so, and freeing one twice is harmless."""
+
+    def stats(self) -> dict[str, Any]:
+        """Returns this client's counters."""
+
+    def close(self) -> None:
+        """Gives back all pages and streams, and leaves the pool. Parcels stay with their groups."""
+
+    def __enter__(self) -> Self: ...
+    def __exit__(self, *_exception: object) -> None: ...
+
+@final
+class Pages:
+    """Borrowed pages, addressed as one run of bytes.
+
+    Fresh pages hold whatever their last holder left there. They go back to the pool on `close`, at
+    the end of a `with` block, or when the object is collected.
+    """
+
+    @property
+    def nbytes(self) -> int:
+        """How many bytes the pages have."""
+
+    def write(self, data: _Buffer, *, offset: int = 0) -> None:
+        """Writes a buffer at `offset`."""
+
+    def read(self, *, offset: int = 0, size: int | None = None) -> bytes:
+        """Reads all the pages, or `size` bytes from `offset` on."""
+
+    def read_into(self, buffer: _Buffer, *, offset: int = 0) -> None:
+        """Fills a buffer with the bytes from `offset` on."""
+
+    def close(self) -> None:
+        """Returns the pages without waiting for the servers."""
+
+    def return_confirmed(self) -> None:
+        """Returns the pages, and waits until the servers have them."""
+
+    def __len__(self) -> int: ...
+    def __enter__(self) -> Self: ...
+    def __exit__(self, *_exception: object) -> None: ...
+
+@final
+class Group:
+    """This process's membership of a group, which owns parcels for a job.
+
+    The end of a `with` block calls `leave`, not `close`.
+    """
+
+    @property
+    def name(self) -> str: ...
+    def put(self, data: _Buffer, *, key: bytes = b"") -> ParcelRef:
+        """Writes a buffer to the pool as a new parcel. The key labels it in `parcels`."""
+
+    def writer(self) -> ParcelWriter:
+        """Starts a binary file that becomes a parcel when it is sealed."""
+
+    def seal(self, pages: Pages, size: int, *, key: bytes = b"") -> ParcelRef:
+        """Makes a parcel of the first `size` bytes of pages, without a copy, and uses them up."""
+
+    def parcels(self) -> list[tuple[bytes, ParcelRef]]:
+        """Lists the key and the reference of each parcel."""
+
+    def leave(self) -> None:
+        """Stops keeping the group alive. This frees nothing."""
+
+    def close(self) -> None:
+        """Ends the group for all its members, and frees every parcel."""
+
+    def __enter__(self) -> Self: ...
+    def __exit__(self, *_exception: object) -> None: ...
+
+@final
+class ParcelRef:
+    """Names a parcel. It is plain data, which may be pickled and sent anywhere.
+
+    The constructor accepts what `bytes()` or `str()` made of a reference.
+    """
+
+    def __new__(cls, value: _Buffer | str) -> Self: ...
+    @property
+    def nbytes(self) -> int:
+        """How many bytes the parcel has."""
+
+    def __bytes__(self) -> bytes: ...
+    def __hash__(self) -> int: ...
+    def __eq__(self, other: object, /) -> bool: ...
+    def __lt__(self, other: ParcelRef, /) -> bool: ...
+    def __le__(self, other: ParcelRef, /) -> bool: ...
+    def __gt__(self, other: ParcelRef, /) -> bool: ...
+    def __ge__(self, other: ParcelRef, /) -> bool: ...
+
+@final
+class LocalPool:
+    """A whole pool of `size` bytes on threads of this process, for a notebook or a test.
+
+    Only the pages that get written take memory.
+    """
+
+    def __new__(cls, size: int = 1073741824, *, servers: int = 1) -> Self: ...
+    @property
+    def pool_file(self) -> Path:
+        """The file that other processes of this machine connect with."""
+
+    def connect(self, *, name: str | None = None, timeout: float = 30.0) -> Client:
+        """Connects a client."""
+
+    def audit(self) -> list[dict[str, Any]]:
+        """Accounts for every page of each server by its id."""
+
+    def stop_server(self, server: int) -> None:
+        """Stops a server and discards its memory, as a power cut would."""
+
+    def replace_server(self, server: int) -> None:
+        """Puts an empty, formatted server in the place of one that is stopped or running."""
+
+    def close(self) -> None:
+        """Stops the pool, and discards all that it holds."""
+
+    def __enter__(self) -> Self: ...
+    def __exit__(self, *_exception: object) -> None: ...
+
+# The rest is private to `keelring.files`.
+
+@final
+class RawStream:
+    def write(self, data: _Buffer) -> int: ...
+    def tell(self) -> int: ...
+    def trim(self) -> None: ...
+    def reader(self) -> RawReader: ...
+    def close(self) -> None: ...
+
+@final
+class RawParcelWriter:
+    def write(self, data: _Buffer) -> int: ...
+    def tell(self) -> int: ...
+    def seal(self, key: bytes) -> ParcelRef: ...
+    def close(self) -> None: ...
+
+@final
+class RawReader:
+    def readinto(self, buffer: _Buffer) -> int: ...
+    def seek(self, offset: int, whence: int) -> int: ...
+    def close(self) -> None: ...

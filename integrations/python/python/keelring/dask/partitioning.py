@@ -1,0 +1,100 @@
+"""Decides which output partition each row goes to.
+
+A join is right only if keys that pandas matches get the same hash, on both sides and on every
+worker. The two sides may have different dtypes, such as `int32` and `float64`, so each key is first
+brought to one form for its *kind*. Keys for which that cannot be guaranteed are refused.
+"""
+
+from collections.abc import Hashable, Iterator
+from typing import Any
+
+import numpy as np
+import pandas as pd
+from pandas.api import types
+
+# Equal Python objects of these types have equal text, and pandas hashes objects by their text.
+_HASHABLE_OBJECTS = ("string", "bytes", "date", "empty")
+
+
+def split(frame: Any, keys: list[Hashable], npartitions: int) -> Iterator[tuple[int, Any]]:
+    """Yields each output partition that gets any rows, and those rows in their original order."""
+    hashes: Any = np.zeros(len(frame), np.uint64)
+    for key in keys:
+        hashes = hashes * np.uint64(1_000_003) + _hash(_column(frame, key))
+    # NumPy sorts integers of up to 16 bits in linear time.
+    targets = (hashes % np.uint64(npartitions)).astype(np.min_scalar_type(npartitions))
+    ordered = frame.take(np.argsort(targets, kind="stable"))
+    start = 0
+    for target, count in enumerate(np.bincount(targets).tolist()):
+        if count:
+            yield target, ordered.iloc[start : start + count]
+            start += count
+
+
+def check_keys(meta: Any, keys: list[Hashable]) -> list[str]:
+    """Raises unless the data frame has these keys. Returns the kind of each."""
+    if not keys:
+        raise ValueError("there is no column to shuffle on; name at least one")
+    return [_kind(_column(meta, key).dtype) for key in keys]
+
+
+def check_join_keys(
+    left: Any, left_keys: list[Hashable], right: Any, right_keys: list[Hashable]
+) -> None:
+    """Raises unless each key is of the same kind on both sides."""
+    kinds = zip(check_keys(left, left_keys), check_keys(right, right_keys), strict=True)
+    for left_key, right_key, (ours, theirs) in zip(left_keys, right_keys, kinds, strict=True):
+        if ours != theirs:
+            raise TypeError(
+                f"cannot join {left_key!r} ({ours}) with {right_key!r} ({theirs}); "
+                "give them the same dtype with `astype`"
+            )
+
+
+def _column(frame: Any, key: Hashable) -> Any:
+    if key in frame.columns:
+        return frame[key]
+    if key is not None and key in frame.index.names:
+        return pd.Series(frame.index.get_level_values(key))
+    raise KeyError(f"there is no column or index {key!r}; choose from {list(frame.columns)}")
+
+
+def _kind(dtype: Any) -> str:
+    if isinstance(dtype, pd.CategoricalDtype):
+        return _kind(dtype.categories.dtype)
+    if types.is_bool_dtype(dtype) or types.is_numeric_dtype(dtype):
+        return "numbers"
+    return {"M": "times", "m": "durations"}.get(dtype.kind, "text or objects")
+
+
+def _hash(column: Any) -> Any:
+    """Hashes each value. Every kind of missing value gets zero, since pandas matches them all."""
+    if isinstance(column.dtype, pd.CategoricalDtype):
+        # A missing value has the code -1, which picks the zero at the end.
+        by_code: Any = np.append(_hash(pd.Series(column.cat.categories)), np.uint64(0))
+        return by_code[column.cat.codes.to_numpy()]
+    missing = column.isna().to_numpy()
+    hashes: Any = np.zeros(len(column), np.uint64)
+    if not missing.all():
+        present = ~missing if missing.any() else slice(None)
+        hashes[present] = pd.util.hash_array(_normalize(column.iloc[present]))
+    return hashes
+
+
+def _normalize(column: Any) -> Any:
+    """Gives values that are equal the same bits. Unequal values may get the same bits too."""
+    match _kind(column.dtype):
+        case "numbers":
+            # Adding zero turns -0.0 into 0.0.
+            return column.astype("float64").to_numpy() + 0.0
+        case "times":
+            return pd.DatetimeIndex(column).as_unit("us").asi8
+        case "durations":
+            return pd.TimedeltaIndex(column).as_unit("us").asi8
+    values = column.to_numpy(dtype=object)
+    if (found := types.infer_dtype(values)) not in _HASHABLE_OBJECTS:
+        raise TypeError(
+            f"cannot shuffle on {column.name!r}, which holds {found} objects; "
+            "convert it to numbers, times or strings with `astype`"
+        )
+    return values

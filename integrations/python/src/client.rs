@@ -1,0 +1,168 @@
+//! `keelring.Client`
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelring::{Options, Pool};
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyTuple};
+
+use crate::buffer::{Target, read_new};
+use crate::error::Failure;
+use crate::handle::{Dependents, Handle};
+use crate::pages::Pages;
+use crate::parcel::{Group, ParcelRef};
+use crate::reader::RawReader;
+use crate::stream::RawStream;
+use crate::{report, seconds};
+
+/// Pages and groups hold one of these, so that the garbage collector cannot close their client.
+pub type SharedClient = Arc<Handle<Arc<keelring::Client>>>;
+
+/// A connection to a pool, for all the threads of a process.
+#[pyclass(frozen, module = "keelring")]
+pub struct Client {
+    client: SharedClient,
+    dependents: Dependents,
+    timeout: Duration,
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    #[pyo3(signature = (pool_file, *, name = None, timeout = 30.0))]
+    fn new(
+        py: Python<'_>,
+        pool_file: PathBuf,
+        name: Option<String>,
+        timeout: f64,
+    ) -> PyResult<Self> {
+        let timeout = seconds("timeout", timeout)?;
+        let mut options = Options::default().with_deadline(timeout).with_transfer_deadline(timeout);
+        options.name = name.unwrap_or(options.name);
+        let connect = || keelring::Client::connect(&Pool::load(pool_file)?, options);
+        let client = Arc::new(py.detach(connect).map_err(Failure::from)?);
+        let client = Arc::new(Handle::new("client", client));
+        Ok(Client { client, dependents: Dependents::default(), timeout })
+    }
+
+    /// Borrows `count` pages of 4 KiB, or none.
+    #[pyo3(signature = (count = 1, *, timeout = None))]
+    fn grab(&self, py: Python<'_>, count: usize, timeout: Option<f64>) -> PyResult<Pages> {
+        let deadline = timeout.map_or(Ok(self.timeout), |timeout| seconds("timeout", timeout))?;
+        let mut pages = Vec::new();
+        self.client.call(py, |client| Ok(client.grab_exact(count, deadline, &mut pages)?))?;
+        Ok(Pages::new(pages, self.client.clone(), self.timeout))
+    }
+
+    /// Starts a temporary file that lives in the pool.
+    fn stream<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let start = |client: &_| Ok(RawStream::new(client, self.timeout, &self.dependents));
+        file_object(py, "Stream", self.client.call(py, start)?)
+    }
+
+    /// Joins a group, and creates it if it does not exist.
+    #[pyo3(signature = (name, *, keep = 0.0))]
+    fn join_group(&self, py: Python<'_>, name: String, keep: f64) -> PyResult<Group> {
+        let keep = seconds("keep", keep)?;
+        let group = self.client.call(py, |client| Ok(client.join_group(&name, keep)?))?;
+        Ok(Group::new(group, self.client.clone()))
+    }
+
+    /// Reads a parcel, or `size` bytes of it from `offset` on.
+    #[pyo3(signature = (reference, *, offset = 0, size = None))]
+    fn read_parcel<'py>(
+        &self,
+        py: Python<'py>,
+        reference: ParcelRef,
+        offset: u64,
+        size: Option<u64>,
+    ) -> PyResult<Bound<'py, PyBytes>> {
+        read_new(py, (offset, size), reference.0.len(), |into| {
+            self.client.call(py, |client| Ok(client.read_parcel(&reference.0, offset, into)?))
+        })
+    }
+
+    /// Fills a buffer with the bytes of a parcel from `offset` on.
+    #[pyo3(signature = (reference, buffer, *, offset = 0))]
+    fn read_parcel_into(
+        &self,
+        py: Python<'_>,
+        reference: ParcelRef,
+        buffer: Target<'_>,
+        offset: u64,
+    ) -> PyResult<()> {
+        self.read_parcels_into(py, vec![(reference, buffer, offset)])
+    }
+
+    /// Fills a buffer for each `(reference, buffer, offset)`, and releases the GIL only once.
+    fn read_parcels_into(
+        &self,
+        py: Python<'_>,
+        mut reads: Vec<(ParcelRef, Target<'_>, u64)>,
+    ) -> PyResult<()> {
+        let (places, buffers): (Vec<_>, Vec<_>) = reads
+            .iter_mut()
+            .map(|(reference, buffer, offset)| ((reference.0, *offset), buffer.bytes_mut()))
+            .unzip();
+        self.client.call(py, |client| {
+            for ((reference, offset), into) in places.into_iter().zip(buffers) {
+                client.read_parcel(&reference, offset, into)?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Opens a parcel as a seekable binary file.
+    fn open_parcel<'py>(
+        &self,
+        py: Python<'py>,
+        reference: ParcelRef,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let reader = self.client.call(py, |client| {
+            let parcel = client.open_parcel(&reference.0)?;
+            Ok(RawReader::new(parcel, Some(client.clone()), &self.dependents))
+        })?;
+        file_object(py, "open_reader", reader)
+    }
+
+    /// Frees parcels. Freeing one twice is harmless.
+    #[pyo3(signature = (*references))]
+    fn free_parcels(&self, py: Python<'_>, references: Vec<ParcelRef>) -> PyResult<()> {
+        let references: Vec<_> = references.iter().map(|reference| reference.0).collect();
+        self.client.call(py, |client| Ok(client.free_parcels(&references)?))
+    }
+
+    /// Returns this client's counters.
+    fn stats<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        report(py, &self.client.call(py, |client| Ok(client.stats()))?)
+    }
+
+    /// Gives back all pages and streams, and leaves the pool. Parcels stay with their groups.
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        self.client.close(py, |client| {
+            self.dependents.close_all();
+            // A dependent that another thread is dropping right now closes the client when it ends.
+            Ok(Arc::into_inner(client).map_or(Ok(()), keelring::Client::close)?)
+        })
+    }
+
+    fn __enter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    #[pyo3(signature = (*_exception))]
+    fn __exit__(&self, py: Python<'_>, _exception: &Bound<'_, PyTuple>) -> PyResult<()> {
+        self.close(py)
+    }
+}
+
+/// Wraps a raw object in one of the file objects of `keelring/files.py`.
+pub fn file_object<'py>(
+    py: Python<'py>,
+    maker: &str,
+    raw: impl IntoPyObject<'py>,
+) -> PyResult<Bound<'py, PyAny>> {
+    py.import("keelring.files")?.call_method1(maker, (raw,))
+}

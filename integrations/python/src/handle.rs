@@ -1,0 +1,153 @@
+//! A Rust value that a Python object owns, and that any thread may use or close.
+//!
+//! Three rules hold for every such value, and they are enforced here and nowhere else.
+//!
+//! 1. A thread releases the GIL before it takes the lock, and so before it waits for the pool.
+//! 2. Closing waits for the calls in progress. Later calls raise `ClosedError`.
+//! 3. A forked child never touches the value or its lock, because both may be in use by threads
+//!    that the child does not have. Calls raise `ForkedError`, and the value is leaked.
+
+use std::sync::{Arc, Mutex, PoisonError, RwLock, Weak};
+
+use pyo3::prelude::*;
+
+use crate::error::{ClosedError, ForkedError, Result};
+
+pub struct Handle<T: Send + Sync> {
+    /// What a message calls the value.
+    noun: &'static str,
+    /// The process that made the value.
+    process: u32,
+    value: RwLock<Option<T>>,
+}
+
+impl<T: Send + Sync> Handle<T> {
+    pub fn new(noun: &'static str, value: T) -> Handle<T> {
+        Handle { noun, process: std::process::id(), value: RwLock::new(Some(value)) }
+    }
+
+    /// Runs a call that may share the value with other threads.
+    pub fn call<R: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(&T) -> Result<R> + Send,
+    ) -> PyResult<R> {
+        Ok(py.detach(|| self.call_detached(call))?)
+    }
+
+    /// Does what [`call`](Self::call) does, on a thread that has released the GIL already.
+    pub fn call_detached<R>(&self, call: impl FnOnce(&T) -> Result<R>) -> Result<R> {
+        self.check_process()?;
+        let value = self.value.read().unwrap_or_else(PoisonError::into_inner);
+        call(value.as_ref().ok_or_else(|| self.closed())?)
+    }
+
+    /// Runs a call that needs the value to itself.
+    pub fn call_mut<R: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(&mut T) -> Result<R> + Send,
+    ) -> PyResult<R> {
+        self.lock(py, |value| call(value.as_mut().ok_or_else(|| self.closed())?))
+    }
+
+    /// Runs a call that uses the value up.
+    pub fn consume<R: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(T) -> Result<R> + Send,
+    ) -> PyResult<R> {
+        self.lock(py, |value| call(value.take().ok_or_else(|| self.closed())?))
+    }
+
+    /// Hands the value to `close`. It does nothing a second time, and nothing in a forked child,
+    /// which may well leave a `with` block that its parent entered.
+    pub fn close(
+        &self,
+        py: Python<'_>,
+        close: impl FnOnce(T) -> Result<()> + Send,
+    ) -> PyResult<()> {
+        if self.is_inherited() {
+            return Ok(());
+        }
+        self.lock(py, |value| value.take().map_or(Ok(()), close))
+    }
+
+    /// Drops the value, as [`close`](Self::close) does.
+    pub fn discard(&self, py: Python<'_>) -> PyResult<()> {
+        self.close(py, |_value| Ok(()))
+    }
+
+    fn lock<R: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(&mut Option<T>) -> Result<R> + Send,
+    ) -> PyResult<R> {
+        self.check_process()?;
+        Ok(py.detach(|| call(&mut self.value.write().unwrap_or_else(PoisonError::into_inner)))?)
+    }
+
+    fn is_inherited(&self) -> bool {
+        self.process != std::process::id()
+    }
+
+    fn check_process(&self) -> PyResult<()> {
+        if !self.is_inherited() {
+            return Ok(());
+        }
+        Err(ForkedError::new_err(format!(
+            "the {} belongs to the process that this one was forked from; connect a new client",
+            self.noun
+        )))
+    }
+
+    fn closed(&self) -> PyErr {
+        ClosedError::new_err(format!("the {} has been closed; use it only while open", self.noun))
+    }
+}
+
+impl<T: Send + Sync> Drop for Handle<T> {
+    fn drop(&mut self) {
+        let mut value = self.value.get_mut().unwrap_or_else(PoisonError::into_inner).take();
+        if self.is_inherited() {
+            std::mem::forget(value);
+        } else if value.is_some() {
+            // Dropping a client waits for the servers, so it must not hold up other threads.
+            Python::try_attach(|py| py.detach(|| drop(value.take())));
+        }
+    }
+}
+
+/// Handles whose values keep a client open, and which must therefore be closed before it.
+#[derive(Clone, Default)]
+pub struct Dependents(Arc<Mutex<Vec<Weak<dyn Dependent>>>>);
+
+trait Dependent: Send + Sync {
+    fn drop_value(&self);
+}
+
+impl<T: Send + Sync> Dependent for Handle<T> {
+    fn drop_value(&self) {
+        *self.value.write().unwrap_or_else(PoisonError::into_inner) = None;
+    }
+}
+
+impl Dependents {
+    /// Makes a handle that [`close_all`](Self::close_all) will close. Call this within a call on
+    /// the client or on another dependent, so that closing cannot miss the new handle.
+    pub fn add<T: Send + Sync + 'static>(&self, noun: &'static str, value: T) -> Arc<Handle<T>> {
+        let handle = Arc::new(Handle::new(noun, value));
+        let mut list = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if list.len() == list.capacity() {
+            list.retain(|dependent| dependent.strong_count() > 0);
+        }
+        list.push(Arc::downgrade(&handle) as _);
+        handle
+    }
+
+    /// Closes them all, including any that a call in progress adds meanwhile.
+    pub fn close_all(&self) {
+        let next = || self.0.lock().unwrap_or_else(PoisonError::into_inner).pop();
+        std::iter::from_fn(next).filter_map(|weak| weak.upgrade()).for_each(|it| it.drop_value());
+    }
+}

@@ -1,0 +1,171 @@
+//! `keelring.Group`, `keelring.ParcelRef`, and the native part of `keelring.ParcelWriter`.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyTuple, PyType};
+
+use crate::buffer::{Source, check_range};
+use crate::client::{SharedClient, file_object};
+use crate::error::InvalidError;
+use crate::handle::Handle;
+use crate::pages::Pages;
+
+/// Names a parcel. It is plain data, which may be pickled and sent anywhere.
+#[pyclass(frozen, eq, ord, hash, from_py_object, module = "keelring")]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ParcelRef(pub keelring::ParcelRef);
+
+impl ParcelRef {
+    fn checked(parsed: Result<keelring::ParcelRef, impl Display>) -> PyResult<ParcelRef> {
+        parsed.map(ParcelRef).map_err(|why| InvalidError::new_err(why.to_string()))
+    }
+}
+
+#[pymethods]
+impl ParcelRef {
+    #[new]
+    fn new(value: &Bound<'_, PyAny>) -> PyResult<ParcelRef> {
+        match value.extract::<&str>() {
+            Ok(text) => Self::checked(text.parse()),
+            Err(_) => {
+                Self::checked(keelring::ParcelRef::from_bytes(value.extract::<Source>()?.bytes()))
+            }
+        }
+    }
+
+    /// How many bytes the parcel has.
+    #[getter]
+    fn nbytes(&self) -> u64 {
+        self.0.len()
+    }
+
+    fn __bytes__<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
+        PyBytes::new(py, &self.0.to_bytes())
+    }
+
+    fn __str__(&self) -> String {
+        self.0.to_string()
+    }
+
+    fn __repr__(&self) -> String {
+        format!("ParcelRef('{}')", self.0)
+    }
+
+    fn __reduce__<'py>(&self, py: Python<'py>) -> (Bound<'py, PyType>, (Bound<'py, PyBytes>,)) {
+        (py.get_type::<Self>(), (self.__bytes__(py),))
+    }
+}
+
+/// This process's membership of a group, which owns parcels for a job.
+#[pyclass(frozen, module = "keelring")]
+pub struct Group {
+    /// The group's name.
+    #[pyo3(get)]
+    name: String,
+    group: Handle<keelring::Group>,
+    client: SharedClient,
+}
+
+impl Group {
+    pub fn new(group: keelring::Group, client: SharedClient) -> Group {
+        Group { name: group.name().into(), group: Handle::new("membership", group), client }
+    }
+}
+
+#[pymethods]
+impl Group {
+    /// Writes a buffer to the pool as a new parcel.
+    #[pyo3(signature = (data, *, key = &b""[..]), text_signature = "($self, data, *, key=b'')")]
+    fn put(&self, py: Python<'_>, data: Source<'_>, key: &[u8]) -> PyResult<ParcelRef> {
+        let bytes = data.bytes();
+        self.group.call(py, |group| Ok(ParcelRef(group.put(key, bytes)?)))
+    }
+
+    /// Starts a binary file that becomes a parcel when it is sealed.
+    fn writer<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let writer = Handle::new("writer", self.group.call(py, |group| Ok(group.writer()))?);
+        file_object(py, "ParcelWriter", RawParcelWriter { writer, _client: self.client.clone() })
+    }
+
+    /// Makes a parcel of the first `size` bytes of pages, without a copy. The pages are used up.
+    #[pyo3(signature = (pages, size, *, key = &b""[..]))]
+    #[pyo3(text_signature = "($self, pages, size, *, key=b'')")]
+    fn seal(&self, py: Python<'_>, pages: &Pages, size: u64, key: &[u8]) -> PyResult<ParcelRef> {
+        // The library consumes the pages even when it refuses them, so mistakes are caught here.
+        check_range(0, size, pages.nbytes())?;
+        check_key(key)?;
+        if !Arc::ptr_eq(&pages.client, &self.client) {
+            return Err(InvalidError::new_err(
+                "pages of another client; join the group with that one",
+            ));
+        }
+        let group = self.group.call(py, |group| Ok(group.clone()))?;
+        pages.pages.consume(py, move |mut pages| {
+            pages.truncate((size as usize).div_ceil(keelring::PAGE_SIZE));
+            Ok(ParcelRef(group.seal(key, pages, size)?))
+        })
+    }
+
+    /// Lists the key and the reference of each parcel.
+    fn parcels(&self, py: Python<'_>) -> PyResult<Vec<(Vec<u8>, ParcelRef)>> {
+        let parcels = self.group.call(py, |group| Ok(group.list()?))?;
+        Ok(parcels.into_iter().map(|parcel| (parcel.key, ParcelRef(parcel.reference))).collect())
+    }
+
+    /// Stops keeping the group alive. This frees nothing.
+    fn leave(&self, py: Python<'_>) -> PyResult<()> {
+        self.group.discard(py)
+    }
+
+    /// Ends the group for all its members, and frees every parcel.
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        self.group.call(py, |group| Ok(group.close()?))
+    }
+
+    fn __enter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    /// Leaves, and does not close: one member's exception must not destroy the others' data.
+    #[pyo3(signature = (*_exception))]
+    fn __exit__(&self, py: Python<'_>, _exception: &Bound<'_, PyTuple>) -> PyResult<()> {
+        self.leave(py)
+    }
+}
+
+#[pyclass(frozen, module = "keelring._native")]
+pub struct RawParcelWriter {
+    writer: Handle<keelring::ParcelWriter>,
+    _client: SharedClient,
+}
+
+#[pymethods]
+impl RawParcelWriter {
+    fn write(&self, py: Python<'_>, data: Source<'_>) -> PyResult<usize> {
+        let bytes = data.bytes();
+        self.writer.call_mut(py, |writer| Ok(writer.append(bytes).map(|()| bytes.len())?))
+    }
+
+    fn tell(&self, py: Python<'_>) -> PyResult<u64> {
+        self.writer.call(py, |writer| Ok(writer.len()))
+    }
+
+    fn seal(&self, py: Python<'_>, key: &[u8]) -> PyResult<ParcelRef> {
+        check_key(key)?;
+        self.writer.consume(py, |writer| Ok(ParcelRef(writer.seal(key)?)))
+    }
+
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        self.writer.discard(py)
+    }
+}
+
+fn check_key(key: &[u8]) -> PyResult<()> {
+    const KEY_LEN_MAX: usize = keelring::Group::KEY_LEN_MAX;
+    if key.len() > KEY_LEN_MAX {
+        return Err(InvalidError::new_err(format!("give a key of at most {KEY_LEN_MAX} bytes")));
+    }
+    Ok(())
+}

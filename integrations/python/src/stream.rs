@@ -1,0 +1,52 @@
+//! The native part of `keelring.Stream`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelring::stream::Stream;
+use pyo3::prelude::*;
+
+use crate::buffer::Source;
+use crate::handle::{Dependents, Handle};
+use crate::reader::RawReader;
+
+#[pyclass(frozen, module = "keelring._native")]
+pub struct RawStream {
+    stream: Arc<Handle<Stream>>,
+    dependents: Dependents,
+}
+
+impl RawStream {
+    pub fn new(
+        client: &Arc<keelring::Client>,
+        patience: Duration,
+        dependents: &Dependents,
+    ) -> Self {
+        let stream = dependents.add("stream", Stream::new(client.clone(), patience));
+        RawStream { stream, dependents: dependents.clone() }
+    }
+}
+
+#[pymethods]
+impl RawStream {
+    fn write(&self, py: Python<'_>, data: Source<'_>) -> PyResult<usize> {
+        let bytes = data.bytes();
+        self.stream.call(py, |stream| Ok(stream.append(bytes).map(|()| bytes.len())?))
+    }
+
+    fn tell(&self, py: Python<'_>) -> PyResult<u64> {
+        self.stream.call(py, |stream| Ok(stream.len()))
+    }
+
+    fn trim(&self, py: Python<'_>) -> PyResult<()> {
+        self.stream.call(py, |stream| Ok(stream.trim()?))
+    }
+
+    fn reader(&self, py: Python<'_>) -> PyResult<RawReader> {
+        self.stream.call(py, |stream| Ok(RawReader::new(stream.reader(), None, &self.dependents)))
+    }
+
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        self.stream.discard(py)
+    }
+}

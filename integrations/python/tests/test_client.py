@@ -1,0 +1,175 @@
+"""Connecting, closing, threads and `fork`."""
+
+import ctypes
+import os
+import pickle
+import signal
+import subprocess
+import sys
+import threading
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import eventually, is_all_free
+
+import keelring
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+
+
+def test_bad_arguments_name_the_remedy(pool, tmp_path):
+    with pytest.raises(FileNotFoundError, match="keelring up"):
+        keelring.Client(tmp_path / "missing.toml")
+    (tmp_path / "bad.toml").write_text("name = ")
+    with pytest.raises(keelring.InvalidError, match="bad pool file"):
+        keelring.Client(tmp_path / "bad.toml")
+    for timeout in -1, float("nan"), float("inf"), 1e18:
+        with pytest.raises(keelring.InvalidError, match="give seconds"):
+            pool.connect(timeout=timeout)
+    for options in dict(size=0), dict(size=2**60), dict(servers=0):
+        with pytest.raises(keelring.InvalidError):
+            keelring.LocalPool(**options)
+    with pytest.raises(keelring.InvalidError, match="no server 2"):
+        pool.stop_server(2)
+
+
+def test_errors_keep_their_type_when_pickled(client):
+    with pytest.raises(keelring.PoolFullError) as raised:
+        client.grab(10**6)
+    copy = pickle.loads(pickle.dumps(raised.value))
+    assert (type(copy), str(copy)) == (keelring.PoolFullError, str(raised.value))
+
+
+def test_closing_a_client_closes_all_that_it_made(pool):
+    with pool.connect() as client:
+        pages, stream, group = client.grab(9), client.stream(), client.join_group("job")
+        stream.write(bytes(2**21))
+        reader, writer = stream.reader(), group.writer()
+    client.close()
+    assert is_all_free(pool)
+    calls = [client.grab, pages.read, reader.read, stream.tell, writer.seal, group.parcels]
+    for call in calls:
+        with pytest.raises(keelring.ClosedError):
+            call()
+
+
+def test_a_process_may_exit_with_everything_open():
+    script = """
+import keelring
+pool = keelring.LocalPool(2**24)
+client = pool.connect()
+pages, stream, group = client.grab(), client.stream(), client.join_group("job")
+stream.write(bytes(2**21))
+reader, writer = stream.reader(), group.writer()
+print(pool.pool_file)
+"""
+    ended = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert (ended.returncode, ended.stderr) == (0, "")
+    assert not os.path.exists(ended.stdout.strip())
+
+
+def test_closing_under_busy_threads_gives_errors_and_no_wrong_bytes(pool):
+    client, rounds = pool.connect(), [0] * 6
+
+    def work(number):
+        with pytest.raises(keelring.ClosedError):
+            while True:
+                data = bytes([number, rounds[number] % 256]) * 300_000
+                with client.grab(150) as pages, client.stream() as stream:
+                    pages.write(data)
+                    stream.write(data)
+                    assert pages.read(size=len(data)) == stream.reader().read() == data
+                rounds[number] += 1
+
+    with ThreadPoolExecutor(len(rounds)) as threads:
+        workers = [threads.submit(work, number) for number in range(len(rounds))]
+        try:
+            eventually(lambda: min(rounds) >= 5 or any(worker.done() for worker in workers))
+        finally:
+            client.close()
+        for worker in workers:
+            worker.result()
+    eventually(lambda: is_all_free(pool))
+
+
+def test_other_threads_run_while_a_call_waits():
+    script = "import keelring; pool = keelring.LocalPool(2**24); print(pool.pool_file); input()"
+    pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    with subprocess.Popen([sys.executable, "-u", "-c", script], **pipes) as server:
+        client = keelring.Client(server.stdout.readline().strip())
+        pages = client.grab()
+        # Python now never takes the GIL from a thread, so the other one can run only if the read
+        # releases it. That thread must resume the server before the read gives up.
+        interval = sys.getswitchinterval()
+        sys.setswitchinterval(1000)
+        try:
+            may_resume = threading.Event()
+
+            def resume():
+                may_resume.wait()
+                server.send_signal(signal.SIGCONT)
+
+            thread = threading.Thread(target=resume)
+            thread.start()
+            server.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, server.pid, os.WSTOPPED)
+            may_resume.set()
+            pages.read()
+        finally:
+            sys.setswitchinterval(interval)
+            thread.join()
+            client.close()
+            server.communicate("\n")
+
+
+def test_the_lease_survives_a_thread_that_keeps_the_gil(client):
+    with client.grab() as pages:
+        pages.write(b"kept")
+        ctypes.PyDLL(None).sleep(6)  # A call through PyDLL keeps the GIL.
+        assert pages.read(size=4) == b"kept"
+    assert client.stats()["leases_lost"] == 0
+
+
+def test_a_silent_server_and_then_an_empty_one_give_typed_errors():
+    with keelring.LocalPool(2**24) as pool, pool.connect() as client:
+        pages = client.grab()
+        pool.stop_server(0)
+        with pytest.raises(keelring.UnreachableError):
+            pages.read()
+        pool.replace_server(0)
+        eventually(lambda: client.stats()["leases_lost"] == 1)
+        with pytest.raises(keelring.LeaseLostError):
+            pages.read()
+        eventually(lambda: client.stats()["servers"][0]["reachable"])
+
+
+def test_a_forked_child_is_refused_and_harms_nothing(pool, client, group):
+    pages, stream, reference = client.grab(), client.stream(), group.put(b"shared")
+    pages.write(b"parent")
+    stream.write(b"x" * 2**21)
+    reader, writer = stream.reader(), group.writer()
+    inherited = [pages, reader, stream, writer, client, pool]
+
+    if (child := os.fork()) == 0:
+        try:
+            signal.signal(signal.SIGALRM, signal.SIG_DFL)
+            signal.alarm(60)
+            calls = [client.grab, pages.read, reader.read, stream.tell, writer.seal, group.close]
+            for call in [*calls, pool.audit]:
+                with pytest.raises(keelring.ForkedError):
+                    call()
+            for thing in inherited:
+                thing.close()
+            del pages, stream, reader, writer, inherited, calls, call, thing
+            with keelring.Client(pool.pool_file) as own:
+                assert own.read_parcel(reference) == b"shared"
+        except BaseException:
+            traceback.print_exc()
+            os._exit(1)
+        os._exit(0)
+
+    assert os.waitpid(child, 0)[1] == 0
+    assert pages.read(size=6) == b"parent"
+    assert reader.read() == b"x" * 2**21
+    assert client.read_parcel(reference) == b"shared"

@@ -1,0 +1,165 @@
+"""The adapter against pandas, on awkward data. `scripts/dask` has the faults."""
+
+import datetime
+import decimal
+import subprocess
+import sys
+
+import dask
+import dask.dataframe as dd
+import distributed
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+from conftest import eventually, sealed_pages
+
+import keelring
+from keelring.dask import Exchange, partitioning, tasks
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    options = dict(n_workers=2, threads_per_worker=2, dashboard_address="127.0.0.1:0")
+    with distributed.Client(**options) as cluster:
+        with dask.config.set({"dataframe.convert-string": False}):
+            yield cluster
+
+
+@pytest.fixture
+def exchange(cluster, pool):
+    with Exchange(pool.pool_file) as exchange:
+        yield exchange
+
+
+def assert_same_rows(actual, expected):
+    def ordered(frame):
+        return frame.sort_values(list(frame.filter(like="row")), ignore_index=True)
+
+    pd.testing.assert_frame_equal(ordered(actual.compute()), ordered(expected), check_exact=True)
+
+
+def sample(rows, keys, seed):
+    rng = np.random.default_rng(seed)
+    return pd.DataFrame({"key": rng.integers(0, keys, rows), "row": np.arange(rows, dtype=float)})
+
+
+def test_a_shuffle_keeps_every_value_and_brings_equal_keys_together(exchange):
+    frame = sample(600, 40, 1).set_index(pd.Index(range(1000, 1600), name="id"))
+    frame["text"] = pd.array(["a", None, "ü"] * 200, "string")
+    frame["objects"] = [decimal.Decimal("1.10"), None, (1, "x")] * 200
+    frame["category"] = pd.Categorical(["x", "y", None] * 200)
+    frame["nullable"] = pd.array([1, None, 2**62] * 200, "Int64")
+    frame["time"] = pd.date_range("2020", periods=600, tz="Asia/Tokyo")
+    frame["list"] = pd.array([[1], [], None] * 200, pd.ArrowDtype(pa.list_(pa.int8())))
+    source = dd.from_pandas(frame, 5)
+    with dask.config.set({"dataframe.convert-string": True}):
+        shuffled = exchange.shuffle(source, "key", npartitions=7)
+    parts = dask.compute(*shuffled.to_delayed())
+    assert len(parts) == 7 and sum(part.key.nunique() for part in parts) == frame.key.nunique()
+    assert max(map(len, parts)) < 300
+    pd.testing.assert_frame_equal(shuffled.compute().sort_index(), frame, check_exact=True)
+
+
+@pytest.mark.parametrize("how", ["inner", "left", "right", "outer"])
+def test_a_join_equals_that_of_pandas(exchange, how):
+    left, right = sample(500, 300, 2), sample(400, 400, 3)
+    options = dict(how=how, on="key", suffixes=("_l", "_r"), indicator=True)
+    joined = exchange.merge(dd.from_pandas(left, 4), dd.from_pandas(right, 3), **options)
+    assert_same_rows(joined, left.merge(right, **options))
+
+
+def test_empty_inputs_and_outputs(exchange):
+    left, right = sample(6, 3, 4), sample(6, 3, 5)
+    source = dd.from_pandas(right, 3)
+    joined = exchange.merge(dd.from_pandas(left, 2), source, on="key", npartitions=9)
+    assert_same_rows(joined, left.merge(right, on="key"))
+    joined = exchange.merge(dd.from_pandas(left, 2), source[source.key < 0], "left", "key")
+    assert_same_rows(joined, left.merge(right[right.key < 0], "left", "key"))
+
+
+def test_joins_chain_and_take_several_keys_and_named_indexes(exchange):
+    first = sample(300, 20, 6).assign(other=lambda frame: frame.row % 3)
+    third = sample(30, 20, 7).set_index("key").sort_index()
+    source = dd.from_pandas(first, 3)
+    joined = exchange.merge(source, source, on=["key", "other"])
+    joined = exchange.merge(joined, dd.from_pandas(third, 2), on="key")
+    assert_same_rows(joined, first.merge(first, on=["key", "other"]).merge(third, on="key"))
+
+
+NUMBERS = [*range(30), None]
+WORDS = [*"abcdefghijklmnopqrstuvwxyz", None]
+TIMES = pd.Series([*pd.date_range("2020", periods=30, freq="h", tz="UTC"), None])
+DATES = [*(datetime.date(2020, 1, day) for day in range(1, 30)), None]
+
+
+@pytest.mark.parametrize(
+    "forms",
+    [
+        [pd.Series(NUMBERS, dtype=dtype) for dtype in ("f4", "f8", "Int8", "int64[pyarrow]")]
+        + [pd.Series(NUMBERS, dtype="category"), pd.Series([-0.0, *NUMBERS[1:-1], -np.nan])],
+        [pd.Series(WORDS, dtype=dtype) for dtype in (object, "str", "string", "category")]
+        + [pd.Series(WORDS, dtype=pd.ArrowDtype(pa.string()))],
+        [TIMES, TIMES.dt.as_unit("s"), TIMES.dt.as_unit("ns").dt.tz_convert("Asia/Tokyo")]
+        + [TIMES.astype(pd.ArrowDtype(pa.timestamp("ms", "UTC")))],
+        [(TIMES - TIMES[0]).dt.as_unit(unit) for unit in ("s", "ns")],
+        [pd.Series([False, True]), pd.Series([0, 1]), pd.Series([False, True], dtype="boolean")],
+        [pd.Series(DATES), pd.Series(DATES, dtype="category")],
+    ],
+    ids=["numbers", "text", "times", "durations", "booleans", "dates"],
+)
+def test_equal_keys_of_any_dtype_go_to_the_same_partition(forms):
+    def placement(column):
+        blocks = partitioning.split(pd.DataFrame({"key": column}), ["key"], 1000)
+        return {row: target for target, block in blocks for row in block.index}
+
+    assert len(set(placement(forms[0]).values())) > len(forms[0]) / 2
+    assert all(placement(form) == placement(forms[0]) for form in forms)
+
+
+def test_keys_that_might_be_misplaced_are_refused(exchange):
+    numbers = dd.from_pandas(sample(9, 9, 8), 2)
+    objects = dd.from_pandas(pd.DataFrame({"key": pd.Series([1, 1.0, True], dtype=object)}), 2)
+    with pytest.raises(TypeError, match="astype"):
+        exchange.merge(numbers, objects, on="key")
+    with pytest.raises(TypeError, match="astype"):
+        exchange.shuffle(objects, "key")
+    with pytest.raises(KeyError, match="choose from"):
+        exchange.shuffle(numbers, "missing")
+    with pytest.raises(ValueError, match="choose inner"):
+        exchange.merge(numbers, numbers, how="cross")
+
+
+def test_closing_frees_the_data_and_fails_later_use(pool, exchange):
+    source = dd.from_pandas(sample(1000, 9, 9), 3)
+    shuffled = exchange.shuffle(source, "key")
+    assert exchange.nbytes > 16_000 and sealed_pages(pool) > 0
+    exchange.close()
+    eventually(lambda: sealed_pages(pool) == 0)
+    with pytest.raises(keelring.ParcelGoneError):
+        shuffled.compute()
+    with pytest.raises(keelring.ClosedError):
+        exchange.shuffle(source, "key")
+
+
+def test_a_map_task_that_outlasts_its_exchange_leaks_nothing(cluster, pool):
+    with Exchange(pool.pool_file, keep=600) as exchange:
+        straggler = tasks.PartitionWriter(exchange._job, "stage", ["key"], 2)
+    cluster.submit(straggler, sample(9, 9, 10)).result()
+    eventually(lambda: sealed_pages(pool) == 0)
+
+
+DRIVER = """
+import os, signal, sys, dask.dataframe as dd, distributed, keelring.dask
+distributed.Client(sys.argv[1])
+frame = dd.from_dict({"key": range(1000)}, npartitions=4)
+keelring.dask.Exchange(sys.argv[2], keep=0).shuffle(frame, "key")
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+def test_living_workers_do_not_keep_a_dead_drivers_data(cluster, pool):
+    command = [sys.executable, "-c", DRIVER, cluster.scheduler.address, pool.pool_file]
+    assert subprocess.run(command).returncode == -9
+    assert sealed_pages(pool) > 0
+    eventually(lambda: sealed_pages(pool) == 0)

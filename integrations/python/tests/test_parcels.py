@@ -1,0 +1,142 @@
+import doctest
+import io
+import pickle
+import random
+import subprocess
+import sys
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import POOL_SIZE, eventually, is_all_free, sealed_pages
+
+import keelring
+from keelring import PAGE_SIZE
+
+
+def test_the_example_of_the_package():
+    assert doctest.testmod(keelring) == (0, 2)
+
+
+@pytest.mark.parametrize("size", [0, 1, PAGE_SIZE, PAGE_SIZE + 1, 9_000_001])
+def test_another_client_reads_any_range(pool, group, size):
+    data = random.Random(size).randbytes(size)
+    reference = group.put(data)
+    assert reference.nbytes == size
+    with pool.connect() as reader:
+        assert reader.read_parcel(reference) == data
+        assert reader.read_parcel(reference, offset=size // 2) == data[size // 2 :]
+        assert reader.read_parcel(reference, size=size // 3) == data[: size // 3]
+        with reader.open_parcel(reference) as file:
+            file.seek(-(size // 4), io.SEEK_END)
+            assert file.read() == data[size - size // 4 :]
+        with pytest.raises(keelring.InvalidError):
+            reader.read_parcel_into(reference, bytearray(1), offset=size)
+
+
+def test_a_batch_fills_every_buffer(client, group):
+    arrays = [np.arange(5000.0) * number for number in range(20)]
+    reads = [(group.put(array), np.empty(3000), 8 * at) for at, array in enumerate(arrays)]
+    client.read_parcels_into(reads)
+    for at, (_, buffer, _) in enumerate(reads):
+        assert np.array_equal(buffer, arrays[at][at : at + 3000])
+    client.free_parcels(reads[7][0])
+    with pytest.raises(keelring.ParcelGoneError):
+        client.read_parcels_into(reads)
+
+
+def test_a_reference_is_plain_data(group):
+    reference = group.put(b"rows")
+    copies = [pickle.loads(pickle.dumps(reference))]
+    copies += keelring.ParcelRef(bytes(reference)), keelring.ParcelRef(str(reference))
+    assert set(copies) == {reference} != {group.put(b"rows")}
+    for junk in b"", b"short", "not hex":
+        with pytest.raises(keelring.InvalidError):
+            keelring.ParcelRef(junk)
+
+
+def test_an_altered_reference_never_reads(client, group):
+    good = bytes(group.put(b"rows"))
+    for at in range(len(good)):
+        with pytest.raises((keelring.InvalidError, keelring.ParcelGoneError)):
+            altered = good[:at] + bytes([good[at] ^ 1]) + good[at + 1 :]
+            client.read_parcel(keelring.ParcelRef(altered), size=1)
+
+
+def test_a_writer_is_a_file_until_it_is_sealed(pool, client, group):
+    table = pa.table({"values": np.linspace(0, 1, 200_000)})
+    with group.writer() as file:
+        pq.write_table(table, file)
+        with pytest.raises(keelring.InvalidError):
+            file.seal(key=bytes(65))
+        reference = file.seal(key=b"table")
+    with group.writer() as abandoned:
+        abandoned.write(bytes(2**21))
+    with client.open_parcel(reference) as file:
+        assert pq.read_table(file) == table
+    assert group.parcels() == [(b"table", reference)]
+    eventually(lambda: client.stats()["held"] == 0)
+
+
+def test_sealing_uses_pages_up_unless_it_is_refused(pool, client, group):
+    pages = client.grab(3)
+    pages.write(b"x" * 5000)
+    with pytest.raises(keelring.InvalidError):
+        group.seal(pages, pages.nbytes + 1)
+    with pool.connect() as other, pytest.raises(keelring.InvalidError):
+        other.join_group("test").seal(pages, 5000)
+    assert client.read_parcel(group.seal(pages, 5000)) == b"x" * 5000
+    with pytest.raises(keelring.ClosedError):
+        pages.write(b"too late")
+
+
+def test_freeing_and_closing_are_harmless_twice(pool):
+    with pool.connect() as client, client.join_group("job", keep=600) as group:
+        first, second = group.put(b"first"), group.put(b"second")
+        client.free_parcels(first, first)
+        with pytest.raises(keelring.ParcelGoneError):
+            client.read_parcel(first)
+        group.close()
+        group.close()
+        with pytest.raises(keelring.ParcelGoneError):
+            client.read_parcel(second)
+        with pytest.raises(keelring.GroupEndedError):
+            group.put(b"third")
+    eventually(lambda: is_all_free(pool))
+
+
+def test_a_parcel_too_large_for_the_pool_leaves_nothing(pool, client, group):
+    with pytest.raises(keelring.PoolFullError):
+        group.put(bytes(POOL_SIZE + 1))
+    assert group.parcels() == []
+    eventually(lambda: sealed_pages(pool) == 0)
+
+
+WRITER = """
+import os, pickle, signal, sys, keelring
+group = keelring.Client(sys.argv[1]).join_group("job", keep=float(sys.argv[2]))
+pickle.dump(group.put(b"rows" * 9999, key=b"part-7"), sys.stdout.buffer)
+sys.stdout.flush()
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+def write_and_die(pool, keep):
+    command = [sys.executable, "-c", WRITER, pool.pool_file, str(keep)]
+    return pickle.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
+
+
+def test_a_parcel_outlives_its_writer_and_a_successor_finds_it(pool):
+    reference = write_and_die(pool, keep=600)
+    eventually(lambda: sum(each["held"] for each in pool.audit()) == 0)
+    with pool.connect() as client, client.join_group("job") as group:
+        assert client.read_parcel(reference) == b"rows" * 9999
+        assert group.parcels() == [(b"part-7", reference)]
+
+
+def test_a_group_without_members_gives_its_pages_back(pool):
+    reference = write_and_die(pool, keep=0)
+    eventually(lambda: is_all_free(pool))
+    with pool.connect() as client, pytest.raises(keelring.ParcelGoneError):
+        client.read_parcel(reference)

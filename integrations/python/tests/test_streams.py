@@ -1,0 +1,75 @@
+import io
+import pickle
+import random
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import POOL_SIZE, eventually
+
+import keelring
+
+
+def test_a_reader_behaves_as_a_file_does(client):
+    rng = random.Random(2)
+    data = rng.randbytes(3_000_001)
+    with client.stream() as stream:
+        assert stream.write(data) == stream.tell() == len(data)
+        with stream.reader() as reader:
+            model = io.BytesIO(data)
+            for _ in range(100):
+                position, size = rng.randrange(len(data) + 100), rng.choice([-1, 0, 9, 700_000])
+                assert reader.seek(position) == model.seek(position)
+                assert reader.read(size) == model.read(size)
+                assert reader.readline() == model.readline()
+                assert reader.tell() == model.tell()
+            assert reader.seek(-1, io.SEEK_END) == len(data) - 1
+            with pytest.raises(ValueError):
+                reader.seek(-1)
+
+
+def test_a_reader_sees_later_writes_and_outlives_its_stream(client):
+    with client.stream() as stream:
+        reader = stream.reader()
+        assert reader.read() == b""
+        stream.write(b"late")
+        stream.trim()
+    assert stream.closed and reader.read() == b"late"
+    with pytest.raises(ValueError):
+        stream.write(b"more")
+
+
+def test_libraries_take_a_stream_for_a_file(client):
+    values = np.linspace(0, 1, 200_000)
+    table = pa.table({"values": values})
+    formats = [
+        (lambda file: pickle.dump(values, file, protocol=5), pickle.load),
+        (lambda file: np.save(file, values), np.load),
+        (lambda file: np.savez(file, values=values), lambda file: np.load(file)["values"]),
+        (lambda file: pq.write_table(table, file), lambda file: pq.read_table(file)["values"]),
+    ]
+    for write, read in formats:
+        with client.stream() as stream:
+            write(stream)
+            with stream.reader() as reader:
+                assert np.array_equal(read(reader), values)
+
+
+def test_a_full_pool_fails_the_stream_and_closing_frees_it(client):
+    with client.stream() as stream:
+        with pytest.raises(keelring.PoolFullError):
+            stream.write(bytes(2 * POOL_SIZE))
+        with pytest.raises(keelring.PoolFullError):
+            stream.reader().read()
+    eventually(lambda: client.stats()["held"] == 0)
+
+
+def test_a_lost_server_is_an_error_and_not_a_short_file(pool, client):
+    with client.stream() as stream:
+        stream.write(bytes(2**22))
+        stream.trim()
+        pool.replace_server(0)
+        pool.replace_server(1)
+        with pytest.raises(keelring.LeaseLostError):
+            stream.reader().read()

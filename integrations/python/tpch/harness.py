@@ -1,0 +1,79 @@
+"""Generates the data, and runs `job.py` in a process group of its own."""
+
+import collections
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+import pandas as pd
+
+
+@dataclass
+class Outcome:
+    """What one run of the job left behind."""
+
+    report: dict
+    totals: pd.DataFrame | None
+    rows: pd.DataFrame | None
+    # Each input file that was read, with the id of every process that read it.
+    scans: dict[str, list[int]]
+    killed: int | None
+    log: str
+
+    @property
+    def repeated_scans(self):
+        return sum(len(readers) - 1 for readers in self.scans.values())
+
+
+@contextlib.contextmanager
+def tpch_data(scale, files):
+    """Yields a folder with `lineitem` in so many files, and `orders` in a quarter as many."""
+    program = Path(sys.executable).with_name("tpchgen-cli")
+    with tempfile.TemporaryDirectory() as folder:
+        for table, parts in ("lineitem", files), ("orders", max(files // 4, 2)):
+            options = f"--scale-factor={scale} --tables={table} --parts={parts} --quiet"
+            subprocess.run(
+                [program, "parquet", *options.split(), "--output-dir", folder], check=True
+            )
+        yield Path(folder)
+
+
+def run_job(data, *options, between_stages=None):
+    """Runs the job to its end. `between_stages` is called when all the rows are in the pool."""
+    with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryFile("w+") as log:
+        scratch = Path(folder)
+        command = [sys.executable, Path(__file__).with_name("job.py"), data, scratch, *options]
+        command += ["--pause"] if between_stages else []
+        pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True)
+        with subprocess.Popen(list(map(str, command)), process_group=0, **pipes) as job:
+            try:
+                line = job.stdout.readline()
+                if line == "shuffled\n":
+                    between_stages()
+                    print(file=job.stdin, flush=True)
+                    line = job.stdout.readline()
+                job.wait()
+            except BaseException:
+                os.killpg(job.pid, signal.SIGKILL)
+                raise
+        log.seek(0)
+        return _outcome(scratch, json.loads(line or '{"error": "no report"}'), log.read())
+
+
+def _outcome(scratch, report, log):
+    def load(name, read):
+        return read(scratch / name) if (scratch / name).exists() else None
+
+    scans = collections.defaultdict(list)
+    for line in (load("scans", Path.read_text) or "").splitlines():
+        pid, name = line.split()
+        scans[name].append(int(pid))
+    killed = load("killed", lambda path: int(path.read_text()))
+    totals, rows = load("totals", pd.read_pickle), load("rows", pd.read_pickle)
+    return Outcome(report, totals, rows, scans, killed, log)

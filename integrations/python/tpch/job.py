@@ -1,0 +1,178 @@
+"""Runs a TPC-H join and aggregation on a fresh `distributed` cluster of worker processes.
+
+The query is TPC-H's query 12 without its filters, so that every row of `lineitem` and `orders` is
+shuffled. Money is in cents, which makes all sums exact. `check.py` starts this program.
+"""
+
+import argparse
+import contextlib
+import json
+import logging
+import os
+import signal
+import sys
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import dask
+import dask.dataframe as dd
+import distributed
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+import keelring
+from keelring.dask import Exchange
+
+COLUMNS = {
+    "lineitem": (
+        "l_orderkey l_linenumber l_quantity l_extendedprice l_shipdate l_shipmode l_comment"
+    ),
+    "orders": "o_orderkey o_custkey o_totalprice o_orderdate o_orderpriority",
+}
+KEYS = dict(left_on="l_orderkey", right_on="o_orderkey")
+
+
+def read_file(path):
+    table = pq.read_table(path, columns=COLUMNS[path.parent.name].split(), use_threads=False)
+    columns = {}
+    for name, column in zip(table.column_names, table.columns, strict=True):
+        if pa.types.is_decimal(column.type):
+            column = pc.round(pc.multiply(column.cast("float64"), 100)).cast("int64")
+        elif pa.types.is_date(column.type):
+            column = column.cast(pa.timestamp("ms"))
+        columns[name] = column
+    return pa.table(columns).to_pandas(use_threads=False)
+
+
+@dataclass(frozen=True)
+class Scan:
+    """The task that reads an input file. It logs each run, and commits the planned kill."""
+
+    scratch: Path
+    kill: str | None
+    kill_after: int
+    is_patient: bool
+
+    def __call__(self, path):
+        log = self.scratch / "scans"
+        earlier = [line.split() for line in log.read_text().splitlines()]
+        has_worked = any(int(pid) == os.getpid() for pid, _ in earlier)
+        if self.kill and len(earlier) >= self.kill_after and has_worked:
+            self.kill_once()
+        with log.open("a") as file:
+            file.write(f"{os.getpid()} {path.name}\n")
+        return read_file(path)
+
+    def kill_once(self):
+        try:
+            with (self.scratch / "killed").open("x") as file:
+                file.write(str(os.getpid()))
+        except FileExistsError:
+            return
+        # An output counts as finished once the driver has it, which takes a few milliseconds more.
+        until = time.monotonic() + (10 if self.is_patient else 0)
+        while distributed.get_worker().data and time.monotonic() < until:
+            time.sleep(0.01)
+        # Zero means this whole process group: the driver, the scheduler and every worker.
+        os.kill(0 if self.kill == "job" else os.getpid(), signal.SIGKILL)
+
+
+def aggregate(joined):
+    joined = joined.assign(
+        lines=1,
+        comment_bytes=joined.l_comment.str.len(),
+        days_to_ship=(joined.l_shipdate - joined.o_orderdate).dt.days,
+        # This sum changes if any line is paired with another order.
+        pairing=joined.l_linenumber * joined.o_custkey,
+    )
+    sums = "lines l_quantity l_extendedprice o_totalprice comment_bytes days_to_ship pairing"
+    return joined.groupby(["l_shipmode", "o_orderpriority"])[sums.split()].sum()
+
+
+def run_query(args, report):
+    files = {table: sorted((args.data / table).glob("*.parquet")) for table in COLUMNS}
+    total = sum(map(len, files.values()))
+    scan = Scan(args.scratch, args.kill, int(total * args.kill_at), args.patient)
+    lineitem, orders = (
+        dd.from_map(scan, paths, meta=read_file(paths[0]).iloc[:0], enforce_metadata=False)
+        for paths in files.values()
+    )
+    began = time.monotonic()
+    with contextlib.ExitStack() as stack:
+        if args.method == "keelring":
+            exchange = stack.enter_context(Exchange(args.pool, keep=args.keep))
+            joined = exchange.merge(lineitem, orders, **KEYS)
+            report["pool_bytes"] = exchange.nbytes
+        else:
+            joined = lineitem.merge(orders, **KEYS, shuffle_method=args.method, broadcast=False)
+        if args.pause:
+            print("shuffled", flush=True)
+            sys.stdin.readline()
+        totals = aggregate(joined).compute()
+        rows = joined.compute() if args.rows else None
+    report["seconds"] = round(time.monotonic() - began, 2)
+    totals.sort_index().to_pickle(args.scratch / "totals")
+    if rows is not None:
+        rows = rows.sort_values(["l_orderkey", "l_linenumber"], ignore_index=True)
+        rows.to_pickle(args.scratch / "rows")
+
+
+def warm_up():
+    """Loads the libraries on a worker, so that no method's time includes that."""
+    import dask.dataframe  # noqa: F401
+    import distributed.shuffle  # noqa: F401
+
+    import keelring.dask  # noqa: F401
+
+
+def give_up(*_):
+    """Ends the whole job. A cluster whose workers have all paused for memory never finishes."""
+    print(json.dumps({"error": "out of time"}), flush=True)
+    os.kill(0, signal.SIGKILL)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("data", type=Path, help="a folder from tpchgen-cli")
+    add("scratch", type=Path, help="an empty folder, for the results and for Dask's own files")
+    add("--method", choices=["keelring", "p2p", "disk", "tasks"], default="keelring")
+    add("--pool", help="the pool file")
+    add("--keep", type=float, default=30.0)
+    add("--workers", type=int, default=4)
+    add("--memory", default="0", help="each worker's memory limit, such as 1GiB")
+    add("--kill", choices=["worker", "job"])
+    add("--kill-at", type=float, default=0.75, help="the share of files that is read by then")
+    add("--patient", action="store_true", help="let the victim's last output be collected first")
+    add("--pause", action="store_true", help="wait for a line of input between the two stages")
+    add("--rows", action="store_true", help="also save every joined row")
+    add("--limit", type=int, default=600, help="give up after this many seconds")
+    args = parser.parse_args()
+
+    if os.getpgrp() != os.getpid():
+        os.setpgid(0, 0)
+    signal.signal(signal.SIGALRM, give_up)
+    signal.alarm(args.limit)
+    (args.scratch / "scans").touch()
+    dask.config.set({"temporary-directory": str(args.scratch)})
+    cluster = distributed.LocalCluster(
+        n_workers=args.workers,
+        threads_per_worker=1,
+        memory_limit=args.memory if args.memory != "0" else 0,
+        dashboard_address="127.0.0.1:0",
+        silence_logs=logging.CRITICAL,
+    )
+    report = {}
+    with cluster, distributed.Client(cluster) as client:
+        client.run(warm_up)
+        try:
+            run_query(args, report)
+        except (keelring.KeelringError, distributed.KilledWorker) as error:
+            report.update(error=type(error).__name__, message=str(error))
+        print(json.dumps(report), flush=True)
+
+
+if __name__ == "__main__":
+    main()
