@@ -1,6 +1,6 @@
 # Heap headroom for the background thread
 
-**Status:** adopted, in `crates/keelring/src/headroom.rs`.
+**Status:** adopted, in `crates/keelring/src/runtime/headroom.rs`.
 
 ## The problem
 

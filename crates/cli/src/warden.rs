@@ -30,8 +30,8 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// A warden waits for servers that are down or blank. But if all that answer turn it away, it has
-/// the wrong pool file, and must not look as if it were on guard.
+/// A warden waits for servers that are down or blank. But if every server that answers refuses the
+/// warden, its pool file is wrong. The warden must then fail, and not appear to be watching.
 fn check_admission(pool: &Pool) -> keelring::Result<()> {
     let mut answers = at_once(pool.numbers(), |server| admin::greet(pool, server).map(drop));
     answers.retain(|answer| !matches!(answer, Err(Error::NoAnswer { .. })));

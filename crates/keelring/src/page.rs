@@ -29,9 +29,9 @@ impl LeaseId {
 
 /// A 4 KiB page of remote memory that this process holds.
 ///
-/// Any thread may use it. Dropping it is the *deferred* return: that costs no round trip, and the
-/// page is in the ring within a second while this process runs and its server answers. See also
-/// [`Client::return_confirmed`](crate::Client::return_confirmed).
+/// Any thread may use a page. Dropping the page is the *deferred* return. That costs no round trip,
+/// and the page is in the ring within a second while this process runs and its server answers. See
+/// also [`Client::return_confirmed`](crate::Client::return_confirmed).
 ///
 /// A fresh page holds whatever its last holder left there.
 #[repr(transparent)]

@@ -301,7 +301,7 @@ impl Pool {
         }
     }
 
-    /// A fault on one server, as the user is told it.
+    /// Turns a fault on one server into the error that the user sees.
     pub(crate) fn explain(&self, server: usize, fault: Fault) -> Error {
         let address = self.address(server).unwrap_or("removed").into();
         match fault {

@@ -139,7 +139,8 @@ impl Watcher {
         let address = pool.servers[index].clone();
         let ((stop, stopped), (started, start)) = (oneshot::channel(), std::sync::mpsc::channel());
         let thread = spawn(move || {
-            // A starved reclaimer renews a seat just often enough to keep it from a faster one.
+            // A starved reclaimer could renew a seat just often enough to keep a faster reclaimer
+            // away.
             outrank_workers();
             let runtime = match OsRuntime::new() {
                 Ok(runtime) => runtime,

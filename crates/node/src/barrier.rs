@@ -1,10 +1,10 @@
 //! Keeps a dead session's verbs from ever landing after anyone else's.
 //!
 //! Checking the clock is not enough, because a thread can be stopped between the check and the
-//! store for as long as it takes another client to be given that page. So a worker announces the
-//! deadline under which it executes, and no work list starts while one from before a deadline that
-//! has since passed is still running. To every observer, that work list ran before its session
-//! died.
+//! store for as long as it takes another client to be given that page. So each worker thread
+//! announces the deadline of the session whose work list it is executing. If that deadline passes
+//! meanwhile, no other work list starts until the late work list has ended. To every observer, the
+//! late work list therefore ran before its session died.
 
 use std::sync::RwLock;
 use std::sync::atomic::AtomicU64;

@@ -137,14 +137,16 @@ impl IdentityFile {
         Ok(())
     }
 
-    /// The region counts first, so a crash can only leave it ahead of its identity file.
+    /// The region's count is raised first. So a crash can leave the region ahead of its identity
+    /// file, but never behind it.
     pub(crate) fn note_change(&self, label: &[AtomicU64]) {
         let changes = label[CHANGES].fetch_add(1, SeqCst) + 1;
         words(&self.0)[CHANGES].fetch_max(changes, SeqCst);
     }
 }
 
-/// The boot, and the file. Inode numbers are reused, so its time of birth counts where it is known.
+/// Identifies this boot of the machine, and this file. Inode numbers are reused, so the file's time
+/// of creation is included where it is known.
 fn identity(file: &File) -> io::Result<[u64; IDENTITY_LEN]> {
     let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     let boot = u128::from_str_radix(&boot.trim().replace('-', ""), 16).map_err(io::Error::other)?;

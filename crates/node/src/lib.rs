@@ -49,7 +49,7 @@ pub struct Config {
     pub latency: Duration,
     /// How many atomics the whole node executes in a second. More than that queue; zero is no cap.
     pub atomics_per_s: u64,
-    /// Whether to end sessions that stop acking, and those that a newer one replaces.
+    /// Whether to end sessions that stop acking, and sessions that a newer session replaces.
     pub keep_alive: bool,
     /// How many threads execute verbs. As many again serve the channels for bulk transfers.
     pub threads: usize,

@@ -31,7 +31,7 @@ pub(crate) struct Machine {
     pub(crate) barrier: ExecutionBarrier,
 }
 
-/// A running memory node. Dropping it stops it, and leaves the region for the next one.
+/// A running memory node. Dropping the node stops it, and leaves the region for the next node.
 #[derive(Debug)]
 pub struct Node {
     address: SocketAddr,
@@ -211,9 +211,9 @@ impl Acceptor {
     }
 }
 
-/// A NIC does not wait for a core, so this thread and the workers that it starts go ahead of
-/// others, where we are allowed to. The listener must too: after an outage, a client that is let in
-/// seconds later than the others loses its lease to them.
+/// A NIC does not wait for a core, so this thread and the workers that it starts take a higher
+/// priority, where the process may. The listener needs that priority too. After an outage, a client
+/// that is admitted seconds later than the others could lose its lease.
 fn outrank_clients() {
     const NICE: i32 = -15;
     let thread = Some(rustix::thread::gettid());

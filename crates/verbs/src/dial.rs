@@ -21,13 +21,15 @@ const DIALS: u32 = (SILENCE_MAX.as_millis() / REDIAL.as_millis()) as u32;
 
 type Lookup = oneshot::Receiver<io::Result<Vec<SocketAddr>>>;
 
-/// The part of a fabric that every transport shares: its identity, and its way to the node.
+/// The part of a fabric that every transport shares: the fabric's identity, and the means of
+/// connecting to the node.
 #[derive(Debug)]
 pub struct Dialer {
     address: String,
     keyring: Keyring,
     newest: Cell<SessionId>,
-    /// A lookup that outlasts one attempt serves the next, so a dead resolver costs one thread.
+    /// A name lookup that outlasts one attempt to connect also serves the next attempt. So a
+    /// resolver that never answers ties up only one thread.
     lookup: Mutex<Option<Lookup>>,
 }
 
@@ -135,7 +137,7 @@ async fn reach(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
     Ok(stream)
 }
 
-/// Waits for [`SILENCE_MAX`] in steps, so that a pause of this process uses up only one of them.
+/// Waits for [`SILENCE_MAX`] in steps, so that a pause of this process uses up only one step.
 pub async fn patiently<T>(step: impl Future<Output = T>) -> Result<T, ConnectError> {
     let mut step = pin!(step);
     for _ in 0..DIALS {

@@ -11,7 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::{KEEP_ALIVE, KeepAliveToken};
 
-/// Names a session. Those of one fabric sort together, oldest first.
+/// Names a session. The sessions of one fabric sort together, oldest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SessionId {
     /// Drawn at random for each fabric.

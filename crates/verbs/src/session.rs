@@ -25,7 +25,7 @@ pub const VOUCHED: Duration = Duration::from_millis(250);
 /// A result that is still to come. Transports live on one thread.
 pub type Pending<'a, T> = Pin<Box<dyn Future<Output = T> + 'a>>;
 
-/// One client's way to one memory node.
+/// One client's means of opening sessions to one memory node.
 pub trait Fabric {
     /// Opens a session, or fails after about [`SILENCE_MAX`] without a sign of life from the node.
     ///

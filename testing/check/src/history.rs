@@ -101,8 +101,8 @@ pub struct Event {
     pub seen: Seen,
 }
 
-/// The kinds of [`Event`]. Of the frequent ones a client may log any subset: leaving one out can
-/// hide a violation, but never makes one up.
+/// The kinds of [`Event`]. A client may log any subset of the frequent events. Leaving an event out
+/// can hide a violation, but can never cause a false report.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Seen {
     /// A grab, read or write succeeded under this lease.

@@ -1,7 +1,7 @@
 //! Who had a page when, for clients that share no table.
 //!
-//! Each logs its holds of the same sample of pages. Laid end to end, one page's holds give the
-//! same two kinds of evidence as an [`Owners`](crate::Owners) table: `Took` and `Unheld`.
+//! Each machine logs its holds of the same sample of pages. Laid end to end, one page's holds give
+//! the same two kinds of evidence as an [`Owners`](crate::Owners) table: `Took` and `Unheld`.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -35,7 +35,8 @@ pub(crate) fn with_ownership(history: &History) -> Vec<Event> {
                 (Span::new(held_until, later.grab.from), Seen::Unheld(page.server))
             } else {
                 // The earlier holder's record ends here, so it may have returned the page unseen.
-                // That makes this a sign of reclaiming, but of no double hold: it counts no pages.
+                // This event is therefore evidence of a reclaim, but not of a double hold, and it
+                // counts no pages.
                 (later.grab, Seen::Took { by: later.lease, from: earlier.lease, pages: 0 })
             };
             ownership.push(Event { client: later.lease.client, span, seen });

@@ -106,7 +106,8 @@ impl Leases {
         wipes.map(|wipe| wipe.from).fold(expiry, f64::min)
     }
 
-    /// Nothing succeeds under a lease after its loss was told, or under the next one before.
+    /// No call may succeed under a lease after its loss was reported. Nor may a call succeed under
+    /// the next lease before that report.
     fn check_telling(&self, lease: Lease, life: &Life, verdict: &mut Verdict) {
         let Some(served) = life.served else { return };
         if life.told.is_some_and(|told| told.to < served.to) {

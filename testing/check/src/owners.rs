@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU16, AtomicU64};
 
 use crate::{Lease, PageId};
 
-/// An entry with this bit is a [`Holder`]. Without it, it is the tick of the page's return.
+/// An entry with this bit is a [`Holder`]. An entry without this bit is the tick of the page's
+/// return.
 const HELD: u16 = 1 << 15;
 const TICKS_PER_S: f64 = 32.0;
 

@@ -18,7 +18,8 @@ use crate::workload::PoolSpec;
 /// A running, formatted pool. Its processes and files go when this is dropped or we die.
 #[derive(Debug)]
 pub struct Cluster {
-    // Wardens are dropped before the nodes that they would miss, and those before their files.
+    // The order of the fields matters. Wardens are dropped before the nodes that they watch, and
+    // nodes before their files.
     wardens: Vec<Process>,
     nodes: Vec<Option<Process>>,
     /// The servers that have been denied memory, so that an abort is a crash and not a bug.

@@ -34,7 +34,8 @@ impl Lines {
         Ok(Self { epoll: epoll::create(CreateFlags::CLOEXEC)?, open: HashMap::new() })
     }
 
-    /// Opens a line, and gives the agent's end. What it has sent outlives it.
+    /// Opens a line, and gives the agent's end. What the agent has sent can still be read after the
+    /// agent has died.
     pub(crate) fn open(&mut self, client: ClientId) -> io::Result<OwnedFd> {
         let (socket, far_end) = UnixStream::pair()?;
         epoll::add(&self.epoll, &socket, EventData::new_u64(client.into()), EventFlags::IN)?;

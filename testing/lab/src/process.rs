@@ -122,7 +122,8 @@ pub(crate) fn promote(thread: Pid, by: i32) {
     _ = getpriority_process(thread).and_then(|nice| setpriority_process(thread, nice - by));
 }
 
-/// The kernel kills a child when the *thread* that started it ends, so one that never does starts all.
+/// The kernel kills a child when the *thread* that started the child ends. So all children are
+/// started by one thread, which never ends.
 fn on_lasting_thread(command: Command) -> io::Result<Child> {
     type Request = (Command, mpsc::Sender<io::Result<Child>>);
     static REQUESTS: LazyLock<mpsc::Sender<Request>> = LazyLock::new(|| {

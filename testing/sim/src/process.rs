@@ -211,7 +211,8 @@ impl Process {
         Server { pool: POOL.into(), index: self.world.index as _, fabric, runtime: self.clone() }
     }
 
-    /// Runs the process's main task for this server. It ends with the last of those.
+    /// Runs the process's main task for this server. The process ends when the last of its main
+    /// tasks does.
     pub fn start(self: &Rc<Self>, main: impl Future<Output = ()> + 'static) {
         trace!(self.world, self, "starts");
         self.started_at.set(self.world.now());

@@ -15,8 +15,8 @@ const TRANSFER_DEADLINES: [Duration; 4] = [ms(30_000), ms(30_000), ms(30_000), m
 /// A page in a worker's hands.
 struct Held {
     page: u32,
-    /// What it may contain: the last write that succeeded, and those in doubt since. Empty if
-    /// none has succeeded.
+    /// What the page may contain: the last write that succeeded, and the writes that have been in
+    /// doubt since. The list is empty if no write has succeeded.
     contents: Vec<u64>,
 }
 
@@ -27,7 +27,8 @@ pub(crate) struct Worker {
     held: Vec<Held>,
 }
 
-/// Works on all of a client's servers until they call for rest, and then keeps what it holds.
+/// Works on all of a client's servers until the workers are told to stop, and then keeps the pages
+/// that it holds.
 pub(crate) async fn work(mut servers: Vec<Worker>) {
     let world = servers[0].client.world().clone();
     let (rng, scenario) = (&world.rng, &world.scenario);

@@ -1,4 +1,5 @@
-//! Watches one server. Rates and silence are differences between its looks.
+//! Watches one server. Rates, and a client's silence, are worked out from the differences between
+//! two snapshots.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -9,7 +10,7 @@ use keelring::{Error, Pool};
 use super::{ClientView, Lease, ServerView, Usage};
 use crate::common::problem;
 
-/// The time between two looks. A running client renews its lease several times in it.
+/// The time between two snapshots. A running client renews its lease within that time.
 pub(super) const PERIOD: Duration = Duration::from_millis(700);
 
 pub(super) struct Poller<'a> {

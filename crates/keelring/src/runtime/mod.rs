@@ -38,9 +38,9 @@ use crate::{Busy, Error, Options, Result, clock};
 /// A closing client waits this long for a server that does not answer.
 const CLOSE_SILENCE: Duration = Duration::from_secs(1);
 
-/// It waits this long for one that does, but takes no pages. Whatever it leaves behind is
-/// reclaimed. A close that is moving has no limit, since a reclaimer would have to do the same
-/// work.
+/// A close waits this long for a server that answers but accepts no pages. Whatever the client
+/// leaves behind is reclaimed. A close that is making progress has no limit, since a reclaimer
+/// would have to do the same work.
 const CLOSE_STALL: Duration = Duration::from_secs(30);
 
 /// Starts a client's thread. It ends once the client is closing, and says how that went.

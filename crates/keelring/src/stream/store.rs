@@ -121,7 +121,8 @@ impl Store {
         self.client.grab_exact(len / PAGE_SIZE, GRAB_DEADLINE, &mut pages).map(|()| pages)
     }
 
-    /// Tries until it works, the error is not one that `passes`, or our patience has run out.
+    /// Repeats an attempt until it succeeds, it fails with an error for which `passes` is false, or
+    /// the time is up.
     fn persist<T>(
         &self,
         mut attempt: impl FnMut() -> crate::Result<T>,

@@ -20,9 +20,10 @@ pub(super) const DEPTH: usize = 64;
 /// The size of a buffer: a page moves in one piece.
 pub(super) const PIECE_LEN_MAX: usize = 4096;
 
-/// Stands where a reply will end, until the reply arrives. Soft-RoCE can take the acknowledgement
-/// of a resent WRITE for that of a later READ or atomic, and report success with nothing fetched.
-/// It is random, so that no region holds it. A READ of less than a word has no room for it.
+/// A marker that is stored where a reply will end, so that a missing reply can be noticed.
+/// Soft-RoCE can take the acknowledgement of a resent WRITE for that of a later READ or atomic, and
+/// report success with nothing fetched. The marker is random, so that no region holds it. A READ of
+/// less than a word has no room for the marker.
 static NO_REPLY: LazyLock<[u8; 8]> = LazyLock::new(|| RandomState::new().hash_one(0).to_ne_bytes());
 
 /// A session's unfinished work lists.

@@ -23,8 +23,8 @@ impl Silence {
         Self { since, timer: Box::pin(sleep_until(since + STEP)) }
     }
 
-    /// Starts the count afresh. The timer is replaced a few times a second, not for each work list,
-    /// and before it is due, so that on a healthy link it never wakes the thread.
+    /// Starts the count afresh. The timer is not replaced for each work list, but only a few times
+    /// a second. It is replaced before it is due, so on a healthy link it never wakes the thread.
     pub(super) fn broken(&mut self) {
         self.since = Instant::now();
         if self.timer.deadline() < self.since + STEP / 2 {

@@ -59,13 +59,15 @@ pub(super) fn intercept(agent: &Arc<Agent>) -> Result<Option<Intercept>> {
 #[derive(Clone)]
 struct Link {
     agent: Arc<Agent>,
-    /// Each with its index among the workload's strikes, and whether it has found its victim.
+    /// Each injection, with its index among the workload's injections, and whether it has found its
+    /// victim.
     injections: Arc<[(usize, Injection, AtomicBool)]>,
 }
 
 #[derive(Clone, Copy)]
 struct Cut {
-    /// When a transport would give up: after its silence, or when the healed link resets it.
+    /// When a real transport would give up. That is after its limit of silence, or when the link
+    /// heals and the connection is reset.
     fails_at: f64,
     one_way: bool,
 }

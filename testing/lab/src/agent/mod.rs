@@ -1,8 +1,9 @@
 //! One process of the fleet.
 //!
 //! An agent reads its assignment and then its orders from standard input, one line of JSON each,
-//! and answers each with `Done`. That is a socket, and it sends its messages the same way, at
-//! least once a second, so that a SIGKILL loses little of what it saw.
+//! and answers each with `Done`. Standard input is a socket, and the agent sends its own messages
+//! back over that socket. It does so at least once a second, so that a SIGKILL loses little of what
+//! the agent saw.
 
 mod allocator;
 mod c_library;

@@ -140,7 +140,8 @@ impl<'a> OwnershipTracker<'a> {
         pages.iter().for_each(|page| owners.prefetch(A::id(page)));
     }
 
-    /// The page's tenant, unless the pool has no such server. One that it displaces goes to `former`.
+    /// The page's tenant, unless the pool has no such server. A tenant that is displaced goes to
+    /// `former`.
     #[inline]
     fn tenant<A: Allocator>(
         &mut self,

@@ -1,8 +1,8 @@
 //! What a client holds, as a list of blobs.
 //!
-//! Blobs come back split and mixed, so a list of those that were taken soon says nothing. A client
-//! therefore logs those that it gives as well. A page is taken and given by turns, so the client
-//! holds exactly the ids that its log has an odd number of times.
+//! Blobs come back split and mixed, so a list of the blobs that a client took soon says nothing. A
+//! client therefore also logs the blobs that it gives. A page is taken and given by turns, so the
+//! client holds exactly the ids that its log has an odd number of times.
 
 /// Packs ids into blobs of at most `batch`.
 pub(super) fn pack(ids: &[u32], batch: usize) -> Vec<Vec<u8>> {

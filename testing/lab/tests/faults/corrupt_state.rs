@@ -12,8 +12,8 @@ use keelring_protocol::layout::{SeatState, SlotState};
 use crate::commands::{cluster, eventually, fails, succeeds};
 use crate::fixture::*;
 
-/// The one way in which a client can do it: with no keep-alive, by freezing inside a commit for
-/// longer than the quarantine.
+/// A client can corrupt a batch in only one way. Without the keep-alive, it must freeze inside a
+/// commit for longer than the quarantine.
 #[test]
 fn a_very_late_commit_corrupts_the_batches_in_its_old_slots() {
     let spec = PoolSpec { keep_alive: false, ..spec(1) };

@@ -8,7 +8,8 @@ use crate::fixture::*;
 #[derive(PartialEq)]
 enum Frozen {
     BetweenCalls,
-    /// Between the check of its lease and the WRITE, where no check of its own can help.
+    /// The client freezes between the check of its lease and the WRITE, where no check of its own
+    /// can help.
     InsideTheWrite,
 }
 

@@ -1,4 +1,4 @@
-//! A server comes back with its memory, with none, or with an old one.
+//! A server comes back with its memory, with blank memory, or with an old state of its memory.
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -24,8 +24,8 @@ const RETURN: Duration = ms(1_000);
 /// From the end of a lease until its pages are back.
 const RECLAIM: Duration = ms(5_000);
 
-/// So many of a seat's reclaimers may be struck in a row within [`RECLAIM`]. Each further one has
-/// to be noticed in its turn, and adds a second.
+/// So many of a seat's reclaimers may be struck in a row within [`RECLAIM`]. Each further reclaimer
+/// has to be noticed in its turn, and adds a second.
 const SETBACKS_FREE: usize = 2;
 
 /// When a page must be grabbable, and the promise that says so.
@@ -77,8 +77,8 @@ impl Checker {
         })
     }
 
-    /// Looks for pages that are overdue, and are still in a ledger. One that is in a slot counts
-    /// as back if whoever asks can get it.
+    /// Looks for pages that are overdue, and are still in a ledger. A page that is in a slot counts
+    /// as back if any client that asks can get it.
     pub fn patrol(&mut self, world: &World) -> Verdict {
         if self.is_formatted() && is_choked(world) {
             world.count_fault("ring_choked");

@@ -42,7 +42,8 @@ enum Stage {
     },
 }
 
-/// One client's belief that it has a page. A fenced client's can outlive the truth.
+/// One client's belief that it has a page. A fenced client may keep that belief after it has become
+/// false.
 struct Hand {
     client: Rc<Client>,
     stage: Stage,
@@ -65,7 +66,7 @@ impl Hand {
 enum Ownership {
     #[default]
     Ring,
-    /// The one that claimed it from the ring.
+    /// The client that claimed the page from the ring.
     Claimed(Rc<Process>),
     /// The page's holder has since died, or lost its lease or its session.
     Orphaned,
@@ -116,8 +117,8 @@ impl Checker {
         self.amnesia_at.is_some_and(|at| client.renewed_at.get() <= at)
     }
 
-    /// Whether the client's lease has yet to expire. If the server has forgotten it, what remains
-    /// is its validity window, on a clock that may be slow.
+    /// Whether the client's lease has yet to expire. If the server has forgotten the lease, only
+    /// the client's validity window remains, on a clock that may be slow.
     fn is_live(&self, client: &Client) -> bool {
         let world = client.world();
         let valid_until = VALIDITY_WINDOW + VALIDITY_WINDOW / 100;

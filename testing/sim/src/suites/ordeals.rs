@@ -110,8 +110,8 @@ fn expect_room(world: &World) {
 }
 
 /// A client dies with the whole pool. Its reclaimer's session breaks in each commit, until the
-/// slots that those leave behind have filled the ring. The pages must still come back in the end,
-/// and not then idle in the reserves of clients that take the ring for well stocked.
+/// slots that those commits leave behind have filled the ring. The pages must still come back in
+/// the end, and not then idle in the reserves of clients that take the ring for well stocked.
 async fn choke(world: &Rc<World>) {
     let client = Client::start(world, Policy::PLAIN);
     grab_all(&client).await;
@@ -173,7 +173,8 @@ async fn last_word(world: &Rc<World>, step: &'static str) {
 }
 
 /// A reclaimer is paused before it has claimed ledger space, and is superseded. What it posts next
-/// is held up until the seat has been cleaned. Neither delay is a quarantine, so nothing may leak.
+/// is held up until the seat's quarantine has ended. Neither delay alone is as long as a
+/// quarantine, so nothing may leak.
 async fn stale_reclaimer(world: &Rc<World>) {
     let (client, slow) = (Client::start(world, Policy::PLAIN), fleet::start_warden(world));
     grab_all(&client).await;
@@ -193,8 +194,8 @@ pub(super) async fn grab_all(client: &Client) -> Vec<u32> {
     pages
 }
 
-/// Many clients die at once, in a fleet that is larger than one client's watch. There is no warden.
-/// If none is left, one is started.
+/// Many clients die at once, in a fleet that is larger than one failure detector's window. There is
+/// no warden. If no client is left, a new client is started.
 async fn massacre(world: &Rc<World>, deaths: usize) {
     let mut clients = world.clients();
     world.rng.shuffle(&mut clients);

@@ -268,7 +268,7 @@ impl Storm {
         }
     }
 
-    /// How long a fault lasts. Short ones make races, and those near a limit try it.
+    /// How long a fault lasts. Short faults cause races, and lengths near a limit test that limit.
     fn span(&self, world: &World) -> Duration {
         let (rng, scenario) = (&world.rng, &world.scenario);
         let span = match rng.below(8) {
