@@ -187,6 +187,11 @@ impl Signal {
         self.waiters.borrow_mut().drain(..).for_each(Waker::wake);
     }
 
+    /// How often it has been raised.
+    pub fn raised(&self) -> u64 {
+        self.raised.get()
+    }
+
     /// Waits until it is next raised.
     pub async fn wait(&self) {
         let seen = self.raised.get();

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use crate::checker::REFUSAL_LIMIT;
-use crate::client::Client;
+use crate::client::{Client, Rival};
 use crate::executor::{Time, ms};
 use crate::trace::trace;
 use crate::transfer::transfer;
@@ -54,7 +54,8 @@ pub(crate) async fn work(mut servers: Vec<Worker>) {
                 let count = rng.within(1..=appetite - held);
                 let patience = rng.pick(&[ms(5), ms(5), ms(40), REFUSAL_LIMIT]);
                 let least = if rng.percent(20) { count } else { 1 };
-                let pages = here.client.grab_anywhere(least..=count, patience).await;
+                let rival = (least > 1 && rng.percent(50)).then(|| rival_of(&here.client));
+                let pages = here.client.grab_raced(least..=count, patience, rival).await;
                 for page in pages.unwrap_or_default() {
                     servers[page.server()].hold(vec![page.index()]);
                 }
@@ -68,6 +69,17 @@ pub(crate) async fn work(mut servers: Vec<Worker>) {
             _ => here.touch().await,
         }
     }
+}
+
+/// Another thread of the client, which snatches a few pages from under a grab and returns them.
+fn rival_of(client: &Rc<Client>) -> Rival {
+    let client = client.clone();
+    Rc::new(move || {
+        let rng = &client.world().rng;
+        if rng.percent(50) {
+            client.give_back_anywhere(&client.grab_at_once(rng.within(1..=8)));
+        }
+    })
 }
 
 impl Worker {

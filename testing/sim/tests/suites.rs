@@ -107,7 +107,13 @@ fn crowds_that_take_turns_break_no_promise() {
 #[test]
 fn pools_of_several_servers_break_no_promise_on_any() {
     let report = passes("pools");
-    for what in ["grab_spanned_servers", "served_by_another", "server_pause", "cut_both"] {
+    for what in [
+        "grab_spanned_servers",
+        "served_by_another",
+        "server_pause",
+        "cut_both",
+        "grab_waited_with_pages",
+    ] {
         assert!(report.faults.contains_key(what), "no pool had {what}");
     }
 }
@@ -135,6 +141,12 @@ fn transfers_of_stalled_workers_touch_no_page_of_another() {
     for fault in ["worker_stall", "revoked_write_arrives"] {
         assert!(report.faults.contains_key(fault), "no seed had {fault}");
     }
+}
+
+#[test]
+fn grabs_starve_nobody_and_wait_for_no_timer() {
+    let report = passes("grabs");
+    assert!(report.faults["grab_waited_with_pages"] >= report.seeds / 3);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use super::platform::Platform;
 use super::server_cache::Availability;
 use super::state::{Cache, POP_MAX, bits};
 use crate::Instant;
+use crate::policy::tuning::OVERDUE_AFTER;
 use crate::timing::EMPTY_AGE_MAX;
 
 /// Why a call got no result.
@@ -77,6 +78,8 @@ pub struct Grab<'a, P: Platform + ?Sized> {
     began: Option<Instant>,
     /// The pages in the sink. A grab waits with some only if other threads raced it for the rest.
     got: usize,
+    /// When those pages go back, unless the rest have come. Nobody else can have them until then.
+    put_back_at: Instant,
     /// A bit for each server that those pages are from, and the client's lost leases before then.
     sources: u32,
     leases_lost: u64,
@@ -89,7 +92,8 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     #[inline]
     pub fn new(cache: &'a Cache<P>, least: usize, most: usize, deadline: Duration) -> Self {
         let (began, got, sources, leases_lost, wanted) = (None, 0, 0, 0, 0);
-        Grab { cache, least, most, deadline, began, got, sources, leases_lost, wanted }
+        let put_back_at = Instant::NEVER;
+        Grab { cache, least, most, deadline, began, got, put_back_at, sources, leases_lost, wanted }
     }
 
     /// Does what can be done now. The result is the number of pages that were put in the sink.
@@ -132,21 +136,21 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         if lacking > 0 && cache.shortage.waiters.claim_wake_up() {
             cache.platform().wake_background();
         }
-        Step::Wait((began + self.deadline).min(if is_deferred {
-            deferral.until
-        } else {
-            Instant::NEVER
-        }))
+        if self.got > 0 {
+            self.put_back_at = self.put_back_at.min(now + OVERDUE_AFTER);
+        }
+        let changes_at = if is_deferred { deferral.until } else { self.put_back_at };
+        Step::Wait(changes_at.min(began + self.deadline))
     }
 
     /// Pops as many pages as the grab may have, if the reserves have all that it needs.
     fn gather(&mut self, now: Instant, sink: &mut impl Sink) {
         let cache = self.cache;
-        // The pages of an earlier poll may have come long ago, and their server or lease gone since.
+        // The pages of an earlier poll may have waited too long, or their server or lease may be gone.
         let leases_lost = cache.counters.leases_lost.get();
-        if self.got > 0
-            && (self.sources & cache.unreachable(now) != 0 || self.leases_lost != leases_lost)
-        {
+        let is_stale =
+            || self.sources & cache.unreachable(now) != 0 || self.leases_lost != leases_lost;
+        if self.got > 0 && (now >= self.put_back_at || is_stale()) {
             self.put_back(sink);
         }
         self.leases_lost = leases_lost;
@@ -280,7 +284,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         if self.got > 0 {
             self.cache.counters.put_back.add(self.got);
             (0..self.got).for_each(|_| self.cache.give_back(sink.remove_last()));
-            (self.got, self.sources) = (0, 0);
+            (self.got, self.sources, self.put_back_at) = (0, 0, Instant::NEVER);
         }
     }
 }

@@ -3,10 +3,12 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use keelring_protocol::Runtime;
-use keelring_protocol::cache::{self, Grab, Handle};
+use keelring_protocol::cache::{self, Grab, Handle, Step};
 
 use super::Client;
+use super::platform::Rival;
 use crate::executor::Time;
 use crate::operator;
 use crate::trace::trace;
@@ -36,6 +38,23 @@ impl Client {
         count: RangeInclusive<usize>,
         patience: Duration,
     ) -> Result<Vec<Handle>, Refusal> {
+        self.grab_raced(count, patience, None).await
+    }
+
+    /// Grabs up to `count` pages from the reserves, without waiting.
+    pub fn grab_at_once(&self, count: usize) -> Vec<Handle> {
+        let outcome = self.grab_anywhere(1..=count, Duration::ZERO).now_or_never();
+        outcome.expect("a grab with no patience never waits").unwrap_or_default()
+    }
+
+    /// Grabs a number of pages in this range, or none. Each time that the grab has seen enough pages
+    /// and is about to pop them, `rival` runs first.
+    pub async fn grab_raced(
+        &self,
+        count: RangeInclusive<usize>,
+        patience: Duration,
+        rival: Option<Rival>,
+    ) -> Result<Vec<Handle>, Refusal> {
         let (cache, began, mut pages) = (&*self.cache, self.process.time(), Vec::new());
         let (least, most) = count.clone().into_inner();
         let outcome = loop {
@@ -45,7 +64,16 @@ impl Client {
             }
             // The checker measures the patience in true time, and this clock may run fast.
             let mut grab = Grab::new(cache, least, most, patience.mul_f64(1.01));
-            match cache.platform().block_on(|| grab.poll(&mut pages)).await {
+            let poll = || {
+                cache.platform().rival.replace(rival.clone());
+                let step = grab.poll(&mut pages);
+                cache.platform().rival.take();
+                if matches!(step, Step::Wait(_)) && !pages.is_empty() {
+                    self.world().count_fault("grab_waited_with_pages");
+                }
+                step
+            };
+            match cache.platform().block_on(poll).await {
                 Err(lost @ cache::Refusal::LeaseLost(_)) => self.note_loss(lost),
                 outcome => break outcome,
             }

@@ -15,6 +15,7 @@ use keelring_protocol::{DataPath, Driver, Instant, Membership, Policy, Runtime};
 
 pub(crate) use grab::Refusal;
 use listener::Sessions;
+pub(crate) use platform::Rival;
 use platform::Simulated;
 
 use crate::checker::{Checker, Verdict};
@@ -178,6 +179,13 @@ impl Client {
         }
         self.checker(|checker, this| checker.returned(this, pages));
         self.give_back_under(self.lease(), pages);
+    }
+
+    /// The deferred return of pages of any servers. Their leases must still be current.
+    pub fn give_back_anywhere(&self, pages: &[Handle]) {
+        for page in pages {
+            self.servers.get(page.server()).inspect(|client| client.give_back(&[page.index()]));
+        }
     }
 
     /// Returns pages without telling the checker. If the lease is lost, that must do nothing.

@@ -3,6 +3,7 @@
 mod crash_points;
 mod crowds;
 mod garbage;
+mod grabs;
 mod leases;
 mod operations;
 mod ordeals;
@@ -39,11 +40,13 @@ pub enum Suite {
     Operations,
     /// Storms in which workers stall in the middle of their reads and writes.
     Transfers,
+    /// Large grabs that compete, grabs that are raced, and calls that must wake the background thread.
+    Grabs,
 }
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 10] = [
+    pub const ALL: [(&str, Suite); 11] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("ordeals", Suite::Ordeals),
@@ -54,6 +57,7 @@ impl Suite {
         ("leases", Suite::Leases),
         ("operations", Suite::Operations),
         ("transfers", Suite::Transfers),
+        ("grabs", Suite::Grabs),
     ];
 
     /// How many seeds the tests run. Those of the crash points are all that there are.
@@ -69,6 +73,7 @@ impl Suite {
             Suite::Delays => 2_000,
             Suite::Leases => leases::COUNT,
             Suite::Transfers => 1_500,
+            Suite::Grabs => 50 * grabs::COUNT,
         }
     }
 
@@ -85,6 +90,7 @@ impl Suite {
             Suite::Garbage => garbage::run(seed, traced),
             Suite::Delays => storms::run_with_delays(seed, traced),
             Suite::Leases => leases::run(seed, traced),
+            Suite::Grabs => grabs::run(seed, traced),
         }
     }
 

@@ -1,0 +1,195 @@
+//! Scripts for the cache between the workers and the background thread: grabs that compete for too
+//! few pages, grabs that are raced, and calls that must not wait for a timer.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join, join3};
+use keelring_protocol::Policy;
+use keelring_protocol::cache::Handle;
+
+use super::ordeals::grab_all;
+use crate::checker::REFUSAL_LIMIT;
+use crate::client::Client;
+use crate::executor::ms;
+use crate::faults::{Injection, Kind};
+use crate::rng::Rng;
+use crate::scenario::Scenario;
+use crate::world::World;
+use crate::{Outcome, lifecycle};
+
+/// The seeds after which the scripts repeat, with other details.
+pub(super) const COUNT: u64 = 6;
+
+/// The pages of each server.
+const PAGES: usize = 64;
+
+/// The deadline of a caller that has chosen to wait.
+const PATIENCE: Duration = ms(20_000);
+
+/// The longest that large grabs may keep a client from a single page.
+const STARVATION_MAX: Duration = ms(2_000);
+
+/// Time for a few dozen round trips, and far less than any timer's period.
+const AT_ONCE: Duration = ms(3);
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let rng = Rng::new(seed);
+    let scenario = Scenario {
+        keep_alive: rng.percent(50),
+        drift: rng.percent(50),
+        lockstep: rng.pick(&[0, 100]),
+        ..Scenario::calm(seed, PAGES as u32, rng.pick(&[1, 4, 8]), rng.pick(&[1, 2]), 8)
+    };
+    let script = seed % COUNT;
+    let servers = if script < 4 { 2 } else { 1 };
+    World::run_pool(vec![scenario; servers], traced, async move |pool| {
+        pool.iter().for_each(lifecycle::supervise);
+        match script {
+            0 => two_large_grabs(pool, PAGES * 3 / 4).await,
+            1 => two_large_grabs(pool, PAGES / 2 + 1).await,
+            2 => raced_before_an_outage(pool).await,
+            3 => raced_for_good(pool).await,
+            4 => own_returns(&pool[0]).await,
+            _ => wake_ups(&pool[0]).await,
+        }
+        lifecycle::conclude_pool(pool).await;
+    })
+}
+
+/// Starts a client, and waits until it has settled down on every server.
+async fn start(pool: &[Rc<World>], policy: Policy) -> Rc<Client> {
+    let client = Client::start_on(pool, policy).remove(0);
+    pool[0].sleep(ms(1_000) + pool[0].rng.up_to(ms(500))).await;
+    client
+}
+
+fn pause(server: &World, span: Duration) {
+    Injection { kind: Kind::ServerPause, span }.inject(&server.clients()[0].process);
+}
+
+/// One of two servers is down, so nobody can prove the pool empty. Two clients each wait for `count`
+/// pages, and the other server has too few for both. A third client must be served all along, and
+/// one of the two must succeed.
+async fn two_large_grabs(pool: &[Rc<World>], count: usize) {
+    let (world, policy) = (&pool[0], Policy::default());
+    let (first, second, third) =
+        join3(start(pool, policy), start(pool, policy), start(pool, policy)).await;
+    pause(&pool[1], PATIENCE + ms(3_000));
+    world.sleep(ms(1_500)).await;
+
+    let (until, successes) = (world.now() + PATIENCE, Cell::new(0));
+    let large = async |client: &Client| {
+        let outcome = client.grab_anywhere(count..=count, PATIENCE).await;
+        successes.update(|count| count + usize::from(outcome.is_ok()));
+    };
+    let small = async {
+        let mut served_at = world.now();
+        while world.now() < until {
+            if let Ok(pages) = third.grab_anywhere(1..=1, ms(5)).await {
+                third.give_back_anywhere(&pages);
+                served_at = world.now();
+            } else if world.now() > served_at + STARVATION_MAX {
+                world.fail("hung", format!("large grabs have starved {}", third.process));
+            }
+            world.sleep(ms(20)).await;
+        }
+    };
+    join3(large(&first), large(&second), small).await;
+    if successes.get() != 1 {
+        world.fail("hung", format!("{} grabs of {count} pages succeeded", successes.get()));
+    }
+}
+
+/// Makes an exact grab, from which another thread snatches one page. That thread keeps the page.
+async fn raced_grab(client: &Rc<Client>, count: usize) -> Option<Vec<Handle>> {
+    let (rival, has_raced) = (client.clone(), Cell::new(false));
+    let race = move || _ = (!has_raced.replace(true)).then(|| rival.grab_at_once(1));
+    client.grab_raced(count..=count, PATIENCE, Some(Rc::new(race))).await.ok()
+}
+
+/// A grab is raced, and so waits with pages of a server that then falls silent. When the other
+/// server has pages at last, the grab must not hand out those of the silent server.
+async fn raced_before_an_outage(pool: &[Rc<World>]) {
+    let world = &pool[0];
+    let holder = start(pool, Policy::PLAIN).await;
+    let all = holder.grab_anywhere(2 * PAGES..=2 * PAGES, PATIENCE).await.unwrap_or_default();
+    let (silent, other): (Vec<_>, Vec<_>) = all.iter().partition(|page| page.server() == 0);
+    let client = start(pool, Policy::PLAIN).await;
+    holder.give_back_anywhere(&silent[..8]);
+    world.sleep(ms(100)).await;
+
+    // While a server is silent, nobody can prove the pool empty, so the grab goes on waiting.
+    pause(&pool[1], ms(2_000));
+    let outage = async {
+        world.sleep(ms(20)).await;
+        pause(world, ms(5_000));
+        holder.give_back_anywhere(&other[..16]);
+    };
+    if join(raced_grab(&client, 8), outage).await.0.is_none() {
+        world.fail("hung", format!("{} got nothing, although pages came", client.process));
+    }
+}
+
+/// A grab of all that one server has is raced, and the other server is down. So that grab cannot
+/// succeed, and is not refused before its deadline either. Its pages must not wait with it.
+async fn raced_for_good(pool: &[Rc<World>]) {
+    let world = &pool[0];
+    let (client, other) = join(start(pool, Policy::PLAIN), start(pool, Policy::PLAIN)).await;
+    pause(&pool[1], PATIENCE + ms(3_000));
+    world.sleep(ms(1_500)).await;
+    let small = async {
+        world.sleep(ms(1_000)).await;
+        if other.grab_anywhere(1..=1, STARVATION_MAX).await.is_err() {
+            world.fail("hung", format!("a raced grab has starved {}", other.process));
+        }
+    };
+    join(raced_grab(&client, PAGES), small).await;
+}
+
+/// A client has the whole pool. Whatever it returns it can grab again, and is not told "empty".
+async fn own_returns(world: &Rc<World>) {
+    let client = start(std::slice::from_ref(world), Policy::default()).await;
+    let mut pages = grab_all(&client).await;
+    for _ in 0..20 {
+        world.sleep(world.rng.up_to(ms(500))).await;
+        client.give_back(&[pages.swap_remove(0)]);
+        match client.grab(1, REFUSAL_LIMIT).await {
+            Ok(page) => pages.extend(page),
+            Err(refusal) => world.fail("false_empty", format!("{refusal:?} after a return")),
+        }
+    }
+}
+
+/// The background thread of an idle client sleeps until its next renewal. A grab, a refusal, a
+/// flush, and a return that may not linger must each wake it.
+async fn wake_ups(world: &Rc<World>) {
+    let pool = std::slice::from_ref(world);
+    let batch = world.scenario.geometry.batch as usize;
+    let plain = start(pool, Policy::PLAIN).await;
+    let lingering = start(pool, Policy::default().with_reserve(ms(0))).await;
+    let rest = async || world.sleep(ms(1_000) + world.rng.up_to(ms(500))).await;
+    let expect = |is_done: bool, what: &str| {
+        if !is_done {
+            world.fail("hung", format!("{what} waited for a timer"));
+        }
+    };
+
+    let pages = plain.grab_anywhere(batch..=batch, AT_ONCE).await;
+    expect(pages.is_ok(), "a grab");
+    rest().await;
+    plain.give_back_anywhere(&pages.unwrap_or_default());
+    world.sleep(AT_ONCE).await;
+    expect(plain.cache.returned() == batch as u64, "a return");
+
+    lingering.grab_at_once(1);
+    world.sleep(AT_ONCE).await;
+    let page = lingering.grab_at_once(1);
+    expect(page.len() == 1, "the refill for a refused grab");
+    rest().await;
+    lingering.give_back_anywhere(&page);
+    let began = world.now();
+    lingering.flush().await;
+    expect(world.now() < began + AT_ONCE, "a flush");
+}
