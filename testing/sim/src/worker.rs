@@ -96,8 +96,12 @@ impl Worker {
         }
     }
 
-    pub async fn grab(&mut self, count: usize, patience: Duration) {
-        if let Ok(pages) = self.client.grab(count, patience).await {
+    /// Grabs until it has `count` more pages, or is refused.
+    pub async fn grab(&mut self, mut count: usize, patience: Duration) {
+        while count > 0
+            && let Ok(pages) = self.client.grab(count, patience).await
+        {
+            count -= pages.len();
             self.hold(pages);
         }
     }

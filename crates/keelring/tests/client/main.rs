@@ -97,6 +97,26 @@ fn a_new_thread_waits_for_a_page_and_is_refused_one_without_the_heap() {
 }
 
 #[test]
+fn grabs_and_returns_allocate_nothing_however_many_pages_a_thread_holds() {
+    let fixture = Fixture::new(2, small(50_000));
+    let (client, mut pages) = (fixture.client(), Vec::with_capacity(60_000));
+    let work = || {
+        while pages.len() < 50_000 {
+            pages.push(client.grab().unwrap());
+            client.grab_exact(3, TIMEOUT, &mut pages).unwrap();
+            client.grab_up_to(100, TIMEOUT, &mut pages).unwrap();
+            pages.pop();
+        }
+        pages.clear();
+        client.flush(TIMEOUT).unwrap();
+    };
+    let counted = || heap::allocations_in(work).0;
+    assert_eq!(std::thread::scope(|scope| scope.spawn(counted).join().unwrap()), 0);
+    let stats = client.stats();
+    assert!(stats.cold_grabs < stats.grabbed / 104 * 3, "no grab was warm: {stats:?}");
+}
+
+#[test]
 fn a_refused_grab_puts_its_pages_back_without_the_heap() {
     let fixture = Fixture::new(1, small(100));
     let (client, mut pages) = (fixture.client(), Vec::with_capacity(101));

@@ -197,8 +197,12 @@ impl Client {
     pub async fn flush(&self) {
         let (began, mut returned) = (self.world().now(), Vec::new());
         self.checker(|checker, this| checker.list_returned(this, &mut returned));
-        let flush = Flush::new(&*self.cache, [self.lease()], Instant::NEVER);
+        let lease = self.lease();
+        let flush = Flush::new(&*self.cache, [lease], Instant::NEVER);
         match self.cache.platform().block_on(|| flush.poll()).await {
+            Ok(()) if lease != self.lease() => {
+                self.world().fail("guessed", format!("{} flushed a lost lease", self.process));
+            }
             Ok(()) => self.checker(|checker, this| checker.flushed(this, &returned, began)),
             Err(refusal) => self.note_loss(refusal),
         }

@@ -132,6 +132,19 @@ impl Model {
         Model { geometry, pages_per_s, scale: self.scale * factor, ..self }
     }
 
+    /// The same with `factor` times fewer clients, pages and grabs, and servers that are so many
+    /// times slower. Each client has the same share and the same load as before.
+    #[must_use]
+    pub fn shrunk(self, factor: u32) -> Model {
+        Model {
+            geometry: Geometry { pages: self.geometry.pages / factor, ..self.geometry },
+            clients: self.clients / factor as usize,
+            pages_per_s: self.pages_per_s / f64::from(factor),
+            trip_cost: self.trip_cost * factor,
+            ..self
+        }
+    }
+
     fn pages(&self) -> f64 {
         f64::from(self.geometry.pages) * self.servers as f64
     }

@@ -71,7 +71,10 @@ async fn script(world: &Rc<World>) {
     };
     fleet::start_warden(world);
     at(600).await;
-    let [survivor, giver, taker] = [(); 3].map(|()| Client::start(world, Policy::PLAIN));
+    // Only a client with a reserve has ticks, and so draws tickets ahead.
+    let eager = Policy::default().with_linger(ms(0));
+    let [survivor, giver, taker] =
+        [eager, Policy::PLAIN, Policy::PLAIN].map(|policy| Client::start(world, policy));
 
     // One client dies with a give that is committed and not finished.
     aim(&giver, "give.finish", 0, Kind::Crash);
@@ -87,10 +90,13 @@ async fn script(world: &Rc<World>) {
         at(1_000 + 20 * round).await;
         act(&survivor, 2, 2);
     }
-    // It loses its session with a ticket drawn, and leaves a hole.
-    at(5_200).await;
-    aim(&survivor, "give.draw", 1, Kind::Reset);
-    act(&survivor, 2, 2);
+    // It loses its session with a ticket drawn, and leaves a hole. The network drops some of a
+    // broken session's verbs, so it does that twice.
+    for millis in [5_200, 5_300] {
+        at(millis).await;
+        aim(&survivor, "give.draw", 1, Kind::Reset);
+        act(&survivor, 2, 2);
+    }
     // It sweeps up all that the dead have left, and closes.
     at(5_400).await;
     for _ in 0..12 {

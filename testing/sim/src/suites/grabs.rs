@@ -13,6 +13,7 @@ use super::ordeals::grab_all;
 use crate::checker::REFUSAL_LIMIT;
 use crate::client::Client;
 use crate::executor::ms;
+use crate::failpoints::Failpoint;
 use crate::faults::{Injection, Kind};
 use crate::rng::Rng;
 use crate::scenario::Scenario;
@@ -20,7 +21,7 @@ use crate::world::World;
 use crate::{Outcome, lifecycle};
 
 /// The seeds after which the scripts repeat, with other details.
-pub(super) const COUNT: u64 = 6;
+pub(super) const COUNT: u64 = 7;
 
 /// The pages of each server.
 const PAGES: usize = 64;
@@ -46,12 +47,18 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let servers = if script < 4 { 2 } else { 1 };
     World::run_pool(vec![scenario; servers], traced, async move |pool| {
         pool.iter().for_each(lifecycle::supervise);
+        let world = pool[0].clone();
+        pool[0].spawn(async move {
+            world.sleep(10 * PATIENCE).await;
+            world.fail("hung", "a call never ended".into());
+        });
         match script {
             0 => two_large_grabs(pool, PAGES * 3 / 4).await,
             1 => two_large_grabs(pool, PAGES / 2 + 1).await,
             2 => raced_before_an_outage(pool).await,
             3 => raced_for_good(pool).await,
             4 => own_returns(&pool[0]).await,
+            5 => old_finding(&pool[0]).await,
             _ => wake_ups(&pool[0]).await,
         }
         lifecycle::conclude_pool(pool).await;
@@ -123,7 +130,9 @@ async fn raced_before_an_outage(pool: &[Rc<World>]) {
     // While a server is silent, nobody can prove the pool empty, so the grab goes on waiting.
     pause(&pool[1], ms(2_000));
     let outage = async {
-        world.sleep(ms(20)).await;
+        while !world.counts.borrow().faults.contains_key("grab_waited_with_pages") {
+            world.sleep(ms(1)).await;
+        }
         pause(world, ms(5_000));
         holder.give_back_anywhere(&other[..16]);
     };
@@ -162,6 +171,25 @@ async fn own_returns(world: &Rc<World>) {
     }
 }
 
+/// A client has found the pool empty. Then a batch is given that a taker skips, so the counters never
+/// show it. The client must not go on passing its old finding to its workers.
+async fn old_finding(world: &Rc<World>) {
+    let start = || start(std::slice::from_ref(world), Policy::PLAIN);
+    let (giver, taker, client) = join3(start(), start(), start()).await;
+    let pages = grab_all(&giver).await;
+    world.sleep(ms(1_000)).await;
+    _ = client.grab(1, REFUSAL_LIMIT).await;
+    world.sleep(ms(1_000)).await;
+
+    let pause = Injection { kind: Kind::Pause, span: ms(600) };
+    giver.give_back(&pages[..1]);
+    world.failpoints.spring(Failpoint::at_step("give.commit", 0, pause)).await;
+    _ = taker.grab(1, ms(5)).await;
+    world.sleep(pause.span + ms(1_500)).await;
+    // The checker judges the refusal.
+    client.grab_at_once(1);
+}
+
 /// The background thread of an idle client sleeps until its next renewal. A grab, a refusal, a
 /// flush, and a return that may not linger must each wake it.
 async fn wake_ups(world: &Rc<World>) {
@@ -189,6 +217,7 @@ async fn wake_ups(world: &Rc<World>) {
     expect(page.len() == 1, "the refill for a refused grab");
     rest().await;
     lingering.give_back_anywhere(&page);
+    world.sleep(AT_ONCE).await;
     let began = world.now();
     lingering.flush().await;
     expect(world.now() < began + AT_ONCE, "a flush");

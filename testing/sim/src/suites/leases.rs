@@ -19,7 +19,7 @@ use crate::world::World;
 use crate::{Outcome, fleet, lifecycle};
 
 /// The seeds after which the runs repeat, with other details.
-pub(super) const COUNT: u64 = 40;
+pub(super) const COUNT: u64 = 42;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let pool = |clients, wardens, seats| Scenario {
@@ -57,6 +57,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             scenario.geometry.pages = 100;
             ordeal(scenario, traced, slow_reclaimer)
         }
+        20 => ordeal(pool(1, 1, 4), traced, crash_loop_seen_only_by_a_warden),
         // The network drops some of a broken session's verbs, so this one is run more often.
         _ => {
             let exact =
@@ -171,6 +172,14 @@ async fn crash_looping_server(world: &Rc<World>) {
     faults::slow_link(&world.clients()[0].process, ms(100), ms(45_000));
     faults::crash_loop(world, ms(400), ms(100), ms(45_000));
     world.sleep(ms(48_000)).await;
+}
+
+/// A warden gets into each of the node's brief lives. The only client is far away and never does, so
+/// the warden sees nobody come back.
+async fn crash_loop_seen_only_by_a_warden(world: &Rc<World>) {
+    faults::slow_link(&world.clients()[0].process, ms(200), ms(30_000));
+    faults::crash_loop(world, ms(700), ms(100), ms(30_000));
+    world.sleep(ms(33_000)).await;
 }
 
 /// The server is slow for everybody, and one spike on top breaks some of the sessions.

@@ -17,7 +17,7 @@ use crate::world::World;
 use crate::{Outcome, fleet, lifecycle};
 
 /// The seeds after which the ordeals repeat, with other details.
-pub(super) const COUNT: u64 = 28;
+pub(super) const COUNT: u64 = 30;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let hostile = |pages, batch, lanes, seats| Scenario {
@@ -49,6 +49,11 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         11 => ordeal(bare, traced, async |world| last_word(world, "renew").await),
         12 => ordeal(bare, traced, async |world| last_word(world, "resume.fence").await),
         13 => ordeal(bare, traced, stale_reclaimer),
+        14 => {
+            let mut scenario = Scenario { clients: 0, ..hostile(8, 1, 1, 5) };
+            scenario.geometry.quarantine = QUARANTINE;
+            ordeal(scenario, traced, every_commit_breaks)
+        }
         // Storms on a pool whose ledgers span many records, and whose records many segments.
         _ => {
             let large = Scenario { clients: 3, appetite: 3_000, ..hostile(12_000, 64, 4, 8) };
@@ -96,6 +101,23 @@ async fn flapping(world: &Rc<World>) {
     let flap = Injection { kind: Kind::Flap, span: 10 * QUARANTINE };
     world.clients().iter().step_by(2).for_each(|client| flap.inject(&client.process));
     world.sleep(flap.span).await;
+    expect_room(world);
+}
+
+/// A client keeps giving, and its session breaks in each commit. The slots that those commits leave
+/// in quarantine must not fill the ring.
+async fn every_commit_breaks(world: &Rc<World>) {
+    let client = Client::start(world, Policy::PLAIN);
+    let pages = grab_all(&client).await;
+    let (stage, until) = (world.clone(), world.now() + QUARANTINE);
+    world.spawn(async move {
+        while stage.now() < until {
+            let reset = Injection { kind: Kind::Reset, span: ms(300) };
+            stage.failpoints.spring(Failpoint::at_step("give.commit", 0, reset)).await;
+        }
+    });
+    client.give_back(&pages);
+    world.sleep(QUARANTINE).await;
     expect_room(world);
 }
 
