@@ -14,7 +14,7 @@ use keelring_verbs::memory::Registration;
 use keelring_verbs::{ConnectError, Fabric, KEEP_ALIVE, RdmaDevice, Session, WorkList};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::process::{NodeProcess, Process};
 use super::{RdmaFixture, device_with};
@@ -109,6 +109,23 @@ fn a_fleet_waits_in_the_queue_of_a_slow_node_and_is_let_in_at_the_first_try() {
         let began = Instant::now();
         join(fleet, keep_working(&*early, &is_done)).await;
         assert!(began.elapsed() > KEEP_ALIVE, "the node was not slow");
+    });
+}
+
+/// The node needs 150 ms for a queue pair, and the caller waits for a third of that.
+#[test]
+fn a_caller_that_keeps_giving_up_on_new_channels_gets_one_in_the_end() {
+    let node = NodeProcess::with(&[("NODE_KEEP_ALIVE", "true"), ("STAND_IN_FIRMWARE_US", "50000")]);
+    run(async {
+        let session = node.fabric().connect().await.unwrap();
+        for _ in 0..200 {
+            load(&*session, 8).await.unwrap();
+            let written = put(open(&*session, Class::Small), 0, 1);
+            if let Ok(written) = timeout(5 * PAUSE, written).await {
+                return drop(written.unwrap());
+            }
+        }
+        panic!("every channel started afresh");
     });
 }
 

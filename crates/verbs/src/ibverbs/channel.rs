@@ -1,8 +1,8 @@
 //! A channel: a connection of its own, which the calling thread posts to and polls.
 
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::Arc;
 use std::sync::mpsc::{self, TryRecvError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 use std::{io, mem};
 
@@ -26,6 +26,47 @@ pub(super) struct Opener {
     /// The node's memory that the channels reach, and its size.
     pub window: Window,
     pub window_len: u64,
+    pub unclaimed: Arc<Unclaimed>,
+}
+
+/// A connection that another thread is making. That thread makes `is_done` readable at the end.
+#[derive(Debug)]
+struct Attempt {
+    class: Class,
+    outcome: mpsc::Receiver<Result<Connection, Error>>,
+    is_done: Arc<OwnedFd>,
+}
+
+/// The attempts whose channels were dropped too early. The next channel takes such an attempt
+/// over, and with it a place in the node's queue. If every impatient caller went to the back of
+/// that queue, a busy node would make queue pairs only for callers that had left.
+#[derive(Debug, Default)]
+pub(super) struct Unclaimed(Mutex<Vec<Attempt>>);
+
+impl Unclaimed {
+    fn claim(&self, class: Class) -> Option<Attempt> {
+        let mut attempts = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let oldest = attempts.iter().position(|attempt| attempt.class == class)?;
+        Some(attempts.remove(oldest))
+    }
+
+    /// The session's thread may call this, so it does not wait for the lock.
+    fn leave(&self, attempt: Attempt) {
+        match self.0.try_lock() {
+            Ok(mut attempts) => attempts.push(attempt),
+            Err(_) => driver_thread::discard(attempt),
+        }
+    }
+}
+
+impl Drop for Unclaimed {
+    fn drop(&mut self) {
+        let attempts = mem::take(self.0.get_mut().unwrap_or_else(PoisonError::into_inner));
+        // Their connections may have been made meanwhile.
+        if !attempts.is_empty() {
+            driver_thread::discard(attempts);
+        }
+    }
 }
 
 /// Both ends of a channel's connection.
@@ -55,6 +96,11 @@ impl Opener {
         if self.node.gate.has_ended() {
             return Err(session_ended());
         }
+        let attempt = self.unclaimed.claim(class).map_or_else(|| self.attempt(class), Ok)?;
+        Ok(self.channel(State::Connecting(attempt)))
+    }
+
+    fn attempt(&self, class: Class) -> Result<Attempt, ChannelError> {
         let is_done = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
         let is_done = Arc::new(is_done.map_err(|error| ChannelError::Resources(error.into()))?);
         let (sender, outcome) = mpsc::sync_channel(1);
@@ -64,7 +110,7 @@ impl Opener {
             _ = rustix::io::write(&signal, &1u64.to_ne_bytes());
         })
         .map_err(ChannelError::Resources)?;
-        Ok(self.channel(State::Connecting { outcome, is_done }))
+        Ok(Attempt { class, outcome, is_done })
     }
 
     /// Gives a channel that is connected, and blocks until it is.
@@ -95,11 +141,7 @@ struct RdmaChannel {
 
 #[derive(Debug)]
 enum State {
-    /// Another thread is calling the driver, and makes `is_done` readable when it has finished.
-    Connecting {
-        outcome: mpsc::Receiver<Result<Connection, Error>>,
-        is_done: Arc<OwnedFd>,
-    },
+    Connecting(Attempt),
     Connected(Box<Connection>),
     Dropped,
 }
@@ -117,7 +159,7 @@ impl RdmaChannel {
         if gate.has_ended() {
             return Err(session_ended());
         }
-        if let State::Connecting { outcome, .. } = &self.state {
+        if let State::Connecting(Attempt { outcome, .. }) = &self.state {
             self.state = match outcome.try_recv() {
                 Ok(connection) => State::Connected(Box::new(connection?)),
                 Err(TryRecvError::Empty) => return Ok(()),
@@ -175,7 +217,7 @@ impl Channel for RdmaChannel {
         self.advance();
         let fd = match &self.state {
             _ if self.failure.is_some() || self.unreported.moved => return None,
-            State::Connecting { is_done, .. } => is_done.as_fd(),
+            State::Connecting(attempt) => attempt.is_done.as_fd(),
             State::Connected(connection) => connection.queue.completions().as_fd(),
             State::Dropped => return None,
         };
@@ -191,8 +233,10 @@ impl Drop for RdmaChannel {
     fn drop(&mut self) {
         let Connection { queue, mut remote } = match mem::replace(&mut self.state, State::Dropped) {
             State::Connected(connection) => *connection,
-            // The connection may have been made meanwhile.
-            State::Connecting { outcome, .. } => return driver_thread::discard(outcome),
+            State::Connecting(attempt) if self.failure.is_none() => {
+                return self.opener.unclaimed.leave(attempt);
+            }
+            State::Connecting(attempt) => return driver_thread::discard(attempt),
             State::Dropped => return,
         };
         remote.may_be_writing = self.transfers.outstanding() == Some(Direction::Write);

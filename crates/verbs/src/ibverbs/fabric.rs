@@ -74,6 +74,7 @@ impl RdmaFabric {
             node: node.handle.clone(),
             window: offer.region,
             window_len: server_hello.region_len,
+            unclaimed: Arc::default(),
         };
         let mut session = RdmaSession::start((node, socket), server_hello, offer, opener);
         let theirs =
