@@ -40,6 +40,22 @@ After a restart, every client waits until the node has been up for 735 ms, in ca
 time. At first the fleet queued for its sessions, then waited those 735 ms, and then queued again for its channels.
 The three now overlap. What is left is that wait, and the 50 ms between a client's tries.
 
+On a quiet machine with 32 cores, ea22a64 served all 640 after 0.82, 0.80 and 0.80 s.
+
+## A larger fleet collapsed
+
+With 2,560 clients no lease was lost, but the queue for channels was longer than a transfer's deadline. Each transfer
+gave up, dropped its channel, and asked for another at the back of the queue. The node then spent its firmware on
+queue pairs that nobody wanted any more. Now a channel that is dropped while it connects leaves its attempt to the next one.
+
+| A dropped channel's attempt | Clients | All are served after | Leases lost |
+|---|---|---|---|
+| is abandoned (ea22a64, quiet machine) | 2,560 | 4.6 s, 5.4 s, and once not within the 6 s that are watched | 0 |
+| is abandoned (ea22a64, busy machine) | 1,792 | 3.2 s, and once not within 6 s | 0 |
+| **is taken over** (ffda9ea, busy machine) | 1,792 | 1.8 s, 2.0 s | 0 |
+
+`a_caller_that_keeps_giving_up_on_new_channels_gets_one_in_the_end` fails without that.
+
 ## The other changes
 
 - A ping waits only for the revocation of sessions that are overdue. A session that its client has closed is revoked
