@@ -53,5 +53,10 @@ failures, all in the new checks themselves:
 - A grab that waited while its client was at its limit was counted as having asked in vain.
 - A client counted as watching a server before it had heard of that server.
 
+Runs of 10,000 to 20,000 seeds then found three flaws in the system, and three more in the checks. Two of the system's, and one of the checks', are in
+[the entry on evicting and removing](59-evicting-and-removing.md). The third was in the cache: a client could be told `Empty` while its own
+trimmed reserve was on its way back to the ring. A trim now cancels that finding. The checks had also taken a late CAS on an abandoned seat
+for a renewal, and had held refusals to an evicted client against the pool.
+
 The first real-process test recorded an eviction as a cut link, which excuses nothing under 2 s. The checker now has a fault `Evict`.
 It excuses only the victim's own lost leases, and holds the return of its pages to the deadline of a crash.

@@ -42,3 +42,6 @@ pub use refiller::{PageListener, Plan, Refiller};
 pub use return_set::{Pushed, ReturnSet};
 pub use server_cache::Availability;
 pub use state::Cache;
+
+#[cfg(test)]
+mod tests;

@@ -382,6 +382,10 @@ impl Refiller {
 
     /// Moves up to `count` pages from the server's reserve to `leaving`.
     pub fn trim(&self, server: usize, count: usize, leaving: &mut Vec<u32>) {
+        // A sweep leaves our own seat out, so its finding says nothing of these pages.
+        if count.min(self.cache.servers[server].reserve.len()) > 0 {
+            self.set_availability(server, Availability::Unknown);
+        }
         self.pop(server, count, |pages| {
             self.listener.giving(server, pages, false);
             leaving.extend_from_slice(pages);

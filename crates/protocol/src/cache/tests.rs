@@ -1,0 +1,63 @@
+//! When a grab may be told that the pool is empty, on a clock that stands still.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Availability, Cache, Grab, Handle, PageListener, Platform, Refiller, Refusal, Step};
+use crate::{Instant, Policy};
+
+const NOW: Instant = Instant(1 << 40);
+
+struct Still;
+
+impl Platform for Still {
+    fn now(&self) -> Instant {
+        NOW
+    }
+
+    fn thread_hint(&self) -> usize {
+        0
+    }
+
+    fn wake_background(&self) {}
+
+    fn wake_workers(&self) {}
+
+    fn next_lease(&self, server: usize) -> u32 {
+        (server as u32) << Handle::SERVER_SHIFT | 1
+    }
+}
+
+impl PageListener for Still {}
+
+/// A client whose one server has just been found to have no free page.
+fn at_an_empty_ring() -> Refiller {
+    let cache = Arc::new(Cache::new(Still, Arc::default()));
+    let refiller = Refiller::new(cache, Rc::new(Still), Policy::default(), 0, 0);
+    refiller.add_server(0);
+    refiller.renewed(0, NOW);
+    refiller.set_availability(0, Availability::Empty(NOW));
+    assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Empty)));
+    refiller
+}
+
+fn grab(refiller: &Refiller) -> Step<usize> {
+    Grab::new(refiller.cache(), 1, 1, Duration::ZERO).poll(&mut Vec::new())
+}
+
+#[test]
+fn the_pool_is_not_empty_while_our_own_reserve_is_on_its_way_back() {
+    let (refiller, mut leaving) = (at_an_empty_ring(), Vec::new());
+    refiller.refill(0, &mut vec![7], &mut leaving);
+    refiller.trim(0, 1, &mut leaving);
+    assert_eq!(leaving, [7]);
+    assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Contention)));
+}
+
+#[test]
+fn a_client_that_knows_of_no_lender_does_not_call_the_pool_empty() {
+    let refiller = at_an_empty_ring();
+    refiller.set_draining(0, true);
+    assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Contention)));
+}
