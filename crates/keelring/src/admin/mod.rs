@@ -66,7 +66,7 @@ pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
 
 /// A format computes for seconds. On full cores, at a worker's priority, its session would lapse.
 fn outrank_for_format() {
-    runtime::raise_priority(20);
+    runtime::outrank_workers();
 }
 
 /// The geometry that a server was formatted with.

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use keelring_protocol::{Event, Instant, Runtime, Server};
 use keelring_verbs::Pending;
-use rustix::process::{getpriority_process, setpriority_process};
 use tokio::task::LocalSet;
 
 use crate::stats::ServerCounters;
@@ -29,17 +28,6 @@ impl OsRuntime {
     pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
         self.tasks.block_on(&self.event_loop, future)
     }
-}
-
-/// Leases and refills should not wait behind workers that fill every core.
-pub(crate) fn outrank_workers() {
-    raise_priority(5);
-}
-
-/// Lowers the calling thread's nice value, where the process may (`CAP_SYS_NICE` or `RLIMIT_NICE`).
-pub(crate) fn raise_priority(by: i32) {
-    let thread = Some(rustix::thread::gettid());
-    _ = getpriority_process(thread).and_then(|nice| setpriority_process(thread, nice - by));
 }
 
 /// Waits until the lease clock shows `deadline`.

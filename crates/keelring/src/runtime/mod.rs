@@ -6,6 +6,7 @@ mod event_loop;
 mod headroom;
 mod keys;
 mod listener;
+mod priority;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -25,11 +26,12 @@ use tokio::task::spawn_local;
 
 pub(crate) use calls::Calls;
 use calls::Context;
-pub(crate) use event_loop::{OsRuntime, outrank_workers, raise_priority, server};
+pub(crate) use event_loop::{OsRuntime, server};
 use event_loop::{machine, random, sleep_until};
 use headroom::Headroom;
 pub(crate) use keys::reload as reload_keys;
 use listener::{RefillHook, ServerListener};
+pub(crate) use priority::outrank_workers;
 
 use crate::shared::Shared;
 use crate::stats::ServerCounters;
