@@ -4,6 +4,9 @@ use std::collections::VecDeque;
 
 use crate::Instant;
 
+/// The most runs of pages that an outbox tells apart by age.
+const RUNS_MAX: usize = 4;
+
 /// A flush's number, and the count of delivered pages that finishes it.
 #[derive(Clone, Copy, Debug, Default)]
 struct FlushMark {
@@ -16,8 +19,9 @@ struct FlushMark {
 pub(super) struct Outbox {
     /// The pages that no transaction has collected, oldest first.
     pub pages: VecDeque<u32>,
-    /// The oldest of those pages was returned no earlier than this.
-    pub since: Instant,
+    /// Runs of those pages: the value of `collected` at which each run begins, and a time that none
+    /// of its pages was returned before. The last run takes in all later pages.
+    runs: VecDeque<(u64, Instant)>,
     /// The pages that were ever collected, and how many of those have reached the ring.
     collected: u64,
     delivered: u64,
@@ -31,6 +35,22 @@ impl Outbox {
     /// The pages that are not in the ring yet.
     pub fn undelivered(&self) -> u64 {
         self.pages.len() as u64 + self.collected - self.delivered
+    }
+
+    /// Hears that the last `count` pages were returned no earlier than `since`.
+    pub fn date(&mut self, count: usize, since: Instant) {
+        if count == self.pages.len() {
+            self.runs.clear();
+        }
+        if count > 0 && self.runs.len() < RUNS_MAX {
+            self.runs.push_back((self.collected + (self.pages.len() - count) as u64, since));
+        }
+    }
+
+    /// A time that neither the page at `index` nor a later page was returned before.
+    pub fn since(&self, index: usize) -> Instant {
+        let run = self.runs.iter().rfind(|(start, _)| *start <= self.collected + index as u64);
+        run.map_or(Instant::default(), |(_, since)| *since)
     }
 
     pub fn is_flushing(&self) -> bool {
@@ -48,8 +68,14 @@ impl Outbox {
     /// Moves up to `count` of the oldest pages to `out`.
     pub fn collect(&mut self, count: usize, out: &mut Vec<u32>) {
         let count = count.min(self.pages.len());
-        out.extend(self.pages.drain(..count));
+        let (front, back) = self.pages.as_slices();
+        out.extend_from_slice(&front[..count.min(front.len())]);
+        out.extend_from_slice(&back[..count.saturating_sub(front.len())]);
+        self.pages.drain(..count);
         self.collected += count as u64;
+        while self.runs.get(1).is_some_and(|(start, _)| *start <= self.collected) {
+            self.runs.pop_front();
+        }
     }
 
     /// Hears that the collected pages are in the ring, except for the last `except`. Says how many

@@ -227,10 +227,9 @@ impl Refiller {
         });
         for (server, entry) in cache.members() {
             let (_, asked, before, mut outbox) = targets[server].take().expect("it is a member");
-            entry.released.add(outbox.pages.len() - before);
-            if before == 0 {
-                outbox.since = since;
-            }
+            let count = outbox.pages.len() - before;
+            entry.released.add(count);
+            outbox.date(count, since);
             outbox.cover(asked);
             drop(outbox);
             self.settle_flushes(server);
@@ -245,7 +244,7 @@ impl Refiller {
             popped: entry.reserve.popped(),
             pushed: entry.reserve.pushed(),
             outbox: outbox.pages.len(),
-            outbox_since: outbox.since,
+            outbox_since: outbox.since(0),
             is_flushing: outbox.is_flushing(),
             is_answering: now < side.answers_until.get(),
             answers_until: side.answers_until.get(),
@@ -349,15 +348,20 @@ impl Refiller {
         let Source { work, stock, .. } = source;
         let (batch, mut returns) = (ring.geometry.batch as usize, 0);
         if leaving.is_empty() {
-            // An outbox that makes a batch of a fair size shares the round trips of a take.
-            if work.gives || work.quota > 0 && ring.depth > 0 && 2 * stock.outbox >= batch {
-                self.servers[server].outbox.borrow_mut().collect(MOVES_MAX * batch, leaving);
+            // An outbox that fills a batch shares the round trips of a take.
+            if work.gives || work.quota > 0 && ring.depth > 0 && stock.outbox >= batch {
+                // Full batches need the fewest slots and verbs, so the rest waits if it may.
+                let mut outbox = self.servers[server].outbox.borrow_mut();
+                let whole = stock.outbox - stock.outbox % batch;
+                let may_wait =
+                    whole > 0 && !stock.is_flushing && planner.may_linger(outbox.since(whole));
+                returns = if may_wait { whole } else { stock.outbox }.min(MOVES_MAX * batch);
+                outbox.collect(returns, leaving);
                 self.listener.giving(server, leaving, true);
-                returns = leaving.len();
             }
             self.trim(server, work.trim.min(MOVES_MAX * batch), leaving);
             let left = &mut planner.source(server).expect("it was just observed").work;
-            (left.gives, left.trim) = (work.gives && returns < stock.outbox, 0);
+            (left.gives, left.trim) = (work.gives && stock.outbox - returns >= batch, 0);
         }
         let plan = Plan {
             takes: work.quota,
@@ -451,10 +455,8 @@ impl Refiller {
         let server = Handle::server_of(lease);
         if self.cache.holds(lease) && !pages.is_empty() {
             let mut outbox = self.servers[server].outbox.borrow_mut();
-            if outbox.pages.is_empty() {
-                outbox.since = self.cache.platform().now();
-            }
             outbox.pages.extend(pages);
+            outbox.date(pages.len(), self.cache.platform().now());
             self.cache.servers[server].released.add(pages.len());
             self.cache.platform().wake_background();
         }

@@ -76,7 +76,8 @@ pub(crate) struct Planner {
     /// Since when pages have been gathering at dry rings for a grab that they do not suffice for.
     gathering_since: Option<Instant>,
     deferral: Deferral,
-    is_dry: bool,
+    /// How long a returned page may wait, as of the last review.
+    linger: Duration,
 }
 
 impl Planner {
@@ -93,7 +94,7 @@ impl Planner {
             age_at: Instant::default(),
             gathering_since: None,
             deferral: Deferral::default(),
-            is_dry: false,
+            linger: policy.linger,
         }
     }
 
@@ -144,6 +145,11 @@ impl Planner {
         (is_deep && period < RENEWAL && !source.stock.is_flushing).then_some(tick_at)
     }
 
+    /// Whether a page that was returned no earlier than `since` may wait for the next tick.
+    pub fn may_linger(&self, since: Instant) -> bool {
+        since + self.linger > self.tick.1
+    }
+
     /// Draws lots for whether this client sweeps a ring that has no batch for it.
     pub fn may_sweep(&mut self, source: &Source) -> bool {
         let contenders = source.taken_by_others_in(RENEWAL / 2).min(source.ring.clients);
@@ -164,7 +170,9 @@ impl Planner {
         marks.low = marks.low.min(marks.high.div_ceil(2));
         let is_tick = now >= self.tick.1;
         self.tick = (marks.tick, now.next_tick(marks.tick, self.phase));
-        self.is_dry = marks.is_dry;
+        // At dry rings others are waiting for our returns, but each give is a visit too.
+        self.linger =
+            self.policy.linger.min(if marks.is_dry { marks.backoff } else { Duration::MAX });
 
         let mut outlook = Outlook { review_at: self.tick.1, ..Outlook::default() };
         let wanted = self.wanted(now, demand);
@@ -254,9 +262,7 @@ impl Planner {
         is_tick: bool,
         outlook: &mut Outlook,
     ) {
-        // At dry rings others are waiting for these pages, but each give is a visit too.
-        let linger =
-            if marks.is_dry { self.policy.linger.min(marks.backoff) } else { self.policy.linger };
+        let linger = self.linger;
         let servers = self.sources().count().max(1);
         let large = (marks.high / servers).max(marks.batch);
         let (tick_at, mut has_timer) = (self.tick.1, false);
