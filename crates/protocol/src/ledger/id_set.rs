@@ -1,8 +1,7 @@
 //! A set of page ids that is cheap to change and is only ever read bucket by bucket.
 //!
-//! A seat's takes and gives of any one page alternate. So the seat holds exactly the pages that it
-//! has moved an odd number of times. A move only appends the page to its bucket. Two entries for
-//! the same page cancel each other when the bucket is next read.
+//! A seat takes and gives any one page by turns, so it holds the pages that it has moved an odd
+//! number of times. A move just appends to a bucket; pairs cancel when the bucket is next read.
 
 /// The ids that were toggled an odd number of times.
 pub(crate) struct IdSet {
@@ -11,15 +10,14 @@ pub(crate) struct IdSet {
     buckets: Vec<Vec<u16>>,
     /// How many offsets at the front of each bucket are known to have no pairs among them.
     settled: Vec<usize>,
-    /// A bit for each id of one bucket. Every bit is zero between calls.
+    /// A bit for each id of one bucket. All zero between calls.
     scratch: Vec<u64>,
 }
 
 impl IdSet {
     /// An empty set, for ids below `pages`.
     pub fn new(pages: u32) -> IdSet {
-        // There are about as many buckets as ids in each bucket. There are at most 1,024, unless
-        // more are needed to keep offsets within 16 bits.
+        // About as many buckets as ids in each, up to 1,024 if the offsets allow.
         let bits = pages.next_power_of_two().ilog2();
         let shift = bits.div_ceil(2).max(bits.saturating_sub(10)).min(16);
         let buckets = pages.div_ceil(1 << shift) as usize;
@@ -42,6 +40,11 @@ impl IdSet {
 
     /// Adds those ids that are absent, and removes those that are present.
     pub fn toggle(&mut self, ids: &[u32]) {
+        // The ends of the buckets are seldom in the CPU's cache. Loads that depend on nothing wait
+        // for memory together, where each append would wait on its own.
+        let end_of = |&id: &u32| self.buckets[(id >> self.shift) as usize].last().copied();
+        std::hint::black_box(ids.iter().filter_map(end_of).fold(0, |all, end| all ^ end));
+
         let mask = (1 << self.shift) - 1;
         for &id in ids {
             self.buckets[(id >> self.shift) as usize].push((id & mask) as u16);
@@ -64,15 +67,19 @@ impl IdSet {
         for &offset in offsets.iter() {
             odd[usize::from(offset / 64)] ^= 1 << (offset % 64);
         }
-        // Of each offset that occurs an odd number of times, keep the first occurrence. A branch
-        // here would be mispredicted half of the time.
-        let mut kept = 0;
-        for at in 0..offsets.len() {
-            let offset = offsets[at];
-            let word = &mut odd[usize::from(offset / 64)];
-            offsets[kept] = offset;
-            kept += (*word >> (offset % 64) & 1) as usize;
-            *word &= !(1 << (offset % 64));
+        // Keep the first of each odd one. A branch here would be mispredicted half of the time.
+        // Deciding and moving are separate loops, so that no load waits for the address of a store.
+        let (mut kept, mut is_kept) = (0, [0u8; 64]);
+        for start in (0..offsets.len()).step_by(is_kept.len()) {
+            for (is_kept, &offset) in is_kept.iter_mut().zip(&offsets[start..]) {
+                let word = &mut odd[usize::from(offset / 64)];
+                *is_kept = (*word >> (offset % 64) & 1) as u8;
+                *word &= !(1 << (offset % 64));
+            }
+            for (at, &is_kept) in (start..offsets.len()).zip(&is_kept) {
+                offsets[kept] = offsets[at];
+                kept += usize::from(is_kept);
+            }
         }
         offsets.truncate(kept);
         *settled = kept;
