@@ -76,5 +76,6 @@ pub use warden::Warden;
 pub mod parts {
     pub use crate::clock::{CycleCounter, now};
     pub use crate::platform::{block_on, thread_hint};
+    pub use crate::runtime::outrank_workers;
     pub use crate::sync::EventCount;
 }

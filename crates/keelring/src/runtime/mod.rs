@@ -31,7 +31,7 @@ use event_loop::{machine, random, sleep_until};
 use headroom::Headroom;
 pub(crate) use keys::reload as reload_keys;
 use listener::{RefillHook, ServerListener};
-pub(crate) use priority::outrank_workers;
+pub use priority::outrank_workers;
 
 use crate::shared::Shared;
 use crate::stats::ServerCounters;

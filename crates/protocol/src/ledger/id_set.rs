@@ -40,11 +40,6 @@ impl IdSet {
 
     /// Adds those ids that are absent, and removes those that are present.
     pub fn toggle(&mut self, ids: &[u32]) {
-        // The ends of the buckets are seldom in the CPU's cache. Loads that depend on nothing wait
-        // for memory together, where each append would wait on its own.
-        let end_of = |&id: &u32| self.buckets[(id >> self.shift) as usize].last().copied();
-        std::hint::black_box(ids.iter().filter_map(end_of).fold(0, |all, end| all ^ end));
-
         let mask = (1 << self.shift) - 1;
         for &id in ids {
             self.buckets[(id >> self.shift) as usize].push((id & mask) as u16);
@@ -68,18 +63,13 @@ impl IdSet {
             odd[usize::from(offset / 64)] ^= 1 << (offset % 64);
         }
         // Keep the first of each odd one. A branch here would be mispredicted half of the time.
-        // Deciding and moving are separate loops, so that no load waits for the address of a store.
-        let (mut kept, mut is_kept) = (0, [0u8; 64]);
-        for start in (0..offsets.len()).step_by(is_kept.len()) {
-            for (is_kept, &offset) in is_kept.iter_mut().zip(&offsets[start..]) {
-                let word = &mut odd[usize::from(offset / 64)];
-                *is_kept = (*word >> (offset % 64) & 1) as u8;
-                *word &= !(1 << (offset % 64));
-            }
-            for (at, &is_kept) in (start..offsets.len()).zip(&is_kept) {
-                offsets[kept] = offsets[at];
-                kept += usize::from(is_kept);
-            }
+        let mut kept = 0;
+        for at in 0..offsets.len() {
+            let offset = offsets[at];
+            let word = &mut odd[usize::from(offset / 64)];
+            offsets[kept] = offset;
+            kept += (*word >> (offset % 64) & 1) as usize;
+            *word &= !(1 << (offset % 64));
         }
         offsets.truncate(kept);
         *settled = kept;

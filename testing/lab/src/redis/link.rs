@@ -15,7 +15,6 @@ use redis::{Connection, Direction, ErrorKind, Pipeline, RedisResult, Value, from
 
 use super::platform::Threads;
 use super::{FREE, HOLDERS, Holder, TAKEN, log};
-use crate::process::{LINK_PRIORITY, promote};
 
 /// The log is rewritten when it is this many times as long as it need be.
 const LOG_SLACK: usize = 4;
@@ -31,7 +30,7 @@ pub(super) fn serve(
     policy: Policy,
     round_trips: &Counter,
 ) -> RedisResult<()> {
-    promote(rustix::thread::gettid(), LINK_PRIORITY);
+    keelring::parts::outrank_workers();
     let (phase, seed) = (fastrand::u64(..), fastrand::u64(..));
     let refiller = Refiller::new(cache.clone(), Rc::new(Unheard), policy, phase, seed);
     links.iter().for_each(|link| refiller.add_server(link.server));
