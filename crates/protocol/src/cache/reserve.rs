@@ -84,7 +84,7 @@ impl Reserve {
     #[inline]
     pub fn pop<T>(&self, out: &mut [u32], admit: impl Fn() -> Option<T>) -> Option<Popped<T>> {
         // Acquiring the head shows us the tail that its last mover saw, so the tail is never behind.
-        let mut head = self.head.load(Acquire);
+        let (mut head, mut was_raced) = (self.head.load(Acquire), false);
         loop {
             let len = (self.tail.load(Acquire) - head) as usize;
             let count = len.min(out.len());
@@ -96,8 +96,8 @@ impl Reserve {
                 *index = cell(ring, position).load(Relaxed);
             }
             match self.head.compare_exchange(head, head + count as u64, Release, Acquire) {
-                Ok(_) => return Some(Popped { count, left: len - count, admitted }),
-                Err(moved) => head = moved,
+                Ok(_) => return Some(Popped { count, left: len - count, was_raced, admitted }),
+                Err(moved) => (head, was_raced) = (moved, true),
             }
         }
     }
@@ -109,6 +109,8 @@ pub struct Popped<T> {
     pub count: usize,
     /// The number of indices that stayed in the queue.
     pub left: usize,
+    /// Whether another thread popped in between, so that the CAS had to be repeated.
+    pub was_raced: bool,
     /// What `admit` gave.
     pub admitted: T,
 }

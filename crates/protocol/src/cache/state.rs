@@ -94,7 +94,19 @@ impl<P: Platform + ?Sized> Cache<P> {
         if popped.left % POP_MAX < popped.count {
             self.wake_if_low();
         }
+        if popped.was_raced {
+            self.choose_another_server();
+        }
         Some((popped.admitted, popped.count))
+    }
+
+    /// Threads that run at the same time end up at different reserves, and so at different cache lines.
+    #[cold]
+    fn choose_another_server(&self) {
+        let current = usize::from(self.choice().load(Relaxed));
+        let members = self.server_numbers();
+        let next = members.clone().find(|&number| number > current).or(members.min());
+        self.choice().store(next.unwrap_or(current) as u8, Relaxed);
     }
 
     #[inline(never)]
@@ -187,7 +199,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     }
 
     /// The numbers of the servers that are in the pool.
-    pub fn server_numbers(&self) -> impl Iterator<Item = usize> + use<P> {
+    pub fn server_numbers(&self) -> impl Iterator<Item = usize> + Clone + use<P> {
         bits(self.members.load(Acquire))
     }
 
