@@ -9,6 +9,7 @@
 //! | lanes            | a head and a tail each                     | FAA, CAS |
 //! | groups used      | how many group entries were ever used      | CAS |
 //! | absences         | the milliseconds that resumed clients were away, in all | FAA |
+//! | scan starts      | how far each lane is settled, for sweeps   | CAS |
 //! | lease words      | a [`LeaseWord`] for each seat              | CAS |
 //! | sequence numbers | for each seat, how often its holders have tried a CAS | FAA |
 //! | client infos     | each seat's name and counts, for operators | WRITE; nothing depends on them |
@@ -180,6 +181,11 @@ impl Layout {
     /// The address of the number of group entries that were ever used. It follows the last lane.
     pub fn groups_used(&self) -> u64 {
         self.head(self.geometry.lanes)
+    }
+
+    /// The address of the word that says how far a lane is settled.
+    pub fn scan_start(&self, lane: u32) -> u64 {
+        Self::LEASE_WORDS / 2 + 8 * u64::from(lane)
     }
 
     /// The address of the sum of the times, in milliseconds, for which clients that resumed had

@@ -6,6 +6,7 @@
 
 mod claim;
 mod read;
+mod scan_start;
 mod sweep;
 mod ticket;
 

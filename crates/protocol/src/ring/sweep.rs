@@ -12,6 +12,7 @@ use std::time::Duration;
 use keelring_verbs::WorkList;
 
 use super::SlotRef;
+use super::scan_start::SharedStart;
 use crate::connection::{CHUNK, CasOp, Lane};
 use crate::layout::{LeaseWord, MOVES_MAX, SeatState, Slot, SlotState};
 use crate::{Branch, Connection, Fault, Instant};
@@ -29,6 +30,9 @@ const STALE_TICKETS_MAX: u64 = 8;
 /// For how long a scan of all the lease words is reused: first if the scan found spare pages, and
 /// second if it found none.
 const FULL_SCAN_AGE: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
+
+/// A sweep is long if it would read more than this part of a lap.
+const LONG_SWEEPS_PER_LAP: u32 = 16;
 
 /// What a sweep found.
 #[derive(Debug)]
@@ -68,6 +72,8 @@ struct FullScan {
 /// The slots of one sweep that need attention.
 #[derive(Default)]
 struct Notes {
+    /// How many batches are behind their heads, and a sample of them.
+    behind: usize,
     full: Vec<SlotRef>,
     /// The skipped batch that is furthest behind its head, and how far.
     oldest: Option<(u64, SlotRef)>,
@@ -88,6 +94,8 @@ impl Sweeper {
         if conn.now() - self.recent.0 >= HOLE_AGE {
             self.aged = std::mem::replace(&mut self.recent, (conn.now(), lanes.clone())).1;
         }
+
+        let shared = self.skip_to_shared_starts(conn, &lanes).await?;
 
         let mut notes = Notes::default();
         let mut stretches = self.stretches(conn, &lanes).into_iter().peekable();
@@ -110,7 +118,38 @@ impl Sweeper {
                 break;
             }
         }
+        let starts = (0..)
+            .zip(shared)
+            .map(|(lane, start)| start.advance(&conn.layout, self.settled_below(lane)));
+        conn.cas_all(&starts.flatten().collect::<Vec<_>>()).await?;
         self.conclude(conn, lanes, notes).await
+    }
+
+    /// If there is much to read, skips what other sweepers have found settled, and gives their words.
+    async fn skip_to_shared_starts(
+        &mut self,
+        conn: &Connection,
+        lanes: &[Lane],
+    ) -> Result<Vec<SharedStart>, Fault> {
+        let long = u64::from(conn.layout.lane_len / LONG_SWEEPS_PER_LAP);
+        if lanes
+            .iter()
+            .zip(&self.scan_from)
+            .all(|(lane, &from)| lane.tail.saturating_sub(from) <= long)
+        {
+            return Ok(Vec::new());
+        }
+        let shared = SharedStart::read_all(conn).await?;
+        for (scan_from, start) in self.scan_from.iter_mut().zip(&shared) {
+            *scan_from = start.ticket(&conn.layout).max(*scan_from);
+        }
+        Ok(shared)
+    }
+
+    /// The ticket below which every slot of a lane is known to be settled.
+    fn settled_below(&self, lane: u32) -> u64 {
+        let unsettled = self.unsettled_slots.iter().filter(|(at, _)| *at == lane);
+        unsettled.map(|&(_, ticket)| ticket).fold(self.scan_from[lane as usize], u64::min)
     }
 
     /// The tickets to inspect, cut so that one READ fetches each stretch.
@@ -175,7 +214,13 @@ impl Sweeper {
                 if notes.oldest.is_none_or(|(behind, _)| behind < head - ticket) {
                     notes.oldest = Some((head - ticket, slot_ref));
                 }
-                notes.full.extend((notes.full.len() < NOTES_MAX).then_some(slot_ref));
+                // Each sweeper keeps another random sample, so that few of them race for a batch.
+                notes.behind += 1;
+                if notes.full.len() < NOTES_MAX {
+                    notes.full.push(slot_ref);
+                } else if let Some(replaced) = notes.full.get_mut(conn.pick(notes.behind)) {
+                    *replaced = slot_ref;
+                }
             }
             SlotState::Filling(_) | SlotState::Taking(_) => notes.tagged.push(slot_ref),
         }
