@@ -25,7 +25,9 @@ impl Takes {
 pub(super) struct Search {
     sweeper: Sweeper,
     /// Whether our last tickets found no batch, although the counters showed some.
-    pub were_tickets_stale: bool,
+    were_tickets_stale: bool,
+    /// The skipped batches of the last sweep that we have not tried yet.
+    untried: Vec<SlotRef>,
 }
 
 impl Search {
@@ -37,16 +39,19 @@ impl Search {
         seat: &mut Seat,
         plan: &Plan,
     ) -> Result<(Takes, Availability), Fault> {
+        if !self.untried.is_empty() {
+            return Ok((self.take_untried(plan), Availability::Unknown));
+        }
         let began = conn.now();
         let distrusts_counters = std::mem::take(&mut self.were_tickets_stale) && plan.may_sweep;
         if seat.batches_in_sight(conn) == 0 {
             conn.read_counters().await?;
         }
-        let (mut takes, mut availability) = (Takes::default(), Availability::Unknown);
+        let mut availability = Availability::Unknown;
         if distrusts_counters || seat.batches_in_sight(conn) == 0 && plan.may_sweep {
             self.sweeper.corrupt.append(&mut seat.corrupt);
             match seat.keep_during(conn, self.sweeper.sweep(conn)).await? {
-                Finding::SkippedBatches(skipped) => takes.skipped = skipped,
+                Finding::SkippedBatches(skipped) => self.untried = skipped,
                 Finding::Unsure => {}
                 Finding::Empty => availability = Availability::Empty(began),
                 Finding::Corrupt => availability = Availability::Corrupt(began),
@@ -54,10 +59,27 @@ impl Search {
         } else if seat.batches_in_sight(conn) == 0 {
             conn.took(Branch::SweepSkipped);
         }
-        takes.skipped.truncate(plan.takes);
+        let mut takes = self.take_untried(plan);
         if takes.skipped.is_empty() && seat.batches_in_sight(conn) > 0 {
             takes.by_ticket = plan.takes;
         }
         Ok((takes, availability))
+    }
+
+    fn take_untried(&mut self, plan: &Plan) -> Takes {
+        let skipped = self.untried.drain(..plan.takes.min(self.untried.len())).collect();
+        Takes { by_ticket: 0, skipped }
+    }
+
+    /// About how many batches we could take without another sweep.
+    pub fn batches_in_sight(&self, conn: &Connection, seat: &Seat) -> usize {
+        seat.batches_in_sight(conn) + self.untried.len()
+    }
+
+    /// Hears that a transaction got none of the batches that it tried for.
+    pub fn failed(&mut self, was_by_ticket: bool) {
+        self.were_tickets_stale = was_by_ticket;
+        // Others have been here since our sweep.
+        self.untried.clear();
     }
 }

@@ -145,7 +145,7 @@ impl<'a> Service<'a> {
         let (conn, geometry) = (self.conn, self.conn.layout.geometry);
         let ring = RingView {
             geometry,
-            depth: self.seat.batches_in_sight(conn),
+            depth: self.search.batches_in_sight(conn, self.seat),
             clients: conn.clients.get(),
             taken: conn.lanes().iter().fold(0, |sum, lane| lane.head.wrapping_add(sum)),
         };
@@ -200,7 +200,9 @@ impl<'a> Service<'a> {
         }
         if batches > 0 {
             let pages = self.seat.arrived.len();
-            self.search.were_tickets_stale = was_by_ticket && pages == 0;
+            if pages == 0 {
+                self.search.failed(was_by_ticket);
+            }
             self.refiller.took(self.server, batches, pages);
         }
         // The commit has won, so workers need not wait for the last round trip.

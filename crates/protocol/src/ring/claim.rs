@@ -169,7 +169,7 @@ impl Claims {
             .chain(gives.into_iter().map(give))
             .collect();
 
-        let mut own = None;
+        let (mut own, mut has_reached_givers) = (None, false);
         for trip in 1..=TRIPS_MAX {
             if conn.now() > request.until {
                 break;
@@ -192,6 +192,7 @@ impl Claims {
             attempts = (attempts.into_iter().zip(posted))
                 .filter_map(|(attempt, posted)| {
                     let found = self.apply(conn, attempt, posted, &replies)?;
+                    has_reached_givers |= attempt.extra_tries > 0 && found.is_filling();
                     attempt.retry(conn, found, owner_tag, at_hand)
                 })
                 .collect();
@@ -208,13 +209,14 @@ impl Claims {
                 attempts.push(give(ticket));
             }
 
-            // Some success in each direction is enough: the caller comes back for more.
+            // Some success in each direction is enough: the caller comes back for more. A taker that
+            // has caught up with the givers draws no more, since it would only skip their batches.
             let again = |is_take: bool, none_won: bool, count: usize| {
                 let none_left = attempts.iter().all(|attempt| attempt.is_take() != is_take);
                 if trip < TICKET_TRIPS_MAX && none_won && none_left { count } else { 0 }
             };
             lacking = (
-                again(true, self.taking.is_empty(), request.takes),
+                again(true, self.taking.is_empty() && !has_reached_givers, request.takes),
                 again(false, self.filling.is_empty(), request.gives),
             );
         }

@@ -13,7 +13,7 @@ use crate::{Branch, Connection, Instant};
 /// A lane with fewer batches than this is drawn from by CAS, which cannot pass the tail.
 const DEEP: u64 = 16;
 
-/// A pending ticket is tried again after the first of these, and dropped after the second.
+/// A pending ticket is tried again after the first of these, and dropped if a try fails after the second.
 const RETRY: Duration = Duration::from_millis(10);
 const KEPT_FOR: Duration = Duration::from_millis(400);
 
@@ -38,8 +38,8 @@ impl PendingTicket {
     }
 }
 
-fn is_due_for_retry(&(pending, tried_at): &(PendingTicket, Instant), now: Instant) -> bool {
-    (tried_at + RETRY..pending.until).contains(&now)
+fn is_due_for_retry(&(_, tried_at): &(PendingTicket, Instant), now: Instant) -> bool {
+    now >= tried_at + RETRY
 }
 
 /// Tickets that were drawn along with one commit, for use in the next transaction. That saves the
@@ -95,8 +95,7 @@ impl Tickets {
     }
 
     pub(super) fn keep_pending(&mut self, pending: PendingTicket, now: Instant) {
-        self.pending.retain(|(pending, _)| now < pending.until);
-        self.pending.push((pending, now));
+        self.pending.extend((now < pending.until).then_some((pending, now)));
     }
 
     pub(super) fn for_retries(&mut self, now: Instant, count: usize) -> Vec<PendingTicket> {
