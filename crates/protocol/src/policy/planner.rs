@@ -167,7 +167,7 @@ impl Planner {
         self.demand.observe(now, demand.asked);
         let mut marks = Watermarks::new(&self.policy, self.demand.per_second(), self.sources());
         marks.high = marks.high.min(demand.allowance);
-        marks.low = marks.low.min(marks.high.div_ceil(2));
+        marks.low = marks.low.min(demand.allowance.div_ceil(2));
         let is_tick = now >= self.tick.1;
         self.tick = (marks.tick, now.next_tick(marks.tick, self.phase));
         // At dry rings others are waiting for our returns, but each give is a visit too.

@@ -1,9 +1,9 @@
 //! How many pages a client keeps, and how often it refills.
 //!
-//! The fleet has one *budget* for its reserves: a small share of the pool, or of the free pages if
-//! that is less. The budget is the policy's only measure of pressure. Every client keeps an equal
-//! part of the budget even when idle, and more in proportion to its part of the fleet's demand. As
-//! the rings run dry the budget falls to zero, and with it every reserve.
+//! The policy has one measure of pressure: the free pages in the rings. The fleet's *budget* for
+//! its reserves is a small share of the pool, or less when few pages are free. Every client keeps
+//! an equal part of the budget even when idle, and more in proportion to its part of the fleet's
+//! demand. As the rings run dry the budget falls to zero, and with it every reserve.
 
 use std::time::Duration;
 
@@ -52,15 +52,17 @@ impl Watermarks {
             (clients, batch) = (clients.max(ring.clients), batch.max(ring.batch()));
             idle_max += IDLE_BATCHES_MAX * ring.batch();
         }
-        let budget = (pool * IDLE_SHARE_OF_POOL).min(free * IDLE_SHARE_OF_FREE);
+        let idle_budget = (pool * IDLE_SHARE_OF_POOL).min(free * IDLE_SHARE_OF_FREE);
+        let busy_budget = BUSY_MULTIPLE * (pool * IDLE_SHARE_OF_POOL).min(free);
 
         // Pages come by the batch, so a share of under half a batch would be far overdrawn.
-        let idle = (budget as usize / clients).min(idle_max);
+        let idle = (idle_budget as usize / clients).min(idle_max);
         let idle = if 2 * idle < batch || policy.reserve.is_zero() { 0 } else { idle };
-        let horizon_s =
-            policy.reserve.as_secs_f64().min(BUSY_MULTIPLE * budget / fleet_demand.max(1.0));
+        let horizon_s = policy.reserve.as_secs_f64().min(busy_budget / fleet_demand.max(1.0));
         let high = idle + (demand * horizon_s) as usize;
-        let low = (high as f64 * LOW_WATERMARK_SHARE).ceil() as usize;
+        // The idle share is there for a step in the load, so it is refilled as soon as it is broken into.
+        let low =
+            ((high as f64 * LOW_WATERMARK_SHARE).ceil() as usize).max(idle.saturating_sub(batch));
 
         // A refill rounds up to a batch. That much is not given back while there is one for everybody.
         let rounding = if high > 0 && free >= (clients * batch) as f64 { batch } else { 0 };
