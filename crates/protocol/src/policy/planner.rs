@@ -75,6 +75,8 @@ pub(crate) struct Planner {
     age_at: Instant,
     /// Since when pages have been gathering at dry rings for a grab that they do not suffice for.
     gathering_since: Option<Instant>,
+    /// The pages that had left the reserves at the last review with a grab unserved.
+    popped: u64,
     deferral: Deferral,
     /// How long a returned page may wait, as of the last review.
     linger: Duration,
@@ -93,6 +95,7 @@ impl Planner {
             tick: (RENEWAL, Instant::default()),
             age_at: Instant::default(),
             gathering_since: None,
+            popped: 0,
             deferral: Deferral::default(),
             linger: policy.linger,
         }
@@ -227,14 +230,7 @@ impl Planner {
             }
         }
         let reserved: usize = self.sources().map(|source| source.stock.reserved()).sum();
-        let is_gathering = wanted > reserved && self.sources().any(|source| source.unused() > 0);
-        self.gathering_since =
-            self.gathering_since.or(marks.is_dry.then_some(now)).filter(|_| is_gathering);
-        if self.gathering_since.is_some_and(|since| now >= since + GATHER_MAX) {
-            let until = now + GATHER_MAX.mul_f64(1.0 + 2.0 * self.random.f64());
-            (self.deferral, self.refused.0) = (Deferral { until, above: reserved.div_ceil(2) }, 0);
-            self.gathering_since = None;
-        }
+        let is_gathering = self.limit_gathering(now, marks.is_dry, wanted, reserved);
 
         let is_too_many = reserved > marks.trim_above + wanted;
         let mut surplus = if is_too_many { reserved - marks.high - wanted } else { 0 };
@@ -252,6 +248,31 @@ impl Planner {
         if surplus > 0 || is_gathering {
             outlook.review_at = outlook.review_at.min(self.age_at);
         }
+    }
+
+    /// Defers large grabs if they have long kept pages from other clients in vain. Says whether
+    /// pages are gathering for such a grab.
+    fn limit_gathering(
+        &mut self,
+        now: Instant,
+        is_dry: bool,
+        wanted: usize,
+        reserved: usize,
+    ) -> bool {
+        let has_unused = self.sources().any(|source| source.unused() > 0);
+        let popped = self.sources().map(|source| source.stock.popped).sum();
+        // The time counts even while another client has all the pages. Otherwise several such
+        // clients would keep the pages for their whole time each, one after another.
+        let is_served = wanted <= reserved
+            || std::mem::replace(&mut self.popped, popped) != popped && !has_unused;
+        self.gathering_since =
+            self.gathering_since.or(is_dry.then_some(now)).filter(|_| !is_served);
+        if has_unused && self.gathering_since.is_some_and(|since| now >= since + GATHER_MAX) {
+            let until = now + GATHER_MAX.mul_f64(1.0 + 2.0 * self.random.f64());
+            (self.deferral, self.refused.0) = (Deferral { until, above: reserved.div_ceil(2) }, 0);
+            self.gathering_since = None;
+        }
+        wanted > reserved && reserved > 0
     }
 
     /// Plans to give the outboxes that are large, old or waited for.
