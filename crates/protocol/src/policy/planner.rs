@@ -290,11 +290,7 @@ impl Planner {
         for Source { stock, work, .. } in self.sources.iter_mut().flatten() {
             let due_at = stock.outbox_since + linger;
             let joins_tick = is_tick && (due_at <= tick_at || stock.outbox >= marks.batch);
-            // A large outbox waits for a tick too. Clients' ticks differ, so a fleet that frees its
-            // pages at one moment does not give them all at once, ahead of everybody's refills.
-            let large_at = stock.outbox_since.next_tick(marks.give_tick, self.phase);
-            let due_at = if stock.outbox >= large { due_at.min(large_at) } else { due_at };
-            let is_due = stock.is_flushing || now >= due_at || joins_tick;
+            let is_due = stock.is_flushing || stock.outbox >= large || now >= due_at || joins_tick;
             work.gives = stock.outbox > 0 && (work.gives || is_due);
             if stock.outbox > 0 && !work.gives {
                 outlook.review_at = outlook.review_at.min(due_at);
@@ -303,11 +299,7 @@ impl Planner {
         }
         // The next review dates the returns that it finds to this review, so it must come in time.
         let needs_first_return = !has_timer && now + linger < tick_at;
-        outlook.wake_after_returns = match needs_first_return {
-            true => 0,
-            false if marks.give_tick < marks.tick => large * servers,
-            false => usize::MAX,
-        };
+        outlook.wake_after_returns = if needs_first_return { 0 } else { large * servers };
     }
 
     /// Plans to fill the reserves, if a tick has come or they cannot wait for one.

@@ -28,8 +28,6 @@ pub(super) struct Watermarks {
     pub batch: usize,
     /// The time between refills. It follows the volume.
     pub tick: Duration,
-    /// The period at which a large outbox is given.
-    pub give_tick: Duration,
     /// The first back-off at a dry ring.
     pub backoff: Duration,
     /// Whether the budget is zero, because no ring has a batch to spare.
@@ -74,9 +72,7 @@ impl Watermarks {
             0 => RENEWAL,
             _ => periods().find(lasts).or(periods().last()).unwrap_or(RENEWAL),
         };
-        let within_horizon = periods().find(|period| period.as_secs_f64() <= horizon_s);
-        let give_tick = within_horizon.unwrap_or(backoff).min(tick);
         let trim_above = high + high.max(rounding);
-        Watermarks { high, low, trim_above, batch, tick, give_tick, backoff, is_dry: free == 0.0 }
+        Watermarks { high, low, trim_above, batch, tick, backoff, is_dry: free == 0.0 }
     }
 }
