@@ -286,7 +286,7 @@ impl Planner {
         let linger = self.linger;
         let servers = self.sources().count().max(1);
         let large = (marks.high / servers).max(marks.batch);
-        let (tick_at, mut has_timer) = (self.tick.1, false);
+        let (tick_at, mut has_returns) = (self.tick.1, false);
         for Source { stock, work, .. } in self.sources.iter_mut().flatten() {
             let due_at = stock.outbox_since + linger;
             let joins_tick = is_tick && (due_at <= tick_at || stock.outbox >= marks.batch);
@@ -294,11 +294,12 @@ impl Planner {
             work.gives = stock.outbox > 0 && (work.gives || is_due);
             if stock.outbox > 0 && !work.gives {
                 outlook.review_at = outlook.review_at.min(due_at);
-                has_timer = true;
             }
+            has_returns |= stock.outbox > 0;
         }
         // The next review dates the returns that it finds to this review, so it must come in time.
-        let needs_first_return = !has_timer && now + linger < tick_at;
+        // An outbox that has pages brings a review by itself.
+        let needs_first_return = !has_returns && now + linger < tick_at;
         outlook.wake_after_returns = if needs_first_return { 0 } else { large * servers };
     }
 
@@ -331,16 +332,15 @@ impl Planner {
             self.distribute(now, missing.saturating_sub(rounding), is_hungry);
         }
 
-        // A refill that is under way needs no reminder, unless it is so slow that the reserves halve.
-        outlook.wake_below = if reserved >= marks.low { marks.low } else { reserved / 2 };
-        if reserved < marks.low.max(wanted) {
-            // If a server turns out to be silent, the others must take over its quota in time.
-            let busy = self.sources().filter(|source| source.lends() && source.work.quota > 0);
-            outlook.review_at =
-                busy.map(|at| at.stock.answers_until).fold(outlook.review_at, Ord::min);
-        }
+        // Workers need not wake us while a refill is under way, since its end brings a review.
+        // In a shortage they would otherwise do so at every call, and take the time that it needs.
+        let busy = self.sources().filter(|source| source.lends() && source.work.quota > 0);
+        let suspect_at = busy.map(|source| source.stock.answers_until).min();
+        outlook.review_at = outlook.review_at.min(suspect_at.unwrap_or(Instant::NEVER));
         let backoffs = self.sources().filter(|at| at.lends()).map(|at| at.backoff.until());
-        outlook.is_listening = backoffs.clone().any(|until| until <= now);
+        outlook.is_listening = suspect_at.is_none() && backoffs.clone().any(|until| until <= now);
+        outlook.wake_below =
+            if outlook.is_listening && reserved >= marks.low { marks.low } else { 0 };
         if is_urgent || !outlook.is_listening {
             let next = backoffs.filter(|&until| until > now).min();
             outlook.review_at = outlook.review_at.min(next.unwrap_or(Instant::NEVER));
