@@ -317,7 +317,7 @@ impl Planner {
         let lenders = self.sources().filter(|source| source.lends());
         let level = reserved + lenders.map(|at| at.work.quota * at.ring.batch()).sum::<usize>();
         let is_hungry = level < wanted;
-        let goal = if is_hungry && !self.policy.reserve.is_zero() {
+        let goal = if is_hungry && marks.is_dry && !self.policy.reserve.is_zero() {
             // At dry rings the budget is zero, but a client that comes seldom must take enough.
             let until_next_visit = self.demand.per_second() * marks.backoff.as_secs_f64();
             marks.high.max(until_next_visit as usize) + wanted

@@ -15,15 +15,13 @@ pub const IDLE_SHARE_OF_POOL: f64 = 0.015;
 
 /// The same as a share of the free pages, which is the tighter bound in a pool that is nearly full.
 /// With a larger share, a lone idle client would empty the ring, give its pages back, and start over.
-pub const IDLE_SHARE_OF_FREE: f64 = 0.25;
+pub const IDLE_SHARE_OF_FREE: f64 = 0.5;
 
 /// The most batches that an idle client keeps for each server. Without this bound, the first
 /// client of a large pool would take millions of pages when it connects.
 pub const IDLE_BATCHES_MAX: usize = 8;
 
-/// What the fleet keeps on top of that for its recent demand, at most, as a multiple of
-/// [`IDLE_SHARE_OF_POOL`] and of the free pages. Pages that stay in a nearly full pool's rings help
-/// nobody, and smaller refills cost more round trips.
+/// What the fleet keeps on top of that for its recent demand, at most, as a multiple of its budget.
 pub const BUSY_MULTIPLE: f64 = 2.0;
 
 /// The low watermark as a share of the high watermark. It is what workers live on while a refill

@@ -50,21 +50,21 @@ impl Watermarks {
             (clients, batch) = (clients.max(ring.clients), batch.max(ring.batch()));
             idle_max += IDLE_BATCHES_MAX * ring.batch();
         }
-        let busy_budget = BUSY_MULTIPLE * (pool * IDLE_SHARE_OF_POOL).min(free);
+        let budget = (pool * IDLE_SHARE_OF_POOL).min(free * IDLE_SHARE_OF_FREE);
 
-        // Pages come by the batch, so everybody's idle share needs a few free batches to draw on.
-        let idle_budget = (pool * IDLE_SHARE_OF_POOL).min(free * IDLE_SHARE_OF_FREE);
-        let is_affordable = 2.0 * free * IDLE_SHARE_OF_FREE >= (clients * batch) as f64;
-        let idle = (idle_budget as usize / clients).min(idle_max);
+        // Pages come by the batch, so nobody keeps spare pages unless there is a batch for everybody.
+        let is_affordable = free >= (clients * batch) as f64;
+        let idle = (budget as usize / clients).min(idle_max);
         let idle = if is_affordable && !policy.reserve.is_zero() { idle } else { 0 };
-        let horizon_s = policy.reserve.as_secs_f64().min(busy_budget / fleet_demand.max(1.0));
+        let horizon_s =
+            policy.reserve.as_secs_f64().min(BUSY_MULTIPLE * budget / fleet_demand.max(1.0));
         let high = idle + (demand * horizon_s) as usize;
         // The idle share is there for a step in the load, so it is refilled as soon as it is broken into.
         let low =
             ((high as f64 * LOW_WATERMARK_SHARE).ceil() as usize).max(idle.saturating_sub(batch));
 
-        // A refill rounds up to a batch. A client that is grabbing keeps that much, if there is a batch for everybody.
-        let rounding = if high > idle && free >= (clients * batch) as f64 { batch } else { 0 };
+        // A refill rounds up to a batch. A client that is grabbing keeps that much.
+        let rounding = if high > idle && is_affordable { batch } else { 0 };
         let backoff = first_backoff(clients);
         let lasts =
             |period: &Duration| demand * period.as_secs_f64() <= (high - low).max(batch) as f64;
