@@ -1,7 +1,8 @@
 //! A set of page ids that is cheap to change and is only ever read bucket by bucket.
 //!
-//! A seat takes and gives any one page by turns, so it holds the pages that it has moved an odd
-//! number of times. A move just appends to a bucket; pairs cancel when the bucket is next read.
+//! A seat's takes and gives of any one page alternate. So the seat holds exactly the pages that it
+//! has moved an odd number of times. A move only appends the page to its bucket. Two entries for
+//! the same page cancel each other when the bucket is next read.
 
 /// The ids that were toggled an odd number of times.
 pub(crate) struct IdSet {
@@ -10,14 +11,15 @@ pub(crate) struct IdSet {
     buckets: Vec<Vec<u16>>,
     /// How many offsets at the front of each bucket are known to have no pairs among them.
     settled: Vec<usize>,
-    /// A bit for each id of one bucket. All zero between calls.
+    /// A bit for each id of one bucket. Every bit is zero between calls.
     scratch: Vec<u64>,
 }
 
 impl IdSet {
     /// An empty set, for ids below `pages`.
     pub fn new(pages: u32) -> IdSet {
-        // About as many buckets as ids in each, up to 1,024 if the offsets allow.
+        // There are about as many buckets as ids in each bucket. There are at most 1,024, unless
+        // more are needed to keep offsets within 16 bits.
         let bits = pages.next_power_of_two().ilog2();
         let shift = bits.div_ceil(2).max(bits.saturating_sub(10)).min(16);
         let buckets = pages.div_ceil(1 << shift) as usize;
@@ -62,7 +64,8 @@ impl IdSet {
         for &offset in offsets.iter() {
             odd[usize::from(offset / 64)] ^= 1 << (offset % 64);
         }
-        // Keep the first of each odd one. A branch here would be mispredicted half of the time.
+        // Of each offset that occurs an odd number of times, keep the first occurrence. A branch
+        // here would be mispredicted half of the time.
         let mut kept = 0;
         for at in 0..offsets.len() {
             let offset = offsets[at];
