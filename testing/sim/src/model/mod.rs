@@ -136,8 +136,9 @@ impl Model {
     /// times slower. Each client has the same share and the same load as before.
     #[must_use]
     pub fn shrunk(self, factor: u32) -> Model {
+        let Geometry { pages, seats, .. } = self.geometry;
         Model {
-            geometry: Geometry { pages: self.geometry.pages / factor, ..self.geometry },
+            geometry: Geometry { pages: pages / factor, seats: seats / factor, ..self.geometry },
             clients: self.clients / factor as usize,
             pages_per_s: self.pages_per_s / f64::from(factor),
             trip_cost: self.trip_cost * factor,

@@ -1,0 +1,124 @@
+//! Each number in the policy's `tuning.rs` has a test here, in a small version of the model. The test
+//! fails without that number, which `scripts/mutants --tuning` shows.
+//!
+//! The figures are the same on every run. Each limit lies well between the figure with the number and
+//! the figure without it. `cargo test --test tuning -- --nocapture` prints them.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use keelring_sim::{Figures, Model};
+
+/// 640 clients on one server, which runs dry and stays oversubscribed.
+static DRY: LazyLock<Figures> = LazyLock::new(|| measure(crowd_at_a_dry_ring()));
+
+/// 80 clients in a pool of which 98% is held.
+static SCARCE: LazyLock<Figures> = LazyLock::new(|| measure(small("scarce")));
+
+fn case(name: &str) -> Model {
+    Model::case(name).unwrap()
+}
+
+/// A standard case with 80 clients.
+fn small(name: &str) -> Model {
+    case(name).shrunk(8).scaled(8)
+}
+
+fn crowd_at_a_dry_ring() -> Model {
+    let (dry, seconds) = (case("dry"), Duration::from_secs);
+    let pages_per_s = dry.pages_per_s / dry.servers as f64;
+    Model { servers: 1, pages_per_s, warm_up: seconds(1), length: seconds(5), ..dry }.scaled(32)
+}
+
+fn measure(model: Model) -> Figures {
+    model.measure().unwrap()
+}
+
+/// `scripts/mutants` looks for these words.
+#[track_caller]
+fn expect(what: &str, figure: f64, limit: f64) {
+    println!("{what}: {figure:.3}, and the limit is {limit}");
+    assert!(
+        figure <= limit,
+        "a figure is too high: {what} is {figure:.3}, and the limit is {limit}"
+    );
+}
+
+#[test]
+fn the_model_gives_the_same_figures_every_time() {
+    let model = case("step").shrunk(64).scaled(16);
+    assert_eq!(measure(model), measure(model));
+    assert_ne!(measure(model), measure(Model { seed: 2, ..model }));
+}
+
+#[test]
+fn an_idle_fleet_reserves_little_of_the_pool() {
+    expect("the percentage reserved", 100.0 * measure(small("idle")).reserve_share_max, 2.5);
+}
+
+#[test]
+fn an_idle_fleet_leaves_a_nearly_full_pool_alone() {
+    let found = measure(Model { held_share: 0.99, ..small("idle") });
+    expect("the pages trimmed a second", found.trimmed_per_s, 10_000.0);
+}
+
+#[test]
+fn the_first_client_of_a_large_pool_reserves_little() {
+    let found = measure(Model { clients: 1, held_share: 0.0, ..case("idle") }.scaled(64));
+    expect("the percentage reserved", 100.0 * found.reserve_share_max, 0.1);
+}
+
+#[test]
+fn reserves_stay_within_four_percent_at_four_times_the_peak() {
+    let steady = case("steady").shrunk(16).scaled(16);
+    let found = measure(Model { pages_per_s: 4.0 * steady.pages_per_s, ..steady });
+    expect("the percentage reserved", 100.0 * found.reserve_share_max, 4.0);
+}
+
+#[test]
+fn small_reserves_are_refilled_before_they_run_out() {
+    expect("the percentage missed", 100.0 * SCARCE.miss_share, 0.02);
+}
+
+#[test]
+fn small_refills_share_their_round_trips() {
+    expect("the round trips a second", SCARCE.round_trips_per_s, 20_700.0);
+}
+
+#[test]
+fn a_steady_load_trims_hardly_a_page() {
+    let found = measure(case("steady").shrunk(16).scaled(16));
+    expect("the percentage trimmed", 100.0 * found.trimmed_per_s / found.pages_per_s, 5.0);
+}
+
+#[test]
+fn a_silent_server_gets_no_grab_refused() {
+    expect("the percentage refused", 100.0 * measure(small("silent")).refused_share, 0.005);
+}
+
+#[test]
+fn hot_clients_do_not_catch_up_with_unfinished_slots() {
+    let found = measure(Model { held_share: 0.95, ..case("hot") }.shrunk(4).scaled(16));
+    expect("the percentage refused", 100.0 * found.refused_share, 0.005);
+}
+
+#[test]
+fn pages_at_a_dry_ring_go_to_workers_and_not_from_reserve_to_reserve() {
+    expect("the percentage trimmed", 100.0 * DRY.trimmed_per_s / DRY.pages_per_s, 20.0);
+}
+
+#[test]
+fn a_crowd_visits_a_dry_ring_in_turn() {
+    expect("the round trips a second", DRY.round_trips_per_s, 40_000.0);
+}
+
+#[test]
+fn few_of_a_crowd_sweep_a_dry_ring() {
+    expect("the megabytes a second", DRY.bytes_per_s / 1e6, 27.0);
+}
+
+#[test]
+fn batches_that_are_still_being_given_do_not_hide_a_dry_ring() {
+    let found = measure(Model { round_trip: Duration::from_millis(2), ..crowd_at_a_dry_ring() });
+    expect("the percentage of slow refusals", 100.0 * found.slow_refusal_share, 3.0);
+}
