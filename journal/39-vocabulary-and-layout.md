@@ -105,6 +105,20 @@ stayed public. A pool is plain data that every use checks, so `#[non_exhaustive]
 The client's other words (desk, clerk, shelf, office, tray, hatch, chute, bin, bell, signal and wish)
 were not renamed, because the code that they named was about to be replaced by one cache.
 
+That cache has these names.
+
+| Old | New |
+|---|---|
+| desk, clerk, office | `Refiller` |
+| shelf, station | `ServerCache`, `Outbox` |
+| chute, bin, tray | `ReturnSet` |
+| bell, signal | `EventFd`, `EventCount` |
+| wish | a waiting `Grab` |
+| order, deal | quota, `distribute` |
+| target, floor | high and low watermarks |
+| stock, shed | refill, trim |
+| turn, famine | back-off, `should_fail_fast` |
+
 ### The node, the transports and C
 
 | Old | New |
