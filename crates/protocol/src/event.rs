@@ -137,6 +137,8 @@ branches! {
     GroupExpired,
     /// The end of a group had to wait for a slot that a sealer had claimed.
     EndWaitedForSeal,
+    /// No seat was free for the end of a group, so it used one that was in quarantine.
+    QuarantinedSeatBorrowed,
     /// A sealer found its group ended, after it had claimed its slots.
     SealedTooLate,
     /// A sealer found no empty slot.

@@ -36,12 +36,31 @@ pub const STEPS: [&str; 21] = [
     "clean",
 ];
 
+/// The same for groups and parcels.
+pub const PARCEL_STEPS: [&str; 13] = [
+    "group.claim",
+    "group.name",
+    "group.create",
+    "group.renew",
+    "group.age",
+    "group.end",
+    "group.clean",
+    "seal.claim",
+    "seal.commit",
+    "seal.finish",
+    "free.claim",
+    "free.commit",
+    "take.finish",
+];
+
 /// An injection that waits for a certain verb.
 pub(crate) struct Failpoint {
     /// The step whose next work list chooses the victim, and starts the count.
     step: Option<&'static str>,
     /// Whose verbs are counted; everybody's if `None`.
     victim: Option<Rc<Process>>,
+    /// The steps whose work lists are counted; all if there are none.
+    among: Vec<&'static str>,
     /// How many places it lets pass. A work list of n verbs has n + 1, unless it only reads.
     places: usize,
     injection: Injection,
@@ -50,7 +69,14 @@ pub(crate) struct Failpoint {
 
 impl Failpoint {
     pub fn after(places: usize, injection: Injection) -> Failpoint {
-        Failpoint { step: None, victim: None, places, injection, sprung: Rc::default() }
+        Failpoint {
+            step: None,
+            victim: None,
+            among: Vec::new(),
+            places,
+            injection,
+            sprung: Rc::default(),
+        }
     }
 
     pub fn at_step(step: &'static str, places: usize, injection: Injection) -> Failpoint {
@@ -61,9 +87,16 @@ impl Failpoint {
         Failpoint { victim: Some(victim.clone()), ..self }
     }
 
+    pub fn among(self, steps: Vec<&'static str>) -> Failpoint {
+        Failpoint { among: steps, ..self }
+    }
+
     /// Counts the places of a work list, and says whether the failpoint's place is among them.
     fn springs(&mut self, process: &Rc<Process>, work: &WorkList) -> bool {
         if self.victim.as_ref().is_some_and(|victim| !Rc::ptr_eq(victim, process)) {
+            return false;
+        }
+        if !self.among.is_empty() && !self.among.iter().any(|step| work.labels().contains(step)) {
             return false;
         }
         if self.step.take_if(|step| work.labels().contains(step)).is_some() {

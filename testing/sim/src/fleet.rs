@@ -8,6 +8,7 @@ use keelring_protocol::{Policy, run_warden};
 use crate::client::Client;
 use crate::executor::ms;
 use crate::process::Process;
+use crate::shipper::Shipper;
 use crate::worker::{Worker, work};
 use crate::world::World;
 
@@ -30,6 +31,11 @@ pub(crate) fn start_client(world: &Rc<World>) -> Rc<Client> {
     let servers = Client::start_on(&world.pool(), policy);
     for _ in 0..rng.within(1..=3) {
         servers[0].process.spawn(work(servers.iter().map(Worker::new).collect()));
+    }
+    if world.scenario.geometry.parcel_slots > 0 {
+        for _ in 0..rng.within(1..=2) {
+            servers[0].process.spawn(Shipper(servers.clone()).work());
+        }
     }
     servers[world.index].clone()
 }

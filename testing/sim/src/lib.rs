@@ -40,6 +40,7 @@ mod process;
 mod report;
 mod rng;
 mod scenario;
+mod shipper;
 mod suites;
 mod trace;
 mod transfer;
@@ -47,7 +48,7 @@ mod watching;
 mod worker;
 mod world;
 
-pub use failpoints::STEPS;
+pub use failpoints::{PARCEL_STEPS, STEPS};
 pub use model::{Figures, Model, Second, Traffic};
 pub use report::Report;
 pub use suites::{Suite, fuzz};

@@ -9,7 +9,7 @@ use keelring_protocol::admin::{self, Format, Snapshot};
 use keelring_protocol::layout::SeatState;
 use keelring_protocol::{Connection, Fault, Policy};
 
-use crate::checker::{Checker, REFUSAL_LIMIT};
+use crate::checker::{Checker, ParcelLog, REFUSAL_LIMIT};
 use crate::client::{Client, Refusal};
 use crate::executor::ms;
 use crate::fabric::{Direct, at_once};
@@ -47,6 +47,7 @@ pub(crate) fn supervise(world: &Rc<World>) {
         loop {
             rounds.sleep(GLANCE).await;
             rounds.checker(|checker| checker.patrol(&rounds));
+            rounds.parcel_log(ParcelLog::patrol);
         }
     });
     let world = world.clone();
@@ -96,7 +97,20 @@ pub(crate) async fn conclude_pool(pool: &[Rc<World>]) {
     }
 }
 
+/// Waits until the groups that workers have left are gone. The checker's rounds hold that to its
+/// deadline.
+async fn outlast_groups(world: &Rc<World>) {
+    start_warden(world);
+    let is_over = || snapshot(world).is_some_and(|at| at.groups.is_empty());
+    expect(world, "every group has ended", 2 * limit(world), is_over).await;
+    let recovered = || world.ask(|checker| checker.is_recovered() || !checker.is_timely());
+    expect(world, "the groups' pages are back", limit(world), recovered).await;
+}
+
 async fn inspect(world: &Rc<World>) {
+    if world.scenario.geometry.parcel_slots > 0 {
+        outlast_groups(world).await;
+    }
     if !world.ask(|checker| checker.corrupt || checker.rolled_back) {
         drain(world).await;
     }
@@ -108,7 +122,7 @@ async fn inspect(world: &Rc<World>) {
     }
 
     let left = snapshot(world).expect("the server is formatted");
-    let leaked = left.slots_quarantined > 0 || left.segments_used > 0;
+    let leaked = left.slots_quarantined > 0 || left.segments_used > 0 || left.parcel_slots_used > 0;
     if leaked && !world.ask(|checker| checker.overdue || checker.rolled_back) {
         world.fail("leaked", format!("every seat is free, but {left:?}"));
     }

@@ -284,8 +284,13 @@ impl Process {
 
     /// From when the process runs, and its link works, as far as is known yet.
     pub fn troubled_until(&self) -> Time {
+        self.started_at.get().max(self.fault_ends_at())
+    }
+
+    /// When the last fault of the process or its link ends.
+    pub fn fault_ends_at(&self) -> Time {
         let link = self.link_troubled_until.get().max(self.stalled_until.get());
-        self.started_at.get().max(self.life.frozen_until.get()).max(link)
+        self.life.frozen_until.get().max(link)
     }
 
     /// Notes that a session ended with a commit unanswered. Beyond the stated number of those,

@@ -1,6 +1,8 @@
 //! The words in which a run is told.
 
-use keelring_protocol::layout::{FORMAT_WORD, Layout, LeaseWord, OwnerTag, Slot, SlotState};
+use keelring_protocol::layout::{
+    FORMAT_WORD, GroupWord, Layout, LeaseWord, OwnerTag, Slot, SlotState,
+};
 use keelring_verbs::{Op, Verb};
 
 /// Adds a line to the world's trace, if it keeps one.
@@ -35,10 +37,13 @@ type Show = fn(u64) -> String;
 /// What is at an address, and how to show a word from there.
 fn locate(layout: &Layout, address: u64) -> (String, Show) {
     let plain = |word: u64| word.to_string();
-    let parts: [(_, _, _, Show); 10] = [
+    let parts: [(_, _, _, Show); 13] = [
         ("page", layout.page(0), layout.page(1), plain),
         ("segment", layout.segment(0), layout.segment(1), plain),
+        ("group name", layout.group_name(0), layout.group_name(1), plain),
+        ("part", layout.part(layout.slots()), layout.part(layout.slots() + 1), plain),
         ("body", layout.body(0), layout.body(1), plain),
+        ("group", layout.group_word(0), layout.group_word(1), group_word),
         ("owner", layout.owner(0), layout.owner(1), owner),
         ("slot", layout.slot(0), layout.slot(1), slot),
         ("client info", layout.client_info(0), layout.client_info(1), plain),
@@ -72,6 +77,11 @@ fn slot(word: u64) -> String {
         SlotState::Taking(by) => format!("TAKING({})", owner_tag(by)),
     };
     format!("{state} #{}", stamp.0 as i32)
+}
+
+fn group_word(word: u64) -> String {
+    let unpacked @ GroupWord { state, generation, heartbeat, .. } = GroupWord::from_word(word);
+    format!("{state:?}/{generation} beat {heartbeat}, {:?} left", unpacked.time_left())
 }
 
 fn lease_word(word: u64) -> String {

@@ -9,8 +9,8 @@ use std::time::Duration;
 use futures_util::future::{Either, select};
 use keelring_protocol::layout::PAGE_SIZE;
 use keelring_protocol::{Closed, DataPath, Runtime, Stall};
-use keelring_verbs::WorkList;
 use keelring_verbs::channel::Direction;
+use keelring_verbs::{Replies, WorkList};
 
 use crate::fabric::Queue;
 use crate::process::Process;
@@ -27,13 +27,30 @@ pub(crate) async fn transfer(
     value: Option<u64>,
     deadline: Duration,
 ) -> Option<u64> {
-    let world = &process.world;
     let address = path.address(u64::from(page) * PAGE_SIZE as u64, 8)?;
+    let direction = if value.is_some() { Direction::Write } else { Direction::Read };
+    let mut work = WorkList::new();
+    work.label(if value.is_some() { "page.write" } else { "page.read" });
+    value.inspect(|value| work.write(address, &value.to_le_bytes()));
+    let fetched = value.is_none().then(|| work.read_word(address));
+    let touches = |how| process.world.checker(|checker| checker.touches(process, page, how));
+    let replies = post(process, path, (direction, work), deadline, touches).await?;
+    fetched.map(|word| replies.word(word)).or(value)
+}
+
+/// Runs one list on a channel. `touches` hears "began" and "completed", at those two moments.
+pub(crate) async fn post(
+    process: &Rc<Process>,
+    path: &Arc<DataPath>,
+    (direction, work): (Direction, WorkList),
+    deadline: Duration,
+    touches: impl Fn(&'static str),
+) -> Option<Replies> {
+    let world = &process.world;
     let (deadline, mut stall) = (process.now() + deadline, Stall::new(process.now()));
     let mut gives_up = || process.now() >= deadline || stall.is_too_long(path, process.now());
     let nap = || world.sleep(Stall::PERIOD.min(deadline - process.now()));
 
-    let direction = if value.is_some() { Direction::Write } else { Direction::Read };
     let permit = loop {
         match path.admit(direction, process.now()) {
             Ok(permit) => break permit,
@@ -42,13 +59,9 @@ pub(crate) async fn transfer(
         }
     };
 
-    let mut work = WorkList::new();
-    work.label(if value.is_some() { "page.write" } else { "page.read" });
-    value.inspect(|value| work.write(address, &value.to_le_bytes()));
-    let fetched = value.is_none().then(|| work.read_word(address));
     // A path that has not ended belongs to the process's newest session.
     let connection = process.connections.borrow().last()?.upgrade()?;
-    world.checker(|checker| checker.touches(process, page, "began"));
+    touches("began");
     let chance = world.scenario.worker_stalls;
     let stalls = async || {
         if chance > 0 && world.rng.percent(chance) {
@@ -77,6 +90,6 @@ pub(crate) async fn transfer(
     if !permit.is_still_leased(process.now()) {
         return None;
     }
-    world.checker(|checker| checker.touches(process, page, "completed"));
-    fetched.map(|word| replies.word(word)).or(value)
+    touches("completed");
+    Some(replies)
 }

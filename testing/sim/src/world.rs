@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keelring_protocol::Branch;
 
-use crate::checker::Checker;
+use crate::checker::{Checker, ParcelLog, Verdict};
 use crate::client::Client;
 use crate::executor::{Executor, Life, Time};
 use crate::fabric::Node;
@@ -103,6 +103,8 @@ pub(crate) struct World {
     pub lends_since: Cell<Option<Time>>,
     /// Whether the server is out of the pool, and nobody is yet adding it.
     pub is_removed: Cell<bool>,
+    /// The groups and parcels of the whole pool.
+    pub parcels: Rc<RefCell<ParcelLog>>,
     pub counts: Rc<RefCell<Counts>>,
     pub trace: Option<Rc<RefCell<Vec<String>>>>,
     violation: Rc<RefCell<Option<Violation>>>,
@@ -154,7 +156,7 @@ impl World {
 
     fn create(scenarios: Vec<Scenario>, traced: bool) -> Vec<Rc<World>> {
         let (rng, trace) = (Rc::new(Rng::new(!scenarios[0].seed)), traced.then(Rc::default));
-        let (executor, orders, births, counts, violation, over) = Default::default();
+        let (executor, parcels, orders, births, counts, violation, over) = Default::default();
         let create = |(index, scenario): (usize, Scenario)| World {
             index,
             pool: RefCell::default(),
@@ -170,6 +172,7 @@ impl World {
             orders: Rc::clone(&orders),
             lends_since: Cell::new(None),
             is_removed: Cell::new(false),
+            parcels: Rc::clone(&parcels),
             counts: Rc::clone(&counts),
             trace: trace.clone(),
             violation: Rc::clone(&violation),
@@ -242,9 +245,17 @@ impl World {
     }
 
     /// Tells the checker something, and ends the run if it objects.
-    pub fn checker(&self, hear: impl FnOnce(&mut Checker) -> crate::checker::Verdict) {
+    pub fn checker(&self, hear: impl FnOnce(&mut Checker) -> Verdict) {
         let Some(checker) = self.checker.as_ref().filter(|_| !self.over.get()) else { return };
         let verdict = hear(&mut checker.borrow_mut());
+        if let Err((name, detail)) = verdict {
+            self.fail(name, detail);
+        }
+    }
+
+    /// The same for the log of groups and parcels.
+    pub fn parcel_log(&self, hear: impl FnOnce(&mut ParcelLog, &[Rc<World>]) -> Verdict) {
+        let verdict = hear(&mut self.parcels.borrow_mut(), &self.pool());
         if let Err((name, detail)) = verdict {
             self.fail(name, detail);
         }

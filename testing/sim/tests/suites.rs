@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keelring_protocol::Policy;
 use keelring_protocol::layout::Geometry;
-use keelring_sim::{Model, Report, STEPS, Suite};
+use keelring_sim::{Model, PARCEL_STEPS, Report, STEPS, Suite};
 
 /// The rare paths that a storm seldom reaches, and an ordeal must.
 const BY_ORDEAL: [&str; 5] =
@@ -20,7 +20,8 @@ const BY_LEASES: [&str; 1] = ["OutOfDate"];
 const BY_OPERATOR: &str = "JoinedTooLate";
 
 /// Those that need groups and parcels.
-const BY_PARCELS: [&str; 8] = [
+const BY_PARCELS: [&str; 9] = [
+    "QuarantinedSeatBorrowed",
     "CreationRaceLost",
     "GroupExpired",
     "EndWaitedForSeal",
@@ -147,6 +148,29 @@ fn transfers_of_stalled_workers_touch_no_page_of_another() {
 fn grabs_starve_nobody_and_wait_for_no_timer() {
     let report = passes("grabs");
     assert!(report.faults["grab_waited_with_pages"] >= report.seeds / 4);
+}
+
+#[test]
+fn parcels_are_read_exactly_or_refused_under_any_faults() {
+    let report = passes("parcels");
+    for branch in BY_PARCELS {
+        assert!(report.branches[branch] > 0, "no seed reached {branch}");
+    }
+    for what in ["parcel_read", "parcel_spanned_servers", "server_blank", "mass_crash"] {
+        assert!(report.faults.contains_key(what), "no seed had {what}");
+    }
+}
+
+#[test]
+fn handovers_break_no_promise_in_any_step() {
+    let report = passes("handovers");
+    for step in PARCEL_STEPS {
+        assert!(report.steps_struck.contains_key(step), "the script never takes the step {step}");
+    }
+    for branch in ["CreationRaceLost", "GroupExpired", "SealedTooLate", "FreeWaited"] {
+        assert!(report.branches[branch] >= report.seeds / 2, "the script misses {branch}");
+    }
+    assert_eq!(report.faults["crash_point"], report.seeds);
 }
 
 #[test]

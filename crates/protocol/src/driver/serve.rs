@@ -91,6 +91,7 @@ impl<'a> Service<'a> {
 
     /// Seals or frees some parts of parcels. Freed pages serve the workers, unless they are many.
     async fn move_parts(&mut self) -> Result<(), Fault> {
+        self.refiller.expect_reply(self.server, self.conn.now());
         self.parcel_queue.serve(self.conn, self.seat, self.refiller).await?;
         let is_batch = self.seat.arrived.len() >= self.conn.layout.geometry.batch as usize;
         if is_batch || !self.driver.membership.lends(self.server) {

@@ -305,15 +305,16 @@ impl LeaseWord {
     /// between the states of a seat.
     pub fn may_become(self, next: LeaseWord) -> bool {
         use SeatState::*;
-        let is_arrow = match (self.state, next.state, next.generation.wrapping_sub(self.generation))
-        {
-            (from, to, 0) if from == to => !matches!(from, Free | Corrupt | Evicted),
-            (Resuming, Live, 0) | (Fenced, Reclaiming, 0) => true,
-            (Free, Live, 1) | (Live | Resuming, Resuming, 1) | (Fenced, Corrupt, 1) => true,
-            (from, Fenced, 1) => from.is_leased(),
-            (Live | Reclaiming, Quarantined, 1) | (Live | Quarantined, Free, 1) => true,
-            _ => false,
-        };
+        let is_arrow =
+            match (self.state, next.state, next.generation.wrapping_sub(self.generation)) {
+                (from, to, 0) if from == to => !matches!(from, Free | Corrupt | Evicted),
+                (Resuming, Live, 0) | (Fenced, Reclaiming, 0) => true,
+                (Free, Live, 1) | (Live | Resuming, Resuming, 1) | (Fenced, Corrupt, 1) => true,
+                (from, Fenced, 1) => from.is_leased() || from == Quarantined,
+                (Live | Reclaiming, Quarantined, 1)
+                | (Live | Reclaiming | Quarantined, Free, 1) => true,
+                _ => false,
+            };
         is_arrow && !next.suspected
     }
 

@@ -9,7 +9,7 @@ use keelring_verbs::WorkList;
 use super::seat::Seat;
 use super::word::Lease;
 use crate::layout::{ClientId, ClientInfo, LeaseWord, SeatState};
-use crate::{Connection, Fault, Unusable};
+use crate::{Branch, Connection, Fault, Unusable};
 
 /// How many seats a joiner reads at first, and by what factor that grows if none of them is free.
 const SEATS_READ: u32 = 16;
@@ -33,15 +33,37 @@ impl Seat {
         }
     }
 
-    /// Takes a free seat under a reclaimer's short lease, to pass pages through it that no worker
-    /// will use. Nobody mistakes that seat for a client's, and a crash holds the pages up only briefly.
+    /// Takes a seat under a reclaimer's short lease, to pass pages through it that no worker will
+    /// use. Nobody mistakes that seat for a client's, and a crash holds the pages up only briefly.
     pub async fn join_as_reclaimer(conn: &Connection, name: &str) -> Result<Seat, Fault> {
-        let mut seat = Seat::join(conn, name, ClientId::default()).await?;
-        let fenced = seat.lease.word().next_generation(SeatState::Fenced);
-        for word in [fenced, LeaseWord { state: SeatState::Reclaiming, ..fenced.renewed() }] {
-            seat.cas_lease_word(conn, WorkList::labelled("adopt.close"), word).await?;
-        }
+        let mut seat = match Seat::join(conn, name, ClientId::default()).await {
+            Ok(mut seat) => {
+                let fenced = seat.lease.word().next_generation(SeatState::Fenced);
+                seat.cas_lease_word(conn, WorkList::labelled("adopt.fence"), fenced).await?;
+                seat
+            }
+            Err(Fault::Unusable(Unusable::NoSeat(_))) => Seat::borrow_quarantined(conn).await?,
+            Err(fault) => return Err(fault),
+        };
+        let reclaiming = LeaseWord { state: SeatState::Reclaiming, ..seat.lease.word().renewed() };
+        seat.cas_lease_word(conn, WorkList::labelled("adopt.close"), reclaiming).await?;
         Ok(seat)
+    }
+
+    /// Fences a seat that is in quarantine, as may be the case with all of them after a mass crash.
+    /// We write only to memory that we claim afresh, and its quarantine starts over when we leave.
+    async fn borrow_quarantined(conn: &Connection) -> Result<Seat, Fault> {
+        for (index, word) in (0..).zip(conn.read_lease_words("join").await?) {
+            let (mut lease, work) =
+                (Lease::seen(conn, index, word), WorkList::labelled("adopt.fence"));
+            let fenced = word.next_generation(SeatState::Fenced);
+            if word.state == SeatState::Quarantined && lease.cas(conn, work, fenced).await?.is_ok()
+            {
+                conn.took(Branch::QuarantinedSeatBorrowed);
+                return Ok(Seat::new(conn, lease));
+            }
+        }
+        Err(Unusable::NoSeat(conn.layout.geometry.seats).into())
     }
 }
 

@@ -36,7 +36,7 @@ impl Seat {
         let word = self.lease.word();
         assert!(word.log_tail == 0 && self.is_finished(), "a seat is left only when it is empty");
         // A reclaimer cannot know where its predecessors' WRITEs may still land.
-        let clean = word.state == SeatState::Live && self.quarantine.is_empty();
+        let clean = !self.is_inherited && self.quarantine.is_empty();
         let state = if clean { SeatState::Free } else { SeatState::Quarantined };
         let left = LeaseWord { has_spare: false, ..word.next_generation(state) };
         self.cas_lease_word(conn, WorkList::labelled("vacate"), left).await.map(drop)

@@ -7,7 +7,7 @@ use keelring_verbs::{Replies, WorkList};
 use super::quarantine::Quarantine;
 use super::transaction::Transaction;
 use super::word::{Lease, Loss};
-use crate::layout::{ClientInfo, LeaseWord};
+use crate::layout::{ClientInfo, LeaseWord, SeatState};
 use crate::ledger::{Ledger, SegmentCache, Used};
 use crate::ring::SlotRef;
 use crate::{Branch, Connection, Fault, Instant};
@@ -32,6 +32,8 @@ pub(crate) struct Seat {
     pub(super) segment_cache: SegmentCache,
     pub(super) client_info: ClientInfo,
     pub(super) seal: Seal,
+    /// Whether the seat was taken over from a holder whose WRITEs may still land.
+    pub(super) is_inherited: bool,
     yielded_at: Instant,
 
     /// What the lease word should say about pages that no worker is using.
@@ -51,6 +53,7 @@ impl Seat {
     pub(super) fn new(conn: &Connection, lease: Lease) -> Seat {
         assert!(lease.word().state.is_leased(), "a seat is held under a lease");
         Seat {
+            is_inherited: lease.word().state != SeatState::Live,
             lease,
             transaction: Transaction::default(),
             quarantine: Quarantine::default(),

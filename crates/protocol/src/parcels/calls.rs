@@ -13,7 +13,7 @@ use futures_util::future::{join_all, select};
 use keelring_verbs::WorkList;
 
 use super::ending::{ending, give_back};
-use super::entries::{read_entry, update};
+use super::entries::{find, read_entry, update};
 use super::manifest::{Remote, Span, walk};
 use super::member::{Member, Members};
 use super::queue::{Outcome, Queue, Request, Work};
@@ -188,16 +188,19 @@ impl Parcels {
     pub async fn close(&self, member: &Member) -> Result<(), Failure> {
         let closes = self.pool().map(|server| {
             self.on_server(server, async move |conn| {
-                if let Ok(id) = member.place(conn).await? {
+                let id = member.place_to_close(conn).await?;
+                member.ended(server);
+                if conn.groups_used() > 0 {
                     update(conn, "group.end", (id, GroupState::Live), ending).await?;
+                }
+                // Another member may have been first to end the group, and may have died since.
+                for id in find(conn, &member.name, GroupState::Ending).await? {
                     give_back(conn, id).await?;
                 }
                 Ok(())
             })
         });
-        join_all(closes).await.into_iter().collect::<Result<(), _>>()?;
-        member.ended(self.pool().next().unwrap_or_default());
-        Ok(())
+        join_all(closes).await.into_iter().collect()
     }
 }
 

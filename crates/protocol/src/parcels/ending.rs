@@ -79,7 +79,7 @@ async fn free_parts(conn: &Connection, id: GroupId) -> Result<(), Fault> {
 /// Moves the parts' pages through a seat of its own to the ring, and leaves in `parts` those that
 /// may remain. A crash leaves that seat to be reclaimed after a reclaimer's short lease.
 async fn free_from_own_seat(conn: &Connection, parts: &mut Vec<SlotRef>) -> Result<(), Fault> {
-    // Each seat that we use is quarantined afterwards, so we wait until one would be of use.
+    // A seat is of no use while every part is in the hands of a freer that may be running.
     let freeing: Vec<_> =
         parts.iter().filter(|at| at.word.owner_tag().is_some()).copied().collect();
     if freeing.len() == parts.len() && closed_claims(conn, &freeing).await?.is_empty() {

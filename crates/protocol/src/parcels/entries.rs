@@ -147,6 +147,19 @@ pub(super) async fn join(
     }
 }
 
+/// The groups of this name that are in this state. At most one is live.
+pub(super) async fn find(
+    conn: &Connection,
+    name: &str,
+    state: GroupState,
+) -> Result<Vec<GroupId>, Fault> {
+    conn.read_counters().await?;
+    let mut entries = read_entries(conn).await?;
+    entries.retain(|at| at.word.state == state);
+    let named = entries.iter().zip(read_names(conn, &entries).await?);
+    Ok(named.filter(|(_, found)| found.as_deref() == Some(name)).map(|(at, _)| at.id()).collect())
+}
+
 /// The entries that are live under this name, or may be on their way to that.
 async fn namesakes(conn: &Connection, entries: &[Entry], name: &str) -> Result<Vec<Entry>, Fault> {
     let is_named = |at: &&Entry| matches!(at.word.state, GroupState::Creating | GroupState::Live);

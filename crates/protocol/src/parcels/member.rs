@@ -53,11 +53,28 @@ impl Member {
         let Some(id) = entries::join(conn, &self.name, self.time(conn)).await? else {
             return Ok(Err(ParcelError::TooManyGroups { server: conn.server }));
         };
-        if self.id_on(conn).is_none() {
+        Ok(Ok(self.settle_on(conn, id)))
+    }
+
+    /// The group's id on a server, for closing it there. Other members may have parcels on a
+    /// server where we have not joined. The answer is final, so that a second close leaves a later
+    /// group of the same name alone.
+    pub(super) async fn place_to_close(&self, conn: &Connection) -> Result<GroupId, Fault> {
+        const NO_GROUP: GroupId = GroupId { entry: 0, generation: u32::MAX };
+        if let Some(id) = self.id_on(conn) {
+            return Ok(id);
+        }
+        let live = entries::find(conn, &self.name, GroupState::Live).await?.pop();
+        Ok(self.settle_on(conn, live.unwrap_or(NO_GROUP)))
+    }
+
+    /// Takes `id` as the group's on a server, unless another of our tasks was first to find one.
+    fn settle_on(&self, conn: &Connection, id: GroupId) -> GroupId {
+        self.id_on(conn).unwrap_or_else(|| {
             let place = Place { format_id: conn.layout.format_id, id, heartbeat: None };
             self.places[conn.server].set(Some(place));
-        }
-        Ok(Ok(self.id_on(conn).unwrap_or(id)))
+            id
+        })
     }
 
     /// The group's id on a server, if we have joined it there.

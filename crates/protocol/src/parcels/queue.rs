@@ -62,6 +62,10 @@ impl Request {
         self.done.notify();
     }
 
+    fn refuse(&self, refusal: Refusal) {
+        self.end(Outcome::Failed(Failure::Refused(refusal)));
+    }
+
     /// The group to seal into, or `None` for a free.
     fn group(&self) -> Option<GroupId> {
         match self.work {
@@ -144,12 +148,10 @@ impl Queue {
     pub fn lose_lease(&self) {
         self.claims.take();
         for request in self.begun.take().into_iter().chain(self.waiting.take()) {
-            request.end(match request.work {
-                Work::Seal { lease, .. } => {
-                    Outcome::Failed(Failure::Refused(Refusal::LeaseLost(lease)))
-                }
-                Work::Free { .. } => Outcome::NotYet,
-            });
+            match request.work {
+                Work::Seal { lease, .. } => request.refuse(Refusal::LeaseLost(lease)),
+                Work::Free { .. } => request.end(Outcome::NotYet),
+            }
         }
     }
 
@@ -162,8 +164,12 @@ impl Queue {
                 return true;
             }
             match request.work {
-                Work::Seal { lease, .. } if refiller.cache().lease(conn.server) != Some(lease) => {
-                    request.end(Outcome::Failed(Failure::Refused(Refusal::LeaseLost(lease))));
+                // A closing client may have given these pages back already, in an earlier session.
+                Work::Seal { .. } if refiller.cache().is_closing() => {
+                    request.refuse(Refusal::Closed)
+                }
+                Work::Seal { lease, .. } if !refiller.cache().holds(lease) => {
+                    request.refuse(Refusal::LeaseLost(lease));
                 }
                 Work::Free { format_id, .. } if format_id != conn.layout.format_id => {
                     request.end(Outcome::Freed);

@@ -22,7 +22,7 @@ pub(crate) const REFUSAL_LIMIT: Duration = ms(300);
 const RETURN: Duration = ms(1_000);
 
 /// From the end of a lease until its pages are back.
-const RECLAIM: Duration = ms(5_000);
+pub(super) const RECLAIM: Duration = ms(5_000);
 
 /// So many of a seat's reclaimers may be struck in a row within [`RECLAIM`]. Each further reclaimer
 /// has to be noticed in its turn, and adds a second.
@@ -39,6 +39,7 @@ impl Checker {
     fn due(&self, world: &World, page: &Page) -> Option<Due> {
         let served_since = page.since.max(world.node.troubled_until()).max(self.choked_at);
         let stopped_at = match &page.ownership {
+            _ if matches!(page.holder, Some(Holder::Group(_))) => return None,
             Ownership::Ring => {
                 return Some(Due { at: served_since + RETURN, promise: "late_return" });
             }
@@ -49,7 +50,7 @@ impl Checker {
                     None => running_since,
                     Some(hand) => {
                         let promise = match hand.stage {
-                            Stage::Held => return None,
+                            Stage::Held | Stage::Offered => return None,
                             Stage::Returned | Stage::Leaving { returned: true } => "late_return",
                             Stage::Reserved | Stage::Leaving { returned: false } => "false_empty",
                         };

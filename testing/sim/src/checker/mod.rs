@@ -6,6 +6,7 @@
 
 mod deadlines;
 mod evictions;
+mod parcels;
 mod remote_state;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use keelring_protocol::layout::ClientId;
 use keelring_protocol::timing::VALIDITY_WINDOW;
 
 pub(crate) use deadlines::REFUSAL_LIMIT;
+pub(crate) use parcels::{Attendance, ParcelLog};
 
 use crate::client::Client;
 use crate::executor::{Time, ms};
@@ -36,6 +38,8 @@ enum Stage {
     Reserved,
     Held,
     Returned,
+    /// A worker has handed it in to be sealed. It goes to a part, or else is returned.
+    Offered,
     /// The link has fetched it from the outbox or the reserve, to give it.
     Leaving {
         returned: bool,
@@ -57,7 +61,7 @@ impl Hand {
     }
 
     fn is_leaving(&self) -> bool {
-        matches!(self.stage, Stage::Leaving { .. })
+        matches!(self.stage, Stage::Leaving { .. } | Stage::Offered)
     }
 }
 
@@ -77,6 +81,8 @@ struct Page {
     hands: Vec<Hand>,
     /// Where the last audit found it.
     holder: Option<Holder>,
+    /// Whether it has come out of a part, and has not been in the ring since.
+    is_freed: bool,
     ownership: Ownership,
     since: Time,
 }
@@ -98,6 +104,10 @@ pub(crate) struct Checker {
     /// Whether a verb or a pause has outlived the quarantine. Only that excuses a leftover owner
     /// tag.
     pub overdue: bool,
+    /// Whether a write has landed on a page that its writer no longer held.
+    has_late_page_write: bool,
+    /// When a process last died or lost its lease.
+    last_end: Time,
     /// When the ring last had no room at all.
     choked_at: Time,
     /// When faults struck reclaimers at work.
@@ -145,6 +155,11 @@ impl Checker {
                 return Err(("double_hold", format!("{who} got page {id}, which it has already")));
             }
             self.set_stage(client, id, Stage::Reserved);
+            // A free has no claim that shows in the audit, and its commit may have gone unanswered.
+            let page = &mut self.pages[id as usize];
+            if page.is_freed && matches!(page.holder, Some(Holder::Seat(_))) {
+                page.ownership = Ownership::Claimed(who.clone());
+            }
         }
         self.check_hands(client.world())
     }
@@ -184,6 +199,12 @@ impl Checker {
         Ok(())
     }
 
+    /// Hears that a worker has handed a page in to be sealed.
+    pub fn offered(&mut self, client: &Rc<Client>, page: u32) -> Verdict {
+        self.set_stage(client, page, Stage::Offered);
+        Ok(())
+    }
+
     /// Hears that the driver has fetched pages to give them.
     pub fn collected(&mut self, client: &Rc<Client>, pages: &[u32]) -> Verdict {
         for &id in pages {
@@ -198,8 +219,10 @@ impl Checker {
     /// Hears that the returns collected so far are confirmed, but for some.
     pub fn delivered(&mut self, client: &Rc<Client>, except: &[u32]) -> Verdict {
         // Pages of the reserve may be travelling with the excepted ones.
-        let is_due =
-            |hand: &Hand| except.is_empty() || hand.stage == Stage::Leaving { returned: true };
+        let is_due = |hand: &Hand| match hand.stage {
+            Stage::Leaving { returned } => returned || except.is_empty(),
+            _ => false,
+        };
         let is_late =
             |hand: &Hand| Rc::ptr_eq(&hand.client, client) && hand.is_leaving() && is_due(hand);
         let late = (0..).zip(&self.pages).filter(|(_, page)| page.hands.iter().any(is_late));
@@ -234,6 +257,10 @@ impl Checker {
 
     /// Hears that a write has landed on a page. Only the keep-alive can stop a late one.
     pub fn written(&mut self, writer: &Rc<Process>, page: u32) -> Verdict {
+        let is_held =
+            |hand: &Hand| hand.stage == Stage::Held && Rc::ptr_eq(&hand.client.process, writer);
+        let hand = self.pages[page as usize].hands.iter().find(|hand| is_held(hand));
+        self.has_late_page_write |= !hand.is_some_and(|hand| self.is_live(&hand.client));
         match self.other_holder(writer, page) {
             Some(other_holder) if writer.world.scenario.keep_alive && !self.rolled_back => {
                 Err(("corrupt", format!("{writer} wrote to page {page}, which {other_holder} has")))
@@ -293,6 +320,7 @@ impl Checker {
 
     /// Hears that a process no longer answers for its pages.
     pub fn ended(&mut self, process: &Rc<Process>) -> Verdict {
+        self.last_end = process.world.now();
         for page in &mut self.pages {
             page.hands.retain(|hand| !Rc::ptr_eq(&hand.client.process, process));
             if matches!(&page.ownership, Ownership::Claimed(by) if Rc::ptr_eq(by, process)) {

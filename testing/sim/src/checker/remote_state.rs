@@ -62,7 +62,7 @@ impl Checker {
     /// What a live client has at hand must be in a ledger, or somebody else could take it.
     pub(super) fn check_hands(&self, world: &World) -> Verdict {
         for (id, page) in self.pages.iter().enumerate() {
-            if !matches!(page.holder, Some(Holder::Ring | Holder::Moving)) {
+            if !matches!(page.holder, Some(Holder::Ring | Holder::Moving | Holder::Group(_))) {
                 continue;
             }
             for hand in page.hands.iter().filter(|hand| !hand.is_leaving()) {
@@ -126,8 +126,15 @@ impl Checker {
 
 impl Page {
     fn moved(&mut self, world: &World, holder: Option<Holder>, mover: Option<&Rc<Process>>) {
-        let was_free = std::mem::replace(&mut self.holder, holder) == Some(Holder::Ring);
-        match (was_free, holder == Some(Holder::Ring)) {
+        let is_sealed = |holder| matches!(holder, Some(Holder::Group(_)));
+        let before = std::mem::replace(&mut self.holder, holder);
+        if is_sealed(holder) {
+            self.hands.retain(|hand| hand.stage != Stage::Offered);
+            self.is_freed = true;
+            return;
+        }
+        self.is_freed &= holder != Some(Holder::Ring);
+        match (before == Some(Holder::Ring) || is_sealed(before), holder == Some(Holder::Ring)) {
             (false, true) => {
                 // A return's second runs from the call, for as long as its client was running.
                 let left = self.hands.extract_if(.., |hand| hand.is_leaving());

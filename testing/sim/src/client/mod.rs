@@ -47,6 +47,7 @@ impl Servers {
 pub(crate) struct Client {
     pub process: Rc<Process>,
     pub cache: Arc<Cache<Simulated>>,
+    pub parcels: Rc<Parcels>,
     pub path: RefCell<Option<Arc<DataPath>>>,
     /// When the last renewal that it knows of was posted, or when it began to wait for a seat.
     pub renewed_at: Cell<Time>,
@@ -91,7 +92,7 @@ impl Client {
         let others = worlds[1..].iter().map(|world| first.facet_in(world));
         let facets = std::iter::once(first.clone()).chain(others);
         let clients: Vec<_> =
-            facets.map(|process| Client::new(process, &cache, &servers)).collect();
+            facets.map(|process| Client::new(process, &cache, &parcels, &servers)).collect();
         let membership = Rc::new(Membership::new(
             first.name().into(),
             first.id(),
@@ -124,11 +125,13 @@ impl Client {
     fn new(
         process: Rc<Process>,
         cache: &Arc<Cache<Simulated>>,
+        parcels: &Rc<Parcels>,
         servers: &Rc<Servers>,
     ) -> Rc<Client> {
         let client = Rc::new_cyclic(|this| Client {
             process: process.clone(),
             cache: cache.clone(),
+            parcels: parcels.clone(),
             path: RefCell::default(),
             renewed_at: Cell::new(process.world.now()),
             opened_at: Cell::new(None),
@@ -191,6 +194,19 @@ impl Client {
     /// Returns pages without telling the checker. If the lease is lost, that must do nothing.
     pub fn give_back_under(&self, lease: u32, pages: &[u32]) {
         pages.iter().for_each(|&page| self.cache.give_back(Handle::new(lease, page)));
+    }
+
+    /// Tells the checker that a worker hands a page in, to be sealed.
+    pub fn offer(&self, page: Handle) {
+        if self.cache.holds(page.lease()) {
+            self.checker(|checker, this| checker.offered(this, page.index()));
+        }
+    }
+
+    /// Tells the checker that a read has found a part that fails its checksum.
+    pub fn found_corruption(&self) {
+        let event = keelring_protocol::Event::CorruptBatch { slot: u32::MAX };
+        self.checker(|checker, this| checker.reported(&this.process, &event));
     }
 
     /// Waits until every page returned so far is in the ring, or is lost.

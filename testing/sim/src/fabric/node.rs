@@ -126,6 +126,10 @@ impl Node {
             let slot = index(layout.body(0), layout.body(1));
             return !Slot::from_word(self.word(layout.slot(slot))).is_filling();
         }
+        if (layout.part(layout.slots())..layout.part(layout.all_slots())).contains(&address) {
+            let slot = index(layout.part(layout.slots()), layout.part(layout.slots() + 1));
+            return !Slot::from_word(self.word(layout.slot(layout.slots() + slot))).is_filling();
+        }
         (layout.segment(0)..layout.segment(layout.segments)).contains(&address)
             && self.word(layout.owner(index(layout.segment(0), layout.segment(1)))) == 0
     }

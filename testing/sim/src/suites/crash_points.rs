@@ -15,7 +15,7 @@ use crate::world::World;
 use crate::{Outcome, fleet, lifecycle};
 
 /// The faults, and whether the keep-alive is on.
-const VARIANTS: [(Kind, u64, bool); 16] = [
+pub(super) const VARIANTS: [(Kind, u64, bool); 16] = [
     (Kind::Crash, 0, true),
     (Kind::Pause, 2_000, true),
     (Kind::Pause, 5_000, true),
@@ -34,7 +34,7 @@ const VARIANTS: [(Kind, u64, bool); 16] = [
     (Kind::ServerRollback, 1, true),
 ];
 
-const SPRUNG: &str = "crash_point";
+pub(super) const SPRUNG: &str = "crash_point";
 
 /// The number of seeds after which the script has no more places.
 pub(super) fn count() -> u64 {

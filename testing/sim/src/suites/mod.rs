@@ -7,6 +7,7 @@ mod grabs;
 mod leases;
 mod operations;
 mod ordeals;
+mod parcels;
 mod pools;
 mod storms;
 
@@ -42,11 +43,15 @@ pub enum Suite {
     Transfers,
     /// Large grabs that compete, grabs that are raced, and calls that must wake the background thread.
     Grabs,
+    /// Storms on clients that seal, read, list and free parcels, and join and close groups.
+    Parcels,
+    /// One small script of those, with each fault between each two of its verbs.
+    Handovers,
 }
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 11] = [
+    pub const ALL: [(&str, Suite); 13] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("ordeals", Suite::Ordeals),
@@ -58,6 +63,8 @@ impl Suite {
         ("operations", Suite::Operations),
         ("transfers", Suite::Transfers),
         ("grabs", Suite::Grabs),
+        ("parcels", Suite::Parcels),
+        ("handovers", Suite::Handovers),
     ];
 
     /// How many seeds the tests run. Those of the crash points are all that there are.
@@ -72,6 +79,8 @@ impl Suite {
             Suite::Garbage => 2_000,
             Suite::Delays => 2_000,
             Suite::Leases => leases::COUNT,
+            Suite::Parcels => 2_000,
+            Suite::Handovers => parcels::count_crash_points(),
             Suite::Transfers => 1_500,
             Suite::Grabs => 50 * grabs::COUNT,
         }
@@ -84,6 +93,8 @@ impl Suite {
             Suite::CrashPoints => crash_points::run(seed, traced),
             Suite::Ordeals => ordeals::run(seed, traced),
             Suite::Transfers => storms::run_with_stalled_workers(seed, traced),
+            Suite::Parcels => parcels::run(seed, traced),
+            Suite::Handovers => parcels::run_crash_point(seed, traced),
             Suite::Crowds => crowds::run(seed, traced),
             Suite::Operations => operations::run(seed, traced),
             Suite::Pools => pools::run(seed, traced),

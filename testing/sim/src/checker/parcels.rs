@@ -1,0 +1,306 @@
+//! Promise 6, from what clients were told. A parcel may span servers, so a pool has one such log.
+
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use keelring_protocol::admin::Holder;
+use keelring_protocol::cache::Handle;
+use keelring_protocol::parcels::{ListedParcel, ParcelRef};
+
+use super::deadlines::RECLAIM;
+use super::{Checker, Verdict};
+use crate::executor::{Time, ms};
+use crate::process::Process;
+use crate::world::World;
+
+/// After a fault of its own, a member is given this long to reconnect and renew.
+const RECOVERY: Duration = ms(1_000);
+
+/// How often [`ParcelLog::patrol`] runs, at least.
+const GLANCE: Duration = ms(100);
+
+/// A membership, as the checker knows it. It ends when this is dropped.
+pub(crate) struct Attendance {
+    pub job: usize,
+    process: Rc<Process>,
+    began: Time,
+}
+
+/// One name of a group.
+struct Job {
+    keep: Duration,
+    /// Those that are joining or have joined, and which of the two.
+    members: Vec<(Weak<Attendance>, bool)>,
+    /// For each server, when a member was last able to renew the group there.
+    attended_at: Vec<Time>,
+    /// When the job last had any member, running or not.
+    left_at: Time,
+    /// The last time at which the group may have ended on some server without being closed.
+    doubted_at: Option<Time>,
+    /// When somebody first began to close it.
+    closed_at: Option<Time>,
+}
+
+impl Job {
+    fn is_doubted_since(&self, time: Time) -> bool {
+        self.doubted_at.is_some_and(|at| at >= time)
+    }
+}
+
+/// A seal that succeeded.
+#[derive(Clone)]
+pub(crate) struct Sealed {
+    pub reference: ParcelRef,
+    pub job: usize,
+    pub key: Vec<u8>,
+    /// The first word of each page.
+    pub words: Vec<u64>,
+    /// When its sealer began to join the group, and when the seal ended.
+    joined_at: Time,
+    sealed_at: Time,
+    is_being_freed: bool,
+    freed_at: Option<Time>,
+}
+
+#[derive(Default)]
+pub(crate) struct ParcelLog {
+    jobs: Vec<Job>,
+    pub sealed: Vec<Sealed>,
+    /// The job that each page of each server was last offered to.
+    offered: BTreeMap<(usize, u32), usize>,
+}
+
+impl ParcelLog {
+    /// Makes up a new name, and gives its number.
+    pub fn new_job(&mut self, pool: &[Rc<World>], keep: Duration) -> usize {
+        let (now, members) = (pool[0].now(), Vec::new());
+        let attended_at = vec![now; pool.len()];
+        self.jobs.push(Job {
+            keep,
+            members,
+            attended_at,
+            left_at: now,
+            doubted_at: None,
+            closed_at: None,
+        });
+        self.jobs.len() - 1
+    }
+
+    /// The jobs that nobody has closed, and that are known to live.
+    pub fn open_jobs(&self) -> Vec<usize> {
+        let is_open = |job: &Job| job.closed_at.is_none() && job.doubted_at.is_none();
+        (0..self.jobs.len()).filter(|&job| is_open(&self.jobs[job])).collect()
+    }
+
+    pub fn keep(&self, job: usize) -> Duration {
+        self.jobs[job].keep
+    }
+
+    pub fn joining(&mut self, process: &Rc<Process>, job: usize) -> Rc<Attendance> {
+        let member = Rc::new(Attendance { job, process: process.clone(), began: process.time() });
+        self.jobs[job].left_at = process.world.now();
+        self.jobs[job].members.push((Rc::downgrade(&member), false));
+        member
+    }
+
+    pub fn joined(&mut self, member: &Rc<Attendance>) {
+        let mut members = self.jobs[member.job].members.iter_mut();
+        members.find(|(at, _)| at.as_ptr() == Rc::as_ptr(member)).expect("it was joining").1 = true;
+    }
+
+    pub fn sealing(&mut self, member: &Attendance, pages: &[Handle]) {
+        self.offered.extend(pages.iter().map(|page| ((page.server(), page.index()), member.job)));
+    }
+
+    pub fn seal_succeeded(
+        &mut self,
+        member: &Attendance,
+        reference: ParcelRef,
+        key: Vec<u8>,
+        words: Vec<u64>,
+    ) {
+        let (job, joined_at, sealed_at) = (member.job, member.began, member.process.time());
+        let (is_being_freed, freed_at) = (false, None);
+        self.sealed.push(Sealed {
+            reference,
+            job,
+            key,
+            words,
+            joined_at,
+            sealed_at,
+            is_being_freed,
+            freed_at,
+        });
+    }
+
+    pub fn freeing(&mut self, parcel: usize) {
+        self.sealed[parcel].is_being_freed = true;
+    }
+
+    pub fn freed(&mut self, parcel: usize, now: Time) {
+        self.sealed[parcel].freed_at.get_or_insert(now);
+    }
+
+    /// Hears that a member begins to close its group, and says whether it is the first.
+    pub fn closing(&mut self, member: &Attendance) -> bool {
+        let closed_at = &mut self.jobs[member.job].closed_at;
+        let is_first = closed_at.is_none();
+        closed_at.get_or_insert(member.process.world.now());
+        is_first
+    }
+
+    /// Hears that the first close of a group has succeeded.
+    pub fn closed(&mut self, member: &Attendance) {
+        let job = &self.jobs[member.job];
+        let is_meant =
+            |at: &&mut Sealed| at.job == member.job && Some(at.sealed_at) < job.closed_at;
+        for parcel in self.sealed.iter_mut().filter(is_meant).filter(|_| job.doubted_at.is_none()) {
+            parcel.freed_at.get_or_insert(member.process.time());
+        }
+    }
+
+    /// Hears of a read that began at `began`, and gave these words of the pages from `first` on.
+    pub fn read(
+        &self,
+        pool: &[Rc<World>],
+        parcel: usize,
+        began: Time,
+        (first, words): (usize, &[u64]),
+    ) -> Verdict {
+        let Sealed { reference, words: sealed, freed_at, .. } = &self.sealed[parcel];
+        // Only the keep-alive stops the late write of a page's earlier holder.
+        let is_guarded = |world: &Rc<World>| {
+            world.scenario.keep_alive || !world.ask(|at| at.has_late_page_write)
+        };
+        if !is_judged(pool) {
+            Ok(())
+        } else if *words != sealed[first..][..words.len()] && pool.iter().all(is_guarded) {
+            Err(("corrupt", format!("a read of {reference:?} gave {words:x?} of {sealed:x?}")))
+        } else if freed_at.is_some_and(|at| at < began) {
+            Err(("corrupt", format!("{reference:?} was read after it had been freed")))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Hears that a parcel was called gone.
+    pub fn gone(&mut self, pool: &[Rc<World>], parcel: usize) -> Verdict {
+        self.note_doubts(pool);
+        let parcel = &self.sealed[parcel];
+        match is_judged(pool) && self.must_exist(parcel) {
+            true => Err(("parcel_gone", format!("{:?} of job {}", parcel.reference, parcel.job))),
+            false => Ok(()),
+        }
+    }
+
+    /// Hears that a member was told that its group has ended.
+    pub fn group_ended(&mut self, pool: &[Rc<World>], member: &Attendance) -> Verdict {
+        self.note_doubts(pool);
+        let job = &self.jobs[member.job];
+        match is_judged(pool) && job.closed_at.is_none() && !job.is_doubted_since(member.began) {
+            true => {
+                Err(("parcel_gone", format!("job {} ended under {}", member.job, member.process)))
+            }
+            false => Ok(()),
+        }
+    }
+
+    /// Hears what a list that began at `began` has shown.
+    pub fn listed(
+        &mut self,
+        pool: &[Rc<World>],
+        member: &Attendance,
+        began: Time,
+        list: &[ListedParcel],
+    ) -> Verdict {
+        self.note_doubts(pool);
+        let is_current = !self.jobs[member.job].is_doubted_since(member.began);
+        for parcel in self.sealed.iter().filter(|_| is_judged(pool)) {
+            let (reference, is_ours) = (parcel.reference, parcel.job == member.job);
+            match list.iter().find(|at| at.reference == reference) {
+                Some(at) if !is_ours || at.key != parcel.key => {
+                    return Err(("corrupt", format!("job {} lists {at:?}", member.job)));
+                }
+                None if is_ours
+                    && is_current
+                    && parcel.sealed_at < began
+                    && self.must_exist(parcel) =>
+                {
+                    return Err(("parcel_gone", format!("job {} lacks {reference:?}", member.job)));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Looks for pages that a group should have given back by now.
+    pub fn patrol(&mut self, pool: &[Rc<World>]) -> Verdict {
+        self.note_doubts(pool);
+        for (&(server, page), &number) in self.offered.iter().filter(|_| is_judged(pool)) {
+            let (world, job) = (&pool[server], &self.jobs[number]);
+            let Some(calm_since) = world.ask(|checker| checker.calm_since(world)) else { continue };
+            let due = job.left_at.max(calm_since) + job.keep + RECLAIM;
+            if world.now() > due && world.ask(|checker| checker.is_sealed(page)) {
+                let left_at = job.left_at.as_secs_f64();
+                let what = format!("page {page} of server {server} is still in job {number}");
+                return Err(("late_reclaim", format!("{what}, which was left at {left_at:.3} s")));
+            }
+        }
+        Ok(())
+    }
+
+    fn must_exist(&self, parcel: &Sealed) -> bool {
+        let job = &self.jobs[parcel.job];
+        !parcel.is_being_freed && job.closed_at.is_none() && !job.is_doubted_since(parcel.joined_at)
+    }
+
+    /// Finds the groups that have had no able member for their keep time. A fault of the server is
+    /// no excuse, unless the server has lost its memory.
+    fn note_doubts(&mut self, pool: &[Rc<World>]) {
+        let now = pool[0].now();
+        for job in &mut self.jobs {
+            job.members.retain(|(member, _)| member.strong_count() > 0);
+            let members =
+                job.members.iter().filter_map(|(at, is_in)| Some((at.upgrade()?, *is_in)));
+            let members: Vec<_> = members
+                .filter(|(at, _)| at.process.facets().iter().any(Process::is_listed))
+                .collect();
+            if !members.is_empty() {
+                job.left_at = now;
+            }
+            for world in pool {
+                let is_able = |(member, has_joined): &(Rc<Attendance>, bool)| {
+                    let facet = &member.process.facets()[world.index];
+                    let is_fit = facet.fault_ends_at() + RECOVERY <= now && !facet.is_closing();
+                    *has_joined && is_fit && !job.is_doubted_since(member.began)
+                };
+                if members.iter().any(is_able) {
+                    job.attended_at[world.index] = now;
+                }
+                let has_lapsed = now + 2 * GLANCE >= job.attended_at[world.index] + job.keep;
+                let doubt = has_lapsed.then_some(now).max(world.ask(|checker| checker.amnesia_at));
+                job.doubted_at = job.doubted_at.max(doubt);
+            }
+        }
+    }
+}
+
+/// Whether the servers' memory is good enough to hold anybody to the promise.
+fn is_judged(pool: &[Rc<World>]) -> bool {
+    pool.iter().all(|world| world.ask(|checker| !checker.corruptible && !checker.rolled_back))
+}
+
+impl Checker {
+    /// Whether the last audit found the page in a part.
+    pub fn is_sealed(&self, page: u32) -> bool {
+        self.is_formatted() && matches!(self.pages[page as usize].holder, Some(Holder::Group(_)))
+    }
+
+    /// Since when no process has been struck and the server has answered, if anybody is watching.
+    fn calm_since(&self, world: &World) -> Option<Time> {
+        let troubled_until = world.processes.borrow().iter().map(|at| at.troubled_until()).max()?;
+        Some(troubled_until.max(world.node.troubled_until()).max(self.last_end).max(self.choked_at))
+    }
+}

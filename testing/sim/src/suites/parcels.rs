@@ -1,0 +1,153 @@
+//! Groups and parcels: storms on random use of them, and every crash point of one script.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join, join_all};
+use keelring_protocol::Policy;
+use keelring_protocol::layout::Geometry;
+
+use super::crash_points::{SPRUNG, VARIANTS};
+use super::storms;
+use crate::client::Client;
+use crate::executor::ms;
+use crate::failpoints::{Failpoint, PARCEL_STEPS};
+use crate::faults::{Injection, Kind};
+use crate::rng::Rng;
+use crate::scenario::Scenario;
+use crate::shipper::Shipper;
+use crate::world::World;
+use crate::{Outcome, fleet, lifecycle};
+
+/// The steps that the end of a group takes besides its own.
+const ENDING_STEPS: [&str; 5] = ["join", "adopt.close", "give.commit", "give.finish", "vacate"];
+
+/// Storms on one to three servers, with further faults aimed at the steps of groups and parcels.
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let rng = Rng::new(seed);
+    let fleet = storms::scenario(seed, &rng);
+    let (clients, worker_stalls) = (rng.within(2..=4), rng.pick(&[0, 0, 5]));
+    // The end of a group needs a seat that no running client has.
+    let seats = rng.pick(&[clients as u32 + 2, 16]);
+    let server = |_| {
+        let own = storms::scenario(seed, &rng);
+        let geometry = Geometry {
+            pages: rng.within(6..=24) as u32,
+            batch: rng.within(1..=4) as u32,
+            seats,
+            parcel_slots: rng.pick(&[3, 12, 24, 40]),
+            ..own.geometry
+        };
+        let Scenario { heartbeat, drift, lockstep, .. } = fleet;
+        Scenario {
+            geometry,
+            appetite: 2,
+            clients,
+            worker_stalls,
+            heartbeat,
+            drift,
+            lockstep,
+            ..own
+        }
+    };
+    let scenarios = (0..rng.pick(&[1, 1, 2, 3])).map(server).collect();
+    storms::run_beside(scenarios, &rng, traced, harass)
+}
+
+async fn harass(pool: &[Rc<World>], length: Duration) {
+    use Kind::*;
+    let rng = &pool[0].rng;
+    let kinds =
+        [Crash, Pause, Reset, Stall, CutReplies, CutBoth, Close, ServerRestart, ServerPause];
+    let rare = rng.pick(&[ServerBlank, ServerCrashLoop, SlowServer, SlowLink, MassCrash, Crash]);
+    let kinds = [rng.pick(&kinds), rng.pick(&kinds), rng.pick(&[Pause, Crash, rare])];
+    let (favourite, lull) = (rng.pick(&PARCEL_STEPS), rng.pick(&[ms(700), ms(3_000), ms(9_000)]));
+    // The longest pauses outlast a group's end and its entry's quarantine.
+    let span_max = rng.pick(&[ms(300), ms(2_000), ms(6_000), ms(16_000)]);
+    while pool[0].now() < length {
+        if rng.percent(10) {
+            // A client closes in the middle of its seals, and loses its session while it leaves.
+            let world = rng.pick(pool);
+            for (step, kind) in [("seal.commit", Close), ("vacate", Reset)] {
+                world.failpoints.arm(Failpoint::at_step(step, 0, Injection { kind, span: ms(0) }));
+            }
+        }
+        let step = rng.pick(&[favourite, rng.pick(&PARCEL_STEPS)]);
+        let injection = Injection { kind: rng.pick(&kinds), span: rng.up_to(span_max) };
+        let verbs = rng.within(0..=rng.pick(&[1, 3, 12]));
+        rng.pick(pool).failpoints.arm(Failpoint::at_step(step, verbs, injection));
+        pool[0].sleep(rng.up_to(lull)).await;
+    }
+}
+
+/// The number of seeds after which the script has no more places.
+pub(super) fn count_crash_points() -> u64 {
+    let variants = VARIANTS.len() as u64;
+    let exists =
+        |at: &u64| run_crash_point(at * variants, false).counts.faults.contains_key(SPRUNG);
+    Vec::from_iter(0..1 << 12).partition_point(exists) as u64 * variants
+}
+
+/// One fault between two verbs on the first of two servers.
+pub(super) fn run_crash_point(seed: u64, traced: bool) -> Outcome {
+    let (place, variant) = (seed as usize / VARIANTS.len(), seed as usize % VARIANTS.len());
+    let (kind, span, keep_alive) = VARIANTS[variant];
+    let mut scenario = Scenario { keep_alive, ..Scenario::calm(1, 8, 2, 1, 8) };
+    scenario.geometry.parcel_slots = 12;
+    World::run_pool(vec![scenario; 2], traced, async move |pool| {
+        pool.iter().for_each(lifecycle::supervise);
+        let (stage, injection) = (pool[0].clone(), Injection { kind, span: ms(span) });
+        pool[0].spawn(async move {
+            let steps = [&PARCEL_STEPS[..], &ENDING_STEPS].concat();
+            stage.failpoints.spring(Failpoint::after(place, injection).among(steps)).await;
+            stage.count_fault(SPRUNG);
+        });
+        script(pool).await;
+        lifecycle::conclude_pool(pool).await;
+    })
+}
+
+/// It goes by the clock, so that it goes on whoever is struck.
+async fn script(pool: &[Rc<World>]) {
+    let world = pool[0].clone();
+    pool.iter().for_each(|world| drop(fleet::start_warden(world)));
+    world.sleep(ms(800)).await;
+    let lease = world.scenario.geometry.lease;
+    let [kept, closed] = [(); 2].map(|()| world.parcels.borrow_mut().new_job(pool, lease));
+    for is_first in [true, false] {
+        let shipper = Shipper(Client::start_on(pool, Policy::PLAIN));
+        let (process, world) = (shipper.0[0].process.clone(), world.clone());
+        process.spawn(async move {
+            let at = |millis| world.executor.sleep_until(ms(millis));
+            let parcels = || 0..world.parcels.borrow().sealed.len();
+            // Both create both groups at once.
+            at(900).await;
+            let (Some(kept), Some(closed)) = join(shipper.join(kept), shipper.join(closed)).await
+            else {
+                return;
+            };
+            // The first parcel is too large for one server.
+            at(if is_first { 1_000 } else { 1_100 }).await;
+            _ = shipper.seal(&kept, if is_first { 18 } else { 1 }).await;
+            at(1_400).await;
+            join(join_all(parcels().map(|at| shipper.read(at))), shipper.list(&kept)).await;
+            // Both free that one at once.
+            at(1_900).await;
+            join_all(parcels().take(1).map(|at| shipper.free(at))).await;
+            // One closes a group while the other seals into it.
+            at(2_200).await;
+            _ = shipper.seal(&closed, 1).await;
+            at(2_400).await;
+            match is_first {
+                true => shipper.close(&closed).await,
+                false => drop(join_all([0, 1].map(|pages| shipper.seal(&closed, pages))).await),
+            }
+            // The other group outlives its members, until its time is up.
+            at(2_600).await;
+            drop((kept, closed));
+            at(5_800).await;
+            join_all(parcels().map(|at| shipper.read(at))).await;
+        });
+    }
+    world.executor.sleep_until(ms(9_000)).await;
+}
