@@ -125,8 +125,9 @@ impl Group {
     ///
     /// # Errors
     ///
-    /// The pages are returned after any error. Only if a server fell silent, or the deadline passed,
-    /// in the middle of the seal, may the parcel exist all the same. It then goes with the group.
+    /// The pages are returned after any error. Only if a server fell silent, a lease was lost or the
+    /// deadline passed in the middle of the seal, may some stay with the group until it ends. The
+    /// whole parcel may then exist all the same.
     ///
     /// - [`Invalid`]: the key is too long, `len` does not end in the last page, or a page is
     ///   another client's.

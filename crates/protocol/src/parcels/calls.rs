@@ -100,8 +100,8 @@ impl Parcels {
     ///
     /// # Errors
     ///
-    /// The pages are then on their way back to the ring. Only if a server fell silent in the middle
-    /// of a commit can some stay with the group, and the parcel may then exist after all.
+    /// The pages are then on their way back to the ring. If a server fell silent, a lease was lost
+    /// or the deadline passed, some may stay with the group, and the whole parcel may exist after all.
     pub async fn seal(
         &self,
         member: &Member,
@@ -130,6 +130,10 @@ impl Parcels {
             sealed.extend(outcomes.iter().flatten());
             let links: Vec<Link> = match outcomes.into_iter().collect::<Result<Vec<_>, _>>() {
                 Ok(parts) => parts.into_iter().map(|(_, link)| link).collect(),
+                // A root whose commit is in doubt must not turn up without its parts.
+                Err(failure) if leases.len() == 1 && !matches!(failure, Failure::Parcel(_)) => {
+                    return Err(failure);
+                }
                 Err(failure) => {
                     self.runtime.report(crate::Event::Took(Branch::SealRolledBack));
                     _ = self.free_parts(sealed, until).await;
