@@ -6,6 +6,7 @@
 //! [`machines`] does the same with the clients spread over many machines.
 //!
 //! [`data`] is a benchmark of its own, of reading and writing the contents of pages.
+//! [`parcels`] measures and checks the handing of pages between clients.
 //!
 //! Clients are driven and checked only through the library's public interface, so that no verdict
 //! trusts the allocator's records.
@@ -20,6 +21,7 @@ mod freezes;
 mod lines;
 pub mod machines;
 mod nemesis;
+pub mod parcels;
 pub mod plot;
 mod process;
 mod record;

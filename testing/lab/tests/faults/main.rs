@@ -19,6 +19,7 @@ mod long_outage;
 mod nearly_empty;
 mod one_head_counter;
 mod operations;
+mod parcels;
 mod reclaimer_dies;
 mod server_restarts;
 mod slow_links;

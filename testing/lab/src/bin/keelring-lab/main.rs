@@ -4,6 +4,7 @@ mod bench;
 mod cold_grab;
 mod data;
 mod model;
+mod parcels;
 mod plot;
 mod restart;
 mod sim;
@@ -21,6 +22,8 @@ enum Command {
     Bench(Box<bench::Args>),
     /// Time one client's reads and writes, beside plain sockets and memcached
     Data(data::Args),
+    /// Time sealing, freeing and reading parcels, or check them under faults
+    Parcels(parcels::Args),
     /// Time grabs that find nothing reserved
     ColdGrab(cold_grab::Args),
     /// Time how long a fleet takes to be served again after its server restarts
@@ -33,6 +36,8 @@ enum Command {
     Agent,
     #[command(name = keelring_lab::data::sockets::SUBCOMMAND, hide = true)]
     SocketServer,
+    #[command(name = keelring_lab::parcels::SUBCOMMAND, hide = true)]
+    ParcelClient { pool_file: PathBuf, role: String },
     #[command(name = keelring_lab::restart::SUBCOMMAND, hide = true)]
     RestartClients { pool_file: PathBuf, count: usize },
     /// Any command of the `keelring` program. A benchmark starts its memory nodes and wardens from
@@ -46,6 +51,10 @@ fn main() -> ExitCode {
         Command::Bench(args) => bench::run(*args),
         Command::Data(args) => data::run(args),
         Command::SocketServer => keelring_lab::data::sockets::serve(),
+        Command::Parcels(args) => parcels::run(args),
+        Command::ParcelClient { pool_file, role } => {
+            keelring_lab::parcels::run_client(&pool_file, &role)
+        }
         Command::ColdGrab(args) => cold_grab::run(args),
         Command::Restart(args) => restart::run(args),
         Command::RestartClients { pool_file, count } => {
@@ -61,7 +70,7 @@ fn main() -> ExitCode {
 fn run_operator_command(words: Vec<String>) -> anyhow::Result<()> {
     anyhow::ensure!(
         <keelring_cli::Command as clap::Subcommand>::has_subcommand(&words[0]),
-        "there is no command `{}`; choose bench, data, cold-grab, restart, sim or plot",
+        "there is no command `{}`; choose bench, data, parcels, cold-grab, restart, sim or plot",
         words[0]
     );
     keelring_cli::Command::parse_from(["keelring".into()].into_iter().chain(words)).run()

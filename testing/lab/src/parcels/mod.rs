@@ -1,0 +1,50 @@
+//! Groups and parcels with real processes: a [benchmark](bench), and a [run under faults](faults)
+//! whose record is [judged](judge) against promise 6.
+
+pub mod bench;
+pub mod faults;
+pub mod judge;
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::Result;
+use keelring::Client;
+use serde::{Deserialize, Serialize};
+
+use crate::Process;
+
+/// The hidden subcommand that runs [`run_client`].
+pub const SUBCOMMAND: &str = "parcel-client";
+
+/// What a client process is to do.
+#[derive(Debug, Serialize, Deserialize)]
+enum Role {
+    Bench(bench::Share),
+    Faults(faults::Orders),
+}
+
+fn spawn(program: &Path, pool_file: PathBuf, role: &Role) -> Result<Process> {
+    let mut command = Command::new(program);
+    command.arg(SUBCOMMAND).arg(pool_file).arg(serde_json::to_string(role)?);
+    command.stdin(Stdio::piped()).stdout(Stdio::piped());
+    Process::spawn(command)
+}
+
+/// The body of a client process. `role` is what its parent passed.
+pub fn run_client(pool_file: &Path, role: &str) -> Result<()> {
+    // Otherwise every client would report every outage.
+    log::set_max_level(log::LevelFilter::Error);
+    let client = Client::open(pool_file)?;
+    match serde_json::from_str(role)? {
+        Role::Bench(share) => bench::work(&client, &share),
+        Role::Faults(orders) => faults::work(&client, &orders),
+    }
+}
+
+/// Bytes that depend on nothing but the seed.
+fn contents(seed: u64, len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    fastrand::Rng::with_seed(seed).fill(&mut bytes);
+    bytes
+}

@@ -1,0 +1,22 @@
+//! Clients pass parcels to each other, while they, the whole fleet and the servers are killed and
+//! paused. No warden runs.
+
+use keelring_lab::parcels::faults::{Plan, run};
+use keelring_lab::parcels::judge::Violations;
+use keelring_lab::workload::PoolSpec;
+
+use crate::KEELRING;
+
+#[test]
+fn parcels_are_read_exactly_outlive_their_writers_and_go_with_their_group() {
+    let pool =
+        PoolSpec { servers: 2, pages_per_server: 8_192, seats: Some(256), ..PoolSpec::default() };
+    let report =
+        run(KEELRING.as_ref(), &Plan { pool, clients: 6, seconds: 13.0, seed: 1 }).unwrap();
+    assert_eq!(report.violations, Violations::default(), "{report:?}");
+    assert_eq!(report.faults.len(), 5, "some kind of fault never struck: {report:?}");
+    assert!(
+        report.sealed >= 100 && report.exact_reads >= 100 && report.survivors >= 10,
+        "{report:?}"
+    );
+}
