@@ -1,7 +1,9 @@
 """The map and reduce tasks, which run on Dask's workers."""
 
 import functools
+import io
 import os
+import pickle
 from collections.abc import Hashable
 from dataclasses import dataclass
 from pathlib import Path
@@ -12,7 +14,7 @@ import pandas as pd
 from dask.dataframe.dispatch import concat
 
 import keelring
-from keelring.dask import blocks, partitioning
+from keelring.dask import partitioning
 
 # Where one block is. An index has a row of these for each output partition.
 _LOCATION = np.dtype([("parcel", "V32"), ("offset", "<u8"), ("size", "<u8")])
@@ -50,19 +52,17 @@ class PartitionWriter:
     def __call__(self, frame: Any) -> Any:
         """Seals a partition's blocks into a parcel, and returns their locations as bytes."""
         locations: Any = np.zeros(self.npartitions, _LOCATION)
-        pieces, offset = [], 0
+        file = io.BytesIO()
         for target, block in partitioning.split(frame, self.keys, self.npartitions):
-            encoded = blocks.encode(block)
-            size = sum(map(len, encoded))
-            locations[target] = b"", offset, size
-            pieces += encoded
-            offset += size
-        if pieces:
+            start = file.tell()
+            pickle.dump(block, file, protocol=5)
+            locations[["offset", "size"]][target] = start, file.tell() - start
+        if file.tell():
             # Only the driver keeps the group alive, because workers outlive jobs. A worker is a
             # member just while it writes, and asks for no keep time. If this task runs after the
             # exchange has closed, it therefore makes a new group that expires after one lease.
             with self.job.client().join_group(self.job.group) as group:
-                locations["parcel"] = bytes(group.put(b"".join(pieces)))
+                locations["parcel"] = bytes(group.put(file.getbuffer()))
         return pd.Series(locations.view(np.uint8))
 
 
@@ -94,8 +94,9 @@ class PartitionReader:
             if size
         ]
         client.read_parcels_into(reads)
-        frames = [blocks.decode(buffer.data) for _, buffer, _ in reads]
-        return concat(frames) if frames else self.meta.copy()
+        blocks = [pickle.loads(buffer) for _, buffer, _ in reads]
+        del reads
+        return concat(blocks) if blocks else self.meta.copy()
 
 
 @dataclass(frozen=True)
