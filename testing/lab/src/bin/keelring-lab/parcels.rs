@@ -26,6 +26,9 @@ pub struct Args {
     /// For how long they do
     #[arg(long, default_value_t = 10.0)]
     seconds: f64,
+    /// The pages of each of the four servers [default: as on one of Tidewell's, or 32768 with --faults]
+    #[arg(long)]
+    pages: Option<u32>,
     /// Run over RDMA, on the first device that fits
     #[arg(long)]
     rdma: bool,
@@ -47,13 +50,14 @@ pub fn run(args: Args) -> Result<()> {
     let program = std::env::current_exe()?;
     if let Some(seed) = args.faults {
         ensure!(clients > 0, "give at least one client");
-        let pool = PoolSpec { pages_per_server: 1 << 15, ..pool };
+        let pool = PoolSpec { pages_per_server: args.pages.unwrap_or(1 << 15), ..pool };
         let report = faults::run(&program, &faults::Plan { pool, clients, seconds, seed })?;
         println!("{}", serde_json::to_string(&report)?);
         ensure!(report.violations == Violations::default(), "promise 6 was broken");
         return Ok(());
     }
 
+    let pool = PoolSpec { pages_per_server: args.pages.unwrap_or(1 << 26), ..pool };
     let report = bench::run(
         &program,
         &bench::Plan { pool, clients, threads, parcels, len, per_s, seconds },
