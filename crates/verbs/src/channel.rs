@@ -19,7 +19,8 @@
 //!    transport nor a device touches the memory of any posted [`Extent`].
 //! 5. **The session's thread never waits for a channel.** They share no lock.
 //!
-//! Lists complete in the order of posting, but outstanding verbs may execute in any order. A
+//! Lists complete in the order of posting, but outstanding verbs may execute in any order,
+//! unless the channel [says otherwise](Channel::is_ordered). A
 //! completed WRITE is visible to every verb that is posted later, on any channel or session. A word is
 //! read atomically only in a list whose extents are all single aligned words.
 
@@ -111,6 +112,12 @@ pub trait Channel: Debug + Send {
 
     /// How long polling is cheaper than sleeping, counted from the last progress.
     fn spin(&self) -> Duration;
+
+    /// Whether a list begins to execute only when the list before it has executed in full. If not,
+    /// a caller that needs that order waits for the earlier list's completion.
+    fn is_ordered(&self) -> bool {
+        false
+    }
 }
 
 /// What one poll achieved.

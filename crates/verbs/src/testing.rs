@@ -171,6 +171,10 @@ impl<I: ChannelInterceptor> Channel for Intercepted<Box<dyn Channel>, I> {
     fn spin(&self) -> Duration {
         self.inner.spin()
     }
+
+    fn is_ordered(&self) -> bool {
+        self.inner.is_ordered()
+    }
 }
 
 /// The name of the step that a list on a channel performs, to go with [`WorkList::labels`].

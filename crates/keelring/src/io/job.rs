@@ -18,6 +18,8 @@ pub(super) struct Job {
     pub direction: Direction,
     /// The extents to move. Their addresses count from the start of page zero.
     pub extents: Vec<Extent>,
+    /// The extent, if any, that runs only after all those before it. It begins a list.
+    pub fence: Option<usize>,
     pub deadline: Instant,
 }
 
@@ -53,17 +55,24 @@ impl Plan {
     pub fn add_extent(&mut self, lease: LeaseId, extent: Extent) {
         let known = self.jobs.iter().rposition(|job| job.lease == lease).unwrap_or_else(|| {
             let (direction, deadline) = (self.direction, self.deadline);
-            self.jobs.push(Job { lease, direction, extents: Vec::new(), deadline });
+            self.jobs.push(Job { lease, direction, extents: Vec::new(), fence: None, deadline });
             self.jobs.len() - 1
         });
         assert!(extent.len <= LIST_BYTES_MAX, "an extent must fit in one list");
         self.len += extent.len;
-        let extents = &mut self.jobs[known].extents;
+        let Job { extents, fence, .. } = &mut self.jobs[known];
+        let is_fenced = *fence == Some(extents.len());
         match extents.last_mut() {
             _ if extent.len == 0 => {}
-            Some(last) if continues(last, &extent) => last.len += extent.len,
+            Some(last) if !is_fenced && continues(last, &extent) => last.len += extent.len,
             _ => extents.push(extent),
         }
+    }
+
+    /// Makes the extents that are added from now on run after the earlier ones of their server. A
+    /// plan has at most one such fence.
+    pub fn fence(&mut self) {
+        self.jobs.iter_mut().for_each(|job| job.fence = Some(job.extents.len()));
     }
 
     /// Fails unless the client holds the lease of every job.

@@ -240,6 +240,9 @@ impl<'a, T> Pipeline<'a, T> {
         if let Err(error) = self.open_channel(path) {
             return self.broke(&error, now, finish).map(|()| true);
         }
+        if self.is_held_at_fence(&self.queue[first]) {
+            return Ok(false);
+        }
         let Ok(permit) = path.admit(direction, now) else { return Ok(true) };
 
         // Small jobs that are queued together leave as one list.
@@ -250,7 +253,9 @@ impl<'a, T> Pipeline<'a, T> {
         self.list.clear();
         'full: for queued in self.queue.range_mut(first..).take_while(is_alike) {
             for extent in &queued.job.extents[queued.posted..] {
-                if self.list.len() == LIST_EXTENTS_MAX || bytes + extent.len > LIST_BYTES_MAX {
+                let is_fenced = queued.job.fence == Some(queued.posted) && !self.list.is_empty();
+                let is_full = self.list.len() == LIST_EXTENTS_MAX;
+                if is_fenced || is_full || bytes + extent.len > LIST_BYTES_MAX {
                     break 'full;
                 }
                 let address = match direction {
@@ -271,6 +276,16 @@ impl<'a, T> Pipeline<'a, T> {
         // finished while one of its lists is outstanding.
         unsafe { open.expect("it was just opened").channel.post(direction, &self.list) };
         Ok(true)
+    }
+
+    /// Whether a job's next list could overtake one that it must follow.
+    fn is_held_at_fence(&self, queued: &Queued<T>) -> bool {
+        let open = self.borrowed.as_ref().and_then(|borrowed| borrowed.open.as_ref());
+        queued
+            .job
+            .fence
+            .is_some_and(|fence| (queued.completed + 1..=queued.posted).contains(&fence))
+            && !open.is_some_and(|open| open.channel.is_ordered())
     }
 
     /// Makes sure that the borrowed slot has a channel of this path's session.

@@ -6,7 +6,7 @@ use std::{fmt, io};
 use futures_util::FutureExt;
 use keelring_protocol::cache::SERVERS_MAX;
 use keelring_protocol::layout::Layout;
-use keelring_protocol::parcels::{Manifest, Remote, Span};
+use keelring_protocol::parcels::{Manifest, Reads, Remote, Span};
 use keelring_verbs::channel::{Direction, Extent};
 
 use super::{ClientRef, explain};
@@ -164,24 +164,33 @@ impl Remote for Channels<'_> {
         self.server(server).map(|(_, layout)| layout)
     }
 
-    async fn read(&self, spans: &[Span], mut into: &mut [u8]) -> Result<()> {
+    async fn read(&self, spans: &[Span], into: &mut [u8]) -> Result<()> {
+        self.read_in_turn((spans, into), (&[], &mut [])).await
+    }
+
+    async fn read_in_turn(&self, first: Reads<'_>, second: Reads<'_>) -> Result<()> {
         let (mut plan, mut known) =
             (Plan::new(Direction::Read, self.0.io.deadline), [None; SERVERS_MAX]);
-        for &Span { server, address, len } in spans {
-            let (lease, first_page) = match known[server] {
-                Some(known) => known,
-                None => {
-                    *known[server].insert(self.server(server).map(|(id, at)| (id, at.page(0)))?)
-                }
-            };
-            let local =
-                into.split_off_mut(..len).expect("`into` has room for the spans").as_mut_ptr();
-            plan.add_extent(
-                lease,
-                Extent { address: address.wrapping_sub(first_page), local, len },
-            );
+        for (is_second, (spans, mut into)) in [(false, first), (true, second)] {
+            if is_second {
+                plan.fence();
+            }
+            for &Span { server, address, len } in spans {
+                let (lease, first_page) = match known[server] {
+                    Some(known) => known,
+                    None => {
+                        *known[server].insert(self.server(server).map(|(id, at)| (id, at.page(0)))?)
+                    }
+                };
+                let local =
+                    into.split_off_mut(..len).expect("`into` has room for the spans").as_mut_ptr();
+                plan.add_extent(
+                    lease,
+                    Extent { address: address.wrapping_sub(first_page), local, len },
+                );
+            }
         }
-        // SAFETY: the extents are separate parts of `into`, which is borrowed for the call.
+        // SAFETY: the extents are separate parts of buffers that are borrowed for the call.
         unsafe { run(self.0, plan) }
     }
 }

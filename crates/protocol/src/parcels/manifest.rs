@@ -2,7 +2,7 @@
 //!
 //! 1. READ the root's word and body, and then those of the parts that it links to.
 //! 2. READ the pages.
-//! 3. When those READs have completed, READ the words of their parts again.
+//! 3. When those READs have run, READ the words of their parts again.
 //!
 //! A page leaves a part only after a free has changed that part's word, and the word comes back
 //! only if that free was never committed. So if step 3 finds the words unchanged, step 2 read the
@@ -28,6 +28,9 @@ pub struct Span {
     pub len: usize,
 }
 
+/// Spans, and a buffer whose consecutive parts they fill.
+pub type Reads<'a> = (&'a [Span], &'a mut [u8]);
+
 /// A way to READ from all servers.
 pub trait Remote {
     /// Why a READ fails.
@@ -43,6 +46,19 @@ pub trait Remote {
         spans: &[Span],
         into: &mut [u8],
     ) -> impl Future<Output = Result<(), Self::Error>>;
+
+    /// Makes two reads. On each server, the second runs only after the first. A transport that keeps
+    /// its READs in order can do that in one round trip.
+    fn read_in_turn(
+        &self,
+        first: Reads<'_>,
+        second: Reads<'_>,
+    ) -> impl Future<Output = Result<(), Self::Error>> {
+        async move {
+            self.read(first.0, first.1).await?;
+            self.read(second.0, second.1).await
+        }
+    }
 }
 
 /// Which pages make up a parcel. This never changes, so one manifest serves any number of reads.
@@ -135,10 +151,19 @@ impl Manifest {
         if touched.is_empty() {
             touched.push(self.parts[0]);
         }
+        // The nonces are read too, because a manifest may be kept while a stamp comes round.
+        let word = |at: &Located, address| Span { server: at.link.server.into(), address, len: 8 };
+        let words =
+            touched.iter().flat_map(|at| [word(at, at.word), word(at, at.body + Part::NONCE_AT)]);
+        let sealed = touched.iter().flat_map(|at| [at.link.sealed().word(), self.reference.nonce]);
+        let (words, mut found): (Vec<_>, _) = (words.collect(), vec![0; 16 * touched.len()]);
         let steps = async {
             check_formats(remote, &touched).await?;
-            remote.read(&spans, into).await?;
-            self.look_again(remote, &touched).await
+            remote.read_in_turn((&spans, into), (&words, &mut found)).await?;
+            if !sealed.flat_map(u64::to_le_bytes).eq(found) {
+                return Err(ParcelError::Gone.into());
+            }
+            check_formats(remote, &touched).await
         };
         steps.await.inspect_err(|_| into.fill(0))
     }
@@ -158,20 +183,6 @@ impl Manifest {
         numbers.sort_unstable();
         numbers.dedup();
         (spans, numbers.into_iter().map(|number| self.parts[number as usize]).collect())
-    }
-
-    /// Step 3. The nonce is read too, because a manifest may be kept while a stamp comes round.
-    async fn look_again<R: Remote>(&self, remote: &R, parts: &[Located]) -> Result<(), R::Error> {
-        let span = |at: &Located, address| Span { server: at.link.server.into(), address, len: 8 };
-        let spans =
-            parts.iter().flat_map(|at| [span(at, at.word), span(at, at.body + Part::NONCE_AT)]);
-        let mut found = vec![0; 16 * parts.len()];
-        remote.read(&spans.collect::<Vec<_>>(), &mut found).await?;
-        let sealed = parts.iter().flat_map(|at| [at.link.sealed().word(), self.reference.nonce]);
-        if !sealed.flat_map(u64::to_le_bytes).eq(found) {
-            return Err(ParcelError::Gone.into());
-        }
-        check_formats(remote, parts).await
     }
 }
 

@@ -30,7 +30,7 @@ mod watcher;
 pub use calls::{KEEP_MAX, ListedParcel, Parcels};
 pub(crate) use entries::{Entry, read_entries, read_names};
 pub use error::{Failure, ParcelError};
-pub use manifest::{Manifest, Remote, Span};
+pub use manifest::{Manifest, Reads, Remote, Span};
 pub use member::Member;
 pub(crate) use member::Members;
 pub(crate) use queue::Queue;

@@ -87,6 +87,28 @@ pub async fn scattered_bytes_come_back<R: Fixture>() {
     }
 }
 
+/// A writer raises a flag and then its data. A reader of the data and then the flag must never find
+/// the flag behind, if its channel claims to be ordered.
+pub async fn an_ordered_channel_reads_its_lists_in_turn<R: Fixture>() {
+    let fixture = R::start(false);
+    let session = connect(&fixture).await;
+    let (mut data, mut flag, last) = (vec![0; LIST_BYTES_MAX], [0; 8], LIST_BYTES_MAX as u64 - 8);
+    let mut channel = put(open(&*session, Bulk), last, 0).await.unwrap();
+    let rounds = if channel.is_ordered() { 50 } else { 0 };
+    for round in 1..=rounds {
+        // SAFETY: the buffers outlive the channel, and are left alone until the lists are complete.
+        unsafe {
+            channel.post(Read, &[extent(0, &mut data)]);
+            channel.post(Read, &[extent(last + 8, &mut flag)]);
+        }
+        let completed = channel.poll().unwrap().completed;
+        session.post(super::store(last + 8, round)).await.unwrap();
+        session.post(super::store(last, round)).await.unwrap();
+        complete(&mut *channel, 2 - completed).await.unwrap();
+        assert!(u64::from_le_bytes(flag) >= u64::from_le_bytes(*data.last_chunk().unwrap()));
+    }
+}
+
 /// A bad address breaks a channel, and its session and its sibling go on.
 pub async fn a_channel_fails_alone<R: Fixture>() {
     let fixture = R::start(false);

@@ -102,6 +102,7 @@ macro_rules! conformance_tests {
         $crate::conformance_tests!($fixture, channels:
             scattered_bytes_come_back
             a_channel_fails_alone
+            an_ordered_channel_reads_its_lists_in_turn
             dropping_a_channel_revokes_its_writes
             a_new_session_fences_the_old_channels
             acks_keep_a_channel_alive

@@ -210,6 +210,11 @@ impl Channel for TcpChannel {
     fn spin(&self) -> Duration {
         Duration::ZERO
     }
+
+    /// The node receives a request only when it has copied all of the last reply to its socket.
+    fn is_ordered(&self) -> bool {
+        true
+    }
 }
 
 impl Drop for TcpChannel {
