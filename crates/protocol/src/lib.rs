@@ -23,6 +23,7 @@
 //! |-----------|------|
 //! | [`timing`] | the periods on which the promises rest |
 //! | [`layout`] | what a server's memory holds, and how each word is packed |
+//! | [`tuning`] | every number that shapes performance, with its reason |
 //! | `connection`  | one session with a formatted server |
 //! | [`settings`] | what an operator can change while the pool runs |
 //! | `ring`    | tickets, claims on slots, and the sweep for skipped batches |
@@ -55,6 +56,7 @@ mod ring;
 mod runtime;
 pub mod settings;
 pub mod timing;
+pub mod tuning;
 
 pub use connection::{Connection, Server};
 pub use data::{Closed, DataPath, Permit, Stall};

@@ -9,8 +9,8 @@ use super::platform::Platform;
 use super::server_cache::Availability;
 use super::state::{Cache, POP_MAX, bits};
 use crate::Instant;
-use crate::policy::tuning::OVERDUE_AFTER;
 use crate::timing::EMPTY_AGE_MAX;
+use crate::tuning::OVERDUE_AFTER;
 
 /// Why a call got no result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -17,8 +17,9 @@ use super::state::Cache;
 use crate::Instant;
 use crate::layout::MOVES_MAX;
 use crate::notify::Notify;
-use crate::policy::{Demand, Planner, Policy, RingView, Source, Stock, Work, tuning};
+use crate::policy::{Demand, Planner, Policy, RingView, Source, Stock, Work};
 use crate::timing::VALIDITY_WINDOW;
+use crate::tuning;
 
 /// Hears of pages that pass between the cache and the drivers. It runs on the background thread.
 pub trait PageListener {

@@ -7,7 +7,8 @@ use std::time::Duration;
 use super::counters::Counter;
 use super::waiters::Waiters;
 use crate::Instant;
-use crate::policy::{Deferral, tuning};
+use crate::policy::Deferral;
+use crate::tuning;
 
 #[derive(Default)]
 pub(super) struct Shortage {

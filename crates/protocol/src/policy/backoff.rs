@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::tuning::{BACKOFF_MAX, VISIT_GAP};
 use crate::Instant;
 use crate::timing::RENEWAL;
+use crate::tuning::{BACKOFF_MAX, VISIT_GAP};
 
 /// The periods that a client's timers use, longest first: the renewal period, and its half, quarter
 /// and so on down to a few milliseconds. Timers with such periods share their wake-ups.

@@ -6,9 +6,10 @@
 //! the reserves to a high watermark and empties the outboxes. Between ticks it acts only if the
 //! reserves fall below a low watermark, a worker waits, or an outbox grows large.
 //!
+//! The numbers are in [`tuning`](crate::tuning).
+//!
 //! | module       | idea |
 //! |--------------|------|
-//! | [`tuning`]   | every number, with its reason |
 //! | `rate`       | estimates of demand |
 //! | `backoff`    | waiting after an attempt that failed |
 //! | `source`     | what is known of one server |
@@ -20,7 +21,6 @@ mod options;
 mod planner;
 mod rate;
 mod source;
-pub mod tuning;
 mod watermarks;
 
 pub(crate) use backoff::Backoff;

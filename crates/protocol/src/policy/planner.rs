@@ -5,11 +5,11 @@ use std::time::Duration;
 use super::options::Policy;
 use super::rate::Rate;
 use super::source::{RingView, Source};
-use super::tuning::{GATHER_MAX, PIGGYBACK_WEIGHT, PIPELINE_DEPTH, SWEEPERS, UNUSED_AGE};
 use super::watermarks::Watermarks;
 use crate::Instant;
 use crate::layout::MOVES_MAX;
 use crate::timing::RENEWAL;
+use crate::tuning::{GATHER_MAX, PIGGYBACK_WEIGHT, PIPELINE_DEPTH, SWEEPERS, UNUSED_AGE};
 
 /// What the workers have asked for.
 #[derive(Clone, Copy, Debug, Default)]

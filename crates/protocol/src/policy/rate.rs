@@ -1,7 +1,7 @@
 //! Estimating how fast a count rises.
 
-use super::tuning::RATE_MEMORY;
 use crate::Instant;
+use crate::tuning::RATE_MEMORY;
 
 /// An exponentially weighted rate. Its value does not depend on how often the count is read.
 #[derive(Clone, Copy, Debug, Default)]

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use super::backoff::Backoff;
 use super::rate::Rate;
-use super::tuning::CLIENTS_PER_DRY_BATCH;
 use crate::Instant;
 use crate::layout::Geometry;
+use crate::tuning::CLIENTS_PER_DRY_BATCH;
 
 /// A server's ring, as its counters last showed it.
 #[derive(Clone, Copy, Debug)]

@@ -10,10 +10,10 @@ use std::time::Duration;
 use super::backoff::{first_backoff, periods};
 use super::options::Policy;
 use super::source::Source;
-use super::tuning::{
+use crate::timing::RENEWAL;
+use crate::tuning::{
     BUSY_MULTIPLE, IDLE_BATCHES_MAX, IDLE_SHARE_OF_FREE, IDLE_SHARE_OF_POOL, LOW_WATERMARK_SHARE,
 };
-use crate::timing::RENEWAL;
 
 /// Levels for all of a client's reserves together, in pages, and the periods that go with them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

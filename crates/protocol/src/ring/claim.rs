@@ -6,18 +6,11 @@ use super::SlotRef;
 use super::ticket::{PendingTicket, Ticket, TicketRequest, Tickets};
 use crate::connection::CasOp;
 use crate::layout::{OwnerTag, Slot, SlotState};
+use crate::tuning::{EXTRA_TRIES, TICKET_TRIPS_MAX};
 use crate::{Branch, Connection, Fault, Instant};
-
-/// The most round trips in which new tickets may be drawn.
-const TICKET_TRIPS_MAX: usize = 6;
 
 /// The most round trips in all. The last round trips only use up tickets that are already drawn.
 const TRIPS_MAX: usize = TICKET_TRIPS_MAX + 1 + EXTRA_TRIES as usize;
-
-/// A taker that is just behind a giver tries the slot this many more times, which is as long as a
-/// give takes. Otherwise takers at a nearly empty ring would pass every batch just before it
-/// arrived.
-const EXTRA_TRIES: u8 = 3;
 
 /// The slots that a client would like to claim.
 #[derive(Debug, Default)]

@@ -7,32 +7,17 @@
 //! evidence for answering "empty".
 
 use std::ops::Range;
-use std::time::Duration;
 
 use keelring_verbs::WorkList;
 
 use super::SlotRef;
 use super::scan_start::SharedStart;
 use crate::connection::{CHUNK, CasOp, Lane};
-use crate::layout::{LeaseWord, MOVES_MAX, SeatState, Slot, SlotState};
+use crate::layout::{LeaseWord, SeatState, Slot, SlotState};
+use crate::tuning::{
+    BARE_SCAN_AGE, HOLE_AGE, LONG_SWEEPS_PER_LAP, NOTES_MAX, SPARE_SCAN_AGE, STALE_TICKETS_MAX,
+};
 use crate::{Branch, Connection, Fault, Instant};
-
-/// A giver has this long to use its ticket before a sweep may close the slot.
-const HOLE_AGE: Duration = Duration::from_millis(250);
-
-/// The most holes that one sweep closes, and the most skipped batches that it remembers.
-const NOTES_MAX: usize = 8 * MOVES_MAX;
-
-/// A batch that is ahead of its head is left to a ticket, unless this many tickets are stale.
-/// Those of every lane count, since a taker may draw them all before it comes to that batch.
-const STALE_TICKETS_MAX: u64 = 8;
-
-/// For how long a scan of all the lease words is reused: first if the scan found spare pages, and
-/// second if it found none.
-const FULL_SCAN_AGE: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
-
-/// A sweep is long if it would read more than this part of a lap.
-const LONG_SWEEPS_PER_LAP: u32 = 16;
 
 /// What a sweep found.
 #[derive(Debug)]
@@ -299,8 +284,11 @@ impl Sweeper {
                 || lease_word.state == SeatState::Live && !lease_word.has_spare
         };
         let clean = (0..).zip(replies.words(read).map(LeaseWord::from_word)).all(bare) && still();
-        self.full_scan =
-            Some(FullScan { expires: now + FULL_SCAN_AGE[usize::from(clean)], lanes, clean });
+        self.full_scan = Some(FullScan {
+            expires: now + if clean { BARE_SCAN_AGE } else { SPARE_SCAN_AGE },
+            lanes,
+            clean,
+        });
         Ok(clean)
     }
 }

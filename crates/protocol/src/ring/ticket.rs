@@ -3,19 +3,11 @@
 //! Nothing is ever subtracted from a counter. A client that stops after a draw leaves a skipped
 //! batch or a hole, and the sweep deals with both.
 
-use std::time::Duration;
-
 use keelring_verbs::{Replies, Word, WorkList};
 
 use crate::layout::MOVES_MAX;
+use crate::tuning::{DEEP_LANE, TICKET_KEPT_FOR, TICKET_RETRY};
 use crate::{Branch, Connection, Instant};
-
-/// A lane with fewer batches than this is drawn from by CAS, which cannot pass the tail.
-const DEEP: u64 = 16;
-
-/// A pending ticket is tried again after the first of these, and dropped if a try fails after the second.
-const RETRY: Duration = Duration::from_millis(10);
-const KEPT_FOR: Duration = Duration::from_millis(400);
 
 /// A position in a lane.
 #[derive(Clone, Copy, Debug)]
@@ -34,12 +26,12 @@ pub(super) struct PendingTicket {
 
 impl PendingTicket {
     pub fn new(ticket: Ticket, now: Instant) -> PendingTicket {
-        PendingTicket { ticket, until: now + KEPT_FOR }
+        PendingTicket { ticket, until: now + TICKET_KEPT_FOR }
     }
 }
 
 fn is_due_for_retry(&(_, tried_at): &(PendingTicket, Instant), now: Instant) -> bool {
-    now >= tried_at + RETRY
+    now >= tried_at + TICKET_RETRY
 }
 
 /// Tickets that were drawn along with one commit, for use in the next transaction. That saves the
@@ -155,7 +147,7 @@ impl TicketRequest {
         // Givers that find no room can run the tail many laps ahead. The last lap before the tail
         // names every slot, so the head may skip the earlier laps.
         let surplus = (lanes[lane].tail - head).saturating_sub(conn.layout.lane_len.into());
-        let (old, kind) = if surplus == 0 && depth >= DEEP + count {
+        let (old, kind) = if surplus == 0 && depth >= DEEP_LANE + count {
             (work.faa(address, count), Kind::Head)
         } else {
             (work.cas(address, head, head + surplus + count), Kind::HeadIfStill(head, surplus))

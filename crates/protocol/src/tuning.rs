@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use crate::layout::MOVES_MAX;
 use crate::timing::RENEWAL;
 
 // How many pages a client keeps.
@@ -68,3 +69,43 @@ pub const SWEEPERS: usize = 32;
 /// How long a client gathers pages at dry rings for a grab that they do not suffice for. That is
 /// long enough for every other client to notice the shortage and to give up its reserves.
 pub const GATHER_MAX: Duration = Duration::from_nanos(2 * RENEWAL.as_nanos() as u64);
+
+// How a client draws tickets and claims slots.
+
+/// A lane with fewer batches than this is drawn from by CAS, which cannot pass the tail.
+pub const DEEP_LANE: u64 = 16;
+
+/// The most round trips of one transaction in which new tickets may be drawn.
+pub const TICKET_TRIPS_MAX: usize = 6;
+
+/// A taker that is just behind a giver tries the slot this many more times, which is as long as a
+/// give takes. Otherwise takers at a nearly empty ring would pass every batch just before it
+/// arrived.
+pub const EXTRA_TRIES: u8 = 3;
+
+/// A taker that was too early for its giver keeps the ticket for this long.
+pub const TICKET_KEPT_FOR: Duration = Duration::from_millis(400);
+
+/// The least time between two tries of a ticket that was kept.
+pub const TICKET_RETRY: Duration = Duration::from_millis(10);
+
+// How a client sweeps.
+
+/// A giver has this long to use its ticket before a sweep may close the slot.
+pub const HOLE_AGE: Duration = Duration::from_millis(250);
+
+/// The most holes that one sweep closes, and the most skipped batches that it remembers.
+pub const NOTES_MAX: usize = 8 * MOVES_MAX;
+
+/// A batch that is ahead of its head is left to a ticket, unless this many tickets are stale.
+/// Those of every lane count, since a taker may draw them all before it comes to that batch.
+pub const STALE_TICKETS_MAX: u64 = 8;
+
+/// For how long a scan of all the lease words is reused, if the scan found spare pages.
+pub const SPARE_SCAN_AGE: Duration = Duration::from_millis(10);
+
+/// For how long a scan of all the lease words is reused, if the scan found no spare pages.
+pub const BARE_SCAN_AGE: Duration = Duration::from_millis(200);
+
+/// A sweep that would read more than this part of a lap first reads the shared scan starts.
+pub const LONG_SWEEPS_PER_LAP: u32 = 16;
