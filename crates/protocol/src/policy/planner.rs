@@ -268,7 +268,9 @@ impl Planner {
         self.gathering_since =
             self.gathering_since.or(is_dry.then_some(now)).filter(|_| !is_served);
         if has_unused && self.gathering_since.is_some_and(|since| now >= since + GATHER_MAX) {
-            let until = now + GATHER_MAX.mul_f64(1.0 + 2.0 * self.random.f64());
+            // Another client may gather next. The deferral outlasts that, and as long again, so two
+            // such clients cannot keep the pages between them.
+            let until = now + GATHER_MAX.mul_f64(2.0 + self.random.f64());
             (self.deferral, self.refused.0) = (Deferral { until, above: reserved.div_ceil(2) }, 0);
             self.gathering_since = None;
         }

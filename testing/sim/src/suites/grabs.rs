@@ -54,7 +54,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         });
         match script {
             0 => two_large_grabs(pool, PAGES * 3 / 4).await,
-            1 => two_large_grabs(pool, PAGES / 2 + 1).await,
+            1 => two_large_grabs(pool, PAGES * 5 / 4).await,
             2 => raced_before_an_outage(pool).await,
             3 => raced_for_good(pool).await,
             4 => own_returns(&pool[0]).await,
@@ -78,7 +78,7 @@ fn pause(server: &World, span: Duration) {
 
 /// One of two servers is down, so nobody can prove the pool empty. Two clients each wait for `count`
 /// pages, and the other server has too few for both. A third client must be served all along, and
-/// one of the two must succeed.
+/// one of the two must succeed if that server has enough for one.
 async fn two_large_grabs(pool: &[Rc<World>], count: usize) {
     let (world, policy) = (&pool[0], Policy::default());
     let (first, second, third) =
@@ -104,7 +104,7 @@ async fn two_large_grabs(pool: &[Rc<World>], count: usize) {
         }
     };
     join3(large(&first), large(&second), small).await;
-    if successes.get() != 1 {
+    if successes.get() != usize::from(count <= PAGES) {
         world.fail("hung", format!("{} grabs of {count} pages succeeded", successes.get()));
     }
 }

@@ -7,7 +7,7 @@ use keelring_protocol::timing::{QUARANTINE, SCAN_PERIOD};
 
 use super::storms;
 use crate::checker::REFUSAL_LIMIT;
-use crate::client::Client;
+use crate::client::{Client, Refusal};
 use crate::executor::ms;
 use crate::failpoints::Failpoint;
 use crate::faults::{Injection, Kind};
@@ -17,7 +17,7 @@ use crate::world::World;
 use crate::{Outcome, fleet, lifecycle};
 
 /// The seeds after which the ordeals repeat, with other details.
-pub(super) const COUNT: u64 = 30;
+pub(super) const COUNT: u64 = 32;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let hostile = |pages, batch, lanes, seats| Scenario {
@@ -54,6 +54,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             scenario.geometry.quarantine = QUARANTINE;
             ordeal(scenario, traced, every_commit_breaks)
         }
+        15 => ordeal(Scenario { clients: 0, ..hostile(1_024, 1, 1, 8) }, traced, shared_scan_start),
         // Storms on a pool whose ledgers span many records, and whose records many segments.
         _ => {
             let large = Scenario { clients: 3, appetite: 3_000, ..hostile(12_000, 64, 4, 8) };
@@ -206,6 +207,37 @@ async fn stale_reclaimer(world: &Rc<World>) {
     world.failpoints.arm(Failpoint::at_step("ledger.claim", 0, stall).only_for(&slow));
     fleet::start_warden(world);
     world.sleep(pause.span + stall.span).await;
+}
+
+/// One client's sweep spares the next client most of a lap. A stray word in place of the shared scan
+/// start must not hide a skipped batch.
+async fn shared_scan_start(world: &Rc<World>) {
+    let start = async || {
+        let client = Client::start(world, Policy::PLAIN);
+        world.sleep(ms(1_000)).await;
+        client
+    };
+    let giver = start().await;
+    let pages = grab_all(&giver).await;
+    let (first, second) = (start().await, start().await);
+    _ = first.grab(1, REFUSAL_LIMIT).await;
+    let before = world.counts.borrow().bytes;
+    let outcome = second.grab(1, REFUSAL_LIMIT).await;
+    let bytes = world.counts.borrow().bytes - before;
+    if outcome != Err(Refusal::Empty) || bytes > 8 * pages.len() as u64 / 4 {
+        world.fail("stuck", format!("a second sweep read {bytes} bytes, and gave {outcome:?}"));
+    }
+
+    // The taker passes the slot while its giver is paused.
+    world.sleep(ms(1_000)).await;
+    giver.give_back(&pages[..1]);
+    let pause = Injection { kind: Kind::Pause, span: ms(600) };
+    world.failpoints.spring(Failpoint::at_step("give.commit", 0, pause)).await;
+    _ = first.grab(1, ms(5)).await;
+    world.sleep(pause.span + ms(1_000)).await;
+    world.node.set_word(world.node.layout.scan_start(0), u64::MAX);
+    // The checker judges a refusal.
+    _ = start().await.grab(1, REFUSAL_LIMIT).await;
 }
 
 pub(super) async fn grab_all(client: &Client) -> Vec<u32> {
