@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use crate::layout::MOVES_MAX;
 use crate::timing::RENEWAL;
 
 // How many pages a client keeps.
@@ -83,7 +82,8 @@ pub const TICKET_TRIPS_MAX: usize = 6;
 /// arrived.
 pub const EXTRA_TRIES: u8 = 3;
 
-/// A taker that was too early for its giver keeps the ticket for this long.
+/// A taker that was too early for its giver keeps the ticket for this long. The batches that a
+/// sweep has found are remembered for as long. Others have probably taken them by then.
 pub const TICKET_KEPT_FOR: Duration = Duration::from_millis(400);
 
 /// The least time between two tries of a ticket that was kept.
@@ -94,18 +94,5 @@ pub const TICKET_RETRY: Duration = Duration::from_millis(10);
 /// A giver has this long to use its ticket before a sweep may close the slot.
 pub const HOLE_AGE: Duration = Duration::from_millis(250);
 
-/// The most holes that one sweep closes, and the most skipped batches that it remembers.
-pub const NOTES_MAX: usize = 8 * MOVES_MAX;
-
-/// A batch that is ahead of its head is left to a ticket, unless this many tickets are stale.
-/// Those of every lane count, since a taker may draw them all before it comes to that batch.
-pub const STALE_TICKETS_MAX: u64 = 8;
-
-/// For how long a scan of all the lease words is reused, if the scan found spare pages.
-pub const SPARE_SCAN_AGE: Duration = Duration::from_millis(10);
-
 /// For how long a scan of all the lease words is reused, if the scan found no spare pages.
 pub const BARE_SCAN_AGE: Duration = Duration::from_millis(200);
-
-/// A sweep that would read more than this part of a lap first reads the shared scan starts.
-pub const LONG_SWEEPS_PER_LAP: u32 = 16;

@@ -3,7 +3,8 @@
 use crate::cache::{Availability, Plan};
 use crate::lease::Seat;
 use crate::ring::{Finding, SlotRef, Sweeper};
-use crate::{Branch, Connection, Fault};
+use crate::tuning::TICKET_KEPT_FOR;
+use crate::{Branch, Connection, Fault, Instant};
 
 /// The batches that the next transaction tries to take.
 #[derive(Default)]
@@ -28,6 +29,9 @@ pub(super) struct Search {
     were_tickets_stale: bool,
     /// The skipped batches of the last sweep that we have not tried yet.
     untried: Vec<SlotRef>,
+    /// When those batches no longer count as being in sight. An idle client would otherwise take a
+    /// dry ring for stocked, and keep its reserve for ever.
+    untried_until: Instant,
 }
 
 impl Search {
@@ -51,7 +55,9 @@ impl Search {
         if distrusts_counters || seat.batches_in_sight(conn) == 0 && plan.may_sweep {
             self.sweeper.corrupt.append(&mut seat.corrupt);
             match seat.keep_during(conn, self.sweeper.sweep(conn)).await? {
-                Finding::SkippedBatches(skipped) => self.untried = skipped,
+                Finding::SkippedBatches(skipped) => {
+                    (self.untried, self.untried_until) = (skipped, conn.now() + TICKET_KEPT_FOR);
+                }
                 Finding::Unsure => {}
                 Finding::Empty => availability = Availability::Empty(began),
                 Finding::Corrupt => availability = Availability::Corrupt(began),
@@ -73,7 +79,8 @@ impl Search {
 
     /// About how many batches we could take without another sweep.
     pub fn batches_in_sight(&self, conn: &Connection, seat: &Seat) -> usize {
-        seat.batches_in_sight(conn) + self.untried.len()
+        let untried = if conn.now() < self.untried_until { self.untried.len() } else { 0 };
+        seat.batches_in_sight(conn) + untried
     }
 
     /// Hears that a transaction got none of the batches that it tried for.

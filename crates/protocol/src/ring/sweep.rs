@@ -13,11 +13,13 @@ use keelring_verbs::WorkList;
 use super::SlotRef;
 use super::scan_start::SharedStart;
 use crate::connection::{CHUNK, CasOp, Lane};
-use crate::layout::{LeaseWord, SeatState, Slot, SlotState};
-use crate::tuning::{
-    BARE_SCAN_AGE, HOLE_AGE, LONG_SWEEPS_PER_LAP, NOTES_MAX, SPARE_SCAN_AGE, STALE_TICKETS_MAX,
-};
+use crate::layout::{LeaseWord, MOVES_MAX, SeatState, Slot, SlotState};
+use crate::tuning::{BARE_SCAN_AGE, HOLE_AGE};
 use crate::{Branch, Connection, Fault, Instant};
+
+/// The most holes that one sweep closes, and the most skipped batches that it remembers. That many
+/// verbs fit in one work list.
+const NOTES_MAX: usize = 8 * MOVES_MAX;
 
 /// What a sweep found.
 #[derive(Debug)]
@@ -43,15 +45,10 @@ pub(crate) struct Sweeper {
     /// The tails at some time, and those at least [`HOLE_AGE`] before that.
     recent: (Instant, Vec<Lane>),
     aged: Vec<Lane>,
-    full_scan: Option<FullScan>,
+    /// Until when the last finding that no seat has spare pages holds, if the lanes are still these.
+    bare_scan: Option<(Instant, Vec<Lane>)>,
     /// FULL slots that are known to fail their checksums.
     pub corrupt: Vec<SlotRef>,
-}
-
-struct FullScan {
-    expires: Instant,
-    lanes: Vec<Lane>,
-    clean: bool,
 }
 
 /// The slots of one sweep that need attention.
@@ -110,18 +107,13 @@ impl Sweeper {
         self.conclude(conn, lanes, notes).await
     }
 
-    /// If there is much to read, skips what other sweepers have found settled, and gives their words.
+    /// If there is anything to read, skips what other sweepers have found settled, and gives their words.
     async fn skip_to_shared_starts(
         &mut self,
         conn: &Connection,
         lanes: &[Lane],
     ) -> Result<Vec<SharedStart>, Fault> {
-        let long = u64::from(conn.layout.lane_len / LONG_SWEEPS_PER_LAP);
-        if lanes
-            .iter()
-            .zip(&self.scan_from)
-            .all(|(lane, &from)| lane.tail.saturating_sub(from) <= long)
-        {
+        if lanes.iter().zip(&self.scan_from).all(|(lane, &from)| lane.tail <= from) {
             return Ok(Vec::new());
         }
         let shared = SharedStart::read_all(conn).await?;
@@ -231,8 +223,8 @@ impl Sweeper {
         notes
             .full
             .extend(stuck.map(|&slot_ref| SlotRef { word: slot_ref.word.undone(), ..slot_ref }));
-        let stale_tickets = conn.depth().saturating_sub(notes.ahead);
-        notes.full.extend(notes.first_ahead.filter(|_| stale_tickets >= STALE_TICKETS_MAX));
+        // A batch that is ahead of its head is left to a ticket, unless stale tickets could come first.
+        notes.full.extend(notes.first_ahead.filter(|_| conn.depth() > notes.ahead));
 
         if !notes.full.is_empty() {
             conn.took(Branch::SkippedBatchFound);
@@ -267,10 +259,8 @@ impl Sweeper {
         if !still() {
             return Ok(false);
         }
-        if let Some(full_scan) =
-            self.full_scan.as_ref().filter(|c| now < c.expires && c.lanes == lanes)
-        {
-            return Ok(full_scan.clean);
+        if self.bare_scan.as_ref().is_some_and(|(until, seen)| now < *until && *seen == lanes) {
+            return Ok(true);
         }
         // The counters are read behind a fence. Had that READ overtaken the lease words', a give
         // could pass between the two unseen.
@@ -284,11 +274,7 @@ impl Sweeper {
                 || lease_word.state == SeatState::Live && !lease_word.has_spare
         };
         let clean = (0..).zip(replies.words(read).map(LeaseWord::from_word)).all(bare) && still();
-        self.full_scan = Some(FullScan {
-            expires: now + if clean { BARE_SCAN_AGE } else { SPARE_SCAN_AGE },
-            lanes,
-            clean,
-        });
+        self.bare_scan = clean.then_some((now + BARE_SCAN_AGE, lanes));
         Ok(clean)
     }
 }

@@ -81,9 +81,11 @@ impl Tickets {
         }
     }
 
-    /// How many pending tickets are worth another try.
+    /// How many pending tickets are worth another try. Old tickets do not count, or an idle client
+    /// would take a dry ring for stocked, and keep its reserve for ever.
     pub fn due_for_retry(&self, now: Instant) -> usize {
-        self.pending.iter().filter(|pending| is_due_for_retry(pending, now)).count()
+        let fresh = self.pending.iter().filter(|(pending, _)| now < pending.until);
+        fresh.filter(|pending| is_due_for_retry(pending, now)).count()
     }
 
     pub(super) fn keep_pending(&mut self, pending: PendingTicket, now: Instant) {

@@ -17,7 +17,7 @@ use crate::world::World;
 use crate::{Outcome, fleet, lifecycle};
 
 /// The seeds after which the ordeals repeat, with other details.
-pub(super) const COUNT: u64 = 32;
+pub(super) const COUNT: u64 = 36;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let hostile = |pages, batch, lanes, seats| Scenario {
@@ -55,6 +55,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             ordeal(scenario, traced, every_commit_breaks)
         }
         15 => ordeal(Scenario { clients: 0, ..hostile(1_024, 1, 1, 8) }, traced, shared_scan_start),
+        16 => ordeal(Scenario { clients: 0, ..hostile(1_024, 4, 1, 8) }, traced, old_findings),
+        17 => ordeal(Scenario { clients: 0, ..hostile(1_024, 4, 1, 8) }, traced, old_tickets),
         // Storms on a pool whose ledgers span many records, and whose records many segments.
         _ => {
             let large = Scenario { clients: 3, appetite: 3_000, ..hostile(12_000, 64, 4, 8) };
@@ -238,6 +240,29 @@ async fn shared_scan_start(world: &Rc<World>) {
     world.node.set_word(world.node.layout.scan_start(0), u64::MAX);
     // The checker judges a refusal.
     _ = start().await.grab(1, REFUSAL_LIMIT).await;
+}
+
+/// A client sweeps a ring whose batches have all been skipped, and then idles. What it remembers must
+/// not make it keep its reserve when the ring has run dry, which the final drain shows.
+async fn old_findings(world: &Rc<World>) {
+    let (node, layout) = (&world.node, &world.node.layout);
+    node.set_word(layout.head(0), node.word(layout.tail(0)));
+    let client = Client::start(world, Policy::default());
+    world.sleep(ms(100)).await;
+    _ = client.grab(1, REFUSAL_LIMIT).await;
+}
+
+/// The same with a client that has kept the tickets of a paused giver's slots.
+async fn old_tickets(world: &Rc<World>) {
+    let [slow, prompt] = [(); 2].map(|()| Client::start(world, Policy::PLAIN));
+    let few = slow.grab_anywhere(16..=16, REFUSAL_LIMIT).await.unwrap_or_default();
+    let many = prompt.grab_anywhere(1_008..=1_008, ms(5_000)).await.unwrap_or_default();
+    slow.give_back_anywhere(&few);
+    let pause = Injection { kind: Kind::Pause, span: ms(1_500) };
+    world.failpoints.spring(Failpoint::at_step("give.commit", 0, pause)).await;
+    prompt.give_back_anywhere(&many);
+    world.sleep(ms(100)).await;
+    Client::start(world, Policy::default());
 }
 
 pub(super) async fn grab_all(client: &Client) -> Vec<u32> {
