@@ -72,9 +72,11 @@ pub const GATHER_MAX: Duration = Duration::from_nanos(2 * RENEWAL.as_nanos() as 
 // How a client draws tickets and claims slots.
 
 /// A lane with fewer batches than this is drawn from by CAS, which cannot pass the tail.
+/// A head that passes its tail leaves slots which every sweep must read.
 pub const DEEP_LANE: u64 = 16;
 
-/// The most round trips of one transaction in which new tickets may be drawn.
+/// The most round trips of one transaction in which new tickets may be drawn. A client that loses a
+/// race for a ticket would otherwise back off, although the ring has batches.
 pub const TICKET_TRIPS_MAX: usize = 6;
 
 /// A taker that is just behind a giver tries the slot this many more times, which is as long as a
@@ -86,13 +88,12 @@ pub const EXTRA_TRIES: u8 = 3;
 /// sweep has found are remembered for as long. Others have probably taken them by then.
 pub const TICKET_KEPT_FOR: Duration = Duration::from_millis(400);
 
-/// The least time between two tries of a ticket that was kept.
-pub const TICKET_RETRY: Duration = Duration::from_millis(10);
-
 // How a client sweeps.
 
-/// A giver has this long to use its ticket before a sweep may close the slot.
+/// A giver has this long to use its ticket before a sweep may close the slot. A near client that
+/// is hungry would otherwise close every slot of a distant giver.
 pub const HOLE_AGE: Duration = Duration::from_millis(250);
 
-/// For how long a scan of all the lease words is reused, if the scan found no spare pages.
+/// For how long a scan of all the lease words is reused, if the scan found no spare pages and no
+/// counter has moved since. Each refusal at an empty pool would otherwise need its own scan.
 pub const BARE_SCAN_AGE: Duration = Duration::from_millis(200);

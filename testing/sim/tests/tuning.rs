@@ -1,5 +1,5 @@
-//! Each number in the policy's `tuning.rs` has a test here, in a small version of the model. The test
-//! fails without that number, which `scripts/mutants --tuning` shows.
+//! Each number in the protocol's `tuning.rs` has a test, and most of those are small versions of the
+//! model. The test fails without that number, which `scripts/mutants --tuning` shows.
 //!
 //! The figures are the same on every run. Each limit lies well between the figure with the number and
 //! the figure without it. `cargo test --test tuning -- --nocapture` prints them.
@@ -11,6 +11,11 @@ use keelring_sim::{Figures, Model};
 
 /// 640 clients on one server, which runs dry and stays oversubscribed.
 static DRY: LazyLock<Figures> = LazyLock::new(|| measure(crowd_at_a_dry_ring()));
+
+/// The same where a packet may be held up for 2 ms, so that takers often catch up with givers. The
+/// clients ask for twice what they return, so about half of the grabs must be refused.
+static DRY_AND_UNEVEN: LazyLock<Figures> =
+    LazyLock::new(|| measure(Model { jitter: Duration::from_millis(2), ..crowd_at_a_dry_ring() }));
 
 /// 80 clients in a pool of which 98% is held.
 static SCARCE: LazyLock<Figures> = LazyLock::new(|| measure(small("scarce")));
@@ -121,4 +126,25 @@ fn few_of_a_crowd_sweep_a_dry_ring() {
 fn batches_that_are_still_being_given_do_not_hide_a_dry_ring() {
     let found = measure(Model { round_trip: Duration::from_millis(2), ..crowd_at_a_dry_ring() });
     expect("the percentage of slow refusals", 100.0 * found.slow_refusal_share, 3.0);
+}
+
+#[test]
+fn heads_do_not_run_past_the_tails_of_a_dry_ring() {
+    expect("the megabytes a second", DRY_AND_UNEVEN.bytes_per_s / 1e6, 20.5);
+}
+
+#[test]
+fn takers_wait_for_the_giver_just_ahead_of_them() {
+    expect("the percentage refused", 100.0 * DRY_AND_UNEVEN.refused_share, 51.25);
+}
+
+#[test]
+fn an_empty_pool_is_not_proved_empty_again_and_again() {
+    let found = measure(Model {
+        held_share: 0.99,
+        length: Duration::from_secs(2),
+        warm_up: Duration::from_secs(1),
+        ..small("dry")
+    });
+    expect("the megabytes a second", found.bytes_per_s / 1e6, 16.0);
 }

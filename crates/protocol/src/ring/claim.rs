@@ -149,7 +149,7 @@ impl Claims {
         // A giver that is this slow may be dead, and must not keep us from the slots behind its own.
         let retry =
             |pending| Attempt { extra_tries: 0, ..Attempt::take_at(conn, pending, owner_tag) };
-        let pending = at_hand.for_retries(conn.now(), request.takes);
+        let pending = at_hand.for_retries(request.takes);
         let takes = at_hand.for_takes(request.takes - pending.len());
         let gives = at_hand.for_gives(conn, if request.short { 0 } else { request.gives });
         let mut lacking =

@@ -6,7 +6,7 @@
 use keelring_verbs::{Replies, Word, WorkList};
 
 use crate::layout::MOVES_MAX;
-use crate::tuning::{DEEP_LANE, TICKET_KEPT_FOR, TICKET_RETRY};
+use crate::tuning::{DEEP_LANE, TICKET_KEPT_FOR};
 use crate::{Branch, Connection, Instant};
 
 /// A position in a lane.
@@ -30,18 +30,14 @@ impl PendingTicket {
     }
 }
 
-fn is_due_for_retry(&(_, tried_at): &(PendingTicket, Instant), now: Instant) -> bool {
-    now >= tried_at + TICKET_RETRY
-}
-
 /// Tickets that were drawn along with one commit, for use in the next transaction. That saves the
 /// next transaction a round trip.
 #[derive(Default)]
 pub(crate) struct Tickets {
     takes: Vec<Ticket>,
     gives: Vec<Ticket>,
-    /// Tickets for taking that came too early for their givers, and when each was last tried.
-    pending: Vec<(PendingTicket, Instant)>,
+    /// Tickets for taking that came too early for their givers.
+    pending: Vec<PendingTicket>,
 }
 
 /// The draws that will top up [`Tickets`].
@@ -84,17 +80,15 @@ impl Tickets {
     /// How many pending tickets are worth another try. Old tickets do not count, or an idle client
     /// would take a dry ring for stocked, and keep its reserve for ever.
     pub fn due_for_retry(&self, now: Instant) -> usize {
-        let fresh = self.pending.iter().filter(|(pending, _)| now < pending.until);
-        fresh.filter(|pending| is_due_for_retry(pending, now)).count()
+        self.pending.iter().filter(|pending| now < pending.until).count()
     }
 
     pub(super) fn keep_pending(&mut self, pending: PendingTicket, now: Instant) {
-        self.pending.extend((now < pending.until).then_some((pending, now)));
+        self.pending.extend((now < pending.until).then_some(pending));
     }
 
-    pub(super) fn for_retries(&mut self, now: Instant, count: usize) -> Vec<PendingTicket> {
-        let due_for_retry = self.pending.extract_if(.., |pending| is_due_for_retry(pending, now));
-        due_for_retry.take(count).map(|(pending, _)| pending).collect()
+    pub(super) fn for_retries(&mut self, count: usize) -> Vec<PendingTicket> {
+        self.pending.drain(..count.min(self.pending.len())).collect()
     }
 
     pub(super) fn for_takes(&mut self, count: usize) -> Vec<Ticket> {

@@ -14,14 +14,14 @@ use crate::checker::REFUSAL_LIMIT;
 use crate::client::Client;
 use crate::executor::ms;
 use crate::failpoints::Failpoint;
-use crate::faults::{Injection, Kind};
+use crate::faults::{self, Injection, Kind};
 use crate::rng::Rng;
 use crate::scenario::Scenario;
 use crate::world::World;
 use crate::{Outcome, lifecycle};
 
 /// The seeds after which the scripts repeat, with other details.
-pub(super) const COUNT: u64 = 7;
+pub(super) const COUNT: u64 = 8;
 
 /// The pages of each server.
 const PAGES: usize = 64;
@@ -59,6 +59,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             3 => raced_for_good(pool).await,
             4 => own_returns(&pool[0]).await,
             5 => old_finding(&pool[0]).await,
+            6 => distant_giver(&pool[0]).await,
             _ => wake_ups(&pool[0]).await,
         }
         lifecycle::conclude_pool(pool).await;
@@ -188,6 +189,23 @@ async fn old_finding(world: &Rc<World>) {
     world.sleep(pause.span + ms(1_500)).await;
     // The checker judges the refusal.
     client.grab_at_once(1);
+}
+
+/// A distant client returns a page while a near client sweeps for one again and again. The sweeps
+/// must leave the giver time to use its ticket.
+async fn distant_giver(world: &Rc<World>) {
+    let start = || start(std::slice::from_ref(world), Policy::PLAIN);
+    let (giver, taker) = join(start(), start()).await;
+    let pages = grab_all(&giver).await;
+    faults::slow_link(&giver.process, ms(200), ms(6_000));
+    giver.give_back(&pages[..1]);
+    let until = world.now() + ms(3_000);
+    while taker.grab(1, ms(5)).await.is_err() {
+        if world.now() > until {
+            return world.fail("late_return", format!("sweeps keep {} from giving", giver.process));
+        }
+        world.sleep(ms(5)).await;
+    }
 }
 
 /// The background thread of an idle client sleeps until its next renewal. A grab, a refusal, a
