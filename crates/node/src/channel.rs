@@ -173,7 +173,6 @@ impl Channel {
         for (address, len) in head.extents() {
             region.sources(address, len, |first, len| self.vectors.push(first.cast_mut(), len));
         }
-        self.vectors.prefetch();
     }
 
     fn begin_reply(&mut self, outcome: Result<usize, Fault>) {

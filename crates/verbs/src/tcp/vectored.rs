@@ -48,16 +48,6 @@ impl IoVectors {
         self.moved
     }
 
-    /// Asks the processor for the start of each piece, so that their cache and TLB misses overlap.
-    pub fn prefetch(&self) {
-        #[cfg(target_arch = "x86_64")]
-        for piece in &self.pieces {
-            use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-            // SAFETY: a prefetch never faults.
-            unsafe { _mm_prefetch::<_MM_HINT_T1>(piece.iov_base.cast()) };
-        }
-    }
-
     /// Sends what the socket takes at once, and says whether that was anything.
     ///
     /// # Errors
