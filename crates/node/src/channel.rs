@@ -53,7 +53,6 @@ pub(crate) struct Channel {
 
 impl Channel {
     pub(crate) fn new(socket: TcpStream, session: Arc<Session>, counted: Arc<()>) -> Self {
-        keelring_verbs::tcp::avoid_pacing(&socket);
         let (vectors, head, reply) = Default::default();
         let (phase, id) = (Phase::Head, ChannelId(0));
         let mut channel = Self {

@@ -73,7 +73,6 @@ fn new_socket(node: SocketAddr) -> Result<TcpStream, Errno> {
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
     let socket = net::socket_with(family, SocketType::STREAM, flags, None)?;
     sockopt::set_tcp_nodelay(&socket, true)?;
-    super::avoid_pacing(&socket);
     Ok(socket.into())
 }
 

@@ -31,16 +31,6 @@ use crate::{
 use channel::{Channels, Opener};
 use pipeline::Pipeline;
 
-/// Replaces BBR, and no other congestion control, on a channel's socket. BBR spaces packets out by
-/// its estimate of the bandwidth, and a channel's short bursts never show it the real one.
-pub fn avoid_pacing(socket: impl std::os::fd::AsFd) {
-    use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
-    if tcp_congestion(&socket).is_ok_and(|name| name.starts_with("bbr")) {
-        // Every kernel has Reno, and lets every process choose it.
-        _ = set_tcp_congestion(&socket, "cubic").or_else(|_| set_tcp_congestion(&socket, "reno"));
-    }
-}
-
 /// The way to one memory node over TCP. It must be used inside a [`tokio::task::LocalSet`].
 #[derive(Debug)]
 pub struct TcpFabric(Dialer);
