@@ -13,6 +13,7 @@ use keelring_verbs::channel::Extent;
 use keelring_verbs::conformance::channels::{open, put};
 use keelring_verbs::conformance::{load, run, store};
 use keelring_verbs::{ConnectError, KEEP_ALIVE};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tempfile::TempDir;
 
 use crate::fixture::{KEELRING, cluster, fails, spec, start, succeeds, tamper};
@@ -51,6 +52,29 @@ fn a_write_that_waited_in_a_stopped_node_past_the_keep_alive_never_lands() {
         tokio::time::sleep(Duration::from_millis(300)).await;
         let session = fabric.connect().await.unwrap();
         assert_eq!(load(&*session, last_word()).await, Ok(0));
+    });
+}
+
+#[test]
+fn the_channels_of_greedy_clients_leave_files_for_another_client() {
+    let mut cluster = cluster(&spec(1));
+    let node = Pid::from_child(cluster.node(0).unwrap().child());
+    prlimit(Some(node), Resource::Nofile, Rlimit { current: Some(160), maximum: Some(160) })
+        .unwrap();
+    let fabrics: Vec<_> = (0..5).map(|_| cluster.pool().fabric(0)).collect();
+    run(async {
+        let (mut sessions, mut channels, mut had) = (Vec::new(), Vec::new(), Vec::new());
+        for fabric in &fabrics {
+            let (session, before) = (fabric.connect().await.unwrap(), channels.len());
+            while let Ok(channel) = put(open(&*session, Small), last_word(), 1).await {
+                channels.push(channel);
+            }
+            had.push(channels.len() - before);
+            load(&*session, last_word()).await.unwrap();
+            sessions.push(session);
+        }
+        // Unless the machine is so slow that the first session has expired, each later one has two.
+        assert!(had[0] == 160 / 4 && had.iter().all(|count| (2..=40).contains(count)), "{had:?}");
     });
 }
 
