@@ -60,8 +60,8 @@ These are single runs of 57f65d6 with `--seconds 0.6`, in one sitting, except wh
 | `--channels 16` | .51/.48 | 1.8/0.9 | 8.6/7.0 | 42 | No better, for twice the connections. |
 | 8 channels, and twice the node's threads | .57/.51 | 1.6/1.2 | 8.6/6.6 | 42 | Too little for eight more threads. |
 | 8 channels, and `TcpChannel::spin` of 100 us | .74/.85 | 1.7/1.1 | 8.4/7.8 | 103 | Fastest with cores to spare. But it spends a core for each waiting thread, and our users' cores are full. |
-| The node prefetches the pages of a READ (PREFETCH), three runs in turn | | reads 1.0, 1.2, 0.9, against 1.0, 1.0, 1.0 | reads 7.5, 7.7, 7.1, against 7.6, 5.9, 7.1 | | No gain. Removed. |
-| Channels replace BBR, which paces, with Cubic (NOBBR), three runs in turn | | reads .9, .7, .8, against .9, 1.1, .9 | reads 4.7, 4.7, 6.1, against 4.7, 6.1, 6.3 | | Writes of 8 MiB gained 5 to 30%, and these lost. Removed, since it also overrides the operator. |
+| The node prefetches the pages of a READ (d1e767c), three runs in turn | | reads 1.0, 1.2, 0.9, against 1.0, 1.0, 1.0 | reads 7.5, 7.7, 7.1, against 7.6, 5.9, 7.1 | | No gain. Removed. |
+| Channels replace BBR, which paces, with Cubic (f9a9316), three runs in turn | | reads .9, .7, .8, against .9, 1.1, .9 | reads 4.7, 4.7, 6.1, against 4.7, 6.1, 6.3 | | Writes of 8 MiB gained 5 to 30%, and these lost. Removed, since it also overrides the operator. |
 
 ## What was missed, and our wrong guesses
 
