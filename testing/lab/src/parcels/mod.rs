@@ -1,4 +1,4 @@
-//! Groups and parcels with real processes: a [benchmark](bench), and a [run under faults](faults)
+//! Groups and parcels with real processes: a [benchmark](mod@bench), and a [run under faults](faults)
 //! whose record is [judged](judge) against promise 6.
 
 pub mod bench;
