@@ -109,10 +109,10 @@ fn remove(file: &PoolFile, server: &str, wait: Duration, force: bool) -> Result<
                 say(format!("Server {server} is removed. Its memory node can be stopped."));
                 return record(file, &now);
             }
-            Err(Error::Invalid(Invalid::ServerInUse { .. })) if started.elapsed() < wait => {
+            Err(error) if is_held(&error) && started.elapsed() < wait => {
                 std::thread::sleep(RETRY);
             }
-            Err(error @ Error::Invalid(Invalid::ServerInUse { .. })) => {
+            Err(error) if is_held(&error) => {
                 say(holders(&pool, server));
                 return Err(error.into());
             }
@@ -122,6 +122,11 @@ fn remove(file: &PoolFile, server: &str, wait: Duration, force: bool) -> Result<
             Err(error) => return Err(error.into()),
         }
     }
+}
+
+/// Whether a removal was refused because clients or groups still hold the server's pages.
+fn is_held(error: &Error) -> bool {
+    matches!(error, Error::Invalid(Invalid::ServerInUse { .. } | Invalid::ServerHasParcels { .. }))
 }
 
 /// The number of a server that the user named. One that an interrupted command has removed may be
@@ -137,12 +142,16 @@ fn holders(pool: &Pool, server: usize) -> String {
     if let Some(problem) = &view.servers[0].problem {
         return format!("Its holders are not known: {problem}");
     }
-    if view.clients.is_empty() {
+    let groups = || view.groups.iter().filter(|group| group.parts > 0);
+    if view.clients.is_empty() && groups().next().is_none() {
         return format!("Nobody holds its pages. `keelring server remove {server}` removes it.");
     }
     let rows =
         view.clients.iter().map(|it| vec![it.name.clone(), it.lease_text(), grouped(it.pages)]);
-    let total = pages_text(view.clients.iter().map(|client| client.pages).sum());
+    let rows =
+        rows.chain(groups().map(|it| vec![it.name.clone(), "group".into(), grouped(it.pages)]));
+    let pages = view.clients.iter().map(|client| client.pages).chain(groups().map(|it| it.pages));
+    let total = pages_text(pages.sum());
     format!(
         "These clients still hold {total} there:\n{}",
         table(&["CLIENT", "LEASE", "PAGES"], 2, rows)

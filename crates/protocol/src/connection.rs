@@ -183,6 +183,11 @@ impl Connection {
         self.groups_used.get()
     }
 
+    /// How many slots, from the first, can be in use. The parcel table is empty until there is a group.
+    pub(crate) fn slots_in_use(&self) -> u32 {
+        if self.groups_used() == 0 { self.layout.slots() } else { self.layout.all_slots() }
+    }
+
     pub(crate) fn lanes(&self) -> Ref<'_, Vec<Lane>> {
         self.lanes.borrow()
     }

@@ -85,7 +85,7 @@ pub struct SeatSnapshot {
 /// Reads a server's words and client infos, but no batches or ledgers.
 pub async fn snapshot(conn: &Connection) -> Result<Snapshot, Fault> {
     let (layout, geometry) = (&conn.layout, conn.layout.geometry);
-    let slots = conn.read_words("survey", layout.slot(0), layout.all_slots()).await?;
+    let slots = conn.read_words("survey", layout.slot(0), conn.slots_in_use()).await?;
     let owners = conn.read_words("survey", layout.owner(0), layout.segments).await?;
     let lease_words = conn.read_lease_words("survey").await?;
     let in_use = lease_words

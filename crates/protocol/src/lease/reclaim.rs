@@ -156,7 +156,7 @@ async fn tagged(
     conn: &Connection,
     wanted: impl Fn(u16) -> bool,
 ) -> Result<(Vec<SlotRef>, Vec<Segment>), Fault> {
-    let mut slot_refs = conn.read_slots("clean", 0..conn.layout.all_slots()).await?;
+    let mut slot_refs = conn.read_slots("clean", 0..conn.slots_in_use()).await?;
     slot_refs.retain(|at| at.word.owner_tag().is_some_and(|owner_tag| wanted(owner_tag.seat)));
     let segments = segments_by_seat(conn, "clean", wanted).await?;
     Ok((slot_refs, segments.into_values().flatten().collect()))

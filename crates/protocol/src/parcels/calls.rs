@@ -33,7 +33,7 @@ const SILENCE_MAX: Duration = PAUSE;
 /// The first pause before a move is tried again. It doubles up to a tick.
 const RETRY: Duration = Duration::from_millis(1);
 
-/// The most READs of parts in one work list.
+/// The most READs of parts in one work list, and the most parcels that are freed at a time.
 const READS_MAX: usize = 512;
 
 /// A parcel that a group has.
@@ -155,11 +155,13 @@ impl Parcels {
     ///
     /// Some of the parcels may then be partly freed. Calling this again finishes the job.
     pub async fn free(&self, references: &[ParcelRef], until: Instant) -> Result<(), Failure> {
-        // The walk compares nonces, so a stale reference claims no slot of another parcel.
-        let (levels, _) = walk(self, references).await?;
-        for level in levels.into_iter().rev() {
-            let parts = level.into_iter().map(|at| (at.layout.format_id, at.link));
-            self.free_parts(parts.collect(), until).await?;
+        for references in references.chunks(READS_MAX) {
+            // The walk compares nonces, so a stale reference claims no slot of another parcel.
+            let (levels, _) = walk(self, references).await?;
+            for level in levels.into_iter().rev() {
+                let parts = level.into_iter().map(|at| (at.layout.format_id, at.link));
+                self.free_parts(parts.collect(), until).await?;
+            }
         }
         Ok(())
     }
