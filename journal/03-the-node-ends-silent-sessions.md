@@ -1,7 +1,7 @@
 # The memory node ends the sessions of silent clients
 
 **Status:** adopted, in `0da7989` and `1b6db41` for TCP and in `cb0ee30` for RDMA. The periods below are those of that time. A client now posts
-for 250 ms after a ping, and its validity window is 700 ms. [The protocol](../docs/protocol.md#the-keep-alive) describes the present rules.
+for 250 ms after a ping, and its validity window is 700 ms (decision [53](53-an-idle-client-renews-every-450-ms.md)). [The protocol](../docs/protocol.md#the-keep-alive) describes the present rules.
 The first table was written after the fact.
 
 ## The problem

@@ -1,7 +1,7 @@
 # Clients watch their neighbours' lease words
 
 **Status:** adopted in `f213575`, and since rebuilt. Clients and wardens still time lease words on their own clocks. Which seats a client reads, and which
-time counts against a lease, were replaced by decisions 50 to 54 in [the index](README.md). [The protocol](../docs/protocol.md#the-failure-detector)
+time counts against a lease, were replaced by decisions [51](51-silence-counts-only-with-evidence.md) and [52](52-each-client-watches-sixteen-successors.md). [The protocol](../docs/protocol.md#the-failure-detector)
 describes the present detector. This entry was written after the fact, and describes the detector at `f0d1979`.
 
 ## The problem

@@ -1,7 +1,6 @@
 # No thread waits for a worker
 
-**Status:** the rule, the reserve, the eventfd and the 8-byte `Page` stand. A shared return set has replaced the queue for each thread (decisions 40 to 44 in
-[the index](README.md)), and transfers no longer pass through the background thread (decisions 63 to 67). This entry describes `7b1476d`.
+**Status:** the rule, the reserve, the eventfd and the 8-byte `Page` stand. A shared return set has replaced the queue for each thread (decision [40](40-one-cache-with-no-state-in-the-workers.md)), and transfers no longer pass through the background thread (decision [63](63-the-caller-moves-its-own-bytes.md)). This entry describes `7b1476d`.
 
 ## The problem
 

@@ -1,7 +1,6 @@
 # Emulate the NIC over TCP, on a few threads that never nap
 
-**Status:** adopted, in `1b6db41`. The allocator's verbs still travel this way. Page contents have since moved to channels of their own (decisions 63 to 67 in
-[the index](README.md)), and decisions [55](55-the-wrong-region.md) and [57](57-strangers-at-the-ports.md) extend the checks on regions and on peers.
+**Status:** adopted, in `1b6db41`. The allocator's verbs still travel this way. Page contents have since moved to channels of their own (decision [63](63-the-caller-moves-its-own-bytes.md)), and decisions [55](55-the-wrong-region.md) and [57](57-strangers-at-the-ports.md) extend the checks on regions and on peers.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Refuse early in a shortage
 
-**Status:** adopted, in `4ccd750` and `5914c74`. The cache still refuses early, by a rule that was rewritten with it (decisions 40 to 44 in [the index](README.md)).
+**Status:** adopted, in `4ccd750` and `5914c74`. The cache still refuses early, by a rule that was rewritten with it (decision [41](41-one-budget-for-the-reserves.md)).
 The benchmark no longer lowers its workers' priority ([decision 80](80-a-benchmark-that-sees-uneven-traffic.md)), and the background thread now takes the highest priority that it may.
 
 ## The problem

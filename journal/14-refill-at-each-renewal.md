@@ -1,6 +1,6 @@
 # Refill at each renewal, to save wake-ups
 
-**Status:** adopted, in `7d6585f` and `e565f03`. Both ideas stand. The period was then a fixed 150 ms, and now follows the volume (decisions 40 to 44 in [the index](README.md)).
+**Status:** adopted, in `7d6585f` and `e565f03`. Both ideas stand. The period was then a fixed 150 ms, and now follows the volume (decision [41](41-one-budget-for-the-reserves.md)).
 
 ## The problem
 

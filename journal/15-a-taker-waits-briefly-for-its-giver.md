@@ -1,7 +1,7 @@
 # A taker that is just behind its giver tries again
 
 **Status:** adopted, in `8f72ce9`. The retries, and the sweep after stale tickets, stand. The caps on reserves and outboxes in the last section have been replaced by one budget
-(decisions 40 to 44 in [the index](README.md)).
+(decision [41](41-one-budget-for-the-reserves.md)).
 
 ## The problem
 

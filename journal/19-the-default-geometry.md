@@ -1,7 +1,7 @@
 # Batches of 1,024 ids, eight lanes, and a long linger
 
 **Status:** the batch size and the number of lanes stand. The linger is now 460 ms ([decision 31](31-fewer-larger-transactions.md)), and reserves are now sized
-by one budget (decisions 40 to 44 in [the index](README.md)).
+by one budget (decision [41](41-one-budget-for-the-reserves.md)).
 
 ## The problem
 

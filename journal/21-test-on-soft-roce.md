@@ -1,7 +1,7 @@
 # Test on Soft-RoCE, in a guest whose clock counts instructions
 
 **Status:** adopted, in `cb0ee30` and `677d8f1`. The Soft-RoCE tests stand. The transport that [the smaller choices](#smaller-choices) describe has since been rebuilt
-(decisions 68 to 72 in [the index](README.md)). [Decision 03](03-the-node-ends-silent-sessions.md) has what these tests taught about the keep-alive.
+(decisions [69](69-driver-calls-leave-the-threads-that-keep-time.md) and [70](70-a-reset-is-an-error-not-an-abort.md)). [Decision 03](03-the-node-ends-silent-sessions.md) has what these tests taught about the keep-alive.
 
 ## The problem
 

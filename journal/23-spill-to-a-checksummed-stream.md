@@ -1,6 +1,6 @@
 # A query engine spills to an append-only, checksummed stream
 
-**Status:** adopted, in `12ce985` and `4f3cd61`. The stream now also writes behind, reads ahead and seeks (decisions 63 to 67 in [the index](README.md)), so the
+**Status:** adopted, in `12ce985` and `4f3cd61`. The stream now also writes behind, reads ahead and seeks (decision [65](65-a-stream-writes-behind-and-reads-ahead.md)), so the
 times below are out of date.
 
 ## The problem

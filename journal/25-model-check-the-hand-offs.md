@@ -1,6 +1,6 @@
 # Model-check the hand-offs between threads, with loom
 
-**Status:** adopted, in `0ca61ff` and `515267f`. The method stands. The structures that are named below have been replaced by the one cache and the new table of C handles,
+**Status:** adopted, in `0ca61ff` and `515267f`. The method stands. The structures that are named below have been replaced by [the one cache](40-one-cache-with-no-state-in-the-workers.md) and the new table of C handles,
 which have models of their own.
 
 ## The problem

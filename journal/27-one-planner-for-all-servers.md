@@ -1,6 +1,6 @@
 # One planner decides for all of a client's servers
 
-**Status:** adopted, in `3c723bb`. A client still has one planner, but its rules were rewritten around one budget (decisions 40 to 44 in [the index](README.md)).
+**Status:** adopted, in `3c723bb`. A client still has one planner, but its rules were rewritten around one budget (decision [41](41-one-budget-for-the-reserves.md)).
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # A large fleet takes turns at a dry ring
 
 **Status:** adopted in `3c723bb`, and mostly superseded. Keeping a ticket and drawing lots for the sweep stand. One back-off has replaced the turns and the test for a
-contended ring (decisions 40 to 44 in [the index](README.md)).
+contended ring (decisions [41](41-one-budget-for-the-reserves.md) and [43](43-a-dry-ring-is-visited-at-a-fixed-rate.md)).
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Keep scarce pages where they will be used
 
 **Status:** adopted in `cc410d0`, and mostly superseded. A sweep still takes the oldest skipped batch first. The other rules went with the old cache
-(decisions 40 to 44 in [the index](README.md)).
+(decision [41](41-one-budget-for-the-reserves.md)).
 
 ## The problem
 

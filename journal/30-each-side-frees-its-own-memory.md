@@ -1,6 +1,6 @@
 # Each block of memory is freed by the thread that made it
 
-**Status:** superseded. Workers now allocate nothing (decisions 40 to 44 in [the index](README.md)), and
+**Status:** superseded. Workers now allocate nothing (decision [40](40-one-cache-with-no-state-in-the-workers.md)), and
 [decision 76](76-heap-headroom-for-the-background-thread.md) deals with the kernel's lock behind `malloc`.
 
 ## The problem

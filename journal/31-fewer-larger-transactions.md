@@ -1,7 +1,7 @@
 # Fewer, larger transactions for a wide fleet
 
 **Status:** adopted, in `403b407` and `5b96397`. The linger of 460 ms stands, and so does the preference for a server that gets a transaction anyway. The planner
-around them was rewritten (decisions 40 to 44 in [the index](README.md)).
+around them was rewritten (decision [41](41-one-budget-for-the-reserves.md)).
 
 ## The problem
 

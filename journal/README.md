@@ -17,52 +17,65 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | No. | Decision | Status |
 |---|---|---|
 | 01 | [A claim names its claimer, and a ticket is only a hint](01-a-claim-names-its-claimer.md) | stands |
-| 02 | [One word is the lease, the commit point and the fence](02-one-word-is-lease-commit-and-fence.md) | stands |
+| 02 | [One word is the lease, the commit point and the fence](02-one-word-is-lease-commit-and-fence.md) | stands; repacked by 50 |
 | 05 | [A ledger with no compaction pause](05-a-ledger-with-no-compaction-pause.md) | stands |
 | 06 | [Whoever needs pages sweeps, and "empty" needs proof](06-whoever-needs-pages-sweeps.md) | stands |
 | 07 | [The seat itself is quarantined](07-the-seat-itself-is-quarantined.md) | stands |
 | 12 | [Batches and a reserve, in place of the plain ring](12-batches-and-a-reserve.md) | stands |
-| 15 | [A taker that is just behind its giver tries again](15-a-taker-waits-briefly-for-its-giver.md) | partly superseded by the one cache |
+| 15 | [A taker that is just behind its giver tries again](15-a-taker-waits-briefly-for-its-giver.md) | partly superseded by 41 |
 | 16 | [Draw tickets by FAA, and by CAS only in a shallow lane](16-draw-tickets-by-faa.md) | stands |
 | 17 | [Lists of ids with a ledger, in place of owner words](17-lists-of-ids-not-owner-words.md) | stands |
-| 19 | [Batches of 1,024 ids, eight lanes, and a long linger](19-the-default-geometry.md) | partly superseded by the one cache |
+| 19 | [Batches of 1,024 ids, eight lanes, and a long linger](19-the-default-geometry.md) | partly superseded by 41 |
 
 ## Leases, failure detection and recovery
 
 | No. | Decision | Status |
 |---|---|---|
-| 03 | [The memory node ends the sessions of silent clients](03-the-node-ends-silent-sessions.md) | stands |
-| 04 | [Clients watch their neighbours' lease words](04-clients-watch-their-neighbours.md) | largely superseded by the present failure detector |
+| 03 | [The memory node ends the sessions of silent clients](03-the-node-ends-silent-sessions.md) | stands; retimed by 53 |
+| 04 | [Clients watch their neighbours' lease words](04-clients-watch-their-neighbours.md) | largely superseded by 51 and 52 |
 | 26 | [A warden has a thread for each server](26-a-warden-thread-for-each-server.md) | stands |
 | 32 | [The heartbeat tells the time](32-the-heartbeat-tells-the-time.md) | stands |
+| 50 | [A sequence number tells a stale client from a rollback](50-a-sequence-number-tells-stale-from-rolled-back.md) | stands |
+| 51 | [Silence counts only as far as the holder could have renewed](51-silence-counts-only-with-evidence.md) | stands |
+| 52 | [Each client watches as far as its sixteenth running successor](52-each-client-watches-sixteen-successors.md) | stands |
+| 53 | [An idle client renews every 450 ms, and the keep-alive is acknowledged sooner](53-an-idle-client-renews-every-450-ms.md) | stands |
+| 54 | [A lease is renewed beside long work, and a slow reclaimer gives way](54-renew-beside-long-work.md) | stands |
 
 ## The client's cache and its refill policy
 
 | No. | Decision | Status |
 |---|---|---|
-| 08 | [No thread waits for a worker](08-no-thread-waits-for-a-worker.md) | partly superseded by the one cache |
-| 13 | [Refuse early in a shortage](13-refuse-early-in-a-shortage.md) | partly superseded by the one cache |
-| 14 | [Refill at each renewal, to save wake-ups](14-refill-at-each-renewal.md) | partly superseded by the one cache |
+| 08 | [No thread waits for a worker](08-no-thread-waits-for-a-worker.md) | partly superseded by 40 and 63 |
+| 13 | [Refuse early in a shortage](13-refuse-early-in-a-shortage.md) | partly superseded by 41 |
+| 14 | [Refill at each renewal, to save wake-ups](14-refill-at-each-renewal.md) | partly superseded by 41 |
 | 18 | [Every return goes through the ring, unless the user asks for reuse](18-returns-go-through-the-ring.md) | stands |
-| 27 | [One planner decides for all of a client's servers](27-one-planner-for-all-servers.md) | partly superseded by the one cache |
-| 28 | [A large fleet takes turns at a dry ring](28-a-large-fleet-takes-turns.md) | largely superseded by the one cache |
-| 29 | [Keep scarce pages where they will be used](29-keep-pages-where-they-will-be-used.md) | largely superseded by the one cache |
-| 30 | [Each block of memory is freed by the thread that made it](30-each-side-frees-its-own-memory.md) | superseded by the one cache and by 76 |
-| 31 | [Fewer, larger transactions for a wide fleet](31-fewer-larger-transactions.md) | partly superseded by the one cache |
+| 27 | [One planner decides for all of a client's servers](27-one-planner-for-all-servers.md) | partly superseded by 41 |
+| 28 | [A large fleet takes turns at a dry ring](28-a-large-fleet-takes-turns.md) | largely superseded by 41 and 43 |
+| 29 | [Keep scarce pages where they will be used](29-keep-pages-where-they-will-be-used.md) | largely superseded by 41 |
+| 30 | [Each block of memory is freed by the thread that made it](30-each-side-frees-its-own-memory.md) | superseded by 40 and 76 |
+| 31 | [Fewer, larger transactions for a wide fleet](31-fewer-larger-transactions.md) | partly superseded by 41 |
+| 40 | [One cache, with no state in the workers](40-one-cache-with-no-state-in-the-workers.md) | stands |
+| 41 | [One budget for the reserves](41-one-budget-for-the-reserves.md) | stands |
+| 42 | [The background thread outranks the workers](42-the-background-thread-outranks-the-workers.md) | stands |
+| 43 | [A dry ring is visited at a fixed rate](43-a-dry-ring-is-visited-at-a-fixed-rate.md) | stands |
+| 44 | [A server that is late with a reply is suspect](44-a-late-server-is-suspect.md) | stands |
 | 76 | [Heap headroom for the background thread](76-heap-headroom-for-the-background-thread.md) | stands |
 
 ## Reading and writing pages
 
 | No. | Decision | Status |
 |---|---|---|
-| 23 | [A query engine spills to an append-only, checksummed stream](23-spill-to-a-checksummed-stream.md) | stands; its times are out of date |
+| 23 | [A query engine spills to an append-only, checksummed stream](23-spill-to-a-checksummed-stream.md) | extended by 65 |
+| 63 | [The caller moves its own bytes](63-the-caller-moves-its-own-bytes.md) | stands |
+| 64 | [A failed write revokes its channel, and the session goes on](64-a-failed-write-revokes-its-channel.md) | stands |
+| 65 | [A stream writes behind and reads ahead](65-a-stream-writes-behind-and-reads-ahead.md) | stands |
 
 ## The memory node and RDMA
 
 | No. | Decision | Status |
 |---|---|---|
 | 09 | [Emulate the NIC over TCP, on a few threads that never nap](09-emulate-the-nic-over-tcp.md) | stands |
-| 21 | [Test on Soft-RoCE, in a guest whose clock counts instructions](21-test-on-soft-roce.md) | stands; the transport was rebuilt in 68 to 72 |
+| 21 | [Test on Soft-RoCE, in a guest whose clock counts instructions](21-test-on-soft-roce.md) | stands; the transport was rebuilt in 69 and 70 |
 | 55 | [A node on the wrong region costs no data](55-the-wrong-region.md) | stands |
 | 56 | [A full file system fails one write](56-a-full-file-system.md) | stands |
 | 57 | [Strangers at the ports](57-strangers-at-the-ports.md) | stands |
