@@ -13,8 +13,9 @@ use crate::timing::RENEWAL;
 /// the load finds pages at hand.
 pub const IDLE_SHARE_OF_POOL: f64 = 0.015;
 
-/// The same as a share of the free pages, which is the tighter bound in a pool that is nearly full.
-/// With a larger share, a lone idle client would empty the ring, give its pages back, and start over.
+/// The idle fleet's reserves as a share of the free pages, which is the tighter bound in a pool
+/// that is nearly full. With a larger share, a lone idle client would empty the ring, give its
+/// pages back, and start over.
 pub const IDLE_SHARE_OF_FREE: f64 = 0.5;
 
 /// The most batches that an idle client keeps for each server. Without this bound, the first

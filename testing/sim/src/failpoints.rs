@@ -61,7 +61,8 @@ pub(crate) struct Failpoint {
     victim: Option<Rc<Process>>,
     /// The steps whose work lists are counted; all if there are none.
     among: Vec<&'static str>,
-    /// How many places it lets pass. A work list of n verbs has n + 1, unless it only reads.
+    /// How many places the failpoint lets pass. A work list of n verbs has n + 1 places, before,
+    /// between and after its verbs, unless it only reads.
     places: usize,
     injection: Injection,
     sprung: Rc<Signal>,

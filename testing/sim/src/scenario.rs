@@ -32,10 +32,10 @@ pub(crate) struct Scenario {
 
     pub clients: usize,
     pub wardens: usize,
-    /// Workers act at multiples of this.
-    pub heartbeat: Duration,
+    /// Workers wake at multiples of this period.
+    pub wake_period: Duration,
     /// The most pages that a worker holds.
-    pub appetite: usize,
+    pub held_max: usize,
     /// The percentage of transfers whose worker alone stalls just before its post. As many are
     /// delayed in the network, and as many stall just after it.
     pub worker_stalls: u64,
@@ -69,8 +69,8 @@ impl Scenario {
             lockstep: 0,
             clients: 2,
             wardens: 0,
-            heartbeat: ms(50),
-            appetite: pages as usize,
+            wake_period: ms(50),
+            held_max: pages as usize,
             worker_stalls: 0,
         }
     }

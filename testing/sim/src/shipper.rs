@@ -33,7 +33,7 @@ impl Shipper {
         let (world, mut group) = (self.world(), None);
         let rng = &world.rng;
         loop {
-            world.sleep(rng.up_to(rng.pick(&[ms(1), world.scenario.heartbeat, ms(400)]))).await;
+            world.sleep(rng.up_to(rng.pick(&[ms(1), world.scenario.wake_period, ms(400)]))).await;
             if self.0.iter().all(|at| at.world().workers_stopped.get()) || self.0[0].is_closing() {
                 return;
             }

@@ -32,13 +32,13 @@ pub(crate) struct Worker {
 pub(crate) async fn work(mut servers: Vec<Worker>) {
     let world = servers[0].client.world().clone();
     let (rng, scenario) = (&world.rng, &world.scenario);
-    let appetite = rng.within(1..=scenario.appetite);
+    let held_max = rng.within(1..=scenario.held_max);
     let thread = rng.within(0..=2);
     let pace = rng.pick(&[1, 1, 3, 20]);
     loop {
         // Workers wake together, on a common period, so that their clients race.
-        let heartbeat = world.now().div_duration_f64(scenario.heartbeat) as u32;
-        let next: Time = scenario.heartbeat * (heartbeat + rng.within(1..=pace) as u32);
+        let periods = world.now().div_duration_f64(scenario.wake_period) as u32;
+        let next: Time = scenario.wake_period * (periods + rng.within(1..=pace) as u32);
         world.executor.sleep_until(next + rng.up_to(4 * scenario.latency)).await;
         let is_stopped = servers.iter().all(|at| at.client.world().workers_stopped.get());
         if is_stopped || servers[0].client.is_closing() {
@@ -50,8 +50,8 @@ pub(crate) async fn work(mut servers: Vec<Worker>) {
         let turn = if servers.len() > 1 { rng.within(0..=servers.len() - 1) } else { 0 };
         let here = &mut servers[turn];
         match rng.below(10) {
-            0..6 if held < appetite => {
-                let count = rng.within(1..=appetite - held);
+            0..6 if held < held_max => {
+                let count = rng.within(1..=held_max - held);
                 let patience = rng.pick(&[ms(5), ms(5), ms(40), REFUSAL_LIMIT]);
                 let least = if rng.percent(20) { count } else { 1 };
                 let rival = (least > 1 && rng.percent(50)).then(|| rival_of(&here.client));

@@ -37,10 +37,12 @@ pub(crate) enum Finding {
 /// One client's memory of its earlier sweeps.
 #[derive(Default)]
 pub(crate) struct Sweeper {
-    /// For each lane, the first ticket whose slot could hold a batch, now or later,
+    /// For each lane, the first ticket whose slot could hold a batch, now or later. The only
+    /// exceptions are the `unsettled_slots`.
     scan_from: Vec<u64>,
-    /// but for these lanes' tickets. A dead client's claim would otherwise hold a scan start down
-    /// for a whole quarantine, and every sweep would read up to a lap.
+    /// Lanes and tickets before `scan_from` whose slots must still be read. A dead client's claim
+    /// would otherwise hold a scan start down for a whole quarantine, and every sweep would read up
+    /// to a lap.
     unsettled_slots: Vec<(u32, u64)>,
     /// The tails at some time, and those at least [`HOLE_AGE`] before that.
     recent: (Instant, Vec<Lane>),

@@ -40,7 +40,7 @@ enum Stage {
     Returned,
     /// A worker has handed it in to be sealed. It goes to a part, or else is returned.
     Offered,
-    /// The link has fetched it from the outbox or the reserve, to give it.
+    /// The driver has fetched the page from the outbox or the reserve, to give it.
     Leaving {
         returned: bool,
     },

@@ -19,8 +19,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         drift: rng.percent(50),
         clients,
         wardens: rng.within(0..=1),
-        heartbeat: rng.pick(&[ms(40), ms(100)]),
-        appetite: 4 * batch,
+        wake_period: rng.pick(&[ms(40), ms(100)]),
+        held_max: 4 * batch,
         ..Scenario::calm(seed, pages, batch as u32, rng.within(1..=4) as u32, 2 * clients as u32)
     };
     storms::run_faults_on(scenario, &rng, traced)

@@ -25,8 +25,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let pool = |clients, wardens, seats| Scenario {
         keep_alive: seed.is_multiple_of(2),
         drift: true,
-        appetite: 4,
-        heartbeat: ms(250),
+        held_max: 4,
+        wake_period: ms(250),
         clients,
         wardens,
         ..Scenario::calm(seed, 16 + 4 * clients as u32, 2, 2, seats)

@@ -24,13 +24,13 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         keep_alive: seed.is_multiple_of(2),
         disorder: 5,
         drift: true,
-        appetite: 4,
+        held_max: 4,
         ..Scenario::calm(seed, pages, batch, lanes, seats)
     };
-    let fleet = Scenario { clients: 48, heartbeat: ms(500), ..hostile(400, 4, 4, 100) };
+    let fleet = Scenario { clients: 48, wake_period: ms(500), ..hostile(400, 4, 4, 100) };
     let bare = Scenario { clients: 0, ..hostile(8, 1, 1, 12) };
     match seed % COUNT / 2 {
-        0 => ordeal(Scenario { heartbeat: ms(250), ..hostile(32, 2, 2, 20) }, traced, crash_loop),
+        0 => ordeal(Scenario { wake_period: ms(250), ..hostile(32, 2, 2, 20) }, traced, crash_loop),
         1 => {
             let mut scenario = Scenario { clients: 4, ..hostile(64, 2, 2, 8) };
             scenario.geometry.quarantine = QUARANTINE;
@@ -59,8 +59,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         17 => ordeal(Scenario { clients: 0, ..hostile(1_024, 4, 1, 8) }, traced, old_tickets),
         // Storms on a pool whose ledgers span many records, and whose records many segments.
         _ => {
-            let large = Scenario { clients: 3, appetite: 3_000, ..hostile(12_000, 64, 4, 8) };
-            storms::run_on(Scenario { heartbeat: ms(100), ..large }, &Rng::new(seed), traced)
+            let large = Scenario { clients: 3, held_max: 3_000, ..hostile(12_000, 64, 4, 8) };
+            storms::run_on(Scenario { wake_period: ms(100), ..large }, &Rng::new(seed), traced)
         }
     }
 }

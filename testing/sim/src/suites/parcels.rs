@@ -38,13 +38,13 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             parcel_slots: rng.pick(&[3, 12, 24, 40]),
             ..own.geometry
         };
-        let Scenario { heartbeat, drift, lockstep, .. } = fleet;
+        let Scenario { wake_period, drift, lockstep, .. } = fleet;
         Scenario {
             geometry,
-            appetite: 2,
+            held_max: 2,
             clients,
             worker_stalls,
-            heartbeat,
+            wake_period,
             drift,
             lockstep,
             ..own

@@ -20,7 +20,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
 /// Two to four unequal servers, with one fleet.
 pub(super) fn scenarios(seed: u64, rng: &Rng) -> Vec<Scenario> {
     let (fleet, servers) = (storms::scenario(seed, rng), rng.pick(&[2, 2, 3, 4]));
-    let appetite = rng.pick(&[fleet.appetite, 16, 200]);
+    let held_max = rng.pick(&[fleet.held_max, 16, 200]);
     let server = |_| {
         let own = storms::scenario(seed, rng);
         let mut geometry = Geometry { seats: fleet.geometry.seats, ..own.geometry };
@@ -28,8 +28,8 @@ pub(super) fn scenarios(seed: u64, rng: &Rng) -> Vec<Scenario> {
         if rng.percent(40) {
             geometry.pages = geometry.batch * rng.within(8..=40) as u32;
         }
-        let Scenario { clients, heartbeat, drift, lockstep, .. } = fleet;
-        Scenario { geometry, appetite, clients, heartbeat, drift, lockstep, ..own }
+        let Scenario { clients, wake_period, drift, lockstep, .. } = fleet;
+        Scenario { geometry, held_max, clients, wake_period, drift, lockstep, ..own }
     };
     (0..servers).map(server).collect()
 }

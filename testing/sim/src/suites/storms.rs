@@ -166,8 +166,8 @@ pub(super) fn scenario(seed: u64, rng: &Rng) -> Scenario {
         lockstep: rng.pick(&[0, 100]),
         clients,
         wardens,
-        heartbeat: rng.pick(&[ms(40), ms(100), ms(250)]),
-        appetite: if batch == 32 {
+        wake_period: rng.pick(&[ms(40), ms(100), ms(250)]),
+        held_max: if batch == 32 {
             pages
         } else {
             rng.pick(&[2, batch + 1, pages.div_ceil(clients), pages])
@@ -211,7 +211,7 @@ fn targeted(rng: &Rng, scenario: &mut Scenario, storm: &mut Storm) -> Option<Tar
         // Takers whose view of a deep lane is stale.
         5 => {
             scenario.geometry = Geometry { pages: 24, batch: 1, lanes: 1, ..scenario.geometry };
-            (scenario.appetite, scenario.heartbeat) = (24, ms(250));
+            (scenario.held_max, scenario.wake_period) = (24, ms(250));
             ("take.draw", 0..=0, Kind::Pause, 0..=300, 30)
         }
         // Writes to pages that dawdle while their pages change hands.
@@ -219,7 +219,7 @@ fn targeted(rng: &Rng, scenario: &mut Scenario, storm: &mut Storm) -> Option<Tar
         // Givers that come back to a slot which a sweep has closed.
         7 => {
             scenario.geometry.pages = scenario.geometry.pages.min(4);
-            (scenario.appetite, scenario.heartbeat, storm.kinds) = (1, ms(40), Vec::new());
+            (scenario.held_max, scenario.wake_period, storm.kinds) = (1, ms(40), Vec::new());
             ("give.claim", 0..=0, Kind::Pause, 600..=1_500, 30)
         }
         // Cleaners that come back to a seat which has a new holder.
