@@ -56,7 +56,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         }
         15 => ordeal(Scenario { clients: 0, ..hostile(1_024, 1, 1, 8) }, traced, shared_scan_start),
         16 => ordeal(Scenario { clients: 0, ..hostile(1_024, 4, 1, 8) }, traced, old_findings),
-        17 => ordeal(Scenario { clients: 0, ..hostile(1_024, 4, 1, 8) }, traced, old_tickets),
+        17 => ordeal(Scenario { clients: 0, ..hostile(4_096, 4, 1, 8) }, traced, old_tickets),
         // Storms on a pool whose ledgers span many records, and whose records many segments.
         _ => {
             let large = Scenario { clients: 3, held_max: 3_000, ..hostile(12_000, 64, 4, 8) };
@@ -255,8 +255,8 @@ async fn old_findings(world: &Rc<World>) {
 /// The same with a client that has kept the tickets of a paused giver's slots.
 async fn old_tickets(world: &Rc<World>) {
     let [slow, prompt] = [(); 2].map(|()| Client::start(world, Policy::PLAIN));
-    let few = slow.grab_anywhere(16..=16, REFUSAL_LIMIT).await.unwrap_or_default();
-    let many = prompt.grab_anywhere(1_008..=1_008, ms(5_000)).await.unwrap_or_default();
+    let few = slow.grab_anywhere(32..=32, REFUSAL_LIMIT).await.unwrap_or_default();
+    let many = prompt.grab_anywhere(4_064..=4_064, ms(5_000)).await.unwrap_or_default();
     slow.give_back_anywhere(&few);
     let pause = Injection { kind: Kind::Pause, span: ms(1_500) };
     world.failpoints.spring(Failpoint::at_step("give.commit", 0, pause)).await;
