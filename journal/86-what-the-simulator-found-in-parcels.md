@@ -31,11 +31,13 @@ With the fixes, `keelring-lab sim --suite parcels --seeds 20000` passes.
 
 ## The planted bugs
 
+The storms caught `stale-end` at first by luck, at seed 1400, and missed it after an unrelated change. Seed 0 is now a script that brings its situation about.
+
 | Bug | Caught by | As |
 |---|---|---|
 | `no-second-look`, `second-look-too-early` | `parcels` | `corrupt` |
 | `free-undoes-the-living` | `parcels` | `double_hold` |
 | `seal-while-closing` | `parcels` | `unsound` |
-| `stale-end`, `two-groups-one-name` | `parcels` | `parcel_gone` |
+| `stale-end`, `two-groups-one-name` | `parcels` | `parcel_gone` or `corrupt` |
 | `end-ignores-sealers` | `handovers` | `unsound` |
 | `seal-in-doubt-succeeds`, `group-ends-early` | `handovers` | `parcel_gone` |

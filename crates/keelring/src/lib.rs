@@ -29,6 +29,7 @@
 #![warn(missing_debug_implementations, clippy::missing_errors_doc)]
 
 pub mod admin;
+mod calls;
 mod client;
 mod clock;
 mod error;

@@ -8,10 +8,10 @@ use arc_swap::ArcSwap;
 use keelring_protocol::cache::{Cache, Refusal};
 use keelring_protocol::{Fault, Unusable};
 
+use crate::calls::Calls;
 use crate::io::Io;
 use crate::platform::Os;
 use crate::registry::Registration;
-use crate::runtime::Calls;
 use crate::stats::ServerCounters;
 use crate::sync::EventFd;
 use crate::{
@@ -42,12 +42,13 @@ impl Shared {
         let (registration, returns) = Registration::new()?;
         let (cycles, workers) = Default::default();
         let os = Os { cycles, registration, background, workers };
+        let cache = Arc::new(Cache::new(os, returns));
         let shared = Arc::new(Shared {
             pool: ArcSwap::from_pointee(pool.clone()),
-            cache: Arc::new(Cache::new(os, returns)),
+            calls: Calls::new(cache.clone(), options.transfer_deadline),
+            cache,
             servers: (0..Pool::SERVERS_MAX).map(|_| Arc::default()).collect(),
             stopped: AtomicBool::new(false),
-            calls: Calls::default(),
             io: Io::new(Pool::SERVERS_MAX, options),
         });
         shared.set_entry(Some(shared.clone()));

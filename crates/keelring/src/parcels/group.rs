@@ -82,7 +82,7 @@ impl Client {
             (ClientRef(self.shared_unchecked().clone()), NEXT_NUMBER.fetch_add(1, Relaxed));
         let group = Group(Arc::new(Membership { client, name: name.into(), number }));
         let (name, wanted) = (name.to_owned(), Arc::downgrade(&group.0));
-        let joined = shared.calls.run(shared, async move |context| {
+        let joined = shared.calls.run(async move |context| {
             let member = context.parcels.join(&name, keep).await?;
             // The caller may have stopped waiting, and has then left the group already.
             if wanted.strong_count() > 0 {
@@ -181,7 +181,7 @@ impl Group {
         work: impl AsyncFnOnce(&Parcels, &Member) -> Result<T, Failure> + Send + 'static,
     ) -> Result<T> {
         let (shared, number) = (self.client().get()?, self.0.number);
-        let outcome = shared.calls.run(shared, async move |context| {
+        let outcome = shared.calls.run(async move |context| {
             let member: Option<Rc<Member>> = context.members.borrow().get(&number).cloned();
             work(&context.parcels, &*member.ok_or(Failure::Refused(Refusal::Closed))?).await
         });
@@ -200,7 +200,7 @@ impl Drop for Membership {
     fn drop(&mut self) {
         if let Ok(shared) = self.client.get() {
             let number = self.number;
-            shared.calls.post(shared, async move |context| {
+            shared.calls.post(async move |context| {
                 context.members.borrow_mut().remove(&number);
             });
         }

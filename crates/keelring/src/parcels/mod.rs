@@ -1,7 +1,7 @@
 //! Groups and parcels: handing pages to other clients.
 //!
 //! Writing and reading are transfers like any others, made by the calling thread. Joining, sealing,
-//! freeing, listing and closing are [calls](crate::runtime::Calls) to the background thread.
+//! freeing, listing and closing are [calls](crate::calls::Calls) to the background thread.
 
 mod group;
 mod parcel;

@@ -61,8 +61,7 @@ impl Client {
     pub fn free_parcels(&self, references: &[ParcelRef]) -> Result<()> {
         let shared = self.shared()?;
         let (references, until) = (references.to_vec(), clock::now() + shared.io.deadline);
-        let freed =
-            shared.calls.run(shared, async move |at| at.parcels.free(&references, until).await);
+        let freed = shared.calls.run(async move |at| at.parcels.free(&references, until).await);
         freed?.map_err(|failure| explain(shared, failure))
     }
 }

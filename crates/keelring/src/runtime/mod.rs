@@ -1,7 +1,6 @@
 //! The background thread: a driver for each server, and the refiller that plans for them all. Each
 //! is a task of its own, so a silent server holds up no other.
 
-mod calls;
 mod event_loop;
 mod headroom;
 mod keys;
@@ -24,8 +23,6 @@ use keelring_protocol::parcels::Parcels;
 use keelring_protocol::{Driver, Membership};
 use tokio::task::spawn_local;
 
-pub(crate) use calls::Calls;
-use calls::Context;
 pub(crate) use event_loop::{OsRuntime, server};
 use event_loop::{machine, random, sleep_until};
 use headroom::Headroom;
@@ -33,6 +30,7 @@ pub(crate) use keys::reload as reload_keys;
 use listener::{RefillHook, ServerListener};
 pub use priority::outrank_workers;
 
+use crate::calls::Context;
 use crate::shared::Shared;
 use crate::stats::ServerCounters;
 use crate::{Busy, Error, Options, Result, clock};
@@ -166,6 +164,6 @@ impl Drop for Stopped<'_> {
     fn drop(&mut self) {
         self.0.stopped.store(true, Release);
         self.0.close();
-        self.0.calls.drop_all();
+        self.0.calls.close();
     }
 }

@@ -12,11 +12,11 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::Thread;
 use std::time::Duration;
 
-use keelring_protocol::cache::Platform;
+use keelring_protocol::cache::{Cache, Platform};
 use keelring_protocol::parcels::{Member, Parcels};
 use tokio::task::spawn_local;
 
-use crate::shared::Shared;
+use crate::platform::Os;
 use crate::{Busy, Error, Result, clock};
 
 /// A call keeps to its own deadline, and then knows best why it failed. A caller waits this much
@@ -33,36 +33,44 @@ pub(crate) struct Context {
 type Call = Box<dyn FnOnce(Rc<Context>) + Send>;
 
 /// The calls that the background thread has yet to start.
-#[derive(Default)]
 pub(crate) struct Calls {
+    cache: Arc<Cache<Os>>,
+    deadline: Duration,
+    /// Whether the background thread has ended.
+    is_closed: AtomicBool,
     has_calls: AtomicBool,
     queue: Mutex<Vec<Call>>,
 }
 
 impl Calls {
+    /// For the client that has this cache, and whose calls take up to `deadline`.
+    pub fn new(cache: Arc<Cache<Os>>, deadline: Duration) -> Calls {
+        let (is_closed, has_calls, queue) = Default::default();
+        Calls { cache, deadline, is_closed, has_calls, queue }
+    }
+
     /// Starts a call, and does not wait for it. If the background thread has ended, it is dropped.
-    pub fn post(&self, shared: &Shared, call: impl AsyncFnOnce(&Context) + Send + 'static) {
+    pub fn post(&self, call: impl AsyncFnOnce(&Context) + Send + 'static) {
         let start = |context: Rc<Context>| drop(spawn_local(async move { call(&context).await }));
         lock(&self.queue).push(Box::new(start));
         self.has_calls.store(true, SeqCst);
-        shared.cache.platform().wake_background();
-        if shared.stopped.load(Acquire) {
-            self.drop_all();
+        self.cache.platform().wake_background();
+        if self.is_closed.load(SeqCst) {
+            self.close();
         }
     }
 
     /// Makes a call, and waits for its result.
     pub fn run<T: Send + 'static>(
         &self,
-        shared: &Shared,
         call: impl AsyncFnOnce(&Context) -> T + Send + 'static,
     ) -> Result<T> {
         let (is_over, caller) = (AtomicBool::new(false), std::thread::current());
         let reply = Arc::new(Reply { result: Mutex::new(None), is_over, caller });
         let sender = Sender(reply.clone());
-        self.post(shared, async move |context| sender.send(call(context).await));
+        self.post(async move |context| sender.send(call(context).await));
 
-        let until = clock::now() + shared.io.deadline + GRACE;
+        let until = clock::now() + self.deadline + GRACE;
         while !reply.is_over.load(Acquire) {
             if clock::now() >= until {
                 return Err(Busy::TimedOut.into());
@@ -73,15 +81,16 @@ impl Calls {
     }
 
     /// Starts the calls that have been posted. Only the background thread does this.
-    pub(super) fn start(&self, context: &Rc<Context>) {
+    pub fn start(&self, context: &Rc<Context>) {
         if self.has_calls.load(SeqCst) && self.has_calls.swap(false, SeqCst) {
             let calls = self.queue.try_lock().map(|mut queue| std::mem::take(&mut *queue));
             calls.into_iter().flatten().for_each(|start| start(context.clone()));
         }
     }
 
-    /// Fails the calls that will never be started.
-    pub(super) fn drop_all(&self) {
+    /// Fails all calls that have not been started, and all later ones.
+    pub fn close(&self) {
+        self.is_closed.store(true, SeqCst);
         let calls = std::mem::take(&mut *lock(&self.queue));
         drop(calls);
     }
