@@ -40,7 +40,7 @@ We planted 19 bugs in the cache and the driver. Four survived at first:
 | A finished flush wakes nobody. | Other wake-ups soon came. | A script has an idle client. |
 | A flush does not wake the background thread. | The return just before it had done so. | The script waits in between. |
 
-Two older planted bugs had begun to survive, `flapping-unbounded` and `brief-sessions-count`. Each got a run that aims at it. The script of the crash points had also stopped
+Three other planted bugs had been caught only by luck, and had begun to survive: `flapping-unbounded`, `brief-sessions-count` and `stale-end`. Each got a run that aims at it. The script of the crash points had also stopped
 reaching holes and tickets drawn ahead, because a grab of up to *n* pages now ends with its first batch, and a client without a reserve has no ticks.
 
 ## Not covered
