@@ -1,8 +1,10 @@
 //! `keelring.Client`
 
+use std::panic::resume_unwind;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use std::{iter, thread};
 
 use keelring::{Options, Pool};
 use pyo3::prelude::*;
@@ -96,22 +98,15 @@ impl Client {
         self.read_parcels_into(py, vec![(reference, buffer, offset)])
     }
 
-    /// Fills a buffer for each `(reference, buffer, offset)`, and releases the GIL only once.
+    /// Fills a buffer for each `(reference, buffer, offset)`. Several reads run at once.
     fn read_parcels_into(
         &self,
         py: Python<'_>,
         mut reads: Vec<(ParcelRef, Target<'_>, u64)>,
     ) -> PyResult<()> {
-        let (places, buffers): (Vec<_>, Vec<_>) = reads
-            .iter_mut()
-            .map(|(reference, buffer, offset)| ((reference.0, *offset), buffer.bytes_mut()))
-            .unzip();
-        self.client.call(py, |client| {
-            for ((reference, offset), into) in places.into_iter().zip(buffers) {
-                client.read_parcel(&reference, offset, into)?;
-            }
-            Ok(())
-        })
+        let reads = reads.iter_mut().map(|(parcel, into, at)| (parcel.0, *at, into.bytes_mut()));
+        let reads = reads.collect();
+        self.client.call(py, |client| Ok(read_together(client, reads)?))
     }
 
     /// Opens a parcel as a seekable binary file.
@@ -156,6 +151,33 @@ impl Client {
     fn __exit__(&self, py: Python<'_>, _exception: &Bound<'_, PyTuple>) -> PyResult<()> {
         self.close(py)
     }
+}
+
+/// Does reads of parcels on a few threads, since each read waits for several round trips in a row.
+fn read_together(
+    client: &keelring::Client,
+    reads: Vec<(keelring::ParcelRef, u64, &mut [u8])>,
+) -> keelring::Result<()> {
+    // This is how many channels for large transfers a client opens to each server over TCP.
+    const THREADS_MAX: usize = 4;
+
+    let helpers = reads.len().min(THREADS_MAX).saturating_sub(1);
+    let queue = Mutex::new(reads.into_iter());
+    let next = || queue.lock().expect("nobody panics under this lock").next();
+    let work = || {
+        let read = |(parcel, offset, into)| client.read_parcel(&parcel, offset, into);
+        // After a failure, emptying the queue stops the other threads too.
+        iter::from_fn(next).try_for_each(read).inspect_err(|_| iter::from_fn(next).for_each(drop))
+    };
+    thread::scope(|scope| {
+        // If a thread cannot be started, the others do its share.
+        let start = |_| thread::Builder::new().spawn_scoped(scope, work).ok();
+        let helpers: Vec<_> = (0..helpers).filter_map(start).collect();
+        let ours = work();
+        let theirs =
+            helpers.into_iter().map(|it| it.join().unwrap_or_else(|why| resume_unwind(why)));
+        theirs.fold(ours, Result::and)
+    })
 }
 
 /// Wraps a raw object in one of the file objects of `keelring/files.py`.

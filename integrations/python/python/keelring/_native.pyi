@@ -65,7 +65,7 @@ class Client:
         """
 
     def read_parcels_into(self, reads: Sequence[tuple[ParcelRef, _Buffer, int]]) -> None:
-        """Fills a buffer for each `(reference, buffer, offset)`, and releases the GIL only once."""
+        """Fills a buffer for each `(reference, buffer, offset)`. Several reads run at once."""
 
     def open_parcel(self, reference: ParcelRef) -> io.BufferedReader:
         """Opens a parcel as a seekable binary file."""
