@@ -87,6 +87,29 @@ def test_joins_chain_and_take_several_keys_and_named_indexes(exchange):
     assert_same_rows(joined, first.merge(first, on=["key", "other"]).merge(third, on="key"))
 
 
+def test_parquet_files_that_dask_fuses_into_fewer_partitions(exchange, tmp_path):
+    frame = sample(800, 50, 11).assign(unused="x" * 100)
+    dd.from_pandas(frame, 8).to_parquet(tmp_path, write_index=False, compression=None)
+    source, expected = (
+        dd.read_parquet(tmp_path, filesystem="arrow")[["key", "row"]],
+        frame[["key", "row"]],
+    )
+    assert len(source.map_partitions(len).to_delayed()) < source.npartitions
+    joined = exchange.merge(source, source[source.row < 99], on="key")
+    expected = expected.merge(expected[expected.row < 99], on="key")
+    assert_same_rows(joined, expected)
+    totals = joined.groupby("key").row_y.sum().compute().sort_index()
+    pd.testing.assert_series_equal(totals, expected.groupby("key").row_y.sum())
+
+
+def test_a_failed_map_task_fails_the_call_and_not_the_exchange(exchange):
+    source = dd.from_pandas(sample(100, 9, 12), 4)
+    broken = source.map_partitions(lambda frame: 1 / 0, meta=source.head(0))
+    with pytest.raises(ZeroDivisionError):
+        exchange.shuffle(broken, "key")
+    assert_same_rows(exchange.shuffle(source, "key"), sample(100, 9, 12))
+
+
 NUMBERS = [*range(30), None]
 WORDS = [*"abcdefghijklmnopqrstuvwxyz", None]
 TIMES = pd.Series([*pd.date_range("2020", periods=30, freq="h", tz="UTC"), None])

@@ -4,6 +4,7 @@ import pickle
 import random
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -17,6 +18,12 @@ from keelring import PAGE_SIZE
 
 def test_the_example_of_the_package():
     assert doctest.testmod(keelring) == (0, 2)
+
+
+def test_the_examples_of_the_guide():
+    guide = Path(__file__).parents[3] / "docs/python.md"
+    failed, attempted = doctest.testfile(str(guide), module_relative=False)
+    assert attempted and not failed
 
 
 @pytest.mark.parametrize("size", [0, 1, PAGE_SIZE, PAGE_SIZE + 1, 9_000_001])
