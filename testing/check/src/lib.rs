@@ -32,6 +32,8 @@ pub mod terms {
     pub const PAUSE: f64 = 2.25;
     /// A lease survives round trips of this long on its client's own link.
     pub const ROUND_TRIP: f64 = 0.5;
+    /// A client whose session lasted needs up to this many round trips before it has renewed.
+    pub const RENEW_ROUND_TRIPS: f64 = 4.0;
     /// A client whose session broke needs up to this many round trips before it has renewed.
     pub const RESUME_ROUND_TRIPS: f64 = 10.0;
     /// A running thread's grab ends this long after its deadline.

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use crate::terms::{HANG, PAUSE, RESUME_ROUND_TRIPS, ROUND_TRIP};
+use crate::terms::{HANG, PAUSE, RENEW_ROUND_TRIPS, RESUME_ROUND_TRIPS, ROUND_TRIP};
 use crate::{ClientId, FaultKind, History, Span};
 
 /// Every client's pauses, cuts and starvation.
@@ -38,13 +38,22 @@ impl Silences {
                 // A client that is this far away cannot be told from one that is cut off.
                 vec![fault.possible]
             } else {
-                // A silence can break the session, and it is over only when the client has resumed.
-                let breaks = history.faults.iter().filter(|other| {
-                    [FaultKind::Pause(client), FaultKind::Cut(client, server)].contains(&other.kind)
+                // A silence is over only when the client has renewed. A pause that a lease must
+                // survive leaves the session standing, unless a cut or the server has broken it.
+                let cut = FaultKind::Cut(client, server);
+                let breaks = [cut, FaultKind::Outage(server), FaultKind::Slow(server)];
+                let may_reconnect = history.faults.iter().any(|other| {
+                    breaks.contains(&other.kind) && other.possible.overlaps(fault.possible)
                 });
-                let ends = breaks.map(|other| other.possible.to);
+                let tail =
+                    round_trip * if may_reconnect { RESUME_ROUND_TRIPS } else { RENEW_ROUND_TRIPS };
+                let silences = history
+                    .faults
+                    .iter()
+                    .filter(|other| [FaultKind::Pause(client), cut].contains(&other.kind));
+                let ends = silences.map(|other| other.possible.to);
                 let ends = ends.filter(|&end| fault.possible.contains(Span::at(end)));
-                ends.map(|end| Span::new(end, end + RESUME_ROUND_TRIPS * round_trip)).collect()
+                ends.map(|end| Span::new(end, end + tail)).collect()
             };
             own.extend(slow.into_iter().map(|span| (span, Some(server))));
         }

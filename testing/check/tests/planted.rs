@@ -346,4 +346,10 @@ fn a_slow_link_excuses_an_eviction_only_beyond_what_a_lease_survives() {
     slow(50).fault(11.0, 12.5, cut).shows(&[Evicted]);
     slow(100).fault(11.0, 12.5, cut).shows(&[]);
     slow(600).shows(&[]);
+    // A short pause breaks no session, so only four round trips are added to the pause.
+    let pause = FaultKind::Pause(A.client);
+    slow(450).fault(11.0, 11.1, pause).shows(&[Evicted]);
+    slow(100).fault(11.0, 12.5, pause).shows(&[Evicted]);
+    slow(450).fault(11.0, 11.5, pause).shows(&[]);
+    slow(100).fault(11.0, 12.5, pause).fault(10.5, 11.5, FaultKind::Outage(0)).shows(&[]);
 }

@@ -22,8 +22,8 @@ pub(crate) const NOTICE: Duration = ms(1_500);
 pub(crate) struct Orders {
     /// The limit of every client, and since when every server has had it.
     pub limit: Cell<Option<(usize, Time)>>,
-    /// The lowest limit that any client can have heard of.
-    pub lowest_limit: Cell<Option<usize>>,
+    /// Each limit that was ever ordered, and since when every server has had a later one.
+    pub limits_ordered: RefCell<Vec<(usize, Option<Time>)>>,
     /// Each client that is being evicted, and since when every server has had it fenced.
     pub evictions: RefCell<BTreeMap<ClientId, Option<Time>>>,
     /// The server that no pool file lists, if any.
@@ -60,9 +60,7 @@ pub(crate) fn check_grab(facets: &[Rc<Client>]) {
         world.fail("double_hold", format!("{who} got pages long after it was evicted"));
     }
     let Some((limit, since)) = world.orders.limit.get() else { return };
-    let troubles =
-        facets.iter().map(|it| it.process.troubled_until().max(it.world().node.troubled_until()));
-    let must_know = who.born_at > since || world.now() > troubles.fold(since, Time::max) + NOTICE;
+    let must_know = who.born_at > since || world.now() > known_by(facets, since);
     let held = held(facets);
     if held == limit {
         world.count_fault("limit_reached");
@@ -71,9 +69,24 @@ pub(crate) fn check_grab(facets: &[Rc<Client>]) {
     }
 }
 
-/// Whether a client holds so many pages that a limit may keep it from getting more.
-pub(crate) fn may_be_at_limit(facets: &[Rc<Client>]) -> bool {
-    facets[0].world().orders.lowest_limit.get().is_some_and(|limit| held(facets) >= limit)
+/// The lowest limit that a client may have been obeying at any time from `since` on.
+pub(crate) fn lowest_limit(facets: &[Rc<Client>], since: Time) -> Option<usize> {
+    let limits = facets[0].world().orders.limits_ordered.borrow();
+    let may_last =
+        |replaced_at: Option<Time>| replaced_at.is_none_or(|at| since <= known_by(facets, at));
+    limits.iter().filter(|limit| may_last(limit.1)).map(|limit| limit.0).min()
+}
+
+/// Whether a client holds so many pages that a limit from `since` on may keep it from getting more.
+pub(crate) fn may_be_at_limit(facets: &[Rc<Client>], since: Time) -> bool {
+    lowest_limit(facets, since).is_some_and(|limit| held(facets) >= limit)
+}
+
+/// When a client must be obeying a change that every server has had since `stored_at`.
+fn known_by(facets: &[Rc<Client>], stored_at: Time) -> Time {
+    let troubles =
+        facets.iter().map(|it| it.process.troubled_until().max(it.world().node.troubled_until()));
+    troubles.fold(stored_at, Time::max) + NOTICE
 }
 
 fn held(facets: &[Rc<Client>]) -> usize {

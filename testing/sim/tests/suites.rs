@@ -147,7 +147,7 @@ fn transfers_of_stalled_workers_touch_no_page_of_another() {
 #[test]
 fn grabs_starve_nobody_and_wait_for_no_timer() {
     let report = passes("grabs");
-    assert!(report.faults["grab_waited_with_pages"] >= report.seeds / 5);
+    assert!(report.faults["grab_waited_with_pages"] >= report.seeds / 3);
 }
 
 #[test]

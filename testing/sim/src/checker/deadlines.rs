@@ -98,7 +98,8 @@ impl Checker {
     pub fn refused(&mut self, client: &Client, refusal: Refusal, began: Time) -> Verdict {
         let (who, world) = (&client.process, client.world());
         match refusal {
-            _ if may_think_it_withdrawn(client) || world.orders.is_evicted(who) => Ok(()),
+            _ if may_think_it_withdrawn(client) => Ok(()),
+            Refusal::Busy if world.orders.is_evicted(who) => Ok(()),
             Refusal::Empty => match self.overdue(world, world.now()).next() {
                 Some((id, page, due)) => {
                     Err(("false_empty", format!("for {who}; {}", describe(id, page, &due))))

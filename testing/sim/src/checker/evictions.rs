@@ -9,7 +9,7 @@ use std::time::Duration;
 use keelring_protocol::admin::Holder;
 use keelring_protocol::layout::{LeaseWord, SeatState};
 
-use super::{Checker, PAUSE_MAX, Verdict};
+use super::{Checker, Ownership, PAUSE_MAX, Verdict};
 use crate::executor::Time;
 use crate::process::Process;
 
@@ -40,8 +40,12 @@ impl Checker {
         if new.state == SeatState::Evicted {
             self.evicted_at.insert(seat, now);
             // The seat's pages must wait a whole lease from now, even if its client stopped earlier.
-            let is_bound = |holder| holder == Holder::Seat(seat) || holder == Holder::Moving;
-            let bound = self.pages.iter_mut().filter(|page| page.holder.is_some_and(is_bound));
+            let bound = self.pages.iter_mut().filter(|page| match (page.holder, &page.ownership) {
+                (Some(Holder::Moving), Ownership::Claimed(mover)) => {
+                    by.world.orders.is_evicted(mover)
+                }
+                (holder, _) => holder == Some(Holder::Seat(seat)) || holder == Some(Holder::Moving),
+            });
             bound.for_each(|page| page.since = now);
             by.world.count_fault("seat_evicted");
             if let Some(Renewal { process, .. }) =

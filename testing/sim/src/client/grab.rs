@@ -87,7 +87,12 @@ impl Client {
         self.world().counts.borrow_mut().grabbed += pages.len() as u64;
         // A client that was at its limit for a part of the wait was not asking for all of it.
         let was_limited = self.servers.left_limit_at.get().is_some_and(|at| at >= began)
-            || operator::may_be_at_limit(&self.servers.all());
+            || operator::may_be_at_limit(&self.servers.all(), began);
+        if outcome == Err(cache::Refusal::OverLimit)
+            && operator::lowest_limit(&self.servers.all(), began).is_none()
+        {
+            self.world().fail("over_limit", format!("{} obeys a lifted limit", self.process));
+        }
         for client in self.servers.all() {
             match outcome {
                 Err(cache::Refusal::Contention | cache::Refusal::Unreachable(_)) if was_limited => {

@@ -177,7 +177,7 @@ impl Client {
     /// The deferred return.
     pub fn give_back(&self, pages: &[u32]) {
         trace!(self.world(), self.process, "returns {pages:?}");
-        if operator::may_be_at_limit(&self.servers.all()) {
+        if operator::may_be_at_limit(&self.servers.all(), self.world().now()) {
             self.servers.left_limit_at.set(Some(self.world().now()));
         }
         self.checker(|checker, this| checker.returned(this, pages));

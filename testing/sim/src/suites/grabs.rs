@@ -53,7 +53,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             world.fail("hung", "a call never ended".into());
         });
         match script {
-            0 => two_large_grabs(pool, PAGES * 3 / 4).await,
+            0 if (seed / COUNT).is_multiple_of(2) => two_large_grabs(pool, PAGES * 3 / 4).await,
+            0 => two_large_grabs(pool, PAGES / 2 + 1).await,
             1 => two_large_grabs(pool, PAGES * 5 / 4).await,
             2 => raced_before_an_outage(pool).await,
             3 => raced_for_good(pool).await,

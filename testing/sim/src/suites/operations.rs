@@ -51,9 +51,13 @@ async fn set_limit(pool: &[Rc<World>], pages: Option<usize>) {
     let (world, limit) = (&pool[0], pages.map(|pages| Limit::Pages(pages as u64)));
     trace!(world, "operator", "sets the limit {limit:?}");
     world.orders.limit.take();
-    world.orders.lowest_limit.update(|lowest| lowest.into_iter().chain(pages).min());
+    let earlier = world.orders.limits_ordered.borrow().len();
+    world.orders.limits_ordered.borrow_mut().extend(pages.map(|pages| (pages, None)));
     insist(pool, async move |it: &Operator| it.set_limit(Settings::EVERY_CLIENT, limit).await)
         .await;
+    for (_, replaced_at) in &mut world.orders.limits_ordered.borrow_mut()[..earlier] {
+        replaced_at.get_or_insert(world.now());
+    }
     world.orders.limit.set(pages.map(|pages| (pages, world.now())));
 }
 
