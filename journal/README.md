@@ -135,6 +135,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | Log | What it records |
 |---|---|
 | [changed-tests.md](runs/changed-tests.md) | Each fault test that was replaced, and its review by somebody else |
+| [review-of-changed-tests.md](runs/review-of-changed-tests.md) | The same review for the tests and checkers that changed after f0d1979 |
 | [footprint.md](runs/footprint.md) | A client's memory and idle cost, and a run of fifteen minutes |
 | [independent-check.md](runs/independent-check.md) | The runs and findings of a second checker, written from the documents alone |
 | [main-job-before.md](runs/main-job-before.md) | Uneven traffic, before the cache was rewritten |

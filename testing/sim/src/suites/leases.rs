@@ -226,7 +226,10 @@ async fn recovery_from_afar(world: &Rc<World>) {
 async fn endless_troubles(world: &Rc<World>) {
     const LIMIT: Duration = ms(160_000);
     let warden = world.processes.borrow()[0].clone();
-    for trouble in 0..3 {
+    // Brief sessions count at a sixteenth, so a lease takes 64 s of them, and there are gaps between
+    // them. The warden's sessions in the last trouble are long enough to count in full.
+    for (trouble, deadline) in [130_000, 130_000, 30_000].map(ms).into_iter().enumerate() {
+        let began = world.now();
         let (victim, ends_at) = (start_holder(world).await, world.now() + LIMIT);
         inject(Kind::Crash, 0, &victim.process);
         match trouble {
@@ -248,7 +251,8 @@ async fn endless_troubles(world: &Rc<World>) {
             }
         }
         let is_back = || world.ask(|checker| checker.is_recovered());
-        lifecycle::expect(world, "the pages are back", ends_at - world.now(), is_back).await;
+        lifecycle::expect(world, "the pages are back", began + deadline - world.now(), is_back)
+            .await;
         world.executor.sleep_until(ends_at + ms(5_000)).await;
     }
 }

@@ -1,0 +1,56 @@
+# A review of the tests that changed after f0d1979
+
+A fault test that is itself wrong may be replaced only by one as strict, and somebody who did not write the change checks
+that. This is the record of that check for the changes after f0d1979. [An earlier record](changed-tests.md) covers the time before.
+The reviewer wrote none of the changes. A verdict rests on reading the change, unless it names a run.
+
+## Changes that were weaker than their promise, and are now tighter
+
+| Change | Was there a reason? | Verdict |
+|---|---|---|
+| After `hostile.toml` failed, the checker added ten round trips to each pause or cut on a slow link (62d4e67). | Yes. The convicted client had 450 ms round trips and only 0.5 s between its cuts, and no handshake fits there. The simulator had the same rule before the failure (5aff476), but the documents stated it only afterwards (60ad37e). | The rule is right for cuts, and was too lax for pauses. It excused an eviction after a pause of 0.1 s on that link, where the documents count only four round trips. The checker now counts four, unless a cut or the server may have broken the session. Four planted histories test this. |
+| The suite `operations` excused refusals to a client at its limit. | Yes. A limit withholds free pages. | The excuse used the lowest limit ever set, and never ended. A planted bug in which a client never notices a lifted limit **survived** the suite. A limit now excuses nothing from 1.5 s after an untroubled client could read its replacement, and `limit-never-lifted` is caught. |
+| That suite excused every refusal to a client that is being evicted (2440d08). | Only for `Busy`. | It also excused a false `Empty`, which no document allows. Now only `Busy` is excused. |
+| That suite runs the deadline of an evicted seat from the fence (0cf18e4). | Yes. The pages must wait a whole lease after the fence, as the documents say. | It also restarted the deadline of pages that other live clients were moving. Those pages now keep their deadline. |
+| The limit of `endless_troubles` went from 80 to 160 s before its first commit. | Yes. Brief sessions count at a sixteenth by design, so a lease takes 64 s of them. | The limit was slack. In 100 seeds the three troubles took at most 113, 117 and 12 s. They still last 160 s, and the deadlines are now 130, 130 and 30 s. The documents said "a minute of the server's uptime", and now say a minute of connected time. |
+| In the suite `grabs`, a pair of grabs that cannot be met replaced the smallest pair that competes (bdc3c0a). The suite's count of raced grabs fell from a third of the seeds to a fifth. | No. The new script could have been added beside the old one, and the count is about 0.95 for each seed. | The old pair runs again, and the count is back at a third. |
+
+With these changes, 10,000 seeds of `operations` and 4,000 of `grabs` pass. None of the tighter checks found a defect in the allocator.
+
+## Gaps that remain
+
+| Change | Verdict |
+|---|---|
+| The checker for real processes excuses late pages on a server while any client's link to it is slow. | This is no laxer than before 62d4e67, but it is laxer than the documents, which keep the 5 s while one failure detector is near. Only the simulator's `slow_reclaimer` checks that. |
+| The eviction test with real processes asserts when the last page came back, and runs for 11 s in place of 10 (0403b5e). | The change is sound. A victim lets go of its pages when it is told, so the old `late_reclaim` check could not see them. The new upper bound needs no witness, and the added second keeps the probe running until that bound. The lower bound concerns only the last page, so a few early pages would pass. The simulator checks the wait for every seat, and catches `evict-without-a-wait`. |
+| `a_slow_grab_leaves_out_the_pages_of_a_server_that_has_since_gone` waits for 100 reserved pages in place of 100 grabbed ones. | The behaviour really changed, since an exact grab now takes no page until there are enough. The final assertion is the same. The test no longer reaches a grab that has some of its pages. The simulator's `raced_before_an_outage` reaches that case, and has a planted bug. |
+
+## Changes that are sound
+
+| Change | Verdict |
+|---|---|
+| The gap between two planted pauses went from 0.1 to 0.05 s (ac7f803). | The checker became stricter, and that history must be excused. New histories with gaps of 0.2 and 0.4 s must be convicted. |
+| `half_the_fleet` has one more assertion. | The test is stricter, and passed in this review. |
+| A client may abandon an empty seat on a draining server. | The checker fails the run if that client still has a page, and judges the client's next seat as usual. |
+| A client counts as watching only once it has heard of a server. | It cannot watch before that. A client that hears too late is still convicted if it says `Empty`. |
+| A warden starts if only evicted clients are left. | An evicted client never rejoins, and recovery is promised only with a running client or warden. The deadline was not changed. |
+| The forged proof follows a recorded opening of the new handshake. | The handshake really changed. The forgery and the assertions are the same. |
+| `late-cas-renews` and `stale-segment-claim` point at new runs in `leases`. | The old ordeals still run, and the new runs aim at the exact moment. Both bugs were caught in this review. So were `flapping-unbounded`, `brief-sessions-count`, `empty-never-expires` and `flush-wakes-nobody`, which also got new runs. |
+| The model of a slow link uses the time at which a packet leaves. | The old model delayed a packet after the slowness had ended, which no link does. It was never committed, so this verdict rests on [decision 51](../51-silence-counts-only-with-evidence.md) and the present code. |
+| The random delay of `last_word` grew from 300 to 450 ms. | The test's text did not change. The delay covers one scan period, so that every phase of the scan is tried. |
+| The simulator's client is the shipped cache (006a8d3). | `reserve_max` and `dealt_to_others` belonged to the simulator's own client, which is gone. The 1% of extra patience makes a grab on a fast clock last the 300 ms from which a refusal is judged, so more refusals are judged. A check of `flush` was added. |
+| The script of the crash points has a second reset, and a survivor with a reserve (8c517dc). | The assertions are unchanged. Every step must be struck, and three rare paths must be reached in half of the runs. It passed in this review. |
+| The model no longer ends a session when a write times out (050504d). | No transport does that any more. The conformance test now forbids it, and the checker lost an excuse. The failing seed 1898 was not replayed. |
+| Two conformance cases fence their READs (98258e2). | The table of ordering had stopped promising that order in 5aff476, so the cases relied on more than the contract. Their assertions are the same, and the simulator lets READs overtake. |
+| Tests use channels in place of `Queue::Data`, and the injector and the interceptor hook channels. | The API really changed. `late_writer` passed, including the case that must overwrite pages, which shows that the hook still aims at the right moment. |
+| The stream's outage test expects its error from `append` or `trim`. | The stream now writes behind, and documents that. The error and the time limit are the same. |
+| The test of a stopped RDMA node also uses channels. | Assertions were only added. |
+| The preflight's timeout must be over 100 ms, in place of at least 134 ms. | The clock starts after the post, so a correct device can show less than 134 ms. The next lower setting is 67 ms, which still fails. |
+| The check of huge pages mounts `huge=always` in place of `huge=advise`. | Support for `huge=advise` was tried and withdrawn, as [decision 72](../72-a-region-on-huge-pages.md) says. It was never promised. |
+| Three tests and a loom model of the C handles changed (8d0384e). | The table was replaced. Stale and made-up handles must still be refused, and more serial numbers are tried. The limit on entries is higher because an entry is now half a byte. The model of a serial number beside its page has no subject any more, and a model of a stale return took its place. |
+| Three wrappers of sessions became one `Interceptor`, and fault tests start nodes from `keelring-lab`. | The faults and their moments are the same. |
+| `testing/outsider` changed. | One commit follows the API. Another (ac7f803) changes the judging, and only makes it stricter. |
+| `tidewell-faults.toml` sets `nice = 19`. | That was its default, for a fleet of 1,000 threads or more. |
+| The simulator's checker knows groups and parcels (3ecc65f). | The new exceptions concern only pages that are sealed or are being sealed, which the checks of promise 6 judge. |
+
+The tests that need an RDMA device or its stand-in, and the tests of the C handles, were read and not run.
