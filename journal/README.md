@@ -59,6 +59,9 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 42 | [The background thread outranks the workers](42-the-background-thread-outranks-the-workers.md) | stands |
 | 43 | [A dry ring is visited at a fixed rate](43-a-dry-ring-is-visited-at-a-fixed-rate.md) | stands |
 | 44 | [A server that is late with a reply is suspect](44-a-late-server-is-suspect.md) | stands |
+| 45 | [Measure the policy in virtual time](45-a-model-of-the-policy.md) | stands |
+| 46 | [Every tuning number has a test that fails without it](46-every-number-has-a-test.md) | stands |
+| 47 | [Check the cache with loom, with rivals, and with planted bugs](47-checking-the-cache.md) | stands |
 | 76 | [Heap headroom for the background thread](76-heap-headroom-for-the-background-thread.md) | stands |
 
 ## Reading and writing pages
@@ -69,6 +72,15 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 63 | [The caller moves its own bytes](63-the-caller-moves-its-own-bytes.md) | stands |
 | 64 | [A failed write revokes its channel, and the session goes on](64-a-failed-write-revokes-its-channel.md) | stands |
 | 65 | [A stream writes behind and reads ahead](65-a-stream-writes-behind-and-reads-ahead.md) | stands |
+
+## Sharing pages between clients
+
+| No. | Decision | Status |
+|---|---|---|
+| 83 | [Parcels are more slots](83-parcels-are-more-slots.md) | stands |
+| 84 | [A group's word counts down](84-a-group-word-counts-down.md) | stands |
+| 85 | [The second look travels behind the pages](85-the-second-look-travels-behind-the-pages.md) | stands |
+| 86 | [What the simulator found in parcels](86-what-the-simulator-found-in-parcels.md) | stands |
 
 ## The memory node and RDMA
 
@@ -102,6 +114,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 73 | [A forked child is refused](73-a-forked-child-is-refused.md) | stands |
 | 74 | [Warm calls through C touch no fresh memory](74-warm-calls-touch-no-fresh-memory.md) | stands |
 | 75 | [Two bits for a handle](75-two-bits-for-a-handle.md) | stands |
+| 87 | [Every Python object owns its value through one guarded handle](87-one-guarded-handle-for-python.md) | stands |
+| 88 | [Dask's driver keeps the references to a shuffle's parcels](88-the-dask-driver-keeps-the-references.md) | stands |
 
 ## Testing
 
@@ -135,11 +149,12 @@ These are records of runs, and the throwaway programs that made some of them.
 | Log | What it records |
 |---|---|
 | [changed-tests.md](runs/changed-tests.md) | Each fault test that was replaced, and its review by somebody else |
-| [review-of-changed-tests.md](runs/review-of-changed-tests.md) | The same review for the tests and checkers that changed after f0d1979 |
 | [footprint.md](runs/footprint.md) | A client's memory and idle cost, and a run of fifteen minutes |
 | [independent-check.md](runs/independent-check.md) | The runs and findings of a second checker, written from the documents alone |
 | [main-job-before.md](runs/main-job-before.md) | Uneven traffic, before the cache was rewritten |
 | [many-machines.md](runs/many-machines.md) | Real networks and real partitions |
+| [review-of-changed-tests.md](runs/review-of-changed-tests.md) | The same review for the tests and checkers that changed after f0d1979 |
 | [simulator.md](runs/simulator.md) | Millions of seeds, and cold grabs in simulated time |
 | [rdma/](runs/rdma/) | Loads that were run on the stand-in for a NIC |
 | [starved/](runs/starved/) | The load generator of decision 76 |
+| [tuning/](runs/tuning/) | What the performance model showed when each tuning number was taken out |
