@@ -1,0 +1,47 @@
+//! The outsider's check of parcels, transfers and an operator's changes to a running pool.
+//!
+//! Client processes record their calls while clients, nodes and links fail, and while an operator
+//! limits, evicts, adds, drains, removes and changes the key. The record is then judged. It runs the
+//! `keelring` binary that lies beside it. See journal/runs/independent-check-of-the-client.md.
+
+mod client;
+mod director;
+mod judge;
+#[path = "../../proxy.rs"]
+mod proxy;
+mod record;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+
+/// Checks parcels, transfers and an operator's changes from the outside, in about three minutes.
+#[derive(Parser)]
+struct Arguments {
+    /// Picks the faults and their victims
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Be this client of a run
+    #[arg(long, hide = true, requires = "pool")]
+    client: Option<u16>,
+    #[arg(long, hide = true)]
+    pool: Option<PathBuf>,
+}
+
+fn main() -> Result<ExitCode> {
+    let Arguments { seed, client, pool } = Arguments::parse();
+    if let (Some(id), Some(pool)) = (client, pool) {
+        client::run(&pool, id)?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let directory = tempfile::Builder::new().prefix("keelring-changes").tempdir_in("/dev/shm")?;
+    let record = director::play(directory.path(), seed)?;
+    let passed = judge::report(&record);
+    if !passed {
+        println!("The record is kept in {}", directory.keep().display());
+    }
+    println!("{} (seed {seed})", if passed { "PASS" } else { "FAIL" });
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
