@@ -348,6 +348,12 @@ impl World {
         let place = fastrand::usize(PROXIED..CLIENTS);
         let mut member = self.clients[place].lock().unwrap();
         let Some((id, process)) = member.as_ref() else { bail!("no client to evict") };
+        // A client that has only just started has no seat to lose.
+        let (events, end) = (self.path(&format!("{id}.events")), now() + 30 * SECOND);
+        while fs::metadata(&events).map_or(0, |file| file.len()) < 100_000 {
+            ensure!(now() < end, "client {id} has done nothing for 30 s");
+            wait(0.05);
+        }
         let (from, pid) = (now(), Pid::from_child(&process.0));
         if frozen {
             kill_process(pid, Signal::STOP)?;
