@@ -149,6 +149,16 @@ pub fn play(directory: &Path, seed: u64) -> Result<Record> {
     Ok(Record { began: world.began, events, notes, failures })
 }
 
+/// Keeps the pool nearly dry for 15 s, so that each page that comes back is used again at once.
+fn hoard(own: &Client) {
+    let (mut pages, end) = (vec![], now() + 15 * SECOND);
+    while now() < end {
+        let _ = own.grab_up_to(4096, Duration::from_millis(60), &mut pages);
+        pages.truncate(65_000);
+        wait(0.01);
+    }
+}
+
 fn shape() -> String {
     format!("--pages {PAGES} --seats {SEATS} --parcel-slots {SLOTS}")
 }
@@ -249,7 +259,10 @@ impl World {
         wait(fastrand::f64());
         let place = fastrand::usize(..CLIENTS);
         let Ok(mut member) = self.clients[place].try_lock() else { return Ok(()) };
-        let Some((id, process)) = member.as_ref() else { return Ok(()) };
+        let Some((id, process)) = member.as_ref() else {
+            *member = Some(self.client(place)?);
+            return Ok(());
+        };
         let from = now();
         if fastrand::bool() {
             self.kill(&mut member);
@@ -340,13 +353,30 @@ impl World {
         }
         self.give_up(fastrand::usize(..SERVERS))?;
         wait(10.0);
+        self.evict_in_outage(fastrand::usize(..SERVERS))?;
+        hoard(own);
         Ok(())
+    }
+
+    /// The node misses the eviction, and comes back while the victim is still writing.
+    fn evict_in_outage(&self, server: usize) -> Result<()> {
+        let mut node = self.nodes[server].lock().unwrap();
+        let from = now();
+        *node = None;
+        thread::scope(|scope| {
+            let eviction = scope.spawn(|| self.evict(false));
+            wait(5.5);
+            self.note(What::NodeKilled(server), from, now());
+            *node = Some(self.node(server)?);
+            eviction.join().expect("the eviction panicked")
+        })
     }
 
     /// The victim goes on writing. A frozen one wakes after its pages have moved on.
     fn evict(&self, frozen: bool) -> Result<()> {
-        let place = fastrand::usize(PROXIED..CLIENTS);
-        let mut member = self.clients[place].lock().unwrap();
+        let lock = || self.clients[fastrand::usize(PROXIED..CLIENTS)].lock().unwrap();
+        let mut member = std::iter::repeat_with(lock).take(100).find(|member| member.is_some());
+        let Some(member) = member.as_deref_mut() else { bail!("no client to evict") };
         let Some((id, process)) = member.as_ref() else { bail!("no client to evict") };
         // A client that has only just started has no seat to lose.
         let (events, end) = (self.path(&format!("{id}.events")), now() + 30 * SECOND);
@@ -365,8 +395,7 @@ impl World {
             kill_process(pid, Signal::CONT)?;
         }
         wait(4.0);
-        self.kill(&mut member);
-        *member = Some(self.client(place)?);
+        self.kill(member);
         result
     }
 
