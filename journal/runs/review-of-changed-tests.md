@@ -40,7 +40,7 @@ With these changes, 10,000 seeds of `operations` and 4,000 of `grabs` pass. None
 | The random delay of `last_word` grew from 300 to 450 ms. | The test's text did not change. The delay covers one scan period, so that every phase of the scan is tried. |
 | The simulator's client is the shipped cache (006a8d3). | `reserve_max` and `dealt_to_others` belonged to the simulator's own client, which is gone. The 1% of extra patience makes a grab on a fast clock last the 300 ms from which a refusal is judged, so more refusals are judged. A check of `flush` was added. |
 | The script of the crash points has a second reset, and a survivor with a reserve (8c517dc). | The assertions are unchanged. Every step must be struck, and three rare paths must be reached in half of the runs. It passed in this review. |
-| The model no longer ends a session when a write times out (050504d). | No transport does that any more. The conformance test now forbids it, and the checker lost an excuse. The failing seed 1898 was not replayed. |
+| The model no longer ends a session when a write times out (050504d). | No transport does that any more. The conformance test now forbids it, and the checker lost an excuse. The first 2,000 seeds pass, but the old failure of seed 1898 was not replayed. |
 | Two conformance cases fence their READs (98258e2). | The table of ordering had stopped promising that order in 5aff476, so the cases relied on more than the contract. Their assertions are the same, and the simulator lets READs overtake. |
 | Tests use channels in place of `Queue::Data`, and the injector and the interceptor hook channels. | The API really changed. `late_writer` passed, including the case that must overwrite pages, which shows that the hook still aims at the right moment. |
 | The stream's outage test expects its error from `append` or `trim`. | The stream now writes behind, and documents that. The error and the time limit are the same. |
@@ -52,5 +52,8 @@ With these changes, 10,000 seeds of `operations` and 4,000 of `grabs` pass. None
 | `testing/outsider` changed. | One commit follows the API. Another (ac7f803) changes the judging, and only makes it stricter. |
 | `tidewell-faults.toml` sets `nice = 19`. | That was its default, for a fleet of 1,000 threads or more. |
 | The simulator's checker knows groups and parcels (3ecc65f). | The new exceptions concern only pages that are sealed or are being sealed, which the checks of promise 6 judge. |
+| Seed 0 of `parcels` became a script for the planted bug `stale-end` (1c3846c), and the ordeal `old_tickets` has a larger pool (cd9a8d7). | Both aim at a case that they had stopped reaching. No check was loosened. |
+| After a run failed, the outsider waits until a client is at work before evicting it (6fe1a74). | The test was wrong. It froze a client that had no seat yet, so the command had nobody to evict. Every eviction still happens and is judged as before, and a client that does nothing for 30 s now fails the run. The next commit (7cbb7e0) adds faults and does not touch the judging. |
 
-The tests that need an RDMA device or its stand-in, and the tests of the C handles, were read and not run.
+The review covers the commits up to 7cbb7e0. The tests that need an RDMA device or its stand-in, the tests of the C handles, and the
+outsider were read and not run. The new tests of Python and of parcels were searched only for removed lines.
