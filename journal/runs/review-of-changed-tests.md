@@ -24,6 +24,8 @@ With these changes, 10,000 seeds of `operations` and 4,000 of `grabs` pass. None
 | The checker for real processes excuses late pages on a server while any client's link to it is slow. | This is no laxer than before 62d4e67, but it is laxer than the documents, which keep the 5 s while one failure detector is near. Only the simulator's `slow_reclaimer` checks that. |
 | The eviction test with real processes asserts when the last page came back, and runs for 11 s in place of 10 (0403b5e). | The change is sound. A victim lets go of its pages when it is told, so the old `late_reclaim` check could not see them. The new upper bound needs no witness, and the added second keeps the probe running until that bound. The lower bound concerns only the last page, so a few early pages would pass. The simulator checks the wait for every seat, and catches `evict-without-a-wait`. |
 | `a_slow_grab_leaves_out_the_pages_of_a_server_that_has_since_gone` waits for 100 reserved pages in place of 100 grabbed ones. | The behaviour really changed, since an exact grab now takes no page until there are enough. The final assertion is the same. The test no longer reaches a grab that has some of its pages. The simulator's `raced_before_an_outage` reaches that case, and has a planted bug. |
+| The checker of parcels excuses wrong bytes after a late page write with the keep-alive off. | The old check was wrong, because exact bytes are promised only with the keep-alive. The excuse needs a late write that really landed, but then covers every parcel for the rest of that run. Runs in which every server has the keep-alive are judged in full. |
+| The checker of parcels counts a group's deadline from the last fault of any process on that server. | This rule is new and replaced nothing. It is laxer than promise 6, which counts from the group's end or a sealer's expiry, so an unrelated fault can hide a late return. |
 
 ## Changes that are sound
 
@@ -54,6 +56,8 @@ With these changes, 10,000 seeds of `operations` and 4,000 of `grabs` pass. None
 | The simulator's checker knows groups and parcels (3ecc65f). | The new exceptions concern only pages that are sealed or are being sealed, which the checks of promise 6 judge. |
 | Seed 0 of `parcels` became a script for the planted bug `stale-end` (1c3846c), and the ordeal `old_tickets` has a larger pool (cd9a8d7). | Both aim at a case that they had stopped reaching. No check was loosened. |
 | After a run failed, the outsider waits until a client is at work before evicting it (6fe1a74). | The test was wrong. It froze a client that had no seat yet, so the command had nobody to evict. Every eviction still happens and is judged as before, and a client that does nothing for 30 s now fails the run. The next commit (7cbb7e0) adds faults and does not touch the judging. |
+| The checker of parcels notes a membership when the join begins, and not only in its rounds. | The old checker missed short memberships, which really do keep a group alive. This affects only the deadline of the group's pages, and excuses no `Gone`. |
+| In Python, `test_a_parcel_outlives_its_writer_and_a_successor_finds_it` connects its reader after the wait for no held pages. | The old test could not pass, because the reader's own reserve counts as held. The wait and the assertions are the same. Like the two corrections to the checker of parcels, this change came before the first commit, so the old side is known only from the journal. |
 
-The review covers the commits up to 7cbb7e0. The tests that need an RDMA device or its stand-in, the tests of the C handles, and the
-outsider were read and not run. The new tests of Python and of parcels were searched only for removed lines.
+The review covers the commits up to 7cbb7e0. The tests that need an RDMA device or its stand-in, the tests of the C handles, the
+Python test and the outsider were read and not run. The other new tests of Python and of parcels were searched only for removed lines.
