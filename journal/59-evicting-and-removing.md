@@ -46,6 +46,25 @@ Servers keep their numbers, and a pool file has an empty address where one was r
 the client's cache. Leaving it there as a server that drains for ever is simpler, and a flush that races with the removal then
 needs no special case.
 
+## After a removal
+
+An independent check of real processes found two defects.
+
+**A parcel on a removed server gave `Busy` for ever**, because the parcel calls could not tell a removed server from a silent one. Such a part now counts as missing.
+The client's own settings are not proof enough: a new server may have taken the number a moment ago, and its parcels would read as `Gone`. So the client
+reads the settings of every other server first. Only a reference to a number outside the pool pays for that.
+
+**A server that was removed by force can come back and confirm writes. This is still open.** A client with an older pool file started while the other nodes were frozen,
+wrote 2,000 pages and 30 parcels to the removed node, and lost them all. None of these options was built:
+
+| Option | What goes wrong |
+|---|---|
+| A warden writes the removal to the node when it answers again | A client can be there first, and a pool need not have a warden. |
+| The node refuses to start if its pool file shows the removal | The machine was down, so its file is the old one. |
+| A new client takes no page until a second server has answered | It closes the gap for one removed server, but no client could start while only one server is up. |
+
+For now the command and [the promises](../docs/promises.md) state the limit and its remedy, which is to delete the region file.
+
 ## Planted bugs
 
 `scripts/mutants` has `evict-without-a-wait`, `remove-ignores-seats`, `join-ignores-drain` and `evicted-client-rejoins`.

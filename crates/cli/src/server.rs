@@ -107,6 +107,13 @@ fn remove(file: &PoolFile, server: &str, wait: Duration, force: bool) -> Result<
         match remove(&file.load()?, server) {
             Ok(now) => {
                 say(format!("Server {server} is removed. Its memory node can be stopped."));
+                if force {
+                    say(format!(
+                        "Delete server {server}'s region file before its node can start again. The \
+                         region may not know of the removal, so a client with an older pool file \
+                         could write pages there and lose them."
+                    ));
+                }
                 return record(file, &now);
             }
             Err(error) if is_held(&error) && started.elapsed() < wait => {

@@ -220,6 +220,10 @@ impl Shipper {
 impl Remote for Shipper {
     type Error = Failure;
 
+    async fn is_removed(&self, server: usize) -> Result<bool, Failure> {
+        self.0[0].parcels.is_removed(server).await
+    }
+
     async fn layout(&self, server: usize) -> Result<Layout, Failure> {
         self.0[server].path.borrow().as_ref().map(|path| *path.layout()).ok_or(Failure::TimedOut)
     }

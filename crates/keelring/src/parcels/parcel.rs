@@ -94,7 +94,7 @@ impl Parcel {
     /// After an error, `into` is unchanged or all zeros. It never has another holder's bytes.
     ///
     /// - [`ParcelError::Gone`](crate::ParcelError::Gone): the parcel was freed, before or during
-    ///   the read, or its group has ended, or a server has been formatted again.
+    ///   the read, or its group has ended, or a server has been removed or formatted again.
     /// - [`Invalid::OutsideParcel`]: the range runs past the parcel's end.
     /// - The errors of [`Client::read_ranges`], with
     ///   [`Options::transfer_deadline`](crate::Options::transfer_deadline) as the deadline.
@@ -158,6 +158,14 @@ impl Channels<'_> {
 
 impl Remote for Channels<'_> {
     type Error = Error;
+
+    async fn is_removed(&self, server: usize) -> Result<bool> {
+        if self.0.pool.load().address(server).is_some() {
+            return Ok(false);
+        }
+        let answer = self.0.calls.run(async move |at| at.parcels.is_removed(server).await);
+        answer?.map_err(|failure| explain(self.0, failure))
+    }
 
     async fn layout(&self, server: usize) -> Result<Layout> {
         self.server(server).map(|(_, layout)| layout)

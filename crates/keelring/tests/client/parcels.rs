@@ -292,3 +292,36 @@ fn a_draining_server_serves_its_parcels_and_is_removed_only_without_them() {
     reader.free_parcels(&[reference]).unwrap();
     eventually(|| admin::remove_server(&fixture.pool, 1).ok());
 }
+
+#[test]
+fn a_parcel_with_a_part_on_a_removed_server_is_gone_and_counts_as_freed() {
+    let mut fixture = Fixture::new(2, small(300));
+    let client = fixture.client();
+    let group = client.join_group("job", HOUR).unwrap();
+    let mut pages = drain(&client);
+    let mut seal = |servers: &[usize]| {
+        let take = |&server: &usize| {
+            pages.swap_remove(pages.iter().position(|page| page.server() == server).unwrap())
+        };
+        let len = (servers.len() * PAGE_SIZE) as u64;
+        group.seal(b"", servers.iter().map(take).collect(), len).unwrap()
+    };
+    let (kept, rooted_there, half_there) = (seal(&[0]), seal(&[1]), seal(&[0, 1]));
+    drop(pages);
+    let open = client.open_parcel(&rooted_there).unwrap();
+
+    fixture.stop(1);
+    admin::drain_server(&fixture.pool, 1).unwrap();
+    let newer_file = admin::remove_lost_server(&fixture.pool, 1).unwrap().pool;
+    eventually(|| is_gone(open.read_at(0, &mut [0])).then_some(()));
+    let newcomer = Client::connect(&newer_file, keelring::Options::default()).unwrap();
+    for client in [&newcomer, &fixture.client(), &client] {
+        assert!(is_gone(eventually(|| {
+            Some(read(client, &half_there)).filter(|at| !matches!(at, Err(Error::Busy(_))))
+        })));
+        assert!(is_gone(read(client, &rooted_there)));
+        client.free_parcels(&[rooted_there, half_there]).unwrap();
+        read(client, &kept).unwrap();
+    }
+    assert_eq!(fixture.audit(0).sealed, 1, "the free gives back the part that was left");
+}

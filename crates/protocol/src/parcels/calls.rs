@@ -20,7 +20,7 @@ use super::queue::{Outcome, Queue, Request, Work};
 use super::{Failure, ParcelError, ParcelRef};
 use crate::cache::{Handle, Refiller, Refusal, SERVERS_MAX};
 use crate::layout::{GroupId, GroupState, Layout, Link, Part, ServerState, SlotState};
-use crate::settings::Settings;
+use crate::settings::{self, Settings};
 use crate::timing::{PAUSE, RECONNECT, TICK};
 use crate::{Branch, Connection, Fault, Instant, Runtime};
 
@@ -357,6 +357,26 @@ impl Parcels {
 
 impl Remote for Parcels {
     type Error = Failure;
+
+    /// A new server may have taken the number since we last heard, and may have parcels already.
+    /// Any one server may be alone in knowing that, so each of them is asked.
+    async fn is_removed(&self, server: usize) -> Result<bool, Failure> {
+        if self.servers[server].is_in_pool.get() {
+            return Ok(false);
+        }
+        let copies = self.pool().map(|other| {
+            self.on_server(other, async |conn| {
+                conn.read_counters().await?;
+                settings::load(conn).await
+            })
+        });
+        let copies = join_all(copies).await;
+        let mut known = self.settings.borrow().clone();
+        for copy in copies {
+            known.merge(&copy?.settings);
+        }
+        Ok(known.server_state(server) == ServerState::Removed)
+    }
 
     async fn layout(&self, server: usize) -> Result<Layout, Failure> {
         self.on_server(server, async |conn| Ok(conn.layout)).await

@@ -36,6 +36,9 @@ pub trait Remote {
     /// Why a READ fails.
     type Error: From<ParcelError>;
 
+    /// Whether a server has been removed from the pool, so that no part is on it.
+    fn is_removed(&self, server: usize) -> impl Future<Output = Result<bool, Self::Error>>;
+
     /// The layout that a server has now.
     fn layout(&self, server: usize) -> impl Future<Output = Result<Layout, Self::Error>>;
 
@@ -186,11 +189,14 @@ impl Manifest {
     }
 }
 
-/// Fails if a server has been formatted since the parts were read, so that their addresses mean
-/// nothing.
+/// Fails if a server has been removed or formatted since the parts were read, so that their
+/// addresses mean nothing.
 async fn check_formats<R: Remote>(remote: &R, parts: &[Located]) -> Result<(), R::Error> {
     for at in parts {
-        if remote.layout(at.link.server.into()).await?.format_id != at.format_id {
+        let server = at.link.server.into();
+        if remote.is_removed(server).await?
+            || remote.layout(server).await?.format_id != at.format_id
+        {
             return Err(ParcelError::Gone.into());
         }
     }
@@ -223,9 +229,13 @@ pub(super) async fn walk<R: Remote>(
 
 /// Reads those of the parts that exist.
 async fn read_parts<R: Remote>(remote: &R, wanted: &[ParcelRef]) -> Result<Vec<Found>, R::Error> {
-    let (mut spans, mut plausible) = (Vec::new(), Vec::new());
+    let (mut spans, mut plausible, mut is_removed) = (Vec::new(), Vec::new(), [false; SERVERS_MAX]);
     for at in wanted.iter().filter(|at| usize::from(at.root.server) < SERVERS_MAX) {
-        let (server, slot) = (at.root.server.into(), at.root.slot);
+        let (server, slot) = (usize::from(at.root.server), at.root.slot);
+        if is_removed[server] || remote.is_removed(server).await? {
+            is_removed[server] = true;
+            continue;
+        }
         let layout = remote.layout(server).await?;
         if layout.table().contains(&slot) {
             spans.push(Span { server, address: layout.slot(slot), len: 8 });
