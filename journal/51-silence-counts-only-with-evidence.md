@@ -36,7 +36,7 @@ Each part of the rule has a planted bug, which the simulator must catch.
 |---|---|---|
 | Time counts only inside one session. | An outage evicts. | `outage-counts` |
 | A lease lasts for at least 24 of the detector's round trips. | A slow server evicts, and distant reclaimers take a seat from each other. | `slowness-counts` |
-| A session of under 2 s counts for a sixteenth. | A crash loop evicts clients that are further away than the detector. | `brief-sessions-count` |
+| A session of under 1 s, up to its last scan, counts for a sixteenth. | A crash loop evicts clients that are further away than the detector. | `brief-sessions-count` |
 | Time counts for a sixteenth while clients return that have been away since the detector's own disturbance. | Those who are let in first evict the rest. | `arrivals-ignored`, `arrivals-always-count` |
 | Time in a session always counts for something. | Endless troubles put recovery off for ever. | `arrivals-stop-time` |
 
@@ -49,7 +49,7 @@ Each part of the rule has a planted bug, which the simulator must catch.
 [`evidence.rs`](../crates/protocol/src/lease/detector/evidence.rs) turns each scan into an amount of silence. Each client that resumes adds the time that it was away to one
 word on the server, and every scan reads that word. The detector thus learns that a queue is still draining without reading any more seats, on any transport.
 
-The price is lateness. Under a server that is never up for 2 s, a dead client's pages wait for 64 s of the time that a detector spends in sessions. An eviction loses data
+The price is lateness. Under a server that is never up for 1.5 s, a dead client's pages wait for 64 s of the time that a detector spends in sessions. An eviction loses data
 and a late reclaim does not, so we accept that.
 
 The simulator now judges an eviction at the moment of the fence. Only the holder's own pauses, cuts and slow link excuse an eviction, and they must add up to over 2 s.
@@ -62,3 +62,7 @@ Before, any fault of the link excused an eviction, however short the fault was.
 - That rule made recovery in a crash loop slower by design. The new test of endless troubles, which was not yet committed, had a limit of 80 s and now has 160 s.
 - Our first model of a slow link delayed a packet by the slowness at the time of its posting, even if a pause held the packet until the slowness had ended. That gave one false
   alarm in 20,000 seeds. The model now uses the time at which the packet leaves.
+- A session was first called brief below 2 s. The fault test whose node lives for 2 s at a time then passed only by luck, and later
+  failed: every session was brief, and the seat was emptied 24 s late. The bound now follows from what a client needs to come back, which is
+  the reconnection delay and six round trips. One second covers a client that is 150 ms away. A client that is further away can be evicted
+  by a crash loop whose lives are longer than a second, and still too short for that client.

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use crate::Instant;
-use crate::timing::{LEASE_ROUND_TRIPS, PAUSE, SCAN_PERIOD, TICK};
+use crate::timing::{LEASE_ROUND_TRIPS, SCAN_PERIOD, TICK};
 
 /// The most that the wait before a scan counts for. In a longer wait we were not running, and the
 /// server may have been away without our noticing.
@@ -22,6 +22,10 @@ const ADMISSION_GAP_MAX: Duration = Duration::from_millis(500);
 /// Time in which a holder may have been unable to get in counts this many times less. That is so
 /// while the server is admitting clients, and in a session that turns out to be brief.
 const ADMISSION_SLOWDOWN: f64 = 16.0;
+
+/// A session that is shorter than this is brief. In a longer session, a client that is up to 150 ms
+/// away has had time to notice the server and to make the six round trips that bring it back.
+const BRIEF_SESSION: Duration = Duration::from_secs(1);
 
 /// What one scan has shown about the time since the scan before it.
 #[derive(Clone, Copy, Debug)]
@@ -64,7 +68,7 @@ impl ServiceHistory {
     /// Says how much of the silence that the last session counted must be taken back. If that
     /// session was brief, a client that is further away than we are may never have got in.
     pub fn begin_session(&mut self, now: Instant) -> Duration {
-        let was_brief = self.scanned_at - self.session_began_at < PAUSE;
+        let was_brief = self.scanned_at - self.session_began_at < BRIEF_SESSION;
         let counted = std::mem::take(&mut self.in_this_session);
         (self.session_began_at, self.disturbed_at) = (now, now);
         if was_brief { counted - counted.div_f64(ADMISSION_SLOWDOWN) } else { Duration::ZERO }
