@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keelring::Pool;
-use keelring_cli::launch::free_address;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -59,8 +58,8 @@ impl Relays {
             if relays.delays.contains_key(&(role, server)) {
                 continue;
             }
-            let address = free_address(None)?;
-            let listener = runtime.block_on(TcpListener::bind(&address))?;
+            let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0"))?;
+            let address = listener.local_addr()?.to_string();
             let common = pools[&None].clone();
             let pool = pools.entry(role).or_insert(common);
             let upstream = std::mem::replace(&mut pool.servers[server as usize], address);
