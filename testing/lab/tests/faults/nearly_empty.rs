@@ -11,17 +11,26 @@ use crate::fixture::{assert_sound, check, ids, patiently};
 
 const PAGES: usize = 5;
 
+/// Runs the churn, and gives the number of refused grabs.
+fn churn(name: &str, deadline_ms: u32) -> u64 {
+    let workload = format!(
+        "
+        seconds = 8
+        pool = {{ servers = 1, pages_per_server = 12, lanes = 1, held_share = 0 }}
+        clients = {{ count = 16, threads = 4, deadline_ms = {deadline_ms} }}
+        load = {{ pages_per_s = 2_000, run = 1, sizes = {{ 1 = 1 }}, confirmed_share = 0.5 }}
+        data = {{ token_share = 1 }}"
+    );
+    let report = check(name, &workload, &[Corrupt, FalseEmpty]);
+    assert!(report.series.iter().all(|second| second.grabs > 0), "a wedge: {:?}", report.series);
+    report.calls["refused"]
+}
+
+/// On an idle machine every grab may be served within 20 ms. The second run has refusals anyway.
 #[test]
 fn sixty_four_threads_churn_a_dozen_pages() {
-    let workload = "
-        seconds = 8
-        pool = { servers = 1, pages_per_server = 12, lanes = 1, held_share = 0 }
-        clients = { count = 16, threads = 4, deadline_ms = 20 }
-        load = { pages_per_s = 2_000, run = 1, sizes = { 1 = 1 }, confirmed_share = 0.5 }
-        data = { token_share = 1 }";
-    let report = check("nearly-empty", workload, &[Corrupt, FalseEmpty]);
-    assert!(report.calls["refused"] > 0, "the ring never ran dry");
-    assert!(report.series.iter().all(|second| second.grabs > 0), "a wedge: {:?}", report.series);
+    churn("nearly-empty", 20);
+    assert!(churn("nearly-empty-impatient", 1) > 0, "the ring never ran dry");
 }
 
 /// All grab at once until they have a page or hear Empty.
