@@ -14,6 +14,7 @@ The reviewer wrote none of the changes. A verdict rests on reading the change, u
 | That suite runs the deadline of an evicted seat from the fence (0cf18e4). | Yes. The pages must wait a whole lease after the fence, as the documents say. | It also restarted the deadline of pages that other live clients were moving. Those pages now keep their deadline. |
 | The limit of `endless_troubles` went from 80 to 160 s before its first commit. | Yes. Brief sessions count at a sixteenth by design, so a lease takes 64 s of them. | The limit was slack. In 100 seeds the three troubles took at most 113, 117 and 12 s. They still last 160 s, and the deadlines are now 130, 130 and 30 s. The documents said "a minute of the server's uptime", and now say a minute of connected time. |
 | In the suite `grabs`, a pair of grabs that cannot be met replaced the smallest pair that competes (bdc3c0a). The suite's count of raced grabs fell from a third of the seeds to a fifth. | No. The new script could have been added beside the old one, and the count is about 0.95 for each seed. | The old pair runs again, and the count is back at a third. |
+| After it failed with "the ring never ran dry", `sixty_four_threads_churn_a_dozen_pages` looks for refusals in a second run with a deadline of 1 ms (ea7a432). | Yes. The old test demanded a refusal, but a correct allocator may serve every grab within 20 ms. It did so again in this review, on two cores. | The old run keeps its other checks. But a refusal after 1 ms does not prove a dry ring: on two cores, 193 grabs were refused and no worker heard `Empty`. A new test makes the workers want ten times the pool for 0.8 s. They must hear `Empty`, and be served in every second. Both tests passed on all cores, on two, and on two beside four busy loops. The new one had about 1,700 refusals each time. |
 
 With these changes, 10,000 seeds of `operations` and 4,000 of `grabs` pass. None of the tighter checks found a defect in the allocator.
 
@@ -58,6 +59,7 @@ With these changes, 10,000 seeds of `operations` and 4,000 of `grabs` pass. None
 | After a run failed, the outsider waits until a client is at work before evicting it (6fe1a74). | The test was wrong. It froze a client that had no seat yet, so the command had nobody to evict. Every eviction still happens and is judged as before, and a client that does nothing for 30 s now fails the run. The next commit (7cbb7e0) adds faults and does not touch the judging. |
 | The checker of parcels notes a membership when the join begins, and not only in its rounds. | The old checker missed short memberships, which really do keep a group alive. This affects only the deadline of the group's pages, and excuses no `Gone`. |
 | In Python, `test_a_parcel_outlives_its_writer_and_a_successor_finds_it` connects its reader after the wait for no held pages. | The old test could not pass, because the reader's own reserve counts as held. The wait and the assertions are the same. Like the two corrections to the checker of parcels, this change came before the first commit, so the old side is known only from the journal. |
+| After an `EADDRINUSE`, a relay binds its port at once (1ce8fe1). | The harness was wrong. It chose a port, released it and bound it again, so another socket could take it in between. The relay now keeps its first socket, on 127.0.0.1. No fault, delay or check changed. |
 
-The review covers the commits up to 7cbb7e0. The tests that need an RDMA device or its stand-in, the tests of the C handles, the
+The review covers the commits up to 7cbb7e0, and also 1ce8fe1 and ea7a432. The tests that need an RDMA device or its stand-in, the tests of the C handles, the
 Python test and the outsider were read and not run. The other new tests of Python and of parcels were searched only for removed lines.

@@ -4,6 +4,7 @@ use std::thread;
 
 use keelring::{Client, Error, Page};
 use keelring_check::Violation::{Corrupt, FalseEmpty};
+use keelring_lab::Report;
 use keelring_lab::workload::PoolSpec;
 
 use crate::commands::{self, TIMEOUT, cluster};
@@ -11,26 +12,38 @@ use crate::fixture::{assert_sound, check, ids, patiently};
 
 const PAGES: usize = 5;
 
-/// Runs the churn, and gives the number of refused grabs.
-fn churn(name: &str, deadline_ms: u32) -> u64 {
+/// Runs the churn, which must serve grabs in every second.
+fn churn(name: &str, deadline_ms: u32, phases: &str) -> Report {
     let workload = format!(
         "
         seconds = 8
         pool = {{ servers = 1, pages_per_server = 12, lanes = 1, held_share = 0 }}
         clients = {{ count = 16, threads = 4, deadline_ms = {deadline_ms} }}
-        load = {{ pages_per_s = 2_000, run = 1, sizes = {{ 1 = 1 }}, confirmed_share = 0.5 }}
-        data = {{ token_share = 1 }}"
+        data = {{ token_share = 1 }}
+        [load]
+        pages_per_s = 2_000
+        run = 1
+        sizes = {{ 1 = 1 }}
+        confirmed_share = 0.5
+        phases = [{phases}]"
     );
     let report = check(name, &workload, &[Corrupt, FalseEmpty]);
     assert!(report.series.iter().all(|second| second.grabs > 0), "a wedge: {:?}", report.series);
-    report.calls["refused"]
+    report
 }
 
 /// On an idle machine every grab may be served within 20 ms. The second run has refusals anyway.
 #[test]
 fn sixty_four_threads_churn_a_dozen_pages() {
-    churn("nearly-empty", 20);
-    assert!(churn("nearly-empty-impatient", 1) > 0, "the ring never ran dry");
+    churn("nearly-empty", 20, "");
+    assert!(churn("nearly-empty-impatient", 1, "").calls["refused"] > 0, "no grab gave up");
+}
+
+/// A missed deadline does not prove a dry ring. Wanting more pages than there are does.
+#[test]
+fn sixty_four_threads_run_a_dozen_pages_dry_and_recover() {
+    let report = churn("nearly-empty-dry", 20, "{ at_s = 3.3, held_share = 10 }, { at_s = 4.1 }");
+    assert!(report.calls["empty"] > 0, "the ring never ran dry");
 }
 
 /// All grab at once until they have a page or hear Empty.
