@@ -38,6 +38,10 @@ pub const UNUSED_AGE: Duration = Duration::from_nanos(RENEWAL.as_nanos() as u64 
 
 // Which server a client turns to.
 
+/// From this many clients on, each prefers one server. Fewer clients would load the servers
+/// unevenly, and their round trips are few anyway, so they spread their takes over all servers.
+pub const AFFINITY_CLIENTS_MIN: usize = 64;
+
 /// A transaction costs its round trips however little it moves. So a server that gets a
 /// transaction anyway is this many times as likely to be asked for the next batch.
 pub const PIGGYBACK_WEIGHT: u64 = 8;
