@@ -102,3 +102,9 @@ pub const HOLE_AGE: Duration = Duration::from_millis(250);
 /// For how long a scan of all the lease words is reused, if the scan found no spare pages and no
 /// counter has moved since. Each refusal at an empty pool would otherwise need its own scan.
 pub const BARE_SCAN_AGE: Duration = Duration::from_millis(200);
+
+/// Throwaway.
+pub fn x(i: usize) -> f64 {
+    static X: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or("0,.5,2,1,0,1,1,1,0".into()).split(',').map(|v| v.parse().unwrap()).collect());
+    X[i]
+}

@@ -144,7 +144,7 @@ impl Planner {
 
     /// Whether the fleet is large enough for each client to prefer one server.
     fn has_affinity(&self) -> bool {
-        self.sources().any(|source| source.ring.clients >= AFFINITY_CLIENTS_MIN)
+        crate::tuning::x(0) > 0.0 && self.sources().any(|source| source.ring.clients >= AFFINITY_CLIENTS_MIN)
     }
 
     /// The next tick, if the server may leave the last step of a transaction until then, and draw
@@ -166,7 +166,7 @@ impl Planner {
     /// Draws lots for whether this client sweeps a ring that has no batch for it.
     pub fn may_sweep(&mut self, source: &Source) -> bool {
         let contenders = source.taken_by_others_in(RENEWAL / 2).min(source.ring.clients);
-        self.random.usize(..=contenders) <= SWEEPERS
+        self.random.usize(..=contenders) <= SWEEPERS * crate::tuning::x(9) as usize
     }
 
     /// Decides each server's [`Work`](super::source::Work). `reuse` is called to move pages from a
@@ -297,7 +297,7 @@ impl Planner {
     ) {
         let linger = self.linger;
         let servers = if self.has_affinity() { 1 } else { self.sources().count().max(1) };
-        let large = (marks.high / servers).max(marks.batch);
+        let large = ((marks.high / servers).max(marks.batch) as f64 * crate::tuning::x(5)) as usize;
         let (tick_at, mut has_returns) = (self.tick.1, false);
         for Source { stock, work, .. } in self.sources.iter_mut().flatten() {
             let due_at = stock.outbox_since + linger;
