@@ -38,10 +38,6 @@ pub const UNUSED_AGE: Duration = Duration::from_nanos(RENEWAL.as_nanos() as u64 
 
 // Which server a client turns to.
 
-/// From this many clients on, each prefers one server. Fewer clients would load the servers
-/// unevenly, and their round trips are few anyway, so they spread their takes over all servers.
-pub const AFFINITY_CLIENTS_MIN: usize = 64;
-
 /// A transaction costs its round trips however little it moves. So a server that gets a
 /// transaction anyway is this many times as likely to be asked for the next batch.
 pub const PIGGYBACK_WEIGHT: u64 = 8;
@@ -102,9 +98,3 @@ pub const HOLE_AGE: Duration = Duration::from_millis(250);
 /// For how long a scan of all the lease words is reused, if the scan found no spare pages and no
 /// counter has moved since. Each refusal at an empty pool would otherwise need its own scan.
 pub const BARE_SCAN_AGE: Duration = Duration::from_millis(200);
-
-/// Throwaway.
-pub fn x(i: usize) -> f64 {
-    static X: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or("0,.5,2,1,0,1,1,1,0".into()).split(',').map(|v| v.parse().unwrap()).collect());
-    X[i]
-}

@@ -355,7 +355,7 @@ impl Refiller {
                 let mut outbox = self.servers[server].outbox.borrow_mut();
                 let whole = stock.outbox - stock.outbox % batch;
                 let may_wait =
-                    crate::tuning::x(10) > 0.0 && whole > 0 && !stock.is_flushing && planner.may_linger(outbox.since(whole));
+                    whole > 0 && !stock.is_flushing && planner.may_linger(outbox.since(whole));
                 returns = if may_wait { whole } else { stock.outbox }.min(MOVES_MAX * batch);
                 outbox.collect(returns, leaving);
                 self.listener.giving(server, leaving, true);

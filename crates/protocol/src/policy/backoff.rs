@@ -32,7 +32,7 @@ pub(crate) struct Backoff {
 impl Backoff {
     /// Hears that an attempt has failed, at a server that has so many clients.
     pub fn fail(&mut self, now: Instant, phase: u64, clients: usize) {
-        self.period = (2 * self.period).min(BACKOFF_MAX.max(first_backoff(clients) / crate::tuning::x(7) as u32)).max(first_backoff(clients) / crate::tuning::x(6) as u32);
+        self.period = (2 * self.period).min(BACKOFF_MAX).max(first_backoff(clients));
         self.until = now.next_tick(self.period, phase);
     }
 

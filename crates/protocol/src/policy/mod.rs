@@ -13,11 +13,9 @@
 //! | `rate`       | estimates of demand |
 //! | `backoff`    | waiting after an attempt that failed |
 //! | `source`     | what is known of one server |
-//! | `affinity`   | the server that a client of a large fleet prefers |
 //! | `watermarks` | the budget, and the levels that follow from it |
 //! | `planner`    | the review that turns levels into work |
 
-mod affinity;
 mod backoff;
 mod options;
 mod planner;

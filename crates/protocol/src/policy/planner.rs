@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::affinity::Affinity;
 use super::options::Policy;
 use super::rate::Rate;
 use super::source::{RingView, Source};
@@ -10,9 +9,7 @@ use super::watermarks::Watermarks;
 use crate::Instant;
 use crate::layout::MOVES_MAX;
 use crate::timing::RENEWAL;
-use crate::tuning::{
-    AFFINITY_CLIENTS_MIN, GATHER_MAX, PIGGYBACK_WEIGHT, PIPELINE_DEPTH, SWEEPERS, UNUSED_AGE,
-};
+use crate::tuning::{GATHER_MAX, PIGGYBACK_WEIGHT, PIPELINE_DEPTH, SWEEPERS, UNUSED_AGE};
 
 /// What the workers have asked for.
 #[derive(Clone, Copy, Debug, Default)]
@@ -67,7 +64,6 @@ pub(crate) struct Planner {
     /// Sets this client's ticks apart from those of other clients.
     phase: u64,
     random: fastrand::Rng,
-    affinity: Affinity,
     /// The servers, by number.
     sources: Vec<Option<Source>>,
     demand: Rate,
@@ -93,7 +89,6 @@ impl Planner {
             policy,
             phase,
             random: fastrand::Rng::with_seed(seed),
-            affinity: Affinity::new(seed),
             sources: Vec::new(),
             demand: Rate::default(),
             refused: Default::default(),
@@ -142,11 +137,6 @@ impl Planner {
         self.sources.iter().flatten()
     }
 
-    /// Whether the fleet is large enough for each client to prefer one server.
-    fn has_affinity(&self) -> bool {
-        crate::tuning::x(0) > 0.0 && self.sources().any(|source| source.ring.clients >= AFFINITY_CLIENTS_MIN)
-    }
-
     /// The next tick, if the server may leave the last step of a transaction until then, and draw
     /// its tickets for then.
     pub fn pipeline_until(&self, source: &Source) -> Option<Instant> {
@@ -166,7 +156,7 @@ impl Planner {
     /// Draws lots for whether this client sweeps a ring that has no batch for it.
     pub fn may_sweep(&mut self, source: &Source) -> bool {
         let contenders = source.taken_by_others_in(RENEWAL / 2).min(source.ring.clients);
-        self.random.usize(..=contenders) <= SWEEPERS * crate::tuning::x(9) as usize
+        self.random.usize(..=contenders) <= SWEEPERS
     }
 
     /// Decides each server's [`Work`](super::source::Work). `reuse` is called to move pages from a
@@ -296,8 +286,8 @@ impl Planner {
         outlook: &mut Outlook,
     ) {
         let linger = self.linger;
-        let servers = if self.has_affinity() { 1 } else { self.sources().count().max(1) };
-        let large = ((marks.high / servers).max(marks.batch) as f64 * crate::tuning::x(5)) as usize;
+        let servers = self.sources().count().max(1);
+        let large = (marks.high / servers).max(marks.batch);
         let (tick_at, mut has_returns) = (self.tick.1, false);
         for Source { stock, work, .. } in self.sources.iter_mut().flatten() {
             let due_at = stock.outbox_since + linger;
@@ -382,41 +372,27 @@ impl Planner {
         reused
     }
 
-    /// Picks the server for the next batch. `offer` says how many batches each has for us.
-    ///
-    /// In a small fleet the server is drawn by lot, weighted by depth, which evens the rings out
-    /// without sending all clients to the deepest.
-    fn choose(&mut self, offer: impl Fn(&Source) -> usize) -> Option<usize> {
-        let sources = self.sources.iter().enumerate();
-        let sources = sources.filter_map(|(server, source)| Some((server, source.as_ref()?)));
-        let mut sources = sources.filter(|(_, source)| offer(source) > 0);
-        if self.has_affinity() {
-            return self.affinity.choose(sources.map(|(server, source)| (server, offer(source))));
-        }
-        let weight = |source: &Source| {
-            let bonus =
-                if source.work.gives || source.work.quota > 0 { PIGGYBACK_WEIGHT } else { 1 };
-            offer(source) as u64 * bonus
-        };
-        let total: u64 = sources.clone().map(|(_, source)| weight(source)).sum();
-        let mut lot = (total > 0).then(|| self.random.u64(..total))?;
-        let chosen =
-            sources.find(|(_, at)| lot.checked_sub(weight(at)).map(|rest| lot = rest).is_none());
-        chosen.map(|(server, _)| server)
-    }
-
-    /// Raises the servers' quotas by `pages` in all.
+    /// Raises the servers' quotas by `pages` in all. Each batch goes to a random server, weighted
+    /// by depth, which evens the rings out without sending the whole fleet to the deepest.
     fn distribute(&mut self, now: Instant, mut pages: usize, is_hungry: bool) {
         let is_open = |source: &Source| source.lends() && now >= source.backoff.until();
-        let offer = |source: &Source| {
+        let weight = |source: &Source| {
             let Source { ring, work, .. } = source;
             let depth = if is_hungry { ring.depth } else { ring.spare_batches() };
             let has_room = is_open(source) && work.quota < MOVES_MAX;
-            if has_room { depth.saturating_sub(work.quota) } else { 0 }
+            let bonus = if work.gives || work.quota > 0 { PIGGYBACK_WEIGHT } else { 1 };
+            if has_room { depth.saturating_sub(work.quota) as u64 * bonus } else { 0 }
         };
-        while pages > 0
-            && let Some(chosen) = self.choose(offer).and_then(|server| self.source(server))
-        {
+        while pages > 0 {
+            let total: u64 = self.sources().map(weight).sum();
+            if total == 0 {
+                break;
+            }
+            let mut lot = self.random.u64(..total);
+            let mut sources = self.sources.iter_mut().flatten();
+            let is_chosen =
+                |at: &&mut Source| lot.checked_sub(weight(at)).map(|rest| lot = rest).is_none();
+            let chosen = sources.find(is_chosen).expect("the lot is below the total");
             chosen.work.quota += 1;
             pages = pages.saturating_sub(chosen.ring.batch());
         }

@@ -28,7 +28,7 @@ impl RingView {
 
     /// The batches beyond those of a dry ring.
     pub(super) fn spare_batches(&self) -> usize {
-        let dry = self.geometry.lanes as usize + (self.clients as f64 * 16.0 / CLIENTS_PER_DRY_BATCH as f64 / crate::tuning::x(8)) as usize;
+        let dry = self.geometry.lanes as usize + self.clients / CLIENTS_PER_DRY_BATCH;
         self.depth.saturating_sub(dry)
     }
 }

@@ -50,24 +50,24 @@ impl Watermarks {
             (clients, batch) = (clients.max(ring.clients), batch.max(ring.batch()));
             idle_max += IDLE_BATCHES_MAX * ring.batch();
         }
-        let budget = (pool * IDLE_SHARE_OF_POOL).min(free * 2.0 * IDLE_SHARE_OF_FREE * crate::tuning::x(1));
+        let budget = (pool * IDLE_SHARE_OF_POOL).min(free * IDLE_SHARE_OF_FREE);
 
         // Pages come by the batch, so nobody keeps spare pages unless there is a batch for everybody.
         let is_affordable = free >= (clients * batch) as f64;
-        let idle = ((budget * crate::tuning::x(12)) as usize / clients).min(idle_max);
+        let idle = (budget as usize / clients).min(idle_max);
         let idle = if is_affordable && !policy.reserve.is_zero() { idle } else { 0 };
         let horizon_s =
-            policy.reserve.as_secs_f64().min(BUSY_MULTIPLE / 2.0 * crate::tuning::x(2) * budget / fleet_demand.max(1.0));
+            policy.reserve.as_secs_f64().min(BUSY_MULTIPLE * budget / fleet_demand.max(1.0));
         let high = idle + (demand * horizon_s) as usize;
         // The idle share is there for a step in the load, so it is refilled as soon as it is broken into.
         let low =
-            ((high as f64 * LOW_WATERMARK_SHARE * crate::tuning::x(11)).ceil() as usize).max(idle.saturating_sub(batch));
+            ((high as f64 * LOW_WATERMARK_SHARE).ceil() as usize).max(idle.saturating_sub(batch));
 
         // A refill rounds up to a batch. A client that is grabbing keeps that much.
         let rounding = if high > idle && is_affordable { batch } else { 0 };
-        let backoff = first_backoff(clients) / crate::tuning::x(6) as u32;
+        let backoff = first_backoff(clients);
         let lasts =
-            |period: &Duration| demand * period.as_secs_f64() <= (high - low).max(batch) as f64 * crate::tuning::x(3) || period.as_secs_f64() < crate::tuning::x(4);
+            |period: &Duration| demand * period.as_secs_f64() <= (high - low).max(batch) as f64;
         let tick = match high {
             0 => RENEWAL,
             _ => periods().find(lasts).or(periods().last()).unwrap_or(RENEWAL),

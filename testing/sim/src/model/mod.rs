@@ -78,7 +78,7 @@ impl Model {
             pages_per_s: 25e6,
             traffic: Traffic::Steady,
             scale: 1,
-            round_trip: us(std::env::var("RT").map_or(100, |us| us.parse().unwrap())),
+            round_trip: us(100),
             jitter: us(100),
             trip_cost: us(10),
             atomic_cost: Duration::from_nanos(500),
