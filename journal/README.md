@@ -62,6 +62,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 45 | [Measure the policy in virtual time](45-a-model-of-the-policy.md) | stands |
 | 46 | [Every tuning number has a test that fails without it](46-every-number-has-a-test.md) | stands |
 | 47 | [Check the cache with loom, with rivals, and with planted bugs](47-checking-the-cache.md) | stands |
+| 48 | [A nearly full pool on a full machine](48-a-nearly-full-pool-on-a-full-machine.md) | open |
 | 76 | [Heap headroom for the background thread](76-heap-headroom-for-the-background-thread.md) | stands |
 
 ## Reading and writing pages
@@ -152,6 +153,8 @@ These are records of runs, and the throwaway programs that made some of them.
 | [footprint.md](runs/footprint.md) | A client's memory and idle cost, and a run of fifteen minutes |
 | [independent-check-of-the-client.md](runs/independent-check-of-the-client.md) | The same for parcels, transfers and an operator's changes |
 | [independent-check.md](runs/independent-check.md) | The runs and findings of a second checker, written from the documents alone |
+| [first-client-performance.md](runs/first-client-performance.md) | Redis, many machines, recovery and plots, before the cache was rewritten |
+| [main-job-after.md](runs/main-job-after.md) | Uneven traffic, after the cache was rewritten |
 | [main-job-before.md](runs/main-job-before.md) | Uneven traffic, before the cache was rewritten |
 | [many-machines.md](runs/many-machines.md) | Real networks and real partitions |
 | [review-of-changed-tests.md](runs/review-of-changed-tests.md) | The same review for the tests and checkers that changed after f0d1979 |
