@@ -1,7 +1,7 @@
 # Compare with the best Redis allocator that we can build
 
 **Status:** adopted, in `0e0727a`. The figures are from the commits named. The Redis peer has since moved behind the library's whole cache, early refusal included.
-[Performance](../docs/performance.md) has the present comparison.
+[The first client's figures](runs/first-client-performance.md#against-redis) are the latest comparison.
 
 ## The problem
 

@@ -17,6 +17,9 @@ new single rust   0.3M  35us  m1.2/1.3/2.5    l0 r0 c1.8/1.4/15 res1.3
 new hot rust      25.5M .9us  m.036/.044/.14  l0 r0 c5.5/2.8/15 res2.5
 new flat-out rust 91.4M .19us m.003/.003/.004 l0 r0 c8.2/2.6/26 res1.2
 
+ea7a432, --drain, on a busy host
+tidewell-faults rust 24.9M 1.3us m.042/.07/.11 l.92 r0 c6.5/2.5/18 res3.3 silent=.27s
+
 a0c5670
 tidewell rust    25.5M 1.3us m.038/.042/.066 l0 r0 c5.9/3.1/17 res3
 tidewell c       25.5M 2.7us m.057/.06/.096  l0 r0 c6.2/3.2/21 res3
