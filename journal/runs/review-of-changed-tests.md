@@ -63,3 +63,13 @@ With these changes, 10,000 seeds of `operations` and 4,000 of `grabs` pass. None
 
 The review covers the commits up to 7cbb7e0, and also 1ce8fe1 and ea7a432. The tests that need an RDMA device or its stand-in, the tests of the C handles, the
 Python test and the outsider were read and not run. The other new tests of Python and of parcels were searched only for removed lines.
+
+## A failure that is still open
+
+`an_evicted_clients_pages_wait_out_a_lease_and_then_all_come_back` failed once in six runs of the suite, at d864283. The checker reported a `late_return` of a page that was
+nobody's from 1.775 to 6.012 s. Three clients were evicted at 1.0 s, and a thread of one victim was told at 1.750 s. That thread probably let go of the page only then, so the page
+rightly waited out the lease. That reading is not proven, because the ownership table does not name a free page's last holder.
+
+Two changes to the checker were tried, and a reviewer rejected both as less strict. The first excused every page that became free before a victim's last notice. The second excused only the pages that
+became free within 60 ms of a notice. Both would also excuse a healthy client's page. So the test and the checker are unchanged, and the test can fail again.
+The remedy is to record which lease released a page, and to excuse only the victims' pages.
