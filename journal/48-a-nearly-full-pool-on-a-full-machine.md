@@ -16,7 +16,8 @@ which fills the machine. Gives then finish late, and takers pass their slots.
 Commit 186afec makes each client of a large fleet prefer one server, by rendezvous hashing. Commit b354f44 reads the policy's numbers from the variable `X`.
 Its values are, in order: affinity, the share of free pages, the busy multiple, slack in the tick, a floor for the tick, a multiple for large outboxes, divisors for the first and
 the longest back-off, clients for each dry batch, a multiple for the sweepers, whole batches, and multiples for the low watermark and the idle share.
-Values that a row leaves out are as shipped: `0,.5,2,1,0,1,1,1,16,1,1,1,1`. Each figure is one run of 4 s.
+Values that a row leaves out are as shipped: `0,.5,2,1,0,1,1,1,16,1,1,1,1`. Write all thirteen values.
+Each figure is one run of `scripts/workloads scarce --via rust,c --seconds 4`, with a warm-up of 1 or 2 s. The shipped policy's 18% is from a run of 8 s.
 
 | Option | `X` | Misses through Rust, % | Through C, % | Round trips a second |
 |---|---|---|---|---|
