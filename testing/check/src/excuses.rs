@@ -86,11 +86,12 @@ impl Excuses {
         Self { all, evictions, stoppages }
     }
 
-    /// The parts of `due` in which a page had to be grabbable, if it was returned at `freed`.
-    pub(crate) fn owed_after_return(&self, freed: f64, due: Span) -> Vec<Span> {
+    /// The parts of `due` in which a page had to be grabbable, if it became free during `freed`.
+    pub(crate) fn owed_after_return(&self, freed: Span, due: Span) -> Vec<Span> {
         // An evicted client may "return" a page that has been free since it fell silent.
-        let evictions = self.evictions.iter().filter(|span| span.contains(Span::at(freed)));
-        self.owed(Span::new(evictions.map(|span| span.from).fold(freed, f64::min), freed), due)
+        let evictions = self.evictions.iter().filter(|span| span.overlaps(freed));
+        let earliest = evictions.map(|span| span.from).fold(freed.from, f64::min);
+        self.owed(Span::new(earliest, freed.to), due)
     }
 
     /// The times before `until` in which a page had to be grabbable, if its holder had crashed.

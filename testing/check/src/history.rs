@@ -130,6 +130,14 @@ pub enum Seen {
     /// A page of this server was returned at the span's beginning, and the call that next got it
     /// began at the span's end.
     Unheld(u32),
+    /// The same for a page that was returned under a lease whose client has since been told
+    /// that the lease is lost. The lease may have been lost before the return, or after it.
+    Forfeited {
+        /// The lease.
+        lease: Lease,
+        /// The call that got the page was over this many seconds after the span's end.
+        grab_s: f64,
+    },
     /// A grab gave pages that were on record as held.
     Took {
         /// The lease that got them.
@@ -146,10 +154,17 @@ pub enum Seen {
 }
 
 impl Seen {
+    /// Whether the event's span is a time in which nobody held some page.
+    pub fn is_absence(self) -> bool {
+        matches!(self, Self::Unheld(_) | Self::Forfeited { .. })
+    }
+
     /// The server on which a grab or a transfer succeeded.
     pub(crate) fn server(self) -> Option<u32> {
         match self {
-            Self::Served(lease) | Self::Took { from: lease, .. } => Some(lease.server),
+            Self::Served(lease)
+            | Self::Forfeited { lease, .. }
+            | Self::Took { from: lease, .. } => Some(lease.server),
             Self::Unheld(server) => Some(server),
             _ => None,
         }

@@ -15,9 +15,10 @@ struct Hold {
     returned: bool,
 }
 
-/// The history's `Took` and `Unheld` events, and those that its sampled holds imply.
+/// The history's `Took` events and absences, and those that its sampled holds imply.
 pub(crate) fn with_ownership(history: &History) -> Vec<Event> {
-    let is_ownership = |event: &&Event| matches!(event.seen, Seen::Took { .. } | Seen::Unheld(_));
+    let is_ownership =
+        |event: &&Event| matches!(event.seen, Seen::Took { .. }) || event.seen.is_absence();
     let mut ownership: Vec<Event> = history.events.iter().filter(is_ownership).copied().collect();
     for (page, mut holds) in holds_by_page(history) {
         holds.sort_by(|a, b| a.grab.to.total_cmp(&b.grab.to));

@@ -70,8 +70,7 @@ impl Leases {
         for (&lease, life) in &self.lives {
             self.check_telling(lease, life, verdict);
             let Some(told) = life.told else { continue };
-            let was_ordered =
-                self.evictions.get(&lease.client).is_some_and(|it| it.from <= told.to);
+            let was_ordered = self.eviction(lease.client).is_some_and(|it| it.from <= told.to);
             if was_ordered || self.is_excused(lease, told.to) {
                 verdict.excused.evictions += 1;
             } else {
@@ -79,6 +78,11 @@ impl Leases {
                 verdict.found(Violation::Evicted, 1, finding);
             }
         }
+    }
+
+    /// When an operator evicted the client, if one did.
+    pub(crate) fn eviction(&self, client: ClientId) -> Option<Span> {
+        self.evictions.get(&client).copied()
     }
 
     /// Whether, after the lease was last seen to work and before `moment`, something happened that

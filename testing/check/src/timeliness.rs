@@ -33,8 +33,16 @@ pub(crate) fn check(
     let checker =
         Checker { witnesses: Witnesses::of(history), excuses, crashes: crashes.collect() };
     for event in ownership.iter().filter(|event| event.span.seconds() >= 0.0) {
-        if let Seen::Unheld(server) = event.seen {
-            checker.check_absence(server, event.span, verdict);
+        let returned = event.span.from;
+        match event.seen {
+            Seen::Unheld(server) => checker.check_absence(server, event.span, returned, verdict),
+            Seen::Forfeited { lease, .. } => {
+                // An evicted client goes on "returning" pages, but the operator has taken them all.
+                let freed =
+                    leases.eviction(lease.client).map_or(returned, |it| it.to.min(returned));
+                checker.check_absence(lease.server, event.span, freed, verdict);
+            }
+            _ => {}
         }
     }
     let last_takings = last_takings(ownership, leases);
@@ -80,10 +88,11 @@ struct Checker<'a> {
 }
 
 impl Checker<'_> {
-    /// Judges the time from a page's return until its next grab.
-    fn check_absence(&self, server: u32, absence: Span, verdict: &mut Verdict) {
+    /// Judges the time from a page's return until its next grab. The page may have left its holder
+    /// as early as `freed`.
+    fn check_absence(&self, server: u32, absence: Span, freed: f64, verdict: &mut Verdict) {
         let (witnesses, Span { from, to }) = (&self.witnesses, absence);
-        let owed = |due| self.excuses[&server].owed_after_return(from, due);
+        let owed = |due| self.excuses[&server].owed_after_return(Span::new(freed, from), due);
         let began_dry =
             |dry: &Span| dry.contains(Span::at(from)) && to <= dry.to + DRY_INTERVAL_TAIL;
         let has_no_excuse = || absence.seconds() == 0.0 || owed(absence) == [absence];
@@ -107,7 +116,7 @@ impl Checker<'_> {
         } else if self
             .crashes
             .iter()
-            .any(|crash| Span::new(from, to - LEASE).overlaps(crash.possible))
+            .any(|crash| Span::new(freed, to - LEASE).overlaps(crash.possible))
         {
             // It may have been reserved or half moved when that client crashed.
             verdict.found(Violation::LateReclaim, 1, finding);

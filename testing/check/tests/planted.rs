@@ -1,6 +1,6 @@
 //! Each violation is planted in a history, beside the nearest history that keeps the promise.
 
-use std::sync::atomic::{AtomicU16, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use keelring_check::Violation::*;
 use keelring_check::{
@@ -209,7 +209,7 @@ fn an_unreachable_server_is_refused_after_a_second() {
 #[test]
 fn the_table_tells_who_had_a_page_or_since_when_nobody() {
     let leases: Vec<_> = (0..2 * Owners::LEASE_WORDS).map(|_| AtomicU64::new(0)).collect();
-    let entries: Vec<_> = (0..16).map(|_| AtomicU16::new(0)).collect();
+    let entries: Vec<_> = (0..16).map(|_| AtomicU32::new(0)).collect();
     let owners = Owners::new(&leases, &entries, 8);
     let (a, b) = (owners.enrol(A).unwrap(), owners.enrol(B).unwrap());
     assert_eq!(owners.claim(PageId { server: 0, index: 8 }, a, 0), Before::Foreign);
@@ -223,6 +223,34 @@ fn the_table_tells_who_had_a_page_or_since_when_nobody() {
         panic!("it was released")
     };
     assert_eq!(Owners::returned_at(age, 5.0), 2.0);
+
+    // Both return a page at the same moment, and A then hears that its lease is lost.
+    let other = PageId { index: 6, ..PAGE };
+    owners.claim(other, b, 0);
+    owners.release(PAGE, a, 100);
+    owners.release(other, b, 100);
+    owners.mark_lost(a);
+    assert_eq!(owners.claim(PAGE, b, 130), Before::Forfeited(30, a));
+    assert_eq!(owners.claim(other, b, 130), Before::Free(30));
+    assert_eq!(owners.lease(a), A);
+}
+
+#[test]
+fn an_eviction_excuses_only_the_victims_own_late_returns() {
+    let evicted = || {
+        let dry = timeline().during(11.0, 30.0, Seen::Dry).at(10.75, Seen::LeaseLost(A));
+        let ordered = dry.suspected(10.0, 10.05, FaultKind::Evict(A.client));
+        ordered.suspected(10.0, 10.05, FaultKind::Crash(A.client))
+    };
+    let forfeited = |lease| Seen::Forfeited { lease, grab_s: 0.0 };
+    let victims = |to| evicted().during(10.775, to, forfeited(A));
+    victims(15.0).shows(&[]);
+    victims(21.0).shows(&[LateReclaim]);
+    // A healthy client returns a page at the very moment at which the victim does.
+    victims(15.0).during(10.775, 15.0, Seen::Unheld(0)).shows(&[LateReturn]);
+    // So does a client that loses its lease much later, and for another reason.
+    let later = victims(15.0).fault(20.0, 26.0, FaultKind::Pause(B.client));
+    later.at(26.0, Seen::LeaseLost(B)).during(10.775, 15.0, forfeited(B)).shows(&[LateReturn]);
 }
 
 #[test]

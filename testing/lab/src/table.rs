@@ -1,7 +1,7 @@
 //! The shared memory behind the ownership table.
 //!
-//! The full pool needs 512 MiB, which every client touches at random. In small pages that is 1 MiB
-//! of page tables and 131,072 faults for each of 640 processes. So the memory is made of huge
+//! The full pool needs 1 GiB, which every client touches at random. In small pages that is 2 MiB
+//! of page tables and 262,144 faults for each of 640 processes. So the memory is made of huge
 //! pages where the kernel allows, and each process maps all of it before the load begins.
 
 use std::fs::File;
@@ -104,5 +104,5 @@ fn lease_words(pool: &PoolSpec) -> usize {
 }
 
 fn len(pool: &PoolSpec) -> usize {
-    (8 * lease_words(pool) + pool.pages() as usize * 2).next_multiple_of(HUGE_PAGE)
+    (8 * lease_words(pool) + pool.pages() as usize * 4).next_multiple_of(HUGE_PAGE)
 }

@@ -24,6 +24,7 @@ impl<'a> Registry<'a> {
     }
 
     pub(super) fn note_loss(&self, lease: Lease) {
+        self.mark_lost(lease);
         self.last_loss
             .store(u64::from(lease.server + 1) << 32 | u64::from(lease.id), Ordering::Relaxed);
     }
@@ -35,6 +36,12 @@ impl<'a> Registry<'a> {
 
     pub(super) fn lease<A: Allocator>(&self, page: &A::Page) -> Lease {
         Lease { client: self.assignment.client, server: A::id(page).server, id: A::lease(page) }
+    }
+
+    /// A lease under which no page was grabbed has no name, and needs none.
+    fn mark_lost(&self, lease: Lease) {
+        let holders = self.holders.lock().expect("enrolling does not panic");
+        holders.get(&lease).into_iter().for_each(|&holder| self.owners.mark_lost(holder));
     }
 
     fn holder(&self, lease: Lease) -> Holder {
@@ -71,6 +78,8 @@ impl<'a> OwnershipTracker<'a> {
         let tick = Owners::tick(asked);
         let mut served = Vec::new();
         let mut surprises = Vec::new();
+        // These are kept apart, so that their long absences cannot hide another page's.
+        let mut forfeited = Vec::new();
         self.prefetch::<A>(pages);
         for page in pages {
             let id = A::id(page);
@@ -81,6 +90,7 @@ impl<'a> OwnershipTracker<'a> {
             let mut age = 0;
             match owners.claim(id, tenant.holder, tick) {
                 Before::Free(ticks) => age = ticks,
+                Before::Forfeited(ticks, holder) => forfeited.push((ticks, holder)),
                 Before::Held(_) if !A::IS_REAL => {}
                 Before::Held(holder) => took(&mut surprises, tenant.lease, owners.lease(holder)),
                 Before::Foreign => surprises.push(Seen::WrongPage),
@@ -88,13 +98,22 @@ impl<'a> OwnershipTracker<'a> {
             tenant.age_max = tenant.age_max.max(Some(age));
         }
         let span = Span::new(asked, assignment.clock.now());
+        let absence = |age| Span::new(Owners::returned_at(age, asked).min(asked), asked);
         for tenant in self.tenants.iter_mut().flatten().chain(&mut served) {
             let Some(age) = tenant.age_max.take() else { continue };
             notes.seen.push((span, Seen::Served(tenant.lease)));
             if !assignment.partial_table {
-                let absence = Span::new(Owners::returned_at(age, asked).min(asked), asked);
-                notes.seen.push((absence, Seen::Unheld(tenant.lease.server)));
+                notes.seen.push((absence(age), Seen::Unheld(tenant.lease.server)));
             }
+        }
+        if !assignment.partial_table {
+            forfeited.dedup();
+            notes.seen.extend(forfeited.into_iter().map(|(age, holder)| {
+                (
+                    absence(age),
+                    Seen::Forfeited { lease: owners.lease(holder), grab_s: span.seconds() },
+                )
+            }));
         }
         notes.seen.extend(surprises.into_iter().map(|seen| (span, seen)));
         notes.held_change += pages.len() as i64;

@@ -94,7 +94,7 @@ fn hunger<A: Allocator>(
                 ownership.claim::<A>(&pages, call.from, &mut notes);
                 // A page that was returned a moment ago shows that we keep up. Any other shows a stock.
                 let is_old = |(span, seen): &(Span, Seen)| {
-                    matches!(seen, Seen::Unheld(_)) && span.seconds() > terms::RETURN
+                    seen.is_absence() && span.seconds() > terms::RETURN
                 };
                 if site.agent.assignment.partial_table || notes.seen.iter().any(is_old) {
                     (stocked, dry_interval) = (now, None);

@@ -203,6 +203,7 @@ pub(super) fn empty(histogram: &mut Histogram<u64>) -> Distribution {
 }
 
 /// Events, thinned to those that say the most: of each frequent kind, the first and the last.
+/// Of absences it keeps the longest, and of a lost lease's also the one that began last.
 #[derive(Default)]
 struct Digest {
     ends: HashMap<Kind, (Event, Option<Event>)>,
@@ -216,6 +217,7 @@ enum Kind {
     LeaseLost(Lease),
     Took(Lease, Lease),
     Unheld(u32),
+    Forfeited(Lease),
     Empty,
     Verified,
 }
@@ -227,6 +229,7 @@ impl Digest {
             Seen::LeaseLost(lease) => Kind::LeaseLost(lease),
             Seen::Took { by, from, .. } => Kind::Took(by, from),
             Seen::Unheld(server) => Kind::Unheld(server),
+            Seen::Forfeited { lease, .. } => Kind::Forfeited(lease),
             Seen::Empty => Kind::Empty,
             Seen::Verified(_) => Kind::Verified,
             _ => return self.whole.push(event),
@@ -239,6 +242,11 @@ impl Digest {
             (Seen::Verified(total), Seen::Verified(pages)) => *total += pages,
             (Seen::Unheld(_), _) if event.span.seconds() > first.span.seconds() => *first = event,
             (Seen::Unheld(_), _) => {}
+            (Seen::Forfeited { .. }, _) => {
+                let is_longest = event.span.seconds() > first.span.seconds();
+                let other = if is_longest { std::mem::replace(first, event) } else { event };
+                *last = last.filter(|last| last.span.from >= other.span.from).or(Some(other));
+            }
             (Seen::Took { pages: total, .. }, _) => {
                 if let Some(Event { seen: Seen::Took { pages, .. }, .. }) = last.replace(event) {
                     *total += pages;
@@ -255,5 +263,26 @@ impl Digest {
     fn take(&mut self) -> Vec<Event> {
         let ends = self.ends.drain().flat_map(|(_, (first, last))| [Some(first), last]).flatten();
         self.whole.drain(..).chain(ends).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_long_absences_of_a_lost_leases_pages_do_not_hide_a_late_return() {
+        let forfeited =
+            Seen::Forfeited { lease: Lease { client: 1, server: 0, id: 1 }, grab_s: 0.0 };
+        let absence = |(from, seen)| Event { client: 0, span: Span::new(from, 6.0), seen };
+        let mut digest = Digest::default();
+        [1.5, 1.75, 1.0, 1.25].into_iter().for_each(|from| digest.add(absence((from, forfeited))));
+        [5.0, 3.0].into_iter().for_each(|from| digest.add(absence((from, Seen::Unheld(0)))));
+        let mut kept = digest.take();
+        kept.sort_by(|a, b| a.span.from.total_cmp(&b.span.from));
+        assert_eq!(
+            kept,
+            [(1.0, forfeited), (1.75, forfeited), (3.0, Seen::Unheld(0))].map(absence)
+        );
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 
 use hdrhistogram::Histogram;
-use keelring_check::{ClientId, Seen};
+use keelring_check::ClientId;
 
 use super::recorder::{Notes, empty, histogram};
 use crate::record::Calls;
@@ -30,7 +30,7 @@ impl ServiceLog {
         for (kind, nanos) in times {
             self.times.entry(kind).or_insert_with(histogram).saturating_record(nanos);
         }
-        let unheld = notes.seen.iter().filter(|(_, seen)| matches!(seen, Seen::Unheld(_)));
+        let unheld = notes.seen.iter().filter(|(_, seen)| seen.is_absence());
         let free_s_max = unheld.map(|(span, _)| span.seconds() as f32).fold(0.0, f32::max);
         if is_hungry || free_s_max > 0.0 {
             let slice = self.slices.entry((time / SLICE_S) as u32).or_default();

@@ -2,7 +2,7 @@
 //! nodes fail around it.
 
 use keelring_check::Violation::Corrupt;
-use keelring_check::{FaultKind, Seen, terms};
+use keelring_check::{ClientId, Event, FaultKind, History, Owners, Seen, Span, terms};
 
 use crate::fixture::{check, check_faults, struck};
 
@@ -35,15 +35,37 @@ fn an_evicted_clients_pages_wait_out_a_lease_and_then_all_come_back() {
     assert_eq!(report.verdict.excused.evictions, 3 * 2, "each victim is told of both its leases");
 
     // A victim lets go of its pages when it is told, so they are nobody's until the probe gets them.
-    let faults = report.history.faults.iter();
-    let orders = faults.filter(|fault| matches!(fault.kind, FaultKind::Evict(_)));
+    let History { events, faults, .. } = &report.history;
+    let orders = faults.iter().filter(|fault| matches!(fault.kind, FaultKind::Evict(_)));
     let ordered = orders.map(|fault| fault.possible).max_by(|a, b| a.to.total_cmp(&b.to)).unwrap();
-    let absences =
-        report.history.events.iter().filter(|event| matches!(event.seen, Seen::Unheld(_)));
+    let absences = events.iter().filter(|event| event.seen.is_absence());
     let back = absences.filter(|event| event.span.from < ordered.from + terms::LEASE / 2.0);
     let last_back = back.map(|event| event.span.to).fold(0.0, f64::max);
     let allowed = ordered.from + terms::LEASE..ordered.to + terms::LEASE + terms::RECLAIM;
     assert!(allowed.contains(&last_back), "the last page came back at {last_back} s");
+
+    for fault in faults {
+        if let FaultKind::Evict(client) = fault.kind {
+            (0..2).for_each(|server| assert_waited(events, client, server, fault.possible));
+        }
+    }
+}
+
+/// Every page that a client still had on a server at its eviction came back after a lease, and in
+/// time.
+fn assert_waited(events: &[Event], client: ClientId, server: u32, ordered: Span) {
+    let due = Span::new(ordered.from + terms::LEASE, ordered.to + terms::LEASE + terms::RECLAIM);
+    let mut has_waited = false;
+    for event in events {
+        let Seen::Forfeited { lease, grab_s } = event.seen else { continue };
+        if (lease.client, lease.server) == (client, server) {
+            let is_due = due.overlaps(Span::new(event.span.to, event.span.to + grab_s));
+            let was_taken_away = event.span.from > ordered.to + Owners::TICK_S;
+            assert!(is_due || !was_taken_away, "{event:?} is not within {due:?}");
+            has_waited |= is_due;
+        }
+    }
+    assert!(has_waited, "no page of client {client} on server {server} came back within {due:?}");
 }
 
 /// Few pages are held, and none for long, so that a drain comes to its end.
