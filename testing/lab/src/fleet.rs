@@ -87,7 +87,7 @@ impl Fleet {
             table: table.path(),
             clock,
             born: 0.0,
-            replaces: false,
+            start: None,
             partial_table: machine.is_some(),
         };
         Ok(Self {
@@ -120,11 +120,10 @@ impl Fleet {
         command.env("KEELRING_LOG", std::env::var_os("KEELRING_LOG").unwrap_or("error".into()));
         let process = Process::spawn(command)?;
         let start = self.start.filter(|_| role != Role::Drain);
-        let (born, replaces) = (self.clock.now(), start.is_some());
+        let born = self.clock.now();
         let own_file = self.pool_files.get(&Some(role)).or(self.pool_files.get(&None));
         let pool_file = own_file.unwrap_or(&self.next.pool_file).clone();
-        self.lines
-            .tell(client, &Assignment { role, born, replaces, pool_file, ..self.next.clone() });
+        self.lines.tell(client, &Assignment { role, born, start, pool_file, ..self.next.clone() });
         if let Some(start) = start {
             self.lines.tell(client, &Order::Start(start));
         }
@@ -132,7 +131,7 @@ impl Fleet {
             role,
             born,
             process,
-            owes: 1 + u32::from(replaces),
+            owes: 1 + u32::from(start.is_some()),
             is_leaving: false,
             may_abort: false,
         };

@@ -131,6 +131,20 @@ fn scheduled_faults_strike_and_are_counted() {
     assert_eq!(report["faults"], faults);
 }
 
+/// The paused server keeps the newcomers connecting for a second. If the cut let them through
+/// meanwhile, they would fill their reserves behind it.
+#[test]
+fn a_cut_holds_for_clients_that_start_during_it() {
+    let faults = "fault = [
+        { kind = 'cut', at_s = 0, for_s = 4, target = 'server', server = 0 },
+        { kind = 'pause', at_s = 0, for_s = 4, target = 'server', server = 1 },
+        { kind = 'kill', at_s = 1, for_s = 0.2, count = 3 },
+    ]";
+    let (report, is_clean) = Fixture::new(faults).report("small.toml --seconds 4");
+    assert!(is_clean, "{}", report["findings"]);
+    assert_checked(&report, "guessed");
+}
+
 /// Half the clients are cut off until after the load, so they end it evicted and untold, with pages
 /// that others have by then.
 const EVICTIONS: &str = "small.toml --seconds 8 --set pool.servers=1 \

@@ -74,7 +74,8 @@ struct Cut {
 
 impl Link {
     fn cut(&self) -> Option<Cut> {
-        let (start, now) = (*self.agent.start.get()?, self.agent.clock().now());
+        let start = self.agent.assignment.start.or(self.agent.start.get().copied())?;
+        let now = self.agent.clock().now();
         self.injections.iter().find_map(|(_, injection, _)| {
             let span = injection.span().shifted(start);
             let applies = injection.cuts_off(start, self.agent.assignment.born);

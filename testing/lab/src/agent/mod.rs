@@ -69,8 +69,9 @@ pub(crate) struct Assignment {
     pub(crate) clock: Clock,
     /// When the agent was started. The agent takes no part in what was scheduled before then.
     pub(crate) born: f64,
-    /// Whether the agent replaces a killed agent while the load runs.
-    pub(crate) replaces: bool,
+    /// When the measured seconds begin, if the agent replaces a killed agent while the load runs.
+    /// Such an agent must know of the cut links before it connects.
+    pub(crate) start: Option<f64>,
     /// Whether other machines have clients too, so that the table knows only part of the truth.
     pub(crate) partial_table: bool,
 }

@@ -63,7 +63,7 @@ pub(super) fn work<A: Allocator>(site: Site<'_, A>, number: u32) -> Result<()> {
         // On Linux this is the calling thread's alone, and lowering it needs no right.
         _ = rustix::process::nice(workload.clients.nice.into());
         let mut worker = Worker::new(site, &worker_pool, thread);
-        if !agent.assignment.replaces {
+        if agent.assignment.start.is_none() {
             worker.fill().unwrap_or_else(|error| agent.fail(&error));
         }
         filled.wait();
