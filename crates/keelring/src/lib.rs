@@ -51,11 +51,12 @@ mod sinks;
 mod stats;
 pub mod stream;
 mod sync;
+mod transfer;
 mod warden;
 
 pub use client::Client;
 pub use error::{Busy, Error, Invalid, Result};
-pub use io::{Buffer, ReadRange, Registration, Transfer, TransferStats, WriteRange};
+pub use io::TransferStats;
 pub use keelring_protocol::layout::PAGE_SIZE;
 pub use keelring_protocol::parcels::{BadReference, ListedParcel, ParcelError, ParcelRef};
 pub use keelring_protocol::{Policy, Unusable};
@@ -70,6 +71,7 @@ pub use parcels::{Group, Parcel, ParcelWriter};
 pub use pool::{Pool, Transport};
 pub use server_set::ServerSet;
 pub use stats::{ServerStats, Stats};
+pub use transfer::{Buffer, ReadRange, Registration, Transfer, WriteRange};
 pub use warden::Warden;
 
 /// Not for users: the benchmark puts these in front of Redis, so that the comparison is fair.

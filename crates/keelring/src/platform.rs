@@ -2,8 +2,9 @@
 
 use crossbeam_utils::CachePadded;
 use keelring_protocol::Instant;
-use keelring_protocol::cache::{Platform, Refusal, Step};
+use keelring_protocol::cache::{Cache, Platform, Refusal, Step};
 
+use crate::LeaseId;
 use crate::clock::{self, CycleCounter};
 use crate::registry::Registration;
 use crate::sync::{EventCount, EventFd};
@@ -50,6 +51,12 @@ impl Platform for Os {
     fn next_lease(&self, server: usize) -> u32 {
         self.registration.next_lease(server).0
     }
+}
+
+/// Whether the pages of a lease are still those of the client that has this cache.
+#[inline]
+pub(crate) fn holds(cache: &Cache<Os>, lease: LeaseId) -> bool {
+    lease.client() == cache.platform().registration.number && cache.holds(lease.0)
 }
 
 /// A hash of the address of the calling thread's stack.

@@ -10,7 +10,7 @@ use keelring_protocol::{Fault, Unusable};
 
 use crate::calls::Calls;
 use crate::io::Io;
-use crate::platform::Os;
+use crate::platform::{self, Os};
 use crate::registry::Registration;
 use crate::stats::ServerCounters;
 use crate::sync::EventFd;
@@ -46,10 +46,10 @@ impl Shared {
         let shared = Arc::new(Shared {
             pool: ArcSwap::from_pointee(pool.clone()),
             calls: Calls::new(cache.clone(), options.transfer_deadline),
+            io: Io::new(&cache, options),
             cache,
             servers: (0..Pool::SERVERS_MAX).map(|_| Arc::default()).collect(),
             stopped: AtomicBool::new(false),
-            io: Io::new(Pool::SERVERS_MAX, options),
         });
         shared.set_entry(Some(shared.clone()));
         Ok(shared)
@@ -93,7 +93,7 @@ impl Shared {
     /// Whether the pages of a lease are still this client's.
     #[inline]
     pub fn holds(&self, lease: LeaseId) -> bool {
-        lease.client() == self.number() && self.cache.holds(lease.0)
+        platform::holds(&self.cache, lease)
     }
 
     /// Says why the pages of a lease are not this client's, unless they are.

@@ -24,7 +24,7 @@ pub struct TransferStats {
 }
 
 #[derive(Default)]
-pub(super) struct Counters(CachePadded<[AtomicU64; 5]>);
+pub(crate) struct Counters(CachePadded<[AtomicU64; 5]>);
 
 impl Counters {
     pub fn record(&self, succeeded: bool, len: usize, took: Duration) {

@@ -15,11 +15,11 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd};
 
 use super::job::{Failure, Job};
 use super::pipeline::{Pipeline, Waiting};
-use super::pool::ChannelPool;
-use super::submitted::Share;
-use super::{CLASSES, sleep};
+use super::pool::{CLASSES, ChannelPool};
+use super::route::Route;
+use super::share::Share;
+use super::sleep;
 use crate::clock;
-use crate::shared::Shared;
 
 /// Starting a thread takes about as long as one transfer, so a short wait is enough to spread that.
 const IDLE_MAX: Duration = Duration::from_millis(200);
@@ -34,6 +34,7 @@ fn channels(class: Class) -> usize {
 }
 
 pub(super) struct IoThread {
+    route: Arc<Route>,
     inbox: Mutex<Inbox>,
     pools: [ChannelPool; 2],
 }
@@ -53,28 +54,24 @@ struct Running {
     handle: Option<JoinHandle<()>>,
 }
 
-impl Default for IoThread {
-    fn default() -> Self {
-        IoThread {
-            inbox: Mutex::default(),
-            pools: CLASSES.map(|class| ChannelPool::new(class, channels(class))),
-        }
-    }
-}
-
 impl IoThread {
+    /// The thread itself starts with the first job.
+    pub fn new(route: Arc<Route>) -> IoThread {
+        let pools = CLASSES.map(|class| ChannelPool::new(class, channels(class)));
+        IoThread { route, inbox: Mutex::default(), pools }
+    }
+
     /// Hands a job over.
     ///
     /// # Safety
     ///
     /// The job's local memory may be transferred until `share` is finished or dropped.
-    pub unsafe fn submit(shared: &Arc<Shared>, class: Class, job: Job, share: Share) {
-        let server = job.lease.server();
-        let mut inbox = shared.io.servers[server].thread.inbox();
+    pub unsafe fn submit(self: &Arc<Self>, class: Class, job: Job, share: Share) {
+        let mut inbox = self.inbox();
         let started = match &inbox.running {
             _ if inbox.is_closed => Err(Failure::Unreachable),
             Some(_) => Ok(()),
-            None => start(shared.clone(), server)
+            None => start(self.clone())
                 .map(|running| (inbox.running, inbox.is_signalled) = (Some(running), false))
                 .map_err(|error| Failure::resources(&error)),
         };
@@ -104,11 +101,11 @@ impl IoThread {
         self.inbox.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn run(&self, shared: &Shared, server: usize, eventfd: &OwnedFd) {
+    fn run(&self, eventfd: &OwnedFd) {
         let pools =
             self.pools.iter().flat_map(|pool| std::iter::repeat_n(pool, channels(pool.class)));
         let mut pipelines: Vec<_> =
-            pools.map(|pool| Pipeline::new(shared, server, pool, clock::now())).collect();
+            pools.map(|pool| Pipeline::new(&self.route, pool, clock::now())).collect();
         let (mut arrived, mut busy_at) = (Vec::new(), clock::now());
         loop {
             let is_idle = pipelines.iter().all(|pipeline| pipeline.waiting == Waiting::Idle);
@@ -172,13 +169,12 @@ impl Inbox {
     }
 }
 
-fn start(shared: Arc<Shared>, server: usize) -> std::io::Result<Running> {
+fn start(this: Arc<IoThread>) -> std::io::Result<Running> {
     let eventfd = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
-    let ours = eventfd.clone();
+    let (ours, server) = (eventfd.clone(), this.route.server);
     let body = move || {
-        let this = &shared.io.servers[server].thread;
         // A waker or a destructor of the user's may panic here. That fails the jobs under way.
-        let run = std::panic::AssertUnwindSafe(|| this.run(&shared, server, &ours));
+        let run = std::panic::AssertUnwindSafe(|| this.run(&ours));
         while std::panic::catch_unwind(std::panic::AssertUnwindSafe(&*run)).is_err() {}
     };
     let handle = thread::Builder::new().name(format!("keelring-io-{server}")).spawn(body)?;

@@ -1,44 +1,40 @@
-//! Reads and writes of pages. The background thread takes no part in them.
+//! Moves the bytes of pages over channels. The background thread takes no part in that.
 //!
-//! A call becomes a [`Plan`](job::Plan), with one job for each server that it touches. A
-//! [`Pipeline`](pipeline::Pipeline) runs jobs over a channel that it borrows from a
-//! [`ChannelPool`], under the rules of the protocol's [`DataPath`]. The bytes move straight between
-//! the channel and the caller's memory.
+//! A [`Job`] is the part of a transfer that concerns one server. A [`Pipeline`] runs jobs over a
+//! channel that it borrows from a [`ChannelPool`], under the rules of the protocol's [`DataPath`].
+//! The bytes move straight between the channel and the caller's memory.
 //!
 //! A blocking call drives its own pipelines. A submitted transfer has no thread of its own to do
-//! that, so it goes to an [I/O thread](io_thread), which exists only while it has work.
+//! that, so its jobs go to an [I/O thread](io_thread), which exists only while it has work.
 
-mod blocking;
-mod buffer;
 mod counters;
 mod io_thread;
 mod job;
 mod pipeline;
 mod pool;
-mod range;
+mod route;
+mod share;
 mod sleep;
-mod submitted;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use arc_swap::ArcSwapOption;
-use keelring_protocol::DataPath;
-use keelring_verbs::channel::Class;
+use keelring_protocol::cache::{Cache, SERVERS_MAX};
+use keelring_protocol::{Closed, DataPath, Instant};
+use keelring_verbs::channel::{Class, Direction};
 
-pub(crate) use blocking::run;
-pub use buffer::{Buffer, Registration};
 use counters::Counters;
 pub use counters::TransferStats;
 use io_thread::IoThread;
-pub(crate) use job::Plan;
-use pool::ChannelPool;
-pub use range::{ReadRange, WriteRange};
-pub use submitted::Transfer;
+pub(crate) use job::{Failure, Job};
+use pipeline::{Pipeline, Waiting};
+use pool::{CLASSES, ChannelPool};
+use route::Route;
+pub(crate) use share::Completion;
+use share::Share;
 
 use crate::Options;
-
-const CLASSES: [Class; 2] = [Class::Small, Class::Bulk];
+use crate::platform::Os;
 
 /// The most channels of one class that a client may keep to one server.
 pub(crate) const CHANNELS_MAX: usize = 24;
@@ -53,19 +49,23 @@ pub(crate) struct Io {
     counters: [Counters; 2],
 }
 
-#[derive(Default)]
 struct ServerIo {
-    /// The path of the newest session. It is missing only before the first.
-    path: ArcSwapOption<DataPath>,
+    route: Arc<Route>,
     /// The channels for blocking calls, by class. They are sized when the first session begins.
     pools: OnceLock<[ChannelPool; 2]>,
-    thread: IoThread,
+    thread: Arc<IoThread>,
 }
 
 impl Io {
-    pub fn new(servers: usize, options: &Options) -> Io {
+    /// For the client that has this cache.
+    pub fn new(cache: &Arc<Cache<Os>>, options: &Options) -> Io {
+        let server = |server| {
+            let route = Arc::new(Route::new(server, cache.clone()));
+            let thread = Arc::new(IoThread::new(route.clone()));
+            ServerIo { route, pools: OnceLock::new(), thread }
+        };
         Io {
-            servers: (0..servers).map(|_| ServerIo::default()).collect(),
+            servers: (0..SERVERS_MAX).map(server).collect(),
             channels: options.channels,
             deadline: options.transfer_deadline,
             counters: Default::default(),
@@ -79,7 +79,65 @@ impl Io {
             ChannelPool::new(class, self.channels.or(suggested).unwrap_or(1).clamp(1, CHANNELS_MAX))
         };
         self.servers[server].pools.get_or_init(|| CLASSES.map(pool));
-        self.servers[server].path.store(Some(path));
+        self.servers[server].route.path.store(Some(path));
+    }
+
+    /// Runs jobs on the calling thread, and takes their extents. It fails with the first server on
+    /// which a job failed, and returns only when each list has completed or been revoked.
+    ///
+    /// # Safety
+    ///
+    /// The jobs' local memory is the caller's to transfer in the jobs' direction.
+    pub unsafe fn run(
+        &self,
+        class: Class,
+        jobs: &mut [Job],
+        now: Instant,
+    ) -> Result<(), (usize, Failure)> {
+        let mut pipelines = Vec::with_capacity(jobs.len());
+        for job in jobs.iter_mut().filter(|job| !job.extents.is_empty()) {
+            let (server, extents) = (job.lease.server(), std::mem::take(&mut job.extents));
+            let io = &self.servers[server];
+            // Nothing is posted to any server if one of them is already known to be unreachable.
+            let is_worth_trying = (io.route.path.load().as_ref())
+                .is_some_and(|path| path.check(now) != Err(Closed::Unreachable));
+            let pools = io.pools.get().filter(|_| is_worth_trying);
+            let pools = pools.ok_or((server, Failure::Unreachable))?;
+            let mut pipeline = Pipeline::new(&io.route, &pools[class as usize], now);
+            // SAFETY: the caller's promise lasts for this call, and so does the pipeline.
+            unsafe { pipeline.push(Job { extents, ..*job }, server) };
+            pipelines.push(pipeline);
+        }
+
+        let mut outcome = Ok(());
+        loop {
+            let had_failed = outcome.is_err();
+            for pipeline in &mut pipelines {
+                pipeline.advance(&mut |server, result: Result<(), Failure>| {
+                    outcome = outcome.and(result.map_err(|failure| (server, failure)));
+                });
+            }
+            pipelines.retain(|pipeline| pipeline.waiting != Waiting::Idle);
+            if pipelines.is_empty() {
+                return outcome;
+            } else if outcome.is_err() && !had_failed {
+                // The outstanding lists may finish, which is cheaper than dropping their channels.
+                pipelines.iter_mut().for_each(Pipeline::cut_short);
+            } else {
+                sleep::until_ready(&mut pipelines, None);
+            }
+        }
+    }
+
+    /// Hands a job to its server's I/O thread. `transfer` hears exactly once how the job ended.
+    ///
+    /// # Safety
+    ///
+    /// The job's local memory may be transferred until `transfer` has heard of the job's end.
+    pub unsafe fn submit(&self, class: Class, job: Job, transfer: Arc<dyn Completion>) {
+        let server = job.lease.server();
+        // SAFETY: the caller's promise.
+        unsafe { self.servers[server].thread.submit(class, job, Share::new(transfer, server)) };
     }
 
     /// Closes the channels and ends the I/O threads. Every path has ended by now.
@@ -90,6 +148,11 @@ impl Io {
         }
     }
 
+    /// Where the transfers in one direction are counted.
+    pub fn counters(&self, direction: Direction) -> &Counters {
+        &self.counters[direction as usize]
+    }
+
     /// The figures for reads and for writes.
     pub fn stats(&self) -> [TransferStats; 2] {
         self.counters.each_ref().map(Counters::snapshot)
@@ -97,6 +160,6 @@ impl Io {
 
     /// The path of the newest session with a server, if there has been one.
     pub fn path(&self, server: usize) -> Option<Arc<DataPath>> {
-        self.servers[server].path.load_full()
+        self.servers[server].route.path.load_full()
     }
 }

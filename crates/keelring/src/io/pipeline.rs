@@ -16,8 +16,8 @@ use keelring_verbs::channel::{
 
 use super::job::{Failure, Job};
 use super::pool::{Borrowed, ChannelPool, Open};
+use super::route::Route;
 use crate::clock;
-use crate::shared::Shared;
 
 /// A job fails when this many channels have broken under it in a row. A channel that was idle may
 /// have been reset long ago, so the first says nothing about the server.
@@ -53,8 +53,7 @@ struct Posted {
 }
 
 pub(super) struct Pipeline<'a, T> {
-    shared: &'a Shared,
-    server: usize,
+    route: &'a Route,
     pool: &'a ChannelPool,
     borrowed: Option<Borrowed<'a>>,
     lists: VecDeque<Posted>,
@@ -75,10 +74,9 @@ pub(super) trait Finish<T>: FnMut(T, Result<(), Failure>) {}
 impl<T, F: FnMut(T, Result<(), Failure>)> Finish<T> for F {}
 
 impl<'a, T> Pipeline<'a, T> {
-    pub fn new(shared: &'a Shared, server: usize, pool: &'a ChannelPool, now: Instant) -> Self {
+    pub fn new(route: &'a Route, pool: &'a ChannelPool, now: Instant) -> Self {
         Pipeline {
-            shared,
-            server,
+            route,
             pool,
             borrowed: None,
             lists: VecDeque::new(),
@@ -206,7 +204,7 @@ impl<'a, T> Pipeline<'a, T> {
                 return Some(open.path.clone());
             }
         }
-        self.shared.io.path(self.server)
+        self.route.path.load_full()
     }
 
     fn begin_turn(&mut self, borrowed: Option<Borrowed<'a>>, now: Instant) -> bool {
@@ -233,7 +231,7 @@ impl<'a, T> Pipeline<'a, T> {
         let is_unposted = |queued: &Queued<T>| queued.posted < queued.job.extents.len();
         let Some(first) = self.queue.iter().position(is_unposted) else { return Ok(false) };
         let (direction, lease) = (self.queue[first].job.direction, self.queue[first].job.lease);
-        if !self.shared.holds(lease) {
+        if !self.route.holds(lease) {
             self.fail(finish, |queued| (queued.job.lease == lease).then_some(Failure::Unreachable));
             return Ok(true);
         }
@@ -340,7 +338,7 @@ impl<'a, T> Pipeline<'a, T> {
         now: Instant,
         finish: &mut impl Finish<T>,
     ) -> Result<(), Failure> {
-        log::debug!("server {}: a channel failed: {error}", self.server);
+        log::debug!("server {}: a channel failed: {error}", self.route.server);
         if let ChannelError::NoSpace = error {
             // The oldest list was refused. Jobs behind it may write pages that do have memory.
             let mut left = self.lists.front().map_or(0, |list| list.extents);

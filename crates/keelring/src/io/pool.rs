@@ -12,6 +12,9 @@ use keelring_protocol::{DataPath, Instant};
 use keelring_verbs::channel::{Channel, Class};
 use rustix::thread::futex;
 
+/// The classes of channels, in the order of their numbers.
+pub(super) const CLASSES: [Class; 2] = [Class::Small, Class::Bulk];
+
 /// How long a slot is left out after its channel could not be opened.
 const SUSPENSION: Duration = Duration::from_secs(1);
 

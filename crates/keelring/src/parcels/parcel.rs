@@ -10,8 +10,8 @@ use keelring_protocol::parcels::{Manifest, Reads, Remote, Span};
 use keelring_verbs::channel::{Direction, Extent};
 
 use super::{ClientRef, explain};
-use crate::io::{Plan, run};
 use crate::shared::Shared;
+use crate::transfer::{Plan, run};
 use crate::{Busy, Client, Error, Invalid, LeaseId, ParcelRef, Result, ServerSet, clock};
 
 /// A parcel that is open for reading. It remembers where the parcel's pages are, which saves each

@@ -8,10 +8,10 @@ use keelring_protocol::layout::Part;
 use keelring_verbs::channel::Direction;
 
 use super::Group;
-use crate::io::{Plan, run};
 use crate::platform::block_on;
 use crate::shared::Shared;
 use crate::sinks::VecSink;
+use crate::transfer::{Plan, run};
 use crate::{Busy, Error, PAGE_SIZE, Page, ParcelRef, Result};
 
 /// Small appends are gathered until they fill a part.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keelring_verbs::channel::Direction;
 
-use super::job::Plan;
+use super::plan::Plan;
 use crate::{Page, Result};
 
 /// Bytes of one page, and the buffer that they are read into.

@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use keelring_protocol::Closed;
 use keelring_verbs::channel::Direction;
 
-use super::job::{Failure, Job, Plan};
-use super::pipeline::{Pipeline, Waiting};
-use super::{ReadRange, WriteRange, sleep};
+use super::plan::Plan;
+use super::range::{ReadRange, WriteRange};
 use crate::shared::Shared;
 use crate::{Client, Invalid, PAGE_SIZE, Page, Result, clock};
 
@@ -179,51 +177,9 @@ unsafe fn whole_pages(
 pub(crate) unsafe fn run(shared: &Shared, mut plan: Plan) -> Result<()> {
     plan.check(shared)?;
     // SAFETY: the caller's promise.
-    let outcome = unsafe { drive(shared, &mut plan) };
+    let outcome = unsafe { shared.io.run(plan.class(), &mut plan.jobs, plan.began) };
     let took = clock::now() - plan.began;
-    shared.io.counters[plan.direction as usize].record(outcome.is_ok(), plan.len, took);
+    shared.io.counters(plan.direction).record(outcome.is_ok(), plan.len, took);
     // A lost lease or a closed client is the better reason, if there is one.
     outcome.or_else(|(server, failure)| plan.check(shared).and(Err(failure.into_error(server))))
-}
-
-/// Fails with the first server on which a job failed. The plan keeps its leases.
-///
-/// # Safety
-///
-/// As for [`run`].
-unsafe fn drive(shared: &Shared, plan: &mut Plan) -> Result<(), (usize, Failure)> {
-    let (class, now) = (plan.class(), plan.began);
-    let mut pipelines = Vec::with_capacity(plan.jobs.len());
-    for job in plan.jobs.iter_mut().filter(|job| !job.extents.is_empty()) {
-        let (server, extents) = (job.lease.server(), std::mem::take(&mut job.extents));
-        let io = &shared.io.servers[server];
-        // Nothing is posted to any server if one of them is already known to be unreachable.
-        let is_worth_trying = (io.path.load().as_ref())
-            .is_some_and(|path| path.check(now) != Err(Closed::Unreachable));
-        let pools = io.pools.get().filter(|_| is_worth_trying);
-        let pools = pools.ok_or((server, Failure::Unreachable))?;
-        let mut pipeline = Pipeline::new(shared, server, &pools[class as usize], now);
-        // SAFETY: the caller's promise lasts for this call, and so does the pipeline.
-        unsafe { pipeline.push(Job { extents, ..*job }, server) };
-        pipelines.push(pipeline);
-    }
-
-    let mut outcome = Ok(());
-    loop {
-        let had_failed = outcome.is_err();
-        for pipeline in &mut pipelines {
-            pipeline.advance(&mut |server, result: Result<(), Failure>| {
-                outcome = outcome.and(result.map_err(|failure| (server, failure)));
-            });
-        }
-        pipelines.retain(|pipeline| pipeline.waiting != Waiting::Idle);
-        if pipelines.is_empty() {
-            return outcome;
-        } else if outcome.is_err() && !had_failed {
-            // The outstanding lists may finish, which is cheaper than dropping their channels.
-            pipelines.iter_mut().for_each(Pipeline::cut_short);
-        } else {
-            sleep::until_ready(&mut pipelines, None);
-        }
-    }
 }

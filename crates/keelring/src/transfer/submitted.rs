@@ -10,9 +10,9 @@ use std::time::Duration;
 use keelring_protocol::Instant;
 use keelring_verbs::channel::Direction;
 
-use super::io_thread::IoThread;
-use super::job::{Failure, Plan};
-use super::{ReadRange, WriteRange};
+use super::plan::Plan;
+use super::range::{ReadRange, WriteRange};
+use crate::io::{Completion, Failure};
 use crate::shared::Shared;
 use crate::{Client, Error, Invalid, LeaseId, PAGE_SIZE, Page, Result, clock, fork};
 
@@ -46,7 +46,7 @@ pub struct Transfer<T> {
     client: usize,
 }
 
-struct State<T: ?Sized> {
+struct State<T> {
     shared: Arc<Shared>,
     status: Mutex<Status>,
     ended: Condvar,
@@ -61,13 +61,6 @@ struct Status {
     summary: Option<(Direction, usize, Instant)>,
     waker: Option<Waker>,
     has_sleeper: bool,
-}
-
-/// One job's claim on its transfer. Dropping it unfinished fails the transfer.
-pub(super) struct Share {
-    state: Arc<State<dyn Send + Sync>>,
-    server: usize,
-    result: Result<(), Failure>,
 }
 
 impl Client {
@@ -226,10 +219,8 @@ impl<T: Send + 'static> Transfer<T> {
             status.summary = Some((plan.direction, plan.len, plan.began));
         }
         for job in plan.jobs {
-            let (server, result) = (job.lease.server(), Err(Failure::Unreachable));
-            let share = Share { state: state.clone(), server, result };
-            // SAFETY: the share keeps `owned` alive, and nobody touches it until all have ended.
-            unsafe { IoThread::submit(shared, class, job, share) };
+            // SAFETY: the state keeps `owned` alive, and nobody touches it until all jobs have ended.
+            unsafe { shared.io.submit(class, job, state.clone()) };
         }
         Transfer { state, refusal: None, leases, client }
     }
@@ -285,28 +276,22 @@ impl<T> fmt::Debug for Transfer<T> {
     }
 }
 
-impl Share {
-    pub fn finish(mut self, result: Result<(), Failure>) {
-        self.result = result;
-    }
-}
-
-impl Drop for Share {
-    fn drop(&mut self) {
-        let mut status = lock(&self.state.status);
-        status.outcome = status.outcome.and(self.result.map_err(|failure| (self.server, failure)));
+impl<T: Send + Sync> Completion for State<T> {
+    fn job_ended(&self, server: usize, result: Result<(), Failure>) {
+        let mut status = lock(&self.status);
+        status.outcome = status.outcome.and(result.map_err(|failure| (server, failure)));
         status.jobs_left -= 1;
         if status.jobs_left > 0 {
             return;
         }
         if let Some((direction, len, began)) = status.summary {
-            let counters = &self.state.shared.io.counters[direction as usize];
+            let counters = self.shared.io.counters(direction);
             counters.record(status.outcome.is_ok(), len, clock::now() - began);
         }
         let (waker, has_sleeper) = (status.waker.take(), status.has_sleeper);
         drop(status);
         if has_sleeper {
-            self.state.ended.notify_one();
+            self.ended.notify_one();
         }
         if let Some(waker) = waker {
             waker.wake();

@@ -1,0 +1,34 @@
+//! How a submitted transfer hears that its jobs have ended.
+
+use std::sync::Arc;
+
+use super::job::Failure;
+
+/// A transfer whose jobs run on I/O threads.
+pub(crate) trait Completion: Send + Sync {
+    /// The job on this server has ended, and no longer touches its local memory.
+    fn job_ended(&self, server: usize, result: Result<(), Failure>);
+}
+
+/// One job's claim on its transfer. Dropping an unfinished share fails the transfer.
+pub(super) struct Share {
+    transfer: Arc<dyn Completion>,
+    server: usize,
+    result: Result<(), Failure>,
+}
+
+impl Share {
+    pub fn new(transfer: Arc<dyn Completion>, server: usize) -> Share {
+        Share { transfer, server, result: Err(Failure::Unreachable) }
+    }
+
+    pub fn finish(mut self, result: Result<(), Failure>) {
+        self.result = result;
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.transfer.job_ended(self.server, self.result);
+    }
+}

@@ -1,0 +1,17 @@
+//! The calls that read and write pages.
+//!
+//! Each call becomes a [`Plan`], which has one job for each server that the call touches. The
+//! [`io`](crate::io) module then runs those jobs. A [blocking] call runs its jobs on the caller's
+//! thread, and a [submitted] transfer hands them to an I/O thread.
+
+mod blocking;
+mod buffer;
+mod plan;
+mod range;
+mod submitted;
+
+pub(crate) use blocking::run;
+pub use buffer::{Buffer, Registration};
+pub(crate) use plan::Plan;
+pub use range::{ReadRange, WriteRange};
+pub use submitted::Transfer;
