@@ -10,15 +10,14 @@ use std::sync::Arc;
 
 use keelring_verbs::channel::Direction;
 use keelring_verbs::keep_alive::now;
+use keelring_verbs::tcp::Fault;
 use keelring_verbs::tcp::channel_wire::{self, ChannelId, HEAD_LEN_MIN, Head, REPLY_LEN};
 use keelring_verbs::tcp::vectored::IoVectors;
-use keelring_verbs::tcp::wire::Fault;
 
 use crate::Contents;
 use crate::barrier::Session;
-use crate::node::Machine;
-use crate::peer::{Close, Peer, Turn};
-use crate::worker::SPIN_NS_MAX;
+use crate::machine::Machine;
+use crate::peer::{Close, Peer, SPIN_NS_MAX, Turn};
 
 /// What a channel is doing with its current request.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use keelring_verbs::KeepAliveToken;
 use keelring_verbs::keep_alive::now;
-use keelring_verbs::tcp::wire::{self, Fault, Request};
+use keelring_verbs::tcp::Fault;
+use keelring_verbs::tcp::wire::{self, Request};
 
 use crate::Credential;
 use crate::barrier::Session;

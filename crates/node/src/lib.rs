@@ -4,6 +4,7 @@
 //! hands each admitted socket to a worker. A worker reads requests, asks the NIC model when each is
 //! due, and executes it on the [`Region`] if the barrier finds its session alive.
 
+mod acceptor;
 mod barrier;
 mod channel;
 mod connection;
@@ -12,6 +13,7 @@ mod execute;
 mod huge_pages;
 mod identity;
 mod listener;
+mod machine;
 mod nic;
 mod node;
 mod peer;

@@ -3,9 +3,12 @@
 use std::io;
 use std::net::TcpStream;
 
-use keelring_verbs::tcp::wire::Fault;
+use keelring_verbs::tcp::Fault;
 
-use crate::node::Machine;
+use crate::machine::Machine;
+
+/// Sleeping and waking costs more than a wait this short, and would overshoot it.
+pub(crate) const SPIN_NS_MAX: u64 = 10_000;
 
 /// A session's own connection, or one of its channels. No call blocks on the socket.
 pub(crate) trait Peer: Send {

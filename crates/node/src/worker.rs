@@ -20,11 +20,9 @@ use rustix::time::{
 use slab::Slab;
 
 use crate::connection::TURN_BYTES;
-use crate::node::Machine;
-use crate::peer::{Close, Peer, Turn};
+use crate::machine::Machine;
+use crate::peer::{Close, Peer, SPIN_NS_MAX, Turn};
 
-/// Sleeping and waking costs more than a wait this short, and would overshoot it.
-pub(crate) const SPIN_NS_MAX: u64 = 10_000;
 const SWEEP_NS: u64 = 1_000_000_000;
 
 /// Few enough that the first request of a round does not wait long for the last one to be read.

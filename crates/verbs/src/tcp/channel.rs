@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use super::channel_dial::Dial;
 use super::channel_wire::{self, ChannelId, REPLY_LEN};
+use super::fault::Fault;
 use super::revocations::Revocations;
 use super::vectored::IoVectors;
-use super::wire::Fault;
 use crate::Keyring;
 use crate::channel::{
     CHANNELS_MAX, Channel, ChannelError, ChannelOpener, Class, Direction, Extent, LISTS_MAX,

@@ -12,7 +12,7 @@
 //! touching the payload. A READ or WRITE names the channel that carries it. A REVOKE names another
 //! channel of the session, has one empty extent, and gets no reply.
 
-use super::wire::Fault;
+use super::fault::Fault;
 use crate::channel::{CHANNELS_MAX, Direction, Extent, LIST_BYTES_MAX, LIST_EXTENTS_MAX};
 
 /// The length of a request's head if the request has one extent.

@@ -7,6 +7,7 @@
 mod channel;
 mod channel_dial;
 pub mod channel_wire;
+mod fault;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod pipeline;
@@ -29,6 +30,7 @@ use crate::{
     Session, WorkList,
 };
 use channel::{Channels, Opener};
+pub use fault::Fault;
 use pipeline::Pipeline;
 
 /// The way to one memory node over TCP. It must be used inside a [`tokio::task::LocalSet`].

@@ -13,6 +13,7 @@
 //! A fenced verb has 128 added to its tag. Replies come in the order of their requests.
 
 use super::channel_wire::ChannelId;
+use super::fault::Fault;
 use crate::{KeepAliveToken, Op, Verb, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList};
 
 /// The length of a request's header, and of a reply's.
@@ -22,37 +23,6 @@ const VERB_LEN_MAX: usize = 25;
 const FENCED: u8 = 128;
 /// In place of `verbs_len`, it marks a request as a REVOKE.
 const REVOKE: u32 = u32::MAX;
-
-/// Why a node ends a session, or refuses a request on a channel.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Fault {
-    /// The bytes are not a request.
-    #[error("a malformed frame")]
-    Malformed = 1,
-    /// The work list is beyond [`WORK_LIST_VERBS_MAX`] or [`WORK_LIST_BYTES_MAX`].
-    #[error("a work list that is too large")]
-    TooLarge = 2,
-    /// A verb reaches past the region.
-    #[error("a verb outside the region")]
-    OutOfRange = 3,
-    /// An atomic's address is not a multiple of eight.
-    #[error("a misaligned atomic")]
-    Misaligned = 4,
-    /// The keep-alive ran out, a newer session took over, or the channel was revoked.
-    #[error("a session that had expired or was replaced")]
-    Dead = 5,
-    /// The file system under the region has no room for a page that the work list would change.
-    #[error("a write that the server's file system has no room for; enlarge that file system")]
-    NoSpace = 6,
-}
-
-impl Fault {
-    pub(super) fn from_code(code: u32) -> Fault {
-        let known =
-            [Fault::TooLarge, Fault::OutOfRange, Fault::Misaligned, Fault::Dead, Fault::NoSpace];
-        known.into_iter().find(|&fault| fault as u32 == code).unwrap_or(Fault::Malformed)
-    }
-}
 
 /// What a node would say to this work list, for a transport whose node sees only single verbs.
 pub fn check(work: &WorkList, region_len: u64) -> Result<(), Fault> {

@@ -1,0 +1,133 @@
+//! Turns TCP connections that have proved the key into sessions and channels, and hands each to a
+//! worker.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use keelring_verbs::handshake::{self, Hello, Purpose, Verdict};
+use keelring_verbs::keep_alive::{SessionDeadline, SessionTable, now};
+use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, ServerHello};
+use rustix::process::{Resource, getrlimit};
+
+use crate::barrier::{ExecutionBarrier, Session};
+use crate::channel::Channel;
+use crate::connection::Connection;
+use crate::machine::Machine;
+use crate::nic::Nic;
+use crate::peer::Peer;
+use crate::worker::Worker;
+use crate::{Admitted, Config, Error, Listener, Origin, Region};
+
+/// The state of the thread that accepts connections.
+pub(crate) struct Acceptor {
+    pub(crate) listener: Listener,
+    pub(crate) origin: Origin,
+    machine: Arc<Machine>,
+    /// The first half serves sessions and small transfers. The second half serves bulk transfers,
+    /// so that neither a renewal nor a small read ever waits behind one.
+    workers: Vec<Worker>,
+    /// How many connections of each purpose have been handed to a worker.
+    admitted: [usize; 3],
+    /// Each open channel has a clone of this.
+    channel_count: Arc<()>,
+    session_table: SessionTable<Arc<Session>>,
+    pruned_at: Instant,
+    server_hello: ServerHello,
+    started: Instant,
+}
+
+impl Acceptor {
+    pub(crate) fn open(config: Config) -> Result<Self, Error> {
+        let listener = Listener::open(config.listen, config.keyring)?;
+        let region = Region::open(&config.region_path, config.region_len)?;
+        let origin = region.origin();
+        let server_hello = ServerHello {
+            region_len: region.len(),
+            incarnation: u64::from_le_bytes(handshake::random()),
+            uptime: Duration::ZERO,
+            keep_alive: config.keep_alive,
+        };
+        let threads = 2 * config.threads.max(1);
+        let nic = Nic::new(config.latency, config.atomics_per_s);
+        let machine = Arc::new(Machine { region, nic, barrier: ExecutionBarrier::new(threads) });
+        let workers = (0..threads).map(|index| Worker::start(index, machine.clone()));
+        let workers = workers.collect::<io::Result<_>>()?;
+        let (session_table, started) = (SessionTable::new(config.keep_alive), Instant::now());
+        Ok(Self {
+            listener,
+            origin,
+            machine,
+            workers,
+            admitted: [0; 3],
+            channel_count: Arc::new(()),
+            session_table,
+            pruned_at: started,
+            server_hello,
+            started,
+        })
+    }
+
+    pub(crate) async fn serve(&mut self) {
+        loop {
+            let client = self.listener.next(&self.machine.region).await;
+            if let Err(error) = self.admit(client).await {
+                log::debug!("lost a client while sending the server hello: {error}");
+            }
+            if self.pruned_at.elapsed() > KEEP_ALIVE {
+                self.pruned_at = Instant::now();
+                // A session that no connection refers to has nothing left to execute.
+                self.session_table.retain(|session| Arc::strong_count(session) > 1);
+            }
+        }
+    }
+
+    /// An answer always fits the empty send buffer, so no client can hold up the next one here.
+    async fn admit(&mut self, client: Admitted) -> io::Result<()> {
+        let Admitted { mut stream, hello, credential } = client;
+        let token = KeepAliveToken(now());
+        let session = match hello.purpose {
+            Purpose::TcpControl => self.begin(hello, token),
+            Purpose::TcpSmallChannel | Purpose::TcpBulkChannel => {
+                let session = self.session_table.get(hello.session);
+                session.filter(|session| self.has_room_for_channel(session)).cloned()
+            }
+            _ => return handshake::answer(&mut stream, Verdict::WrongTransport).await,
+        };
+        let Some(session) = session else {
+            return handshake::answer(&mut stream, Verdict::Stale).await;
+        };
+        let server_hello = ServerHello { uptime: self.started.elapsed(), ..self.server_hello };
+        handshake::answer(&mut stream, Verdict::Welcome(server_hello, token)).await?;
+        let socket = stream.into_std()?;
+        let (ordinary, bulk) = self.workers.split_at(self.workers.len() / 2);
+        let channel =
+            |socket, session| Box::new(Channel::new(socket, session, self.channel_count.clone()));
+        let (kind, workers, peer): (_, _, Box<dyn Peer>) = match hello.purpose {
+            Purpose::TcpSmallChannel => (0, ordinary, channel(socket, session)),
+            Purpose::TcpBulkChannel => (1, bulk, channel(socket, session)),
+            _ => (2, ordinary, Box::new(Connection::new(socket, session, credential))),
+        };
+        self.admitted[kind] += 1;
+        workers[self.admitted[kind] % workers.len()].hand(peer);
+        Ok(())
+    }
+
+    /// Channels get at most half of the node's files, so that sessions always fit. Beyond a quarter,
+    /// a session gets no more than two, so that every client can still transfer.
+    fn has_room_for_channel(&self, session: &Arc<Session>) -> bool {
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        // The session table and the session's own connection have the other two references.
+        let share = if Arc::strong_count(session) < 2 + 2 { files / 2 } else { files / 4 };
+        Arc::strong_count(&self.channel_count) as u64 <= share
+    }
+
+    fn begin(&mut self, hello: Hello, token: KeepAliveToken) -> Option<Arc<Session>> {
+        let session =
+            Arc::new(Session::new(SessionDeadline::new(token, self.server_hello.keep_alive)));
+        for replaced in self.session_table.admit(hello.session, session.clone())? {
+            replaced.end();
+        }
+        Some(session)
+    }
+}

@@ -1,0 +1,33 @@
+//! The reasons for which a node refuses a request. Sessions and channels use the same codes.
+
+/// Why a node ends a session, or refuses a request on a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    /// The bytes are not a request.
+    #[error("a malformed frame")]
+    Malformed = 1,
+    /// The work list is beyond [`WORK_LIST_VERBS_MAX`](crate::WORK_LIST_VERBS_MAX) or
+    /// [`WORK_LIST_BYTES_MAX`](crate::WORK_LIST_BYTES_MAX).
+    #[error("a work list that is too large")]
+    TooLarge = 2,
+    /// A verb reaches past the region.
+    #[error("a verb outside the region")]
+    OutOfRange = 3,
+    /// An atomic's address is not a multiple of eight.
+    #[error("a misaligned atomic")]
+    Misaligned = 4,
+    /// The keep-alive ran out, a newer session took over, or the channel was revoked.
+    #[error("a session that had expired or was replaced")]
+    Dead = 5,
+    /// The file system under the region has no room for a page that the work list would change.
+    #[error("a write that the server's file system has no room for; enlarge that file system")]
+    NoSpace = 6,
+}
+
+impl Fault {
+    pub(super) fn from_code(code: u32) -> Fault {
+        let known =
+            [Fault::TooLarge, Fault::OutOfRange, Fault::Misaligned, Fault::Dead, Fault::NoSpace];
+        known.into_iter().find(|&fault| fault as u32 == code).unwrap_or(Fault::Malformed)
+    }
+}
