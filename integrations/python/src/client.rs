@@ -11,16 +11,13 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 
 use crate::buffer::{Target, read_new};
+use crate::convert::{file_object, report, seconds};
 use crate::error::Failure;
-use crate::handle::{Dependents, Handle};
+use crate::handle::{Dependents, Handle, SharedClient};
 use crate::pages::Pages;
 use crate::parcel::{Group, ParcelRef};
 use crate::reader::RawReader;
 use crate::stream::RawStream;
-use crate::{report, seconds};
-
-/// Pages and groups hold one of these, so that the garbage collector cannot close their client.
-pub type SharedClient = Arc<Handle<Arc<keelring::Client>>>;
 
 /// A connection to a pool, for all the threads of a process.
 #[pyclass(frozen, module = "keelring")]
@@ -178,13 +175,4 @@ fn read_together(
             helpers.into_iter().map(|it| it.join().unwrap_or_else(|why| resume_unwind(why)));
         theirs.fold(ours, Result::and)
     })
-}
-
-/// Wraps a raw object in one of the file objects of `keelring/files.py`.
-pub fn file_object<'py>(
-    py: Python<'py>,
-    maker: &str,
-    raw: impl IntoPyObject<'py>,
-) -> PyResult<Bound<'py, PyAny>> {
-    py.import("keelring.files")?.call_method1(maker, (raw,))
 }

@@ -13,6 +13,9 @@ use pyo3::prelude::*;
 
 use crate::error::{ClosedError, ForkedError, Result};
 
+/// A client. Its pages and groups each hold a clone, so that the garbage collector cannot close their client.
+pub type SharedClient = Arc<Handle<Arc<keelring::Client>>>;
+
 pub struct Handle<T: Send + Sync> {
     /// What a message calls the value.
     noun: &'static str,

@@ -11,9 +11,9 @@ use pyo3::types::{PyDict, PyTuple};
 use tempfile::TempDir;
 
 use crate::client::Client;
+use crate::convert::report;
 use crate::error::{InvalidError, Result};
 use crate::handle::Handle;
-use crate::report;
 
 /// A whole pool on threads of this process, for a notebook or a test.
 #[pyclass(frozen, module = "keelring")]

@@ -8,8 +8,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 
 use crate::buffer::{Source, Target, check_range, read_new};
-use crate::client::SharedClient;
-use crate::handle::Handle;
+use crate::handle::{Handle, SharedClient};
 
 /// Borrowed pages, addressed as one run of bytes.
 #[pyclass(frozen, module = "keelring")]

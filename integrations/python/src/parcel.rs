@@ -7,9 +7,9 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple, PyType};
 
 use crate::buffer::{Source, check_range};
-use crate::client::{SharedClient, file_object};
+use crate::convert::file_object;
 use crate::error::InvalidError;
-use crate::handle::Handle;
+use crate::handle::{Handle, SharedClient};
 use crate::pages::Pages;
 
 /// Names a parcel. It is plain data, which may be pickled and sent anywhere.

@@ -1,0 +1,31 @@
+//! Conversions between Python's values and Rust's that several classes need.
+
+use std::time::Duration;
+
+use pyo3::prelude::*;
+
+use crate::error::InvalidError;
+
+/// Converts an argument that counts seconds. The limit keeps every deadline within the clock's range.
+pub fn seconds(name: &str, value: f64) -> PyResult<Duration> {
+    const YEAR: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+    let duration = Duration::try_from_secs_f64(value).ok().filter(|duration| *duration <= YEAR);
+    duration.ok_or_else(|| {
+        InvalidError::new_err(format!("`{name}` is {value}; give seconds, from 0 to a year"))
+    })
+}
+
+/// Converts a report to dictionaries and lists, with the keys that the `keelring` command prints.
+pub fn report<'py>(py: Python<'py>, value: &impl serde::Serialize) -> PyResult<Bound<'py, PyAny>> {
+    let text = serde_json::to_string(value).expect("a report is plain data");
+    py.import("json")?.call_method1("loads", (text,))
+}
+
+/// Wraps a raw object in one of the file objects of `keelring/files.py`.
+pub fn file_object<'py>(
+    py: Python<'py>,
+    maker: &str,
+    raw: impl IntoPyObject<'py>,
+) -> PyResult<Bound<'py, PyAny>> {
+    py.import("keelring.files")?.call_method1(maker, (raw,))
+}
