@@ -71,36 +71,6 @@ EXPORTED int ibv_destroy_cq(struct ibv_cq *cq)
     return 0;
 }
 
-static bool is_reported(const struct work *work)
-{
-    return work->flags & IBV_SEND_SIGNALED || work->status != IBV_WC_SUCCESS;
-}
-
-// When the queue pair next needs to be polled.
-static uint64_t next_event(struct queue_pair *pair)
-{
-    for (uint64_t position = pair->completed; position < pair->sent; position++)
-        if (is_reported(work_at(pair, position)))
-            return work_at(pair, position)->completes_at_ns;
-    return pair->sent < pair->posted ? pair->retry_at_ns : NEVER;
-}
-
-void schedule_event(struct completion_queue *queue)
-{
-    if (!queue->is_armed)
-        return;
-    uint64_t first = NEVER;
-    for (struct queue_pair *pair = queue->senders; pair; pair = pair->next_on_queue) {
-        uint64_t next = next_event(pair);
-        first = next < first ? next : first;
-    }
-    if (first == NEVER)
-        return;
-    struct itimerspec once = {.it_value = {first / NS_PER_S, first % NS_PER_S}};
-    timerfd_settime(queue->public.channel->fd, TFD_TIMER_ABSTIME, &once, NULL);
-    queue->is_armed = false;
-}
-
 int req_notify_cq(struct ibv_cq *cq, int solicited_only)
 {
     struct completion_queue *queue = (struct completion_queue *)cq;

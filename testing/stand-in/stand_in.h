@@ -236,6 +236,12 @@ static inline struct work *work_at(struct queue_pair *pair, uint64_t position)
     return &pair->ring[position % pair->limits.max_send_wr];
 }
 
+// Whether a verb gets a completion of its own.
+static inline bool is_reported(const struct work *work)
+{
+    return work->flags & IBV_SEND_SIGNALED || work->status != IBV_WC_SUCCESS;
+}
+
 // The caller of these two holds the completion queue's lock.
 void transmit(struct queue_pair *pair, uint64_t now);
 void schedule_event(struct completion_queue *queue);

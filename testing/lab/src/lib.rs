@@ -12,10 +12,12 @@
 //! trusts the allocator's records.
 
 pub mod agent;
+mod calls;
 mod clock;
 mod cluster;
 pub mod cold_grab;
 pub mod data;
+mod distribution;
 mod fleet;
 mod freezes;
 mod lines;
@@ -37,8 +39,9 @@ mod table;
 pub mod workload;
 
 pub use cluster::Cluster;
+pub use distribution::Distribution;
 pub use process::{Process, catch_interrupts, check_interrupt};
-pub use record::{Distribution, Mark, Record};
+pub use record::{Mark, Record};
 pub use report::{Percentiles, Report, Second};
 pub use run::{Progress, run};
 pub use workload::Workload;

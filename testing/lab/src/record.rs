@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 use keelring_check::{ClientId, History, Span};
 use serde::{Deserialize, Serialize};
 
+use crate::calls::Calls;
+use crate::distribution::Distribution;
 use crate::service::Service;
 
 /// Measurements, and the history that is held against the promises.
@@ -74,55 +76,6 @@ pub(crate) struct Tick {
     pub(crate) rss_bytes: u64,
 }
 
-/// Scheduled grabs by outcome, as workers counted them.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Calls {
-    pub(crate) scheduled: u64,
-    pub(crate) slow: u64,
-    pub(crate) refused: u64,
-    pub(crate) dropped: u64,
-    /// The refusals that said Empty.
-    pub(crate) empty: u64,
-    /// Grabs that began too late or never, whatever their outcome.
-    pub(crate) late: u64,
-    /// The pages that they received.
-    pub(crate) pages: u64,
-    /// The pages that they wrote and read back whole.
-    pub(crate) bulk_pages: u64,
-    /// The processor time that workers spent inside reads and writes.
-    pub(crate) transfer_cpu_ns: u64,
-}
-
-impl Calls {
-    pub(crate) fn add(&mut self, other: Self) {
-        self.scheduled += other.scheduled;
-        self.slow += other.slow;
-        self.refused += other.refused;
-        self.dropped += other.dropped;
-        self.empty += other.empty;
-        self.late += other.late;
-        self.pages += other.pages;
-        self.bulk_pages += other.bulk_pages;
-        self.transfer_cpu_ns += other.transfer_cpu_ns;
-    }
-
-    pub(crate) fn miss_share(self) -> f64 {
-        self.share(self.slow + self.refused + self.dropped)
-    }
-
-    pub(crate) fn late_share(self) -> f64 {
-        self.share(self.late)
-    }
-
-    pub(crate) fn refused_share(self) -> f64 {
-        self.share(self.refused)
-    }
-
-    fn share(self, calls: u64) -> f64 {
-        calls as f64 / self.scheduled.max(1) as f64
-    }
-}
-
 /// What the library and the kernel counted.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Usage {
@@ -144,28 +97,5 @@ impl Usage {
             cpu_us: op(self.cpu_us, other.cpu_us),
             background_cpu_us: op(self.background_cpu_us, other.background_cpu_us),
         }
-    }
-}
-
-/// How many times took up to each number of nanoseconds. Buckets are at most 6% wide.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Distribution(pub BTreeMap<u64, u64>);
-
-impl Distribution {
-    pub(crate) fn add(&mut self, other: &Self) {
-        for (&nanos, count) in &other.0 {
-            *self.0.entry(nanos).or_default() += count;
-        }
-    }
-
-    /// The microseconds within which this share of the times ended, rounded up to a bucket's edge.
-    pub fn quantile_us(&self, share: f64) -> f64 {
-        let rank = (self.0.values().sum::<u64>() as f64 * share).ceil() as u64;
-        let mut seen = 0;
-        let bucket = self.0.iter().find(|(_, count)| {
-            seen += **count;
-            seen >= rank
-        });
-        bucket.map_or(0.0, |(&nanos, _)| nanos as f64 / 1e3)
     }
 }

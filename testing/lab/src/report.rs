@@ -6,7 +6,9 @@ use keelring_check::{ClientId, FaultKind, History, Span, Verdict, check};
 use serde::{Deserialize, Serialize};
 
 use crate::Workload;
-use crate::record::{Calls, Distribution, Mark, Record, Usage};
+use crate::calls::Calls;
+use crate::distribution::Distribution;
+use crate::record::{Mark, Record, Usage};
 use crate::service::{Tally, Timed, silent_handout_s_max};
 use crate::workload::Interface;
 

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use keelring_check::{ClientId, FaultKind, History, Seen, Span};
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Calls, Distribution};
+use crate::calls::Calls;
+use crate::distribution::Distribution;
 
 /// A grab that begins this long after its due time counts towards `late_share`.
 pub(crate) const LATE_S: f64 = 0.05;

@@ -9,7 +9,7 @@ use keelring::PAGE_SIZE;
 use keelring_check::{PageId, Seen, Span};
 
 use super::meter::thread_cpu_ns;
-use super::recorder::Notes;
+use super::notes::Notes;
 use super::{Allocator, Site};
 use crate::service::Timed;
 

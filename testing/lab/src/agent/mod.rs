@@ -8,8 +8,11 @@
 mod allocator;
 mod c_library;
 mod contents;
+mod histogram;
 mod injector;
+mod load;
 mod meter;
+mod notes;
 mod nothing;
 mod ownership;
 mod pace;
@@ -33,9 +36,10 @@ use serde::{Deserialize, Serialize};
 
 pub use allocator::{Allocator, Counters};
 use c_library::CLibrary;
+use notes::Notes;
 use nothing::Nothing;
 use ownership::Registry;
-use recorder::{Notes, Recorder};
+use recorder::Recorder;
 pub(crate) use worker::MISS_NS;
 
 use crate::clock::Clock;
@@ -125,7 +129,7 @@ pub(crate) fn client_name(client: ClientId) -> String {
 fn play(agent: &Arc<Agent>) -> Result<()> {
     let Assignment { role, workload, client, .. } = &agent.assignment;
     if let Role::Load(number) = *role {
-        worker_pool::confine(&workload.clients, number)?;
+        load::confine(&workload.clients, number)?;
     }
     if workload.clients.interface == Interface::Nothing {
         return serve(agent, Nothing::new(&workload.pool));
@@ -168,7 +172,7 @@ fn serve(agent: &Agent, allocator: impl Allocator) -> Result<()> {
     let registry = Registry::new(&agent.assignment, table.owners());
     let site = Site { agent, allocator: &allocator, recorder: &recorder, registry: &registry };
     match agent.assignment.role {
-        Role::Load(number) => worker_pool::work(site, number)?,
+        Role::Load(number) => load::work(site, number)?,
         Role::Probe => probe::probe(site)?,
         Role::Drain | Role::Warden(_) => probe::drain(site)?,
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use keelring_check::{Before, Holder, Lease, Owners, PageId, Seen, Span};
 
-use super::recorder::Notes;
+use super::notes::Notes;
 use super::{Allocator, Assignment};
 
 /// The table, and its names for this process's leases.

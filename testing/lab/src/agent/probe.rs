@@ -11,8 +11,8 @@ use keelring::{Busy, Error};
 use keelring_check::{Seen, Span, terms};
 
 use super::contents::Contents;
+use super::notes::Notes;
 use super::ownership::OwnershipTracker;
-use super::recorder::Notes;
 use super::{Allocator, Site};
 use crate::process::{LINK_PRIORITY, promote};
 

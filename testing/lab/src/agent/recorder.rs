@@ -10,31 +10,13 @@ use std::sync::{Mutex, MutexGuard};
 use hdrhistogram::Histogram;
 use keelring_check::{Event, Fault, FaultKind, Lease, Seen, Span};
 
+use super::histogram::{empty, histogram};
 use super::meter::{Meter, rss_bytes};
+use super::notes::{Notes, STALL_S};
 use super::service_log::ServiceLog;
 use super::{Agent, Counters, Message};
-use crate::record::{Calls, Distribution, Record, Tick};
-use crate::service::Timed;
-
-/// A thread that goes without a core for this long may have delayed pages, so that is recorded.
-pub(super) const STALL_S: f64 = 0.4;
-
-/// What one thread has seen since it last told the [`Recorder`].
-#[derive(Default)]
-pub(super) struct Notes {
-    pub(super) calls: Calls,
-    /// The measured second in which those calls were due, if it was one.
-    pub(super) due_second: Option<u32>,
-    pub(super) grab_ns: Vec<u64>,
-    pub(super) times: Vec<(Timed, u64)>,
-    /// Whether a scheduled grab was refused for want of pages.
-    pub(super) is_hungry: bool,
-    pub(super) late_s: Option<f64>,
-    pub(super) held_change: i64,
-    pub(super) seen: Vec<(Span, Seen)>,
-    /// A time in which the thread had noted a return, and lacked a core to make it.
-    pub(super) stall: Option<Span>,
-}
+use crate::calls::Calls;
+use crate::record::{Record, Tick};
 
 pub(super) struct Recorder<'a> {
     agent: &'a Agent,
@@ -187,19 +169,6 @@ impl<'a> Recorder<'a> {
         record.service = state.service.take(self.agent.assignment.client);
         self.agent.send(&Message::Seen(Box::new(record)));
     }
-}
-
-pub(super) fn histogram() -> Histogram<u64> {
-    Histogram::new_with_max(3_600_000_000_000, 1).expect("an hour is a valid bound")
-}
-
-pub(super) fn empty(histogram: &mut Histogram<u64>) -> Distribution {
-    let buckets = histogram
-        .iter_recorded()
-        .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()));
-    let distribution = Distribution(buckets.collect());
-    histogram.reset();
-    distribution
 }
 
 /// Events, thinned to those that say the most: of each frequent kind, the first and the last.

@@ -6,8 +6,9 @@ use std::mem::take;
 use hdrhistogram::Histogram;
 use keelring_check::ClientId;
 
-use super::recorder::{Notes, empty, histogram};
-use crate::record::Calls;
+use super::histogram::{empty, histogram};
+use super::notes::Notes;
+use crate::calls::Calls;
 use crate::service::{SLICE_S, Service, Slice, Tally, Timed};
 
 #[derive(Default)]

@@ -14,9 +14,9 @@ use keelring_check::{Lease, Seen, Span, terms};
 
 use super::contents::Contents;
 use super::meter::{core_wait_s, is_out_of_files};
+use super::notes::{Notes, STALL_S};
 use super::ownership::OwnershipTracker;
 use super::pace::{Pace, Step};
-use super::recorder::{Notes, STALL_S};
 use super::worker_pool::{self, WorkerPool};
 use super::{Allocator, Site};
 use crate::Workload;

@@ -1,0 +1,52 @@
+//! Counts of the grabs that a workload scheduled.
+
+use serde::{Deserialize, Serialize};
+
+/// Scheduled grabs by outcome, as workers counted them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Calls {
+    pub(crate) scheduled: u64,
+    pub(crate) slow: u64,
+    pub(crate) refused: u64,
+    pub(crate) dropped: u64,
+    /// The refusals that said Empty.
+    pub(crate) empty: u64,
+    /// Grabs that began too late or never, whatever their outcome.
+    pub(crate) late: u64,
+    /// The pages that they received.
+    pub(crate) pages: u64,
+    /// The pages that they wrote and read back whole.
+    pub(crate) bulk_pages: u64,
+    /// The processor time that workers spent inside reads and writes.
+    pub(crate) transfer_cpu_ns: u64,
+}
+
+impl Calls {
+    pub(crate) fn add(&mut self, other: Self) {
+        self.scheduled += other.scheduled;
+        self.slow += other.slow;
+        self.refused += other.refused;
+        self.dropped += other.dropped;
+        self.empty += other.empty;
+        self.late += other.late;
+        self.pages += other.pages;
+        self.bulk_pages += other.bulk_pages;
+        self.transfer_cpu_ns += other.transfer_cpu_ns;
+    }
+
+    pub(crate) fn miss_share(self) -> f64 {
+        self.share(self.slow + self.refused + self.dropped)
+    }
+
+    pub(crate) fn late_share(self) -> f64 {
+        self.share(self.late)
+    }
+
+    pub(crate) fn refused_share(self) -> f64 {
+        self.share(self.refused)
+    }
+
+    fn share(self, calls: u64) -> f64 {
+        calls as f64 / self.scheduled.max(1) as f64
+    }
+}
