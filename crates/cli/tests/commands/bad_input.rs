@@ -2,8 +2,9 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
-use keelring::{Client, Error, Key, Pool};
+use keelring::{Client, Error, Key, Page, Pool};
 use keelring_lab::Cluster;
 use keelring_lab::workload::PoolSpec;
 use keelring_protocol::layout::Layout;
@@ -73,13 +74,23 @@ fn a_region_that_came_up_blank() {
     let mut cluster = cluster(&spec(1));
     let holder = Holder::new(cluster.pool(), "holder", 1);
     cluster.kill(0);
+    let (outage, lost) = (Instant::now(), holder.pages[0].lease());
     let copy = cluster.region(0).with_extension("copy");
     fs::copy(cluster.region(0), &copy).unwrap();
     fs::rename(&copy, cluster.region(0)).unwrap();
     cluster.restart(0).unwrap();
     all_refuse(&cluster, &cluster.pool_file(), "blank; run `keelring format`");
     succeeds(&cluster.pool_file(), "format --server 0 --seats 16");
-    assert!(matches!(holder.client.grab_within(TIMEOUT), Err(Error::LeaseLost { .. })));
+
+    // An idle client learns of an outage from its next renewal. Until then promise 5 lets it hand
+    // out its reserve, for at most a second. It must be told before it gets a page of a new lease.
+    let refusal = eventually(|| {
+        let asked_after = outage.elapsed();
+        let is_excused = |page: &Page| page.lease() == lost && asked_after < Duration::from_secs(1);
+        let grab = holder.client.grab_within(TIMEOUT);
+        grab.inspect(|page| assert!(is_excused(page), "{page:?} after {asked_after:?}")).err()
+    });
+    assert!(matches!(refusal, Error::LeaseLost { lease, .. } if lease == lost), "{refusal:?}");
     assert!(!holder.pages[0].is_held());
     eventually(|| holder.client.grab().ok());
     drop(holder);
