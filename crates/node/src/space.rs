@@ -70,6 +70,8 @@ impl Space {
 
     /// The bytes that the file has, and those that its file system can still provide.
     pub(crate) fn usage(&self) -> io::Result<(u64, u64)> {
+        // Space that is passing from the ballast to metadata is not available.
+        let _shared = self.ballast.read().unwrap_or_else(PoisonError::into_inner);
         Ok((self.file.metadata()?.blocks() * 512, available(&self.file)?))
     }
 
@@ -131,9 +133,12 @@ impl Space {
         if contents == Contents::Metadata
             && let Some(ballast) = &*self.ballast.write().unwrap_or_else(PoisonError::into_inner)
         {
+            // Part of the range may have memory already. We free a page at a time, because the
+            // contents of pages would take whatever we freed in excess.
             while let Ok(left @ 1..) = ballast.metadata().map(|metadata| metadata.len()) {
-                let freed = bytes.len().next_multiple_of(self.page_len()) as u64;
-                ballast.set_len(left.saturating_sub(freed)).map_err(|_| NoSpace)?;
+                ballast
+                    .set_len(left.saturating_sub(self.page_len() as u64))
+                    .map_err(|_| NoSpace)?;
                 if self.populate(map, &bytes).is_ok() {
                     return Ok(());
                 }

@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::fixture::{
-    Holder, KEELRING, cluster, eventually, fails, json, scrape, spec, start, succeeds,
+    Holder, KEELRING, cluster, eventually, fails, json, scrape, spec, start, succeeds, tamper,
 };
 
 /// Runs a shell script that ends by starting the command, which the script knows as `$0`.
@@ -117,6 +117,11 @@ fn a_full_file_system_fails_the_write_and_the_node_serves_on() {
         written > 1024 && matches!(error, keelring::Error::NoSpace { .. }),
         "{written}: {error}"
     );
+    // The second of these WRITEs spans two pages and lacks one. The node must not free more than
+    // that of the space that it keeps for metadata, or the pages' contents could take the rest.
+    for (address, len) in [((64 << 20) - 4096, 8), ((64 << 20) - 4096 - 8, 16)] {
+        tamper(&pool, 0, |work| work.write(address, &vec![0; len]));
+    }
     fails(&file, "doctor", "enlarge it by");
 
     // Pages that were never written can be read too, and the allocator still works.
