@@ -25,7 +25,9 @@ impl Fixture {
         for server in 0..servers {
             let path = folder.path().join(server.to_string());
             let config = Config::new(path, geometry.region_len(), pool.key.clone());
-            let config = Config { threads: 1, ..config };
+            // An address of its own, so that no other test can take its port while it is stopped.
+            let host = [127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255)];
+            let config = Config { threads: 1, listen: (host, 0).into(), ..config };
             let node = Node::start(config.clone()).unwrap();
             pool.servers.push(node.address().to_string());
             configs.push(Config { listen: node.address(), ..config });
