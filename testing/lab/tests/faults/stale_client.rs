@@ -38,7 +38,11 @@ fn its_generation_has_wrapped() {
     });
 }
 
+/// The heartbeat counts half seconds, so a client that was frozen for a second may itself propose
+/// the word that three renewals give. The client then rightly takes that word for its own. No
+/// freeze in this test is long enough to explain a thousand renewals. The simulator, which controls
+/// the time, also tries two.
 #[test]
 fn it_was_restored_from_a_snapshot() {
-    wakes_after(3, |word| word.renewed().renewed().renewed());
+    wakes_after(1_000, |word| (0..1_000).fold(word, |word, _| word.renewed()));
 }
