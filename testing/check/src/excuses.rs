@@ -4,9 +4,11 @@
 //! client that stops can have only a page that was free before it stopped: either it had claimed
 //! the page from the ring, or it had not yet sent the page there.
 
+use std::collections::HashSet;
+
 use crate::silences::Silences;
 use crate::terms::{LEASE, OUTAGE, PAUSE, RECLAIM, RETURN};
-use crate::{Fault, FaultKind, History, Span};
+use crate::{ClientId, Fault, FaultKind, History, Seen, Span};
 
 /// How long a process may run on after a signal, plus the coarseness of the table's times.
 const SLACK: f64 = 0.2;
@@ -31,8 +33,8 @@ struct Excuse {
 impl Excuses {
     pub(crate) fn on(server: u32, history: &History, silences: &Silences) -> Self {
         let faults = || history.faults.iter().filter(|fault| concerns(fault.kind, server));
-        let stoppages = faults().filter(|fault| stops_recovery(fault)).map(|fault| fault.possible);
-        let stoppages = Span::union(stoppages, 0.0);
+        let stoppages = faults().filter(|fault| stops_recovery(fault, history));
+        let stoppages = Span::union(stoppages.map(|fault| fault.possible), 0.0);
         let recovery = |from, due| recovery(&stoppages, Span::new(from, due));
         let before = |moment: f64| Span::new(f64::MIN, moment + SLACK);
         let excuse = |fault: &Fault| {
@@ -135,12 +137,26 @@ fn concerns(kind: FaultKind, server: u32) -> bool {
     kind.server().is_none_or(|only| only == server)
 }
 
-fn stops_recovery(fault: &Fault) -> bool {
+fn stops_recovery(fault: &Fault, history: &History) -> bool {
     match fault.kind {
         FaultKind::Outage(_) | FaultKind::Slow(_) | FaultKind::Wipe(_) | FaultKind::Blind => true,
-        // The client behind a slow link may be the one that is doing the recovery.
-        FaultKind::SlowLink(..) => true,
+        // A reclaimer behind a slow link gives way to a prompt one, if there is any.
+        FaultKind::SlowLink(_, server, _) => !has_near_client(history, server, fault.possible),
         FaultKind::Freeze => fault.possible.seconds() > PAUSE,
         _ => false,
     }
+}
+
+/// Whether some client used the server before `span` and after it, and had no fault in between.
+fn has_near_client(history: &History, server: u32, span: Span) -> bool {
+    let served_when = |is_then: &dyn Fn(Span) -> bool| -> HashSet<ClientId> {
+        let is_served = |seen| matches!(seen, Seen::Served(lease) if lease.server == server);
+        let events = history.events.iter().filter(|it| is_served(it.seen) && is_then(it.span));
+        events.map(|event| event.client).collect()
+    };
+    let before = served_when(&|call| call.to <= span.from);
+    let after = served_when(&|call| call.from >= span.to);
+    let faults = || history.faults.iter().filter(|fault| fault.possible.overlaps(span));
+    let is_struck = |client| faults().any(|fault| fault.kind.client() == Some(client));
+    before.intersection(&after).any(|&client| !is_struck(client))
 }

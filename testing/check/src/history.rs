@@ -202,6 +202,20 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
+    /// The one client that this strikes, if it does not strike all.
+    pub(crate) fn client(self) -> Option<ClientId> {
+        match self {
+            Self::Crash(client)
+            | Self::Evict(client)
+            | Self::Pause(client)
+            | Self::Starved(client)
+            | Self::Stall(client)
+            | Self::Cut(client, _)
+            | Self::SlowLink(client, ..) => Some(client),
+            _ => None,
+        }
+    }
+
     /// The one server that this concerns, if it does not concern all.
     pub(crate) fn server(self) -> Option<u32> {
         match self {

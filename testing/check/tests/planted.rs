@@ -344,6 +344,20 @@ fn a_fault_excuses_only_the_reclaims_that_it_can_have_held_up() {
 }
 
 #[test]
+fn a_slow_link_puts_recovery_off_only_if_no_client_is_near() {
+    let slow = |client| FaultKind::SlowLink(client, 0, 450);
+    let late = |until| {
+        let crashed = timeline().fault(10.0, 10.0, FaultKind::Crash(A.client));
+        let dry = crashed.during(12.0, 30.0, Seen::Dry).at(until, B_TOOK_FROM_A);
+        dry.at(until, Seen::Served(B)).suspected(11.0, 20.0, slow(7))
+    };
+    late(25.0).shows(&[LateReclaim]);
+    late(25.0).suspected(11.0, 20.0, slow(B.client)).shows(&[]);
+    // The slow client may have claimed the pages from the ring, which counts as grabbing them.
+    late(21.5).shows(&[]);
+}
+
+#[test]
 fn a_slow_reclaim_is_in_the_maximum_even_without_a_witness() {
     let crashed = timeline().fault(10.0, 10.0, FaultKind::Crash(A.client));
     let verdict = check(&crashed.at(25.0, B_TOOK_FROM_A).0);

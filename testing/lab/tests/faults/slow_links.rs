@@ -2,6 +2,7 @@
 //! the final drain must find its pages.
 
 use keelring_check::Violation::Corrupt;
+use keelring_check::terms::RECLAIM;
 
 use crate::fixture::{check, check_faults, struck};
 
@@ -28,6 +29,9 @@ fn a_slow_link_of_its_own_costs_a_client_no_lease() {
     let report = check_faults("slow-link", 14, faults, &[Corrupt]);
     assert_eq!(struck(&report, "client_slow"), 16);
     assert_eq!(report.verdict.excused.evictions, 0);
+    // The warden is near, so the slow clients must not hold the recovery up.
+    let emptied_s = report.seats_emptied_s_max.expect("the client died with pages");
+    assert!(emptied_s < RECLAIM, "its seat was emptied {emptied_s} s after its lease");
 }
 
 /// These clients cannot be told from dead ones, so they may lose their leases.
