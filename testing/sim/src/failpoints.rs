@@ -6,10 +6,10 @@ use std::rc::Rc;
 use keelring_protocol::layout::{LeaseWord, SeatState};
 use keelring_verbs::{Op, WorkList};
 
+use crate::environment::Environment;
 use crate::executor::Signal;
-use crate::faults::Injection;
+use crate::injection::Injection;
 use crate::process::Process;
-use crate::world::World;
 
 /// The protocol's steps that change memory, as its work lists are labelled.
 pub const STEPS: [&str; 21] = [
@@ -144,11 +144,10 @@ impl Failpoints {
 
     /// Sees a work list being posted. If a failpoint springs, says after how many of its verbs.
     pub fn watch(&self, process: &Rc<Process>, work: &WorkList) -> Option<(usize, Injection)> {
-        let world = &process.world;
-        if work.labels().iter().any(|step| step.starts_with("adopt."))
-            || renews_reclaim(world, work)
+        let env = &process.env;
+        if work.labels().iter().any(|step| step.starts_with("adopt.")) || renews_reclaim(env, work)
         {
-            process.reclaimed_at.set(Some(world.now()));
+            process.reclaimed_at.set(Some(env.now()));
         }
         let mut armed = self.armed.borrow_mut();
         let only_reads = || work.verbs().iter().all(|verb| matches!(verb.op, Op::Read { .. }));
@@ -159,7 +158,7 @@ impl Failpoints {
         let failpoint = armed.remove(index);
         failpoint.sprung.raise();
         for step in work.labels() {
-            *world.counts.borrow_mut().steps_struck.entry(step).or_default() += 1;
+            *env.counts.borrow_mut().steps_struck.entry(step).or_default() += 1;
         }
         Some((failpoint.places, failpoint.injection))
     }
@@ -167,14 +166,14 @@ impl Failpoints {
 
 /// Whether a work list renews a dead client's seat that its sender still has. A reclaimer that
 /// wakes from a pause and does so is at work again.
-fn renews_reclaim(world: &World, work: &WorkList) -> bool {
-    let layout = &world.node.layout;
+fn renews_reclaim(env: &Environment, work: &WorkList) -> bool {
+    let layout = &env.node.layout;
     let lease_words =
         layout.lease_word(0)..layout.lease_word(0) + 8 * u64::from(layout.geometry.seats);
     work.verbs().iter().any(|verb| match verb.op {
         Op::Cas { expect, swap } if lease_words.contains(&verb.address) => {
             LeaseWord::from_word(swap).state == SeatState::Reclaiming
-                && world.node.word(verb.address) == expect
+                && env.node.word(verb.address) == expect
         }
         _ => false,
     })

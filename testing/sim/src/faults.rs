@@ -1,4 +1,4 @@
-//! What can befall a process, its link or the server.
+//! What each kind of fault does.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -7,9 +7,10 @@ use keelring_protocol::timing::RENEWAL;
 use keelring_verbs::SILENCE_MAX;
 
 use crate::executor::{extend, ms};
-use crate::fabric::Queue;
 use crate::failpoints::Failpoint;
 use crate::fleet;
+use crate::injection::{Injection, Kind};
+use crate::link::Queue;
 use crate::process::Process;
 use crate::trace::trace;
 use crate::world::World;
@@ -21,188 +22,102 @@ const RETRANSMISSION: Duration = ms(537);
 /// Slow round trips, in milliseconds. A session ends when one takes a second.
 const ROUND_TRIPS: [u64; 8] = [50, 210, 350, 500, 550, 900, 1_200, 3_000];
 
-/// The kinds of fault. Each lasts for its [`Injection::span`], where that makes sense.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Kind {
-    Crash,
-    /// Every process at once.
-    MassCrash,
-    Pause,
-    /// The client closes. That is no fault, but a close has crash points of its own.
-    Close,
-    CutRequests,
-    CutReplies,
-    CutBoth,
-    /// The session breaks again and again.
-    Flap,
-    /// The session breaks at once, and its verbs stay in the network.
-    Reset,
-    /// The session's verbs stay in the network, while a new session would work.
-    Stall,
-    /// Only the verbs on pages do.
-    StallData,
-    ServerPause,
-    ServerDeaf,
-    ServerRestart,
-    ServerBlank,
-    /// The server's memory is copied now, and later restarts from the copy.
-    ServerRollback,
-    /// The node is started on a blank region by mistake, and then on its own again.
-    ServerMisplaced,
-    /// A packet is lost, and a real NIC takes [`RETRANSMISSION`] to send it again.
-    Retransmission,
-    /// One process's round trips take up to seconds.
-    SlowLink,
-    /// Everybody's do.
-    SlowServer,
-    /// The node dies again and again, soon after each start.
-    ServerCrashLoop,
-    /// The node restarts, and lets clients in only one at a time.
-    SlowAdmission,
-}
-
-impl Kind {
-    pub const ALL: [(Kind, &str); 22] = [
-        (Kind::Crash, "crash"),
-        (Kind::MassCrash, "mass_crash"),
-        (Kind::Pause, "pause"),
-        (Kind::Close, "close"),
-        (Kind::CutRequests, "cut_requests"),
-        (Kind::CutReplies, "cut_replies"),
-        (Kind::CutBoth, "cut_both"),
-        (Kind::Flap, "flap"),
-        (Kind::Reset, "reset"),
-        (Kind::Stall, "stall"),
-        (Kind::StallData, "stall_data"),
-        (Kind::ServerPause, "server_pause"),
-        (Kind::ServerDeaf, "server_deaf"),
-        (Kind::ServerRestart, "server_restart"),
-        (Kind::ServerBlank, "server_blank"),
-        (Kind::ServerRollback, "server_rollback"),
-        (Kind::ServerMisplaced, "server_misplaced"),
-        (Kind::Retransmission, "retransmission"),
-        (Kind::SlowLink, "slow_link"),
-        (Kind::SlowServer, "slow_server"),
-        (Kind::ServerCrashLoop, "server_crash_loop"),
-        (Kind::SlowAdmission, "slow_admission"),
-    ];
-
-    /// The kinds that make things slow. Few deadlines run meanwhile, so they have their own suite.
-    pub const DELAYS: [Kind; 5] = [
-        Kind::Retransmission,
-        Kind::SlowLink,
-        Kind::SlowServer,
-        Kind::ServerCrashLoop,
-        Kind::SlowAdmission,
-    ];
-}
-
-/// One fault.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Injection {
-    pub kind: Kind,
-    pub span: Duration,
-}
-
-impl Injection {
-    pub fn inject(self, victim: &Rc<Process>) {
-        let (world, Injection { kind, span }) = (&victim.world, self);
-        trace!(world, victim, "*** {kind:?} for {span:.3?}");
-        world.count_fault(Kind::ALL[kind as usize].1);
-        // What befalls a process does so on every server. A link or a server suffers alone.
-        match kind {
-            Kind::Crash | Kind::Pause | Kind::Close => {
-                victim.facets().iter().for_each(|facet| self.land(facet));
-            }
-            _ => self.land(victim),
+/// Makes a fault befall a process. `world` is any world of the pool.
+pub(crate) fn inject(world: &World, injection: Injection, victim: &Rc<Process>) {
+    let Injection { kind, span } = injection;
+    trace!(victim.env, victim, "*** {kind:?} for {span:.3?}");
+    world.count_fault(Kind::ALL[kind as usize].1);
+    // What befalls a process does so on every server. A link or a server suffers alone.
+    match kind {
+        Kind::Crash | Kind::Pause | Kind::Close => {
+            victim.facets().iter().for_each(|facet| land(&world.of(facet), injection, facet));
         }
+        _ => land(&world.of(victim), injection, victim),
     }
+}
 
-    fn land(self, victim: &Rc<Process>) {
-        let (world, Injection { kind, span }) = (&victim.world, self);
-        let now = world.now();
-        if victim.reclaimed_at.get().is_some_and(|at| now < at + ms(50)) {
-            world.count_fault(if kind == Kind::Crash { "adopter_death" } else { "adopter_struck" });
-            world.checker(|checker| checker.reclaimer_struck(now));
+fn land(world: &Rc<World>, injection: Injection, victim: &Rc<Process>) {
+    let Injection { kind, span } = injection;
+    let now = world.now();
+    if victim.reclaimed_at.get().is_some_and(|at| now < at + ms(50)) {
+        world.count_fault(if kind == Kind::Crash { "adopter_death" } else { "adopter_struck" });
+        world.checker(|checker| checker.reclaimer_struck(now));
+    }
+    match kind {
+        Kind::Crash => victim.kill(),
+        Kind::MassCrash => {
+            world.processes.take().iter().flat_map(|at| at.facets()).for_each(|at| at.kill());
         }
-        match kind {
-            Kind::Crash => victim.kill(),
-            Kind::MassCrash => {
-                world.processes.take().iter().flat_map(|at| at.facets()).for_each(|at| at.kill());
+        Kind::Pause => {
+            victim.pauses.borrow_mut().push(now..now + span);
+            extend(&victim.life.frozen_until, now + span);
+            world.checker(|checker| checker.paused(world, span));
+        }
+        Kind::Close => world.client(victim).iter().for_each(|client| world.close(client)),
+        Kind::CutRequests | Kind::CutReplies | Kind::CutBoth => {
+            let span = span + world.rng.up_to(RESEND);
+            // A cut cannot be extended: what it holds back is already due at its end.
+            if kind != Kind::CutReplies && now >= victim.requests_cut.until() {
+                victim.requests_cut.begin(now, span);
             }
-            Kind::Pause => {
-                victim.pauses.borrow_mut().push(now..now + span);
-                extend(&victim.life.frozen_until, now + span);
-                world.checker(|checker| checker.paused(world, span));
+            if kind != Kind::CutRequests && now >= victim.replies_cut.until() {
+                victim.replies_cut.begin(now, span);
             }
-            Kind::Close => {
-                victim.client.borrow().upgrade().iter().for_each(|client| client.close())
-            }
-            Kind::CutRequests | Kind::CutReplies | Kind::CutBoth => {
-                let span = span + world.rng.up_to(RESEND);
-                // A cut cannot be extended: what it holds back is already due at its end.
-                if kind != Kind::CutReplies && now >= victim.requests_cut.until() {
-                    victim.requests_cut.begin(now, span);
+            victim.cut_off(now + span);
+        }
+        Kind::Flap => flap(world, victim, span),
+        Kind::Reset | Kind::Stall | Kind::StallData => {
+            for connection in victim.connections.borrow().iter().filter_map(|at| at.upgrade()) {
+                connection.hold(Queue::Data, now + span);
+                if kind != Kind::StallData {
+                    connection.hold(Queue::Control, now + span);
                 }
-                if kind != Kind::CutRequests && now >= victim.replies_cut.until() {
-                    victim.replies_cut.begin(now, span);
-                }
-                victim.cut_off(now + span);
-            }
-            Kind::Flap => flap(victim, span),
-            Kind::Reset | Kind::Stall | Kind::StallData => {
-                for connection in victim.connections.borrow().iter().filter_map(|at| at.upgrade()) {
-                    connection.hold(Queue::Data, now + span);
-                    if kind != Kind::StallData {
-                        connection.hold(Queue::Control, now + span);
-                    }
-                    match kind {
-                        Kind::Reset => connection.end(),
-                        // A stalled channel excuses nothing.
-                        Kind::StallData => {}
-                        _ if connection.is_open() => extend(&victim.stalled_until, now + span),
-                        _ => {}
-                    }
-                }
-                extend(&victim.link_troubled_until, now);
-                if kind == Kind::Stall {
-                    // The client's next renewal goes unanswered, and it opens a new session.
-                    victim.cuts.borrow_mut().push(now..now + span.min(RENEWAL + SILENCE_MAX));
+                match kind {
+                    Kind::Reset => connection.end(),
+                    // A stalled channel excuses nothing.
+                    Kind::StallData => {}
+                    _ if connection.is_open() => extend(&victim.stalled_until, now + span),
+                    _ => {}
                 }
             }
-            Kind::ServerPause => world.node.away.begin(now, span),
-            Kind::ServerDeaf => world.node.deaf.begin(now, span),
-            Kind::ServerRestart => world.node.restart(now, span),
-            Kind::ServerBlank => restart_blank(world, span),
-            Kind::ServerRollback => roll_back(world, span),
-            // A second mistake could add up to more than a client waits for.
-            Kind::ServerMisplaced if !world.node.misplaced.until().is_zero() => {}
-            Kind::ServerMisplaced => {
-                world.node.restart(now, span);
-                world.node.misplaced.begin(now, span);
+            extend(&victim.link_troubled_until, now);
+            if kind == Kind::Stall {
+                // The client's next renewal goes unanswered, and it opens a new session.
+                victim.cuts.borrow_mut().push(now..now + span.min(RENEWAL + SILENCE_MAX));
             }
-            Kind::Retransmission => {
-                for connection in victim.connections.borrow().iter().filter_map(|at| at.upgrade()) {
-                    connection.hold(Queue::Control, now + RETRANSMISSION);
-                }
-                victim.cut_off(now + RETRANSMISSION);
+        }
+        Kind::ServerPause => world.node.away.begin(now, span),
+        Kind::ServerDeaf => world.node.deaf.begin(now, span),
+        Kind::ServerRestart => world.node.restart(now, span),
+        Kind::ServerBlank => restart_blank(world, span),
+        Kind::ServerRollback => roll_back(world, span),
+        // A second mistake could add up to more than a client waits for.
+        Kind::ServerMisplaced if !world.node.misplaced.until().is_zero() => {}
+        Kind::ServerMisplaced => {
+            world.node.restart(now, span);
+            world.node.misplaced.begin(now, span);
+        }
+        Kind::Retransmission => {
+            for connection in victim.connections.borrow().iter().filter_map(|at| at.upgrade()) {
+                connection.hold(Queue::Control, now + RETRANSMISSION);
             }
-            Kind::SlowLink => slow_link(victim, ms(world.rng.pick(&ROUND_TRIPS)), span),
-            Kind::SlowServer => world.node.slow.begin(now, ms(world.rng.pick(&ROUND_TRIPS)), span),
-            Kind::ServerCrashLoop => {
-                let [up, down] = [(); 2].map(|()| ms(world.rng.pick(&[1, 10, 100, 700])));
-                crash_loop(world, up, down, span);
-            }
-            Kind::SlowAdmission => {
-                world.node.restart(now, ms(0));
-                slow_admission(world, world.rng.up_to(ms(400)), span);
-            }
+            victim.cut_off(now + RETRANSMISSION);
+        }
+        Kind::SlowLink => slow_link(victim, ms(world.rng.pick(&ROUND_TRIPS)), span),
+        Kind::SlowServer => world.node.slow.begin(now, ms(world.rng.pick(&ROUND_TRIPS)), span),
+        Kind::ServerCrashLoop => {
+            let [up, down] = [(); 2].map(|()| ms(world.rng.pick(&[1, 10, 100, 700])));
+            crash_loop(world, up, down, span);
+        }
+        Kind::SlowAdmission => {
+            world.node.restart(now, ms(0));
+            slow_admission(world, world.rng.up_to(ms(400)), span);
         }
     }
 }
 
-fn flap(victim: &Rc<Process>, span: Duration) {
-    let (world, until) = (victim.world.clone(), victim.world.now() + span);
+fn flap(world: &Rc<World>, victim: &Rc<Process>, span: Duration) {
+    let (world, until) = (world.clone(), world.now() + span);
     victim.cut_off(until);
     let victim = victim.clone();
     world.clone().spawn(async move {
@@ -220,7 +135,7 @@ fn flap(victim: &Rc<Process>, span: Duration) {
 }
 
 pub(crate) fn slow_link(victim: &Process, round_trip: Duration, span: Duration) {
-    victim.slow_link.begin(victim.world.now(), round_trip, span);
+    victim.slow_link.begin(victim.env.now(), round_trip, span);
     extend(&victim.link_troubled_until, victim.slow_link.until());
 }
 
@@ -257,7 +172,7 @@ fn roll_back(world: &Rc<World>, span: Duration) {
         world.node.memory.replace(copy);
         world.node.changed.set(true);
         world.checker(|checker| checker.replaced(world.now(), true));
-        world.checker(|checker| checker.stepped(&world, None));
+        world.checker(|checker| checker.stepped(&world.env, None));
         // A newcomer has nothing by which to notice.
         world.executor.sleep_until(world.node.away.until()).await;
         if world.rng.percent(50) {

@@ -7,6 +7,7 @@ use keelring_protocol::{Policy, run_warden};
 
 use crate::client::Client;
 use crate::executor::ms;
+use crate::fabric;
 use crate::process::Process;
 use crate::shipper::Shipper;
 use crate::worker::{Worker, work};
@@ -14,8 +15,8 @@ use crate::world::World;
 
 /// Starts a process that only watches.
 pub(crate) fn start_warden(world: &Rc<World>) -> Rc<Process> {
-    let process = Process::new(world, "warden");
-    let server = process.server();
+    let process = world.new_process("warden");
+    let server = fabric::server(world, &process);
     process.start(async move { match run_warden(&server, Clone::clone, |_| {}).await {} });
     process
 }

@@ -13,32 +13,46 @@
 //!
 //! # The modules, from the bottom up
 //!
-//! | module              | idea |
-//! |---------------------|------|
-//! | `executor`, `rng`  | virtual time, and chance |
-//! | `process`           | a machine with a drifting clock, which can freeze or die |
-//! | `fabric`            | sessions that tear, reorder and delay verbs; the memory node |
-//! | `client`, `worker`  | the shipped cache on virtual time, and the threads that call it |
-//! | `faults`, `failpoints`   | what can go wrong, and aiming it between two verbs |
-//! | `checker`             | the promises, checked after every step |
-//! | `lifecycle`             | how a run ends: healing, a drain, and a search for leaks |
-//! | `suites`            | the kinds of run |
-//! | `model`             | no checker, but a full-size pool under traffic, to measure the policy |
-//! | `watching`          | what a fleet of idle clients costs, and how soon it reclaims its dead |
+//! | Modules | Idea |
+//! |---|---|
+//! | `executor`, `rng`, `scenario` | virtual time, chance, and the parameters of a run |
+//! | `node`, `environment` | a memory node, and all else that surrounds the processes |
+//! | `process`, `platform` | a machine that has a drifting clock, and can freeze or die |
+//! | `checker` | the promises, which are checked after every step |
+//! | `injection`, `failpoints` | the kinds of fault, and how a fault is aimed between two verbs |
+//! | `world` | one server with its processes, its checker and its failpoints |
+//! | `fabric` | sessions that tear, reorder and delay verbs |
+//! | `client`, `worker`, `shipper` | the shipped client, and the threads that call it |
+//! | `fleet`, `faults`, `operator` | how processes start, what faults do, and an operator's commands |
+//! | `lifecycle`, `run` | how a run begins and ends: a format, healing, and a search for leaks |
+//! | `suites` | the kinds of run |
+//! | `model` | a full-size pool under traffic, without a checker, which measures the policy |
+//! | `watching` | what a fleet of idle clients costs, and how soon it reclaims its dead |
 
 mod checker;
 mod client;
+mod client_view;
+mod direct;
+mod environment;
 mod executor;
 mod fabric;
 mod failpoints;
 mod faults;
 mod fleet;
+mod injection;
 mod lifecycle;
+mod link;
 mod model;
+mod node;
 mod operator;
+mod orders;
+mod outage;
+mod outcome;
+mod platform;
 mod process;
 mod report;
 mod rng;
+mod run;
 mod scenario;
 mod shipper;
 mod suites;
@@ -50,7 +64,7 @@ mod world;
 
 pub use failpoints::{PARCEL_STEPS, STEPS};
 pub use model::{Figures, Model, Second, Traffic};
+pub use outcome::{Counts, Outcome, Violation};
 pub use report::Report;
 pub use suites::{Suite, fuzz};
 pub use watching::{IdleFleet, WatchingCost};
-pub use world::{Counts, Outcome, Violation};

@@ -10,9 +10,11 @@ use keelring_protocol::layout::SeatState;
 use keelring_protocol::{Connection, Fault, Policy};
 
 use crate::checker::{Checker, ParcelLog, REFUSAL_LIMIT};
-use crate::client::{Client, Refusal};
+use crate::client::Client;
+use crate::client_view::Refusal;
+use crate::direct::{Direct, at_once};
 use crate::executor::ms;
-use crate::fabric::{Direct, at_once};
+use crate::fabric;
 use crate::faults::restart_blank;
 use crate::fleet::start_warden;
 use crate::process::Process;
@@ -28,12 +30,13 @@ pub(crate) fn shape(world: &World) -> Format {
 
 /// Formats the server before the run begins.
 pub(crate) fn format_at_once(world: &Rc<World>) {
-    at_once(admin::format(&Direct(world.clone()).server(), &shape(world))).expect("it is blank");
-    world.checker(|checker| checker.stepped(world, None));
+    at_once(admin::format(&Direct(world.env.clone()).server(), &shape(world)))
+        .expect("it is blank");
+    world.checker(|checker| checker.stepped(&world.env, None));
 }
 
 fn remote_state(world: &Rc<World>) -> Result<Connection, Fault> {
-    at_once(Direct(world.clone()).server().open())
+    at_once(Direct(world.env.clone()).server().open())
 }
 
 fn snapshot(world: &Rc<World>) -> Option<Snapshot> {
@@ -61,7 +64,8 @@ pub(crate) fn supervise(world: &Rc<World>) {
             if !world.scenario.keep_alive {
                 restart_blank(&world, Duration::ZERO);
             }
-            let outcome = admin::format(&Process::operator(&world).server(), &shape(&world)).await;
+            let outcome =
+                admin::format(&fabric::server(&world, &world.new_operator()), &shape(&world)).await;
             trace!(world, "operator", "formats the server: {outcome:?}");
         }
     });
@@ -141,7 +145,7 @@ async fn heal(world: &Rc<World>) {
         world.executor.sleep_until(until.max(world.now()) + GLANCE).await;
     }
     trace!(world, "checker", "every fault has healed");
-    if world.processes.borrow().iter().all(|it| it.is_closing() || world.orders.is_evicted(it)) {
+    if world.processes.borrow().iter().all(|it| world.is_closing(it) || it.is_evicted()) {
         start_warden(world);
     }
     // The checker's rounds hold the recovery to its deadline.
@@ -157,7 +161,7 @@ async fn drain(world: &Rc<World>) {
     let geometry = world.scenario.geometry;
     // The others must leave it a seat.
     let others = world.clients();
-    others.iter().skip(geometry.seats as usize - 1).for_each(|client| client.close());
+    others.iter().skip(geometry.seats as usize - 1).for_each(|client| world.close(client));
     let (warden, client) = (start_warden(world), Client::start(world, Policy::PLAIN));
     let seated = || client.opened_at.get().is_some();
     expect(world, "a fresh client has a seat", limit(world), seated).await;
@@ -179,7 +183,7 @@ async fn drain(world: &Rc<World>) {
 
 /// Closes every client, and lets a warden clear what the dead have left.
 async fn close_all(world: &Rc<World>) {
-    world.clients().iter().for_each(|client| client.close());
+    world.clients().iter().for_each(|client| world.close(client));
     start_warden(world);
     let free = || {
         let is_corrupt = |seat: &admin::SeatSnapshot| seat.state == SeatState::Corrupt;
@@ -191,7 +195,7 @@ async fn close_all(world: &Rc<World>) {
 }
 
 async fn repair(world: &Rc<World>) {
-    let server = Process::operator(world).server();
+    let server = fabric::server(world, &world.new_operator());
     let outcome = async { admin::repair(&server.open().await?).await }.await;
     trace!(world, "operator", "repairs the pool: {outcome:?}");
     let audit = remote_state(world)

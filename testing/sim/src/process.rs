@@ -8,19 +8,17 @@ use std::time::Duration;
 
 use keelring_protocol::layout::ClientId;
 use keelring_protocol::timing::BROKEN_COMMITS_FREE;
-use keelring_protocol::{Branch, Event, Instant, Runtime, Server};
+use keelring_protocol::{Event, Instant, Runtime};
 use keelring_verbs::Pending;
 
-use crate::client::Client;
+use crate::environment::Environment;
 use crate::executor::{Life, Time, extend};
-use crate::fabric::{Connection, Port};
+use crate::link::Link;
+use crate::outage::{Outage, Slowness};
 use crate::trace::trace;
-use crate::world::World;
 
-/// The pool's name.
-pub(crate) const POOL: &str = "simulated";
-
-const OPERATOR: &str = "operator";
+/// The role of a process that runs an operator's command. No fault is aimed at such a process.
+pub(crate) const OPERATOR: &str = "operator";
 
 /// The least time that a process takes to wake, so that a busy loop moves the clock.
 const WAKE: Duration = Duration::from_nanos(100);
@@ -31,56 +29,6 @@ const DRIFT_BITS: u32 = 20;
 /// The most that a clock drifts: 0.4%.
 const DRIFT_MAX: i64 = 1 << 12;
 
-/// A stretch of time in which something cannot be reached. Stretches that overlap are one.
-#[derive(Default)]
-pub(crate) struct Outage {
-    since: Cell<Time>,
-    until: Cell<Time>,
-}
-
-impl Outage {
-    pub fn begin(&self, now: Time, span: Duration) {
-        if now >= self.until() {
-            self.since.set(now);
-        }
-        extend(&self.until, now + span);
-    }
-
-    pub fn until(&self) -> Time {
-        self.until.get()
-    }
-
-    /// For how long the outage has been going on, or zero if it is over.
-    pub fn age(&self, now: Time) -> Duration {
-        if now < self.until() { now - self.since.get() } else { Duration::ZERO }
-    }
-}
-
-/// Stretches of time in which something takes longer than usual.
-#[derive(Default)]
-pub(crate) struct Slowness {
-    /// When each stretch ends, and its delay.
-    stretches: RefCell<Vec<(Time, Duration)>>,
-}
-
-impl Slowness {
-    pub fn begin(&self, now: Time, delay: Duration, span: Duration) {
-        self.stretches.borrow_mut().push((now + span, delay));
-    }
-
-    /// The longest delay that has held since `time`. Since now, that is the present delay.
-    pub fn delay_since(&self, time: Time) -> Duration {
-        let stretches = self.stretches.borrow();
-        let delays = stretches.iter().filter(|(end, _)| time < *end).map(|(_, delay)| *delay);
-        delays.max().unwrap_or_default()
-    }
-
-    /// When the last thing that was delayed is over.
-    pub fn until(&self) -> Time {
-        self.stretches.borrow().iter().map(|(end, delay)| *end + *delay).max().unwrap_or_default()
-    }
-}
-
 #[derive(Clone, Copy)]
 struct Clock {
     drift: i64,
@@ -89,18 +37,32 @@ struct Clock {
     phase: u64,
 }
 
+/// A server that processes use. It keeps a list of them, and hears what they do.
+pub(crate) trait Host {
+    fn env(&self) -> &Rc<Environment>;
+
+    /// The clients and wardens that have not ended.
+    fn processes(&self) -> &RefCell<Vec<Rc<Process>>>;
+
+    /// A process has ended or died.
+    fn ended(&self, process: &Rc<Process>);
+
+    /// The protocol's code in a process has reported an event.
+    fn reported(&self, process: &Process, event: &Event);
+}
+
 /// A process, as one server sees it.
 pub(crate) struct Process {
-    pub world: Rc<World>,
+    pub env: Rc<Environment>,
+    host: Rc<dyn Host>,
     /// The same process as each server sees it, this one included.
     facets: Rc<RefCell<Vec<Weak<Process>>>>,
     name: String,
     pub life: Rc<Life>,
-    /// The workers' side of the process, unless the process is a warden or an operator.
-    pub client: RefCell<Weak<Client>>,
     clock: Clock,
 
-    pub connections: RefCell<Vec<Weak<Connection>>>,
+    /// The process's sessions, oldest first.
+    pub connections: RefCell<Vec<Weak<dyn Link>>>,
     pub requests_cut: Outage,
     pub replies_cut: Outage,
     /// What the process's own link adds to a round trip.
@@ -123,40 +85,42 @@ pub(crate) struct Process {
 }
 
 impl Process {
-    pub fn new(world: &Rc<World>, role: &str) -> Rc<Process> {
-        let number = world.births.replace(world.births.get() + 1);
-        let rng = &world.rng;
-        let drift = if world.scenario.drift { rng.pick(&[-DRIFT_MAX, 0, DRIFT_MAX]) } else { 0 };
+    pub fn new(host: Rc<dyn Host>, role: &str) -> Rc<Process> {
+        let env = host.env();
+        let number = env.births.replace(env.births.get() + 1);
+        let rng = &env.rng;
+        let drift = if env.scenario.drift { rng.pick(&[-DRIFT_MAX, 0, DRIFT_MAX]) } else { 0 };
         if drift != 0 {
-            world.count_fault("clock_drift");
+            env.count_fault("clock_drift");
         }
         // Timers that tick together make for races.
-        let phase = if rng.percent(world.scenario.lockstep) { 0 } else { rng.below(1 << 40) };
+        let phase = if rng.percent(env.scenario.lockstep) { 0 } else { rng.below(1 << 40) };
         let clock = Clock {
             drift,
             origin: (1 << 40) + phase,
             phase: if phase == 0 { 0 } else { rng.below(1 << 40) },
         };
-        Process::create(world, format!("{role} {number}"), clock, Rc::default())
+        Process::create(host, format!("{role} {number}"), clock, Rc::default())
     }
 
     /// The same process on another server. It has the same clock, and a link of its own.
-    pub fn facet_in(&self, world: &Rc<World>) -> Rc<Process> {
-        Process::create(world, self.name.clone(), self.clock, self.facets.clone())
+    pub fn facet_on(&self, host: Rc<dyn Host>) -> Rc<Process> {
+        Process::create(host, self.name.clone(), self.clock, self.facets.clone())
     }
 
     fn create(
-        world: &Rc<World>,
+        host: Rc<dyn Host>,
         name: String,
         clock: Clock,
         facets: Rc<RefCell<Vec<Weak<Process>>>>,
     ) -> Rc<Process> {
+        let env = host.env().clone();
         let process = Rc::new(Process {
-            world: world.clone(),
+            env: env.clone(),
+            host,
             facets,
             name,
             life: Rc::default(),
-            client: RefCell::default(),
             clock,
             connections: RefCell::default(),
             requests_cut: Outage::default(),
@@ -168,8 +132,8 @@ impl Process {
             stalled_until: Cell::default(),
             broken_commits: RefCell::default(),
             pauses: RefCell::default(),
-            born_at: world.now(),
-            started_at: Cell::new(world.now()),
+            born_at: env.now(),
+            started_at: Cell::new(env.now()),
             reclaimed_at: Cell::new(None),
         });
         process.facets.borrow_mut().push(Rc::downgrade(&process));
@@ -179,11 +143,6 @@ impl Process {
     /// The process as each server sees it.
     pub fn facets(&self) -> Vec<Rc<Process>> {
         self.facets.borrow().iter().filter_map(Weak::upgrade).collect()
-    }
-
-    /// A process that runs an operator's command. No fault is aimed at it.
-    pub fn operator(world: &Rc<World>) -> Rc<Process> {
-        Process::new(world, OPERATOR)
     }
 
     /// The process's name on all servers.
@@ -201,57 +160,52 @@ impl Process {
         self.name.starts_with(OPERATOR)
     }
 
-    pub fn is_closing(&self) -> bool {
-        self.client.borrow().upgrade().is_some_and(|client| client.is_closing())
-    }
-
-    /// The server, as this process reaches it.
-    pub fn server(self: &Rc<Self>) -> Server {
-        let fabric = Box::new(Port(self.clone()));
-        Server { pool: POOL.into(), index: self.world.index as _, fabric, runtime: self.clone() }
+    /// Whether an operator has begun to evict the process.
+    pub fn is_evicted(&self) -> bool {
+        self.env.orders.evictions.borrow().contains_key(&self.id())
     }
 
     /// Runs the process's main task for this server. The process ends when the last of its main
     /// tasks does.
     pub fn start(self: &Rc<Self>, main: impl Future<Output = ()> + 'static) {
-        trace!(self.world, self, "starts");
-        self.started_at.set(self.world.now());
-        self.world.processes.borrow_mut().push(self.clone());
+        trace!(self.env, self, "starts");
+        self.started_at.set(self.env.now());
+        self.host.processes().borrow_mut().push(self.clone());
         let process = self.clone();
         self.spawn(async move {
             main.await;
-            trace!(process.world, process, "ends");
+            trace!(process.env, process, "ends");
             process.leave();
             let facets = process.facets();
             if !facets.iter().any(Process::is_listed) {
-                facets.iter().for_each(|facet| facet.world.executor.kill(&facet.life));
+                facets.iter().for_each(|facet| facet.env.executor.kill(&facet.life));
             }
         });
     }
 
     pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
-        self.world.executor.spawn(&self.life, task);
+        self.env.executor.spawn(&self.life, task);
     }
 
     pub fn kill(self: &Rc<Self>) {
-        self.world.executor.kill(&self.life);
+        self.env.executor.kill(&self.life);
         self.leave();
     }
 
     /// Whether the process has neither ended nor died.
     pub fn is_listed(self: &Rc<Self>) -> bool {
-        self.world.processes.borrow().iter().any(|other| Rc::ptr_eq(other, self))
+        self.host.processes().borrow().iter().any(|other| Rc::ptr_eq(other, self))
     }
 
     fn leave(self: &Rc<Self>) {
-        self.world.processes.borrow_mut().retain(|other| !Rc::ptr_eq(other, self));
-        self.world.checker(|checker| checker.ended(self));
+        self.host.processes().borrow_mut().retain(|other| !Rc::ptr_eq(other, self));
+        self.host.ended(self);
     }
 
     /// The true time at which its next instruction runs. A pause can begin in the middle of a
     /// poll, and the rest of that poll then belongs to the time of the thaw.
     pub fn time(&self) -> Time {
-        self.world.now().max(self.life.frozen_until.get())
+        self.env.now().max(self.life.frozen_until.get())
     }
 
     /// The true time at which its clock reaches `instant`.
@@ -263,23 +217,23 @@ impl Process {
 
     /// Notes that it cannot reach the server from now until then, although others can.
     pub fn cut_off(&self, until: Time) {
-        self.cuts.borrow_mut().push(self.world.now()..until);
+        self.cuts.borrow_mut().push(self.env.now()..until);
         extend(&self.link_troubled_until, until);
     }
 
     /// What slowness, of its link and of the server, now adds to a round trip.
     pub fn delay(&self) -> Duration {
-        self.delay_at(self.world.now())
+        self.delay_at(self.env.now())
     }
 
     /// The same for a packet that leaves later, as far as is known yet.
     pub fn delay_at(&self, time: Time) -> Duration {
-        self.slow_link.delay_since(time) + self.world.node.slow.delay_since(time)
+        self.slow_link.delay_since(time) + self.env.node.slow.delay_since(time)
     }
 
     /// The time that one of its packets takes, one way.
     pub fn flight(&self) -> Duration {
-        self.world.flight() + self.delay() / 2
+        self.env.flight() + self.delay() / 2
     }
 
     /// From when the process runs, and its link works, as far as is known yet.
@@ -298,8 +252,8 @@ impl Process {
     pub fn commit_broke(&self) {
         let (now, mut times) = (self.time(), self.broken_commits.borrow_mut());
         // The quarantine begins only once the client has resumed.
-        let began = now.max(self.troubled_until()).max(self.world.node.troubled_until());
-        let quiet_at = began + self.world.scenario.geometry.quarantine.mul_f64(1.1);
+        let began = now.max(self.troubled_until()).max(self.env.node.troubled_until());
+        let quiet_at = began + self.env.scenario.geometry.quarantine.mul_f64(1.1);
         times.retain(|&quiet_at| now < quiet_at);
         times.push(quiet_at);
         if times.len() > BROKEN_COMMITS_FREE {
@@ -315,7 +269,7 @@ impl Runtime for Process {
     }
 
     fn sleep_until(&self, deadline: Instant) -> Pending<'_, ()> {
-        Box::pin(self.world.executor.sleep_until(self.time_of(deadline).max(self.time() + WAKE)))
+        Box::pin(self.env.executor.sleep_until(self.time_of(deadline).max(self.time() + WAKE)))
     }
 
     fn yield_now(&self) -> Pending<'_, ()> {
@@ -323,7 +277,7 @@ impl Runtime for Process {
     }
 
     fn random(&self, bound: u64) -> u64 {
-        self.world.rng.below(bound)
+        self.env.rng.below(bound)
     }
 
     fn phase(&self) -> u64 {
@@ -331,26 +285,19 @@ impl Runtime for Process {
     }
 
     fn report(&self, event: Event) {
-        let world = &self.world;
-        match event {
-            Event::RoundTrip { .. } => return,
-            Event::Took(branch) => {
-                if branch == Branch::Poisoned {
-                    world.checker(|checker| checker.poisoning(self));
-                }
-                *world.counts.borrow_mut().branches.entry(branch).or_default() += 1
-            }
-            Event::CorruptBatch { .. } | Event::CorruptLedger { .. } => {
-                world.checker(|checker| checker.reported(self, &event));
-            }
-            _ => {}
+        if matches!(event, Event::RoundTrip { .. }) {
+            return;
         }
-        trace!(world, self, "{event:?}");
+        self.host.reported(self, &event);
+        if let Event::Took(branch) = event {
+            *self.env.counts.borrow_mut().branches.entry(branch).or_default() += 1;
+        }
+        trace!(self.env, self, "{event:?}");
     }
 }
 
 impl fmt::Display for Process {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "{}{}", self.name, self.world.suffix())
+        write!(out, "{}{}", self.name, self.env.suffix())
     }
 }

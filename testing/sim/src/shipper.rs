@@ -10,7 +10,7 @@ use keelring_protocol::parcels::{Failure, Manifest, Member, ParcelError, Remote,
 use keelring_verbs::WorkList;
 use keelring_verbs::channel::Direction;
 
-use crate::checker::{Attendance, ParcelLog, REFUSAL_LIMIT, Verdict};
+use crate::checker::{Attendance, CheckedServer, ParcelLog, REFUSAL_LIMIT, Verdict};
 use crate::client::Client;
 use crate::executor::ms;
 use crate::trace::trace;
@@ -64,8 +64,7 @@ impl Shipper {
         let mut log = world.parcels.borrow_mut();
         match log.open_jobs() {
             open if open.len() >= rng.pick(&[1, 1, 2]) => rng.pick(&open),
-            _ => log
-                .new_job(&world.pool(), world.scenario.geometry.lease + ms(rng.pick(&[0, 2_000]))),
+            _ => log.new_job(world, world.scenario.geometry.lease + ms(rng.pick(&[0, 2_000]))),
         }
     }
 
@@ -118,9 +117,7 @@ impl Shipper {
             let (client, word) = (&self.0[page.server()], self.world().rng.below(u64::MAX));
             let path = client.path.borrow().clone().filter(|_| client.cache.holds(page.lease()));
             let Some(path) = path else { break };
-            words.extend(
-                transfer(&client.process, &path, page.index(), Some(word), DEADLINES[0]).await,
-            );
+            words.extend(transfer(client, &path, page.index(), Some(word), DEADLINES[0]).await);
         }
         if words.len() == pages.len() {
             return Some((pages, words));
@@ -209,7 +206,7 @@ impl Shipper {
     }
 
     /// Tells the log something. What a process does in the poll in which it is killed never happened.
-    fn log(&self, hear: impl FnOnce(&mut ParcelLog, &[Rc<World>]) -> Verdict) {
+    fn log(&self, hear: impl FnOnce(&mut ParcelLog, &[Rc<CheckedServer>]) -> Verdict) {
         if !self.0[0].process.life.is_dead() {
             self.world().parcel_log(hear);
         }

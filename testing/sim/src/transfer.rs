@@ -12,7 +12,8 @@ use keelring_protocol::{Closed, DataPath, Runtime, Stall};
 use keelring_verbs::channel::Direction;
 use keelring_verbs::{Replies, WorkList};
 
-use crate::fabric::Queue;
+use crate::client::Client;
+use crate::link::Queue;
 use crate::process::Process;
 
 /// Long enough for a page that a closing client gave back to be grabbed again.
@@ -21,19 +22,20 @@ const WORKER_STALL_MAX: Duration = Duration::from_secs(2);
 /// Writes `value` to the first word of a page, or reads that word if there is no value. It gives
 /// the word, or `None` if the transfer failed.
 pub(crate) async fn transfer(
-    process: &Rc<Process>,
+    client: &Client,
     path: &Arc<DataPath>,
     page: u32,
     value: Option<u64>,
     deadline: Duration,
 ) -> Option<u64> {
+    let (world, process) = (client.world(), &client.process);
     let address = path.address(u64::from(page) * PAGE_SIZE as u64, 8)?;
     let direction = if value.is_some() { Direction::Write } else { Direction::Read };
     let mut work = WorkList::new();
     work.label(if value.is_some() { "page.write" } else { "page.read" });
     value.inspect(|value| work.write(address, &value.to_le_bytes()));
     let fetched = value.is_none().then(|| work.read_word(address));
-    let touches = |how| process.world.checker(|checker| checker.touches(process, page, how));
+    let touches = |how| world.checker(|checker| checker.touches(process, page, how));
     let replies = post(process, path, (direction, work), deadline, touches).await?;
     fetched.map(|word| replies.word(word)).or(value)
 }
@@ -46,7 +48,7 @@ pub(crate) async fn post(
     deadline: Duration,
     touches: impl Fn(&'static str),
 ) -> Option<Replies> {
-    let world = &process.world;
+    let world = &process.env;
     let (deadline, mut stall) = (process.now() + deadline, Stall::new(process.now()));
     let mut gives_up = || process.now() >= deadline || stall.is_too_long(path, process.now());
     let nap = || world.sleep(Stall::PERIOD.min(deadline - process.now()));

@@ -4,8 +4,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use crate::checker::REFUSAL_LIMIT;
-use crate::client::{Client, Rival};
+use crate::client::Client;
 use crate::executor::{Time, ms};
+use crate::platform::Rival;
 use crate::trace::trace;
 use crate::transfer::transfer;
 
@@ -133,14 +134,14 @@ impl Worker {
         let (process, deadline) = (&client.process, world.rng.pick(&TRANSFER_DEADLINES));
         if contents.is_empty() || world.rng.percent(40) {
             let value = world.rng.below(u64::MAX);
-            let is_written = transfer(process, &path, *page, Some(value), deadline).await.is_some();
+            let is_written = transfer(client, &path, *page, Some(value), deadline).await.is_some();
             trace!(world, process, "writes {value:x} to page {page}: {is_written}");
             if is_written {
                 *contents = vec![value];
             } else if !contents.is_empty() {
                 contents.push(value);
             }
-        } else if let Some(value) = transfer(process, &path, *page, None, deadline).await {
+        } else if let Some(value) = transfer(client, &path, *page, None, deadline).await {
             trace!(world, client.process, "reads {value:x} from page {page}");
             world.checker(|checker| checker.read(client, *page, contents.contains(&value)));
         }

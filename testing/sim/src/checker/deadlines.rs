@@ -10,10 +10,10 @@ use keelring_protocol::admin::Holder;
 use keelring_protocol::layout::{Slot, SlotState};
 
 use super::{Checker, Ownership, Page, Stage, Verdict};
-use crate::client::{Client, Refusal};
+use crate::client_view::{ClientView, Refusal};
+use crate::environment::Environment;
 use crate::executor::{Time, ms};
-use crate::operator::NOTICE;
-use crate::world::World;
+use crate::orders::NOTICE;
 
 /// A page that is grabbable goes to a client that asks for this long, unless another gets it.
 pub(crate) const REFUSAL_LIMIT: Duration = ms(300);
@@ -36,8 +36,8 @@ struct Due {
 
 impl Checker {
     /// `None` while a worker holds it, or nobody is there to recover it.
-    fn due(&self, world: &World, page: &Page) -> Option<Due> {
-        let served_since = page.since.max(world.node.troubled_until()).max(self.choked_at);
+    fn due(&self, env: &Environment, page: &Page) -> Option<Due> {
+        let served_since = page.since.max(env.node.troubled_until()).max(self.choked_at);
         let stopped_at = match &page.ownership {
             _ if matches!(page.holder, Some(Holder::Group(_))) => return None,
             Ownership::Ring => {
@@ -59,48 +59,48 @@ impl Checker {
                 }
             }
         };
-        let watched_since = world.processes.borrow().iter().map(|at| at.troubled_until()).min()?;
+        let watched_since = self.processes.borrow().iter().map(|at| at.troubled_until()).min()?;
         let setbacks = self.setbacks.iter().rev().take_while(|&&at| at >= stopped_at).count();
         let extra = ms(1_000) * setbacks.saturating_sub(SETBACKS_FREE) as u32;
-        let at = stopped_at.max(watched_since) + world.scenario.geometry.lease + RECLAIM + extra;
+        let at = stopped_at.max(watched_since) + env.scenario.geometry.lease + RECLAIM + extra;
         Some(Due { at, promise: "late_reclaim" })
     }
 
     /// The pages that were due before `time`.
     fn overdue<'a>(
         &'a self,
-        world: &'a World,
+        env: &'a Environment,
         time: Time,
     ) -> impl Iterator<Item = (usize, &'a Page, Due)> {
         let pages = self.pages.iter().enumerate().take_while(|_| self.is_timely());
         pages.filter_map(move |(id, page)| {
-            Some((id, page, self.due(world, page).filter(|due| due.at < time)?))
+            Some((id, page, self.due(env, page).filter(|due| due.at < time)?))
         })
     }
 
     /// Looks for pages that are overdue, and are still in a ledger. A page that is in a slot counts
     /// as back if any client that asks can get it.
-    pub fn patrol(&mut self, world: &World) -> Verdict {
-        if self.is_formatted() && is_choked(world) {
-            world.count_fault("ring_choked");
-            self.choked_at = world.now();
+    pub fn patrol(&mut self, env: &Environment) -> Verdict {
+        if self.is_formatted() && is_choked(env) {
+            env.count_fault("ring_choked");
+            self.choked_at = env.now();
         }
         let is_stuck = |page: &Page, due: &Due| {
             matches!(page.holder, Some(Holder::Seat(_))) && due.promise != "false_empty"
         };
-        match self.overdue(world, world.now()).find(|(_, page, due)| is_stuck(page, due)) {
+        match self.overdue(env, env.now()).find(|(_, page, due)| is_stuck(page, due)) {
             Some((id, page, due)) => Err((due.promise, describe(id, page, &due))),
             None => Ok(()),
         }
     }
 
     /// Hears that a grab which began at `began` got nothing.
-    pub fn refused(&mut self, client: &Client, refusal: Refusal, began: Time) -> Verdict {
-        let (who, world) = (&client.process, client.world());
+    pub fn refused(&mut self, client: &ClientView, refusal: Refusal, began: Time) -> Verdict {
+        let (who, env) = (&client.process, client.env());
         match refusal {
             _ if may_think_it_withdrawn(client) => Ok(()),
-            Refusal::Busy if world.orders.is_evicted(who) => Ok(()),
-            Refusal::Empty => match self.overdue(world, world.now()).next() {
+            Refusal::Busy if who.is_evicted() => Ok(()),
+            Refusal::Empty => match self.overdue(env, env.now()).next() {
                 Some((id, page, due)) => {
                     Err(("false_empty", format!("for {who}; {}", describe(id, page, &due))))
                 }
@@ -109,11 +109,10 @@ impl Checker {
             Refusal::Corrupt if !self.corruptible => {
                 Err(("unsound", format!("{who} was told of a corrupt batch")))
             }
-            Refusal::Busy if world.now() >= began + REFUSAL_LIMIT => {
-                let settled_at = who.troubled_until().max(world.node.troubled_until()) + RETURN;
+            Refusal::Busy if env.now() >= began + REFUSAL_LIMIT => {
+                let settled_at = who.troubled_until().max(env.node.troubled_until()) + RETURN;
                 let is_seated = client.opened_at.get().is_some_and(|at| at <= began);
-                let mut owed =
-                    self.overdue(world, began).filter(|at| at.2.promise != "false_empty");
+                let mut owed = self.overdue(env, began).filter(|at| at.2.promise != "false_empty");
                 match owed.next().filter(|_| is_seated && settled_at <= began) {
                     Some((id, page, due)) => {
                         let what = describe(id, page, &due);
@@ -144,20 +143,20 @@ impl Checker {
 
 /// Whether the server is withdrawn from lending, or the client may not know yet that it lends
 /// again. That excuses refusals, but no page that is stuck in a ledger.
-fn may_think_it_withdrawn(client: &Client) -> bool {
-    let world = client.world();
-    let Some(lends_since) = world.lends_since.get() else { return false };
-    let troubled_until = client.process.troubled_until().max(world.node.troubled_until());
+fn may_think_it_withdrawn(client: &ClientView) -> bool {
+    let env = client.env();
+    let Some(lends_since) = env.lends_since.get() else { return false };
+    let troubled_until = client.process.troubled_until().max(env.node.troubled_until());
     let has_rejoined = client.opened_at.get().is_some_and(|at| at > lends_since);
     let could_learn_at = if has_rejoined { lends_since } else { lends_since.max(troubled_until) };
-    world.now() < could_learn_at.saturating_add(NOTICE)
+    env.now() < could_learn_at.saturating_add(NOTICE)
 }
 
 /// Whether so many givers were struck within one quarantine that their slots have used up the
 /// ring's slack, and no slot is left. Nothing can be given until the quarantine ends.
-fn is_choked(world: &World) -> bool {
-    let layout = &world.node.layout;
-    let slots = (0..layout.slots()).map(|slot| Slot::from_word(world.node.word(layout.slot(slot))));
+fn is_choked(env: &Environment) -> bool {
+    let layout = &env.node.layout;
+    let slots = (0..layout.slots()).map(|slot| Slot::from_word(env.node.word(layout.slot(slot))));
     slots.clone().all(|slot| slot.state != SlotState::Empty)
         && slots.filter(|slot| slot.is_filling()).count() as u32 > layout.shallow
 }

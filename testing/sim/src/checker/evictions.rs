@@ -36,20 +36,18 @@ impl Checker {
             return Ok(());
         }
         let last = self.renewals.remove(&seat);
-        let (now, lease) = (by.world.now(), by.world.scenario.geometry.lease);
+        let (now, lease) = (by.env.now(), by.env.scenario.geometry.lease);
         if new.state == SeatState::Evicted {
             self.evicted_at.insert(seat, now);
             // The seat's pages must wait a whole lease from now, even if its client stopped earlier.
             let bound = self.pages.iter_mut().filter(|page| match (page.holder, &page.ownership) {
-                (Some(Holder::Moving), Ownership::Claimed(mover)) => {
-                    by.world.orders.is_evicted(mover)
-                }
+                (Some(Holder::Moving), Ownership::Claimed(mover)) => mover.is_evicted(),
                 (holder, _) => holder == Some(Holder::Seat(seat)) || holder == Some(Holder::Moving),
             });
             bound.for_each(|page| page.since = now);
-            by.world.count_fault("seat_evicted");
+            by.env.count_fault("seat_evicted");
             if let Some(Renewal { process, .. }) =
-                last.as_ref().filter(|last| !by.world.orders.is_evicted(&last.process))
+                last.as_ref().filter(|last| !last.process.is_evicted())
             {
                 return Err(("evicted", format!("{by} evicted {process}, who was not meant")));
             }
@@ -71,15 +69,15 @@ impl Checker {
         let is_fence = new.state == SeatState::Fenced && !self.rolled_back;
         let Some(Renewal { process, posted_at }) = last.filter(|_| is_fence) else { return Ok(()) };
 
-        let (world, age) = (&by.world, by.world.now().saturating_sub(posted_at));
+        let (env, age) = (&by.env, by.env.now().saturating_sub(posted_at));
         let what = format!("{by} fenced {process}, which had renewed {age:.3?} before");
-        if age < world.scenario.geometry.lease {
+        if age < env.scenario.geometry.lease {
             return Err(("double_hold", what));
         }
         let has_reconnected = process.session_ended_at.get() >= posted_at;
         let round_trips = ROUND_TRIPS[usize::from(has_reconnected)];
         let slowness = process.slow_link.delay_since(posted_at) * round_trips;
-        let stopped = stopped_between(&process, posted_at, world.now()) + slowness;
+        let stopped = stopped_between(&process, posted_at, env.now()) + slowness;
         if stopped <= PAUSE_MAX && process.is_listed() {
             return Err(("evicted", format!("{what}, and was stopped for only {stopped:.3?}")));
         }

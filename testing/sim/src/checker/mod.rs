@@ -8,7 +8,9 @@ mod deadlines;
 mod evictions;
 mod parcels;
 mod remote_state;
+mod server;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -21,8 +23,9 @@ use keelring_protocol::timing::VALIDITY_WINDOW;
 
 pub(crate) use deadlines::REFUSAL_LIMIT;
 pub(crate) use parcels::{Attendance, ParcelLog};
+pub(crate) use server::CheckedServer;
 
-use crate::client::Client;
+use crate::client_view::ClientView;
 use crate::executor::{Time, ms};
 use crate::process::Process;
 
@@ -49,13 +52,13 @@ enum Stage {
 /// One client's belief that it has a page. A fenced client may keep that belief after it has become
 /// false.
 struct Hand {
-    client: Rc<Client>,
+    client: Rc<ClientView>,
     stage: Stage,
     since: Time,
 }
 
 impl Hand {
-    fn is_return_of(&self, client: &Rc<Client>) -> bool {
+    fn is_return_of(&self, client: &Rc<ClientView>) -> bool {
         Rc::ptr_eq(&self.client, client)
             && matches!(self.stage, Stage::Returned | Stage::Leaving { returned: true })
     }
@@ -89,6 +92,8 @@ struct Page {
 
 #[derive(Default)]
 pub(crate) struct Checker {
+    /// The server's clients and wardens that have not ended.
+    processes: Rc<RefCell<Vec<Rc<Process>>>>,
     pages: Vec<Page>,
     /// The way to the server's memory, while it is formatted.
     remote_state: Option<Connection>,
@@ -123,30 +128,30 @@ pub(crate) struct Checker {
 
 impl Checker {
     /// Whether the server has forgotten the client, which cannot know that yet.
-    fn is_forgotten(&self, client: &Client) -> bool {
+    fn is_forgotten(&self, client: &ClientView) -> bool {
         self.amnesia_at.is_some_and(|at| client.renewed_at.get() <= at)
     }
 
     /// Whether the client's lease has yet to expire. If the server has forgotten the lease, only
     /// the client's validity window remains, on a clock that may be slow.
-    fn is_live(&self, client: &Client) -> bool {
-        let world = client.world();
+    fn is_live(&self, client: &ClientView) -> bool {
+        let env = client.env();
         let valid_until = VALIDITY_WINDOW + VALIDITY_WINDOW / 100;
         let lease =
-            if self.is_forgotten(client) { valid_until } else { world.scenario.geometry.lease };
-        world.now() < client.renewed_at.get() + lease
+            if self.is_forgotten(client) { valid_until } else { env.scenario.geometry.lease };
+        env.now() < client.renewed_at.get() + lease
     }
 
-    fn set_stage(&mut self, client: &Rc<Client>, page: u32, stage: Stage) {
+    fn set_stage(&mut self, client: &Rc<ClientView>, page: u32, stage: Stage) {
         let hands = &mut self.pages[page as usize].hands;
         hands.retain(|hand| !Rc::ptr_eq(&hand.client, client));
-        hands.push(Hand { client: client.clone(), stage, since: client.world().now() });
+        hands.push(Hand { client: client.clone(), stage, since: client.env().now() });
     }
 
     /// Hears that pages have entered a client's reserve.
-    pub fn stocked(&mut self, client: &Rc<Client>, pages: &[u32]) -> Verdict {
+    pub fn stocked(&mut self, client: &Rc<ClientView>, pages: &[u32]) -> Verdict {
         let who = &client.process;
-        if client.world().is_removed.get() && self.is_live(client) {
+        if client.env().is_removed.get() && self.is_live(client) {
             return Err(("lost", format!("{who} got {pages:?} from a removed server")));
         }
         for &id in pages.iter().filter(|_| !client.is_closing()) {
@@ -161,13 +166,13 @@ impl Checker {
                 page.ownership = Ownership::Claimed(who.clone());
             }
         }
-        self.check_hands(client.world())
+        self.check_hands(client.env())
     }
 
     /// Hears that a worker has received pages.
-    pub fn grabbed(&mut self, client: &Rc<Client>, pages: &[u32]) -> Verdict {
-        let (who, now) = (&client.process, client.world().now());
-        let outages = [&client.world().node.away, &who.requests_cut, &who.replies_cut];
+    pub fn grabbed(&mut self, client: &Rc<ClientView>, pages: &[u32]) -> Verdict {
+        let (who, now) = (&client.process, client.env().now());
+        let outages = [&client.env().node.away, &who.requests_cut, &who.replies_cut];
         if outages.iter().any(|outage| outage.age(now) > ms(1_000)) {
             return Err(("guessed", format!("{who} got {pages:?} over 1 s into an outage")));
         }
@@ -194,19 +199,19 @@ impl Checker {
     }
 
     /// Hears that a worker has returned pages.
-    pub fn returned(&mut self, client: &Rc<Client>, pages: &[u32]) -> Verdict {
+    pub fn returned(&mut self, client: &Rc<ClientView>, pages: &[u32]) -> Verdict {
         pages.iter().for_each(|&id| self.set_stage(client, id, Stage::Returned));
         Ok(())
     }
 
     /// Hears that a worker has handed a page in to be sealed.
-    pub fn offered(&mut self, client: &Rc<Client>, page: u32) -> Verdict {
+    pub fn offered(&mut self, client: &Rc<ClientView>, page: u32) -> Verdict {
         self.set_stage(client, page, Stage::Offered);
         Ok(())
     }
 
     /// Hears that the driver has fetched pages to give them.
-    pub fn collected(&mut self, client: &Rc<Client>, pages: &[u32]) -> Verdict {
+    pub fn collected(&mut self, client: &Rc<ClientView>, pages: &[u32]) -> Verdict {
         for &id in pages {
             let mut hands = self.pages[id as usize].hands.iter_mut();
             if let Some(hand) = hands.find(|hand| Rc::ptr_eq(&hand.client, client)) {
@@ -217,7 +222,7 @@ impl Checker {
     }
 
     /// Hears that the returns collected so far are confirmed, but for some.
-    pub fn delivered(&mut self, client: &Rc<Client>, except: &[u32]) -> Verdict {
+    pub fn delivered(&mut self, client: &Rc<ClientView>, except: &[u32]) -> Verdict {
         // Pages of the reserve may be travelling with the excepted ones.
         let is_due = |hand: &Hand| match hand.stage {
             Stage::Leaving { returned } => returned || except.is_empty(),
@@ -236,7 +241,7 @@ impl Checker {
     }
 
     /// Lists the pages that a client's workers have returned, and that are not in the ring yet.
-    pub fn list_returned(&mut self, client: &Rc<Client>, out: &mut Vec<usize>) -> Verdict {
+    pub fn list_returned(&mut self, client: &Rc<ClientView>, out: &mut Vec<usize>) -> Verdict {
         let is_returned =
             |&id: &usize| self.pages[id].hands.iter().any(|at| at.is_return_of(client));
         out.extend((0..self.pages.len()).filter(is_returned));
@@ -244,7 +249,7 @@ impl Checker {
     }
 
     /// Hears that a flush has succeeded, which began at `began` with these pages `returned`.
-    pub fn flushed(&mut self, client: &Rc<Client>, returned: &[usize], began: Time) -> Verdict {
+    pub fn flushed(&mut self, client: &Rc<ClientView>, returned: &[usize], began: Time) -> Verdict {
         let is_late = |hand: &Hand| hand.is_return_of(client) && hand.since <= began;
         match returned.iter().find(|&&id| self.pages[id].hands.iter().any(is_late)) {
             Some(id) if self.is_timely() => {
@@ -262,7 +267,7 @@ impl Checker {
         let hand = self.pages[page as usize].hands.iter().find(|hand| is_held(hand));
         self.has_late_page_write |= !hand.is_some_and(|hand| self.is_live(&hand.client));
         match self.other_holder(writer, page) {
-            Some(other_holder) if writer.world.scenario.keep_alive && !self.rolled_back => {
+            Some(other_holder) if writer.env.scenario.keep_alive && !self.rolled_back => {
                 Err(("corrupt", format!("{writer} wrote to page {page}, which {other_holder} has")))
             }
             _ => Ok(()),
@@ -282,32 +287,32 @@ impl Checker {
     }
 
     /// Hears whether a read gave what its holder wrote.
-    pub fn read(&mut self, client: &Client, page: u32, as_written: bool) -> Verdict {
-        if as_written || !client.world().scenario.keep_alive || self.rolled_back {
+    pub fn read(&mut self, client: &ClientView, page: u32, as_written: bool) -> Verdict {
+        if as_written || !client.env().scenario.keep_alive || self.rolled_back {
             return Ok(());
         }
         Err(("corrupt", format!("{} read from page {page} what it never wrote", client.process)))
     }
 
     /// Hears that a client's workers have let go of everything.
-    pub fn closing(&mut self, client: &Rc<Client>) -> Verdict {
+    pub fn closing(&mut self, client: &Rc<ClientView>) -> Verdict {
         for page in &mut self.pages {
             if page.hands.extract_if(.., |hand| Rc::ptr_eq(&hand.client, client)).count() > 0 {
-                page.since = client.world().now();
+                page.since = client.env().now();
             }
         }
         Ok(())
     }
 
     /// Hears that a client was told that its pages are gone.
-    pub fn lost_lease(&mut self, client: &Rc<Client>) -> Verdict {
+    pub fn lost_lease(&mut self, client: &Rc<ClientView>) -> Verdict {
         let (process, renewed_at) = (&client.process, client.renewed_at.get());
         let pauses = process.pauses.borrow();
         let pauses = pauses.iter().filter(|pause| pause.end >= renewed_at);
         let excused = pauses.map(|pause| pause.end - pause.start).sum::<Duration>() > PAUSE_MAX
             || process.link_troubled_until.get().max(process.stalled_until.get()) >= renewed_at
             || self.is_forgotten(client)
-            || process.world.orders.is_evicted(process)
+            || process.is_evicted()
             || self.rolled_back
             || client.is_closing();
         if !excused {
@@ -320,11 +325,11 @@ impl Checker {
 
     /// Hears that a process no longer answers for its pages.
     pub fn ended(&mut self, process: &Rc<Process>) -> Verdict {
-        self.last_end = process.world.now();
+        self.last_end = process.env.now();
         for page in &mut self.pages {
             page.hands.retain(|hand| !Rc::ptr_eq(&hand.client.process, process));
             if matches!(&page.ownership, Ownership::Claimed(by) if Rc::ptr_eq(by, process)) {
-                (page.ownership, page.since) = (Ownership::Orphaned, process.world.now());
+                (page.ownership, page.since) = (Ownership::Orphaned, process.env.now());
             }
         }
         Ok(())
@@ -337,7 +342,7 @@ impl Checker {
     }
 
     /// Hears that a client is leaving its seat on a draining server, and may abandon it.
-    pub fn left_seat(&mut self, client: &Rc<Client>) -> Verdict {
+    pub fn left_seat(&mut self, client: &Rc<ClientView>) -> Verdict {
         self.forget_renewals(&client.process);
         self.rejoined_at.insert(client.process.id(), Time::MAX);
         let hands = self.pages.iter().flat_map(|page| &page.hands);
@@ -359,7 +364,7 @@ impl Checker {
     }
 
     /// The pages that a client's workers have.
-    pub fn held_by(&self, client: &Rc<Client>) -> usize {
+    pub fn held_by(&self, client: &Rc<ClientView>) -> usize {
         let hands = self.pages.iter().flat_map(|page| &page.hands);
         hands.filter(|hand| hand.stage == Stage::Held && Rc::ptr_eq(&hand.client, client)).count()
     }

@@ -9,10 +9,11 @@ use keelring_protocol::cache::Handle;
 use keelring_protocol::parcels::{ListedParcel, ParcelRef};
 
 use super::deadlines::RECLAIM;
+use super::server::CheckedServer;
 use super::{Checker, Verdict};
+use crate::environment::Environment;
 use crate::executor::{Time, ms};
 use crate::process::Process;
-use crate::world::World;
 
 /// After a fault of its own, a member is given this long to reconnect and renew.
 const RECOVERY: Duration = ms(1_000);
@@ -73,9 +74,9 @@ pub(crate) struct ParcelLog {
 
 impl ParcelLog {
     /// Makes up a new name, and gives its number.
-    pub fn new_job(&mut self, pool: &[Rc<World>], keep: Duration) -> usize {
-        let (now, members) = (pool[0].now(), Vec::new());
-        let attended_at = vec![now; pool.len()];
+    pub fn new_job(&mut self, env: &Environment, keep: Duration) -> usize {
+        let (now, members) = (env.now(), Vec::new());
+        let attended_at = vec![now; env.servers];
         self.jobs.push(Job {
             keep,
             members,
@@ -99,7 +100,7 @@ impl ParcelLog {
 
     pub fn joining(&mut self, process: &Rc<Process>, job: usize) -> Rc<Attendance> {
         let member = Rc::new(Attendance { job, process: process.clone(), began: process.time() });
-        self.jobs[job].left_at = process.world.now();
+        self.jobs[job].left_at = process.env.now();
         self.jobs[job].members.push((Rc::downgrade(&member), false));
         member
     }
@@ -146,7 +147,7 @@ impl ParcelLog {
     pub fn closing(&mut self, member: &Attendance) -> bool {
         let closed_at = &mut self.jobs[member.job].closed_at;
         let is_first = closed_at.is_none();
-        closed_at.get_or_insert(member.process.world.now());
+        closed_at.get_or_insert(member.process.env.now());
         is_first
     }
 
@@ -163,14 +164,14 @@ impl ParcelLog {
     /// Hears of a read that began at `began`, and gave these words of the pages from `first` on.
     pub fn read(
         &self,
-        pool: &[Rc<World>],
+        pool: &[Rc<CheckedServer>],
         parcel: usize,
         began: Time,
         (first, words): (usize, &[u64]),
     ) -> Verdict {
         let Sealed { reference, words: sealed, freed_at, .. } = &self.sealed[parcel];
         // Only the keep-alive stops the late write of a page's earlier holder.
-        let is_guarded = |world: &Rc<World>| {
+        let is_guarded = |world: &Rc<CheckedServer>| {
             world.scenario.keep_alive || !world.ask(|at| at.has_late_page_write)
         };
         if !is_judged(pool) {
@@ -185,7 +186,7 @@ impl ParcelLog {
     }
 
     /// Hears that a parcel was called gone.
-    pub fn gone(&mut self, pool: &[Rc<World>], parcel: usize) -> Verdict {
+    pub fn gone(&mut self, pool: &[Rc<CheckedServer>], parcel: usize) -> Verdict {
         self.note_doubts(pool);
         let parcel = &self.sealed[parcel];
         match is_judged(pool) && self.must_exist(parcel) {
@@ -195,7 +196,7 @@ impl ParcelLog {
     }
 
     /// Hears that a member was told that its group has ended.
-    pub fn group_ended(&mut self, pool: &[Rc<World>], member: &Attendance) -> Verdict {
+    pub fn group_ended(&mut self, pool: &[Rc<CheckedServer>], member: &Attendance) -> Verdict {
         self.note_doubts(pool);
         let job = &self.jobs[member.job];
         match is_judged(pool) && job.closed_at.is_none() && !job.is_doubted_since(member.began) {
@@ -209,7 +210,7 @@ impl ParcelLog {
     /// Hears what a list that began at `began` has shown.
     pub fn listed(
         &mut self,
-        pool: &[Rc<World>],
+        pool: &[Rc<CheckedServer>],
         member: &Attendance,
         began: Time,
         list: &[ListedParcel],
@@ -236,7 +237,7 @@ impl ParcelLog {
     }
 
     /// Looks for pages that a group should have given back by now.
-    pub fn patrol(&mut self, pool: &[Rc<World>]) -> Verdict {
+    pub fn patrol(&mut self, pool: &[Rc<CheckedServer>]) -> Verdict {
         self.note_doubts(pool);
         for (&(server, page), &number) in self.offered.iter().filter(|_| is_judged(pool)) {
             let (world, job) = (&pool[server], &self.jobs[number]);
@@ -258,7 +259,7 @@ impl ParcelLog {
 
     /// Finds the groups that have had no able member for their keep time. A fault of the server is
     /// no excuse, unless the server has lost its memory.
-    fn note_doubts(&mut self, pool: &[Rc<World>]) {
+    fn note_doubts(&mut self, pool: &[Rc<CheckedServer>]) {
         let now = pool[0].now();
         for job in &mut self.jobs {
             job.members.retain(|(member, _)| member.strong_count() > 0);
@@ -273,7 +274,8 @@ impl ParcelLog {
             for world in pool {
                 let is_able = |(member, has_joined): &(Rc<Attendance>, bool)| {
                     let facet = &member.process.facets()[world.index];
-                    let is_fit = facet.fault_ends_at() + RECOVERY <= now && !facet.is_closing();
+                    let is_fit =
+                        facet.fault_ends_at() + RECOVERY <= now && !world.is_closing(facet);
                     *has_joined && is_fit && !job.is_doubted_since(member.began)
                 };
                 if members.iter().any(is_able) {
@@ -288,7 +290,7 @@ impl ParcelLog {
 }
 
 /// Whether the servers' memory is good enough to hold anybody to the promise.
-fn is_judged(pool: &[Rc<World>]) -> bool {
+fn is_judged(pool: &[Rc<CheckedServer>]) -> bool {
     pool.iter().all(|world| world.ask(|checker| !checker.corruptible && !checker.rolled_back))
 }
 
@@ -299,8 +301,8 @@ impl Checker {
     }
 
     /// Since when no process has been struck and the server has answered, if anybody is watching.
-    fn calm_since(&self, world: &World) -> Option<Time> {
-        let troubled_until = world.processes.borrow().iter().map(|at| at.troubled_until()).max()?;
-        Some(troubled_until.max(world.node.troubled_until()).max(self.last_end).max(self.choked_at))
+    fn calm_since(&self, env: &Environment) -> Option<Time> {
+        let troubled_until = self.processes.borrow().iter().map(|at| at.troubled_until()).max()?;
+        Some(troubled_until.max(env.node.troubled_until()).max(self.last_end).max(self.choked_at))
     }
 }

@@ -8,25 +8,27 @@ use keelring_protocol::layout::FORMAT_WORD;
 use keelring_verbs::{Op, Verb};
 
 use super::{Checker, Ownership, Page, Stage, Verdict};
+use crate::direct::{Direct, at_once};
+use crate::environment::Environment;
 use crate::executor::Time;
-use crate::fabric::{Direct, at_once};
 use crate::process::Process;
-use crate::world::World;
 
 impl Checker {
     /// Hears that the node has taken a step, for `mover` if that still waits for the replies.
-    pub fn stepped(&mut self, world: &Rc<World>, mover: Option<&Rc<Process>>) -> Verdict {
-        if !world.node.changed.take() {
+    pub fn stepped(&mut self, env: &Rc<Environment>, mover: Option<&Rc<Process>>) -> Verdict {
+        if !env.node.changed.take() {
             return Ok(());
         }
-        if self.remote_state.as_ref().is_none_or(|remote_state| {
-            remote_state.layout.format_id != world.node.word(FORMAT_WORD)
-        }) {
-            self.reopen(world);
+        if self
+            .remote_state
+            .as_ref()
+            .is_none_or(|remote_state| remote_state.layout.format_id != env.node.word(FORMAT_WORD))
+        {
+            self.reopen(env);
         }
         let Some(remote_state) = &self.remote_state else { return Ok(()) };
 
-        world.counts.borrow_mut().audits += 1;
+        env.counts.borrow_mut().audits += 1;
         let mut holders = vec![None; self.pages.len()];
         let mut note = |holder, ids: &[u32]| {
             ids.iter().for_each(|&id| holders[id as usize] = Some(holder));
@@ -44,23 +46,23 @@ impl Checker {
         }
 
         for (page, holder) in self.pages.iter_mut().zip(holders) {
-            page.moved(world, holder, mover);
+            page.moved(env, holder, mover);
         }
-        self.check_hands(world)
+        self.check_hands(env)
     }
 
     /// Forgets what the checker knew of the server's memory, and reads it afresh if the server is
     /// formatted.
-    fn reopen(&mut self, world: &Rc<World>) {
-        self.remote_state = at_once(Direct(world.clone()).server().open()).ok();
-        self.pages.resize_with(world.scenario.geometry.pages as usize, Page::default);
+    fn reopen(&mut self, env: &Rc<Environment>) {
+        self.remote_state = at_once(Direct(env.clone()).server().open()).ok();
+        self.pages.resize_with(env.scenario.geometry.pages as usize, Page::default);
         for page in &mut self.pages {
-            (page.holder, page.ownership, page.since) = (None, Ownership::Orphaned, world.now());
+            (page.holder, page.ownership, page.since) = (None, Ownership::Orphaned, env.now());
         }
     }
 
     /// What a live client has at hand must be in a ledger, or somebody else could take it.
-    pub(super) fn check_hands(&self, world: &World) -> Verdict {
+    pub(super) fn check_hands(&self, env: &Environment) -> Verdict {
         for (id, page) in self.pages.iter().enumerate() {
             if !matches!(page.holder, Some(Holder::Ring | Holder::Moving | Holder::Group(_))) {
                 continue;
@@ -68,7 +70,7 @@ impl Checker {
             for hand in page.hands.iter().filter(|hand| !hand.is_leaving()) {
                 if self.is_live(&hand.client) && !self.is_forgotten(&hand.client) {
                     let (who, stage, holder) = (&hand.client.process, hand.stage, page.holder);
-                    let age = world.now() - hand.client.renewed_at.get();
+                    let age = env.now() - hand.client.renewed_at.get();
                     let what = format!("page {id} is {stage:?} in {who}, renewed {age:.3?} ago");
                     return Err(("double_hold", format!("{what}, but the audit says {holder:?}")));
                 }
@@ -78,13 +80,13 @@ impl Checker {
     }
 
     /// Hears that a verb has run long after it was posted.
-    pub fn landed_late(&mut self, world: &World, verb: Verb, delay: Duration) -> Verdict {
-        let overdue = !world.scenario.keep_alive && delay > world.scenario.quarantine_min();
+    pub fn landed_late(&mut self, env: &Environment, verb: Verb, delay: Duration) -> Verdict {
+        let overdue = !env.scenario.keep_alive && delay > env.scenario.quarantine_min();
         self.overdue |= overdue;
         let is_write = matches!(verb.op, Op::Write { .. });
         self.corruptible |= overdue && is_write;
         // Whether it then does harm is a matter of luck, which a run should not need.
-        if is_write && !overdue && self.is_timely() && world.node.is_unclaimed(verb.address) {
+        if is_write && !overdue && self.is_timely() && env.node.is_unclaimed(verb.address) {
             return Err((
                 "unsound",
                 format!("a WRITE, {delay:.3?} late, hit memory that was freed"),
@@ -100,8 +102,8 @@ impl Checker {
     }
 
     /// Hears that a process is paused.
-    pub fn paused(&mut self, world: &World, span: Duration) -> Verdict {
-        self.overdue |= !world.scenario.keep_alive && span > world.scenario.quarantine_min();
+    pub fn paused(&mut self, env: &Environment, span: Duration) -> Verdict {
+        self.overdue |= !env.scenario.keep_alive && span > env.scenario.quarantine_min();
         Ok(())
     }
 
@@ -125,7 +127,7 @@ impl Checker {
 }
 
 impl Page {
-    fn moved(&mut self, world: &World, holder: Option<Holder>, mover: Option<&Rc<Process>>) {
+    fn moved(&mut self, env: &Environment, holder: Option<Holder>, mover: Option<&Rc<Process>>) {
         let is_sealed = |holder| matches!(holder, Some(Holder::Group(_)));
         let before = std::mem::replace(&mut self.holder, holder);
         if is_sealed(holder) {
@@ -141,15 +143,14 @@ impl Page {
                 let returns = left.filter(|hand| hand.stage == Stage::Leaving { returned: true });
                 let since = returns.map(|hand| {
                     let troubled_until = hand.client.process.troubled_until();
-                    hand.since.max(troubled_until).max(world.node.troubled_until())
+                    hand.since.max(troubled_until).max(env.node.troubled_until())
                 });
-                (self.since, self.ownership) =
-                    (since.fold(world.now(), Time::min), Ownership::Ring);
+                (self.since, self.ownership) = (since.fold(env.now(), Time::min), Ownership::Ring);
             }
             (true, false) => {
                 let mover = mover.filter(|mover| !mover.life.is_dead());
                 self.ownership = mover.cloned().map_or(Ownership::Orphaned, Ownership::Claimed);
-                self.since = world.now();
+                self.since = env.now();
             }
             _ => {}
         }

@@ -7,23 +7,11 @@ use futures_util::FutureExt;
 use keelring_protocol::Runtime;
 use keelring_protocol::cache::{self, Grab, Handle, Step};
 
-use super::Client;
-use super::platform::Rival;
+use super::{Client, limits};
+use crate::client_view::Refusal;
 use crate::executor::Time;
-use crate::operator;
+use crate::platform::Rival;
 use crate::trace::trace;
-
-/// Why a worker got no page, as far as the promises tell reasons apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Refusal {
-    Empty,
-    Corrupt,
-    /// The grab would have been content with one page.
-    Busy,
-    /// The grab needed more than one page, or the client is closing or at its limit. Pages may
-    /// have been free all the same.
-    Other,
-}
 
 impl Client {
     /// Grabs at least one page and up to `count`, or says why not. The client has one server.
@@ -87,9 +75,9 @@ impl Client {
         self.world().counts.borrow_mut().grabbed += pages.len() as u64;
         // A client that was at its limit for a part of the wait was not asking for all of it.
         let was_limited = self.servers.left_limit_at.get().is_some_and(|at| at >= began)
-            || operator::may_be_at_limit(&self.servers.all(), began);
+            || limits::may_be_at_limit(&self.servers.all(), began);
         if outcome == Err(cache::Refusal::OverLimit)
-            && operator::lowest_limit(&self.servers.all(), began).is_none()
+            && limits::lowest_limit(&self.servers.all(), began).is_none()
         {
             self.world().fail("over_limit", format!("{} obeys a lifted limit", self.process));
         }
@@ -103,7 +91,7 @@ impl Client {
             }
         }
         if outcome.is_ok() {
-            operator::check_grab(&self.servers.all());
+            limits::check_grab(&self.servers.all());
         }
         outcome.map(|_| pages).map_err(|refusal| self.classify(refusal, least))
     }

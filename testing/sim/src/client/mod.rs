@@ -2,10 +2,11 @@
 //! only starts them, makes the workers' calls, and tells the checker what happens.
 
 mod grab;
+mod limits;
 mod listener;
-mod platform;
 
 use std::cell::{Cell, RefCell};
+use std::ops::Deref;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
@@ -13,17 +14,16 @@ use keelring_protocol::cache::{self, Cache, Flush, Handle, Refiller};
 use keelring_protocol::parcels::Parcels;
 use keelring_protocol::{DataPath, Driver, Instant, Membership, Policy, Runtime};
 
-pub(crate) use grab::Refusal;
 use listener::Sessions;
-pub(crate) use platform::Rival;
-use platform::Simulated;
 
 use crate::checker::{Checker, Verdict};
+use crate::client_view::ClientView;
 use crate::executor::Time;
-use crate::operator;
+use crate::platform::Simulated;
 use crate::process::Process;
 use crate::trace::trace;
 use crate::world::World;
+use crate::{fabric, operator};
 
 /// One client as each of its servers sees it.
 #[derive(Default)]
@@ -45,15 +45,10 @@ impl Servers {
 
 /// A client, as one server sees it.
 pub(crate) struct Client {
-    pub process: Rc<Process>,
-    pub cache: Arc<Cache<Simulated>>,
+    pub view: Rc<ClientView>,
+    world: Rc<World>,
     pub parcels: Rc<Parcels>,
     pub path: RefCell<Option<Arc<DataPath>>>,
-    /// When the last renewal that it knows of was posted, or when it began to wait for a seat.
-    pub renewed_at: Cell<Time>,
-    /// When the driver last got a seat, or got it back; `None` while it has none.
-    pub opened_at: Cell<Option<Time>>,
-    this: Weak<Client>,
     servers: Rc<Servers>,
     last_collected: RefCell<Vec<u32>>,
     /// Whether the lease was lost and no worker's call has said so yet.
@@ -68,7 +63,7 @@ impl Client {
 
     /// Starts a client with a driver for each of these servers.
     pub fn start_on(worlds: &[Rc<World>], policy: Policy) -> Vec<Rc<Client>> {
-        let first = Process::new(&worlds[0], "client");
+        let first = worlds[0].new_process("client");
         #[expect(clippy::arc_with_non_send_sync, reason = "the shipped cache is shared by an Arc")]
         let cache = Arc::new(Cache::new(Simulated::new(first.clone()), Arc::default()));
         let (servers, seed) = (Rc::<Servers>::default(), first.random(u64::MAX));
@@ -77,7 +72,7 @@ impl Client {
 
         let (timers, runtime) = (refiller.clone(), first.clone());
         first.spawn(async move { timers.run(|until| runtime.sleep_until(until)).await });
-        let (woken, shared, world) = (refiller.clone(), cache.clone(), first.world.clone());
+        let (woken, shared, world) = (refiller.clone(), cache.clone(), first.env.clone());
         first.spawn(async move {
             loop {
                 shared.platform().background_woken().await;
@@ -89,10 +84,12 @@ impl Client {
         });
 
         let parcels = Rc::new(Parcels::new(refiller.clone(), first.clone()));
-        let others = worlds[1..].iter().map(|world| first.facet_in(world));
+        let others = worlds[1..].iter().map(|world| world.new_facet(&first));
         let facets = std::iter::once(first.clone()).chain(others);
-        let clients: Vec<_> =
-            facets.map(|process| Client::new(process, &cache, &parcels, &servers)).collect();
+        let clients: Vec<_> = facets
+            .zip(worlds)
+            .map(|(process, world)| Client::new(world, process, &cache, &parcels, &servers))
+            .collect();
         let membership = Rc::new(Membership::new(
             first.name().into(),
             first.id(),
@@ -118,30 +115,28 @@ impl Client {
                 start_drivers(&membership);
             }
         });
-        trace!(first.world, first, "{policy:?}");
+        trace!(first.env, first, "{policy:?}");
         clients
     }
 
     fn new(
+        world: &Rc<World>,
         process: Rc<Process>,
         cache: &Arc<Cache<Simulated>>,
         parcels: &Rc<Parcels>,
         servers: &Rc<Servers>,
     ) -> Rc<Client> {
-        let client = Rc::new_cyclic(|this| Client {
-            process: process.clone(),
-            cache: cache.clone(),
+        let client = Rc::new(Client {
+            view: Rc::new(ClientView::new(process, cache.clone())),
+            world: world.clone(),
             parcels: parcels.clone(),
             path: RefCell::default(),
-            renewed_at: Cell::new(process.world.now()),
-            opened_at: Cell::new(None),
-            this: this.clone(),
             servers: servers.clone(),
             last_collected: RefCell::default(),
             is_loss_unreported: Cell::new(false),
         });
         servers.facets.borrow_mut().push(Rc::downgrade(&client));
-        process.client.replace(Rc::downgrade(&client));
+        world.add_client(&client.view);
         client
     }
 
@@ -152,7 +147,7 @@ impl Client {
         refiller: &Rc<Refiller>,
     ) {
         let driver = Driver {
-            server: self.process.server(),
+            server: fabric::server(&self.world, &self.process),
             address,
             membership: membership.clone(),
             refiller: refiller.clone(),
@@ -162,7 +157,7 @@ impl Client {
     }
 
     pub fn world(&self) -> &Rc<World> {
-        &self.process.world
+        &self.world
     }
 
     /// The id of the current lease on this server.
@@ -170,14 +165,10 @@ impl Client {
         self.cache.lease(self.world().index).unwrap_or_default()
     }
 
-    pub fn is_closing(&self) -> bool {
-        self.cache.is_closing()
-    }
-
     /// The deferred return.
     pub fn give_back(&self, pages: &[u32]) {
         trace!(self.world(), self.process, "returns {pages:?}");
-        if operator::may_be_at_limit(&self.servers.all(), self.world().now()) {
+        if limits::may_be_at_limit(&self.servers.all(), self.world().now()) {
             self.servers.left_limit_at.set(Some(self.world().now()));
         }
         self.checker(|checker, this| checker.returned(this, pages));
@@ -226,11 +217,7 @@ impl Client {
 
     /// Closes the client on all of its servers.
     pub fn close(&self) {
-        trace!(self.world(), self.process, "closes");
-        self.cache.close();
-        for client in self.servers.all() {
-            client.checker(|checker, this| checker.closing(this));
-        }
+        self.world.close(self);
     }
 
     /// Notes that a worker has been told of a lost lease, if that is what the refusal says.
@@ -243,9 +230,17 @@ impl Client {
     }
 
     /// What a process does in the poll in which it is killed never happened.
-    fn checker(&self, hear: impl FnOnce(&mut Checker, &Rc<Client>) -> Verdict) {
-        if let Some(this) = self.this.upgrade().filter(|_| !self.process.life.is_dead()) {
-            self.world().checker(|checker| hear(checker, &this));
+    fn checker(&self, hear: impl FnOnce(&mut Checker, &Rc<ClientView>) -> Verdict) {
+        if !self.process.life.is_dead() {
+            self.world().checker(|checker| hear(checker, &self.view));
         }
+    }
+}
+
+impl Deref for Client {
+    type Target = ClientView;
+
+    fn deref(&self) -> &ClientView {
+        &self.view
     }
 }

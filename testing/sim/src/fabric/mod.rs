@@ -1,10 +1,8 @@
-//! A fabric that is as weak as the verbs' contract allows, and the memory node at its far end.
+//! A fabric that is as weak as the verbs' contract allows.
 
 mod connection;
-mod direct;
-mod node;
+mod endpoints;
 mod pipeline;
+mod port;
 
-pub(crate) use connection::{Connection, Port, Queue};
-pub(crate) use direct::{Direct, at_once};
-pub(crate) use node::Node;
+pub(crate) use port::server;

@@ -14,9 +14,9 @@ use std::task::{Poll, Waker};
 use keelring_protocol::layout::{LeaseWord, SlotState};
 use keelring_verbs::{InDoubt, KeepAliveToken, Op, Replies, Verb, WorkList};
 
-use super::connection::{Connection, timestamp};
-use super::node::{len, with_offsets, word};
+use super::endpoints::{Endpoints, timestamp};
 use crate::executor::{Signal, Time, extend, ms};
+use crate::node::{len, with_offsets, word};
 use crate::trace::{describe, trace};
 
 /// A work list that has been posted.
@@ -58,14 +58,14 @@ impl Pipeline {
     /// Sends a work list. A failpoint may spring between any two of its verbs.
     pub fn post<'a>(
         &self,
-        connection: &'a Connection,
+        ends: &'a Endpoints,
         work: WorkList,
         revoked: Option<Rc<Cell<bool>>>,
     ) -> impl Future<Output = Result<Replies, InDoubt>> + use<'a> {
-        let (process, world) = (&connection.process, connection.world());
+        let (process, world) = (&ends.process, &ends.world);
         let posted = Rc::new(Posted {
             at: process.time(),
-            ack: if revoked.is_none() { connection.ack.take() } else { KeepAliveToken::default() },
+            ack: if revoked.is_none() { ends.ack.take() } else { KeepAliveToken::default() },
             replies: RefCell::new(vec![0; work.reply_len()]),
             verbs_left: Cell::new(work.verbs().len()),
             revoked,
@@ -73,20 +73,20 @@ impl Pipeline {
             waker: Cell::new(None),
             work,
         });
-        if connection.is_open() && !process.life.is_dead() {
+        if ends.is_open() && !process.life.is_dead() {
             self.silent_since(world.now());
             self.outstanding.borrow_mut().push_back(posted.clone());
             let (failpoint, flight) =
                 (world.failpoints.watch(process, &posted.work), world.flight());
             let mut verbs = with_offsets(posted.work.verbs());
             if let Some((before, injection)) = failpoint {
-                self.send(connection, &posted, flight, verbs.by_ref().take(before));
-                injection.inject(process);
+                self.send(ends, &posted, flight, verbs.by_ref().take(before));
+                world.inject(injection, process);
             }
             if !process.life.is_dead() {
-                self.send(connection, &posted, flight, verbs);
+                self.send(ends, &posted, flight, verbs);
             }
-            self.answer(connection);
+            self.answer(ends);
         } else if posted.work.labels().iter().any(|step| step.ends_with(".commit"))
             && !world.scenario.keep_alive
         {
@@ -94,9 +94,9 @@ impl Pipeline {
             process.commit_broke();
         }
 
-        poll_fn(move |context| match (posted.answer.get(), connection.ended_at.get()) {
+        poll_fn(move |context| match (posted.answer.get(), ends.ended_at.get()) {
             (Some((at, token)), ended) if at <= ended.unwrap_or(world.now()) => {
-                connection.token.update(|newest| newest.max(token));
+                ends.token.update(|newest| newest.max(token));
                 Poll::Ready(Ok(Replies(posted.replies.take())))
             }
             (_, Some(_)) => Poll::Ready(Err(InDoubt("the session ended".into()))),
@@ -112,17 +112,17 @@ impl Pipeline {
 
     fn send(
         &self,
-        connection: &Connection,
+        ends: &Endpoints,
         posted: &Rc<Posted>,
         flight: Time,
         verbs: impl Iterator<Item = (Verb, usize, usize)>,
     ) {
-        let process = &connection.process;
+        let process = &ends.process;
         let held_until = process.requests_cut.until().max(self.held_until.get());
         let leaves_at = process.time().max(held_until);
         extend(&self.last_arrival, leaves_at + flight + process.delay_at(leaves_at) / 2);
         let arrives_at = self.last_arrival.get();
-        extend(&process.world.node.last_arrival, arrives_at);
+        extend(&process.env.node.last_arrival, arrives_at);
         self.sent.borrow_mut().extend(verbs.map(|(verb, payload_at, reply_at)| Sent {
             posted: posted.clone(),
             verb,
@@ -155,37 +155,34 @@ impl Pipeline {
         self.stirred.raise();
     }
 
-    /// The node's end: executes verbs as they arrive, until the session is over at both ends.
-    pub async fn run(&self, connection: &Connection) {
-        let world = connection.world();
+    /// The node's end: executes verbs as they arrive, until the client's end has closed, or until the
+    /// client would learn that the node has ended the session.
+    pub async fn run(&self, ends: &Endpoints) {
+        let world = &ends.world;
         loop {
             let next = self.sent.borrow().front().map(|sent| sent.arrives_at);
             match next {
-                None if !connection.is_open() => return,
+                None if !ends.is_open() => return,
                 None => self.stirred.wait().await,
-                Some(at) if !admits(connection, at).await => break,
+                Some(at) if !admits(ends, at).await => break,
                 // Once the client has stopped resending, any packet may be the last to arrive.
-                Some(_) if !connection.is_open() && world.rng.percent(15) => break,
+                Some(_) if !ends.is_open() && world.rng.percent(15) => break,
                 Some(_) if world.rng.percent(world.scenario.disorder) => {
-                    self.disorderly_step(connection).await;
+                    self.disorderly_step(ends).await;
                 }
-                Some(_) => self.orderly_step(connection).await,
+                Some(_) => self.orderly_step(ends).await,
             }
         }
         self.sent.take();
-        if connection.is_open() {
-            trace!(world, connection.process, "posts on a session that the node has ended");
-            let cut_until = connection.process.replies_cut.until();
-            world
-                .executor
-                .sleep_until(world.now().max(cut_until) + connection.process.flight())
-                .await;
-            connection.end();
+        if ends.is_open() {
+            trace!(world, ends.process, "posts on a session that the node has ended");
+            let cut_until = ends.process.replies_cut.until();
+            world.executor.sleep_until(world.now().max(cut_until) + ends.process.flight()).await;
         }
     }
 
-    async fn orderly_step(&self, connection: &Connection) {
-        let world = connection.world();
+    async fn orderly_step(&self, ends: &Endpoints) {
+        let world = &ends.world;
         let arrived = |sent: &Sent| sent.arrives_at <= world.now();
         let count = self.sent.borrow().partition_point(arrived);
         if !world.scenario.atomic_gap.is_zero() {
@@ -205,18 +202,18 @@ impl Pipeline {
             // The checker must see a batch in the ring, however briefly it is there.
             match world.node.slot_state(sent.verb) {
                 Some(SlotState::Full) => filled = true,
-                Some(SlotState::Taking(_)) if std::mem::take(&mut filled) => audit(connection),
+                Some(SlotState::Taking(_)) if std::mem::take(&mut filled) => audit(ends),
                 _ => {}
             }
-            sent.execute(connection, 0..len(sent.verb));
-            sent.complete(connection);
+            sent.execute(ends, 0..len(sent.verb));
+            sent.complete(ends);
         }
-        self.answer(connection);
-        audit(connection);
+        self.answer(ends);
+        audit(ends);
     }
 
-    async fn disorderly_step(&self, connection: &Connection) {
-        let (world, rng) = (connection.world(), &connection.world().rng);
+    async fn disorderly_step(&self, ends: &Endpoints) {
+        let (world, rng) = (&ends.world, &ends.world.rng);
         let position = rng.pick(&self.may_go_next(world.now()));
         let sent = self.sent.borrow_mut().remove(position).expect("it was just seen");
         if position > 0 {
@@ -237,16 +234,16 @@ impl Pipeline {
             world.count_fault("torn_verb");
         }
         for part in parts {
-            if !admits(connection, world.now()).await {
+            if !admits(ends, world.now()).await {
                 // It goes back, so that `run` too finds the session ended.
                 return self.sent.borrow_mut().push_front(sent);
             }
-            sent.execute(connection, part);
-            audit(connection);
+            sent.execute(ends, part);
+            audit(ends);
             world.sleep(rng.up_to(8 * world.scenario.latency)).await;
         }
-        sent.complete(connection);
-        self.answer(connection);
+        sent.complete(ends);
+        self.answer(ends);
     }
 
     /// The positions of the verbs that the ordering rules allow to run next.
@@ -262,13 +259,13 @@ impl Pipeline {
     }
 
     /// Sends the replies that are complete, in order.
-    fn answer(&self, connection: &Connection) {
-        let world = connection.world();
+    fn answer(&self, ends: &Endpoints) {
+        let world = &ends.world;
         let outstanding = self.outstanding.borrow();
         let unanswered = outstanding.iter().filter(|posted| posted.answer.get().is_none());
         for posted in unanswered.take_while(|posted| posted.verbs_left.get() == 0) {
-            let cut_until = connection.process.replies_cut.until();
-            extend(&self.last_answer, world.now().max(cut_until) + connection.process.flight());
+            let cut_until = ends.process.replies_cut.until();
+            extend(&self.last_answer, world.now().max(cut_until) + ends.process.flight());
             let age = if world.scenario.rdma { world.rng.up_to(ms(100)) } else { ms(0) };
             let token = timestamp(world.now().saturating_sub(age));
             posted.answer.set(Some((self.last_answer.get(), token)));
@@ -281,11 +278,11 @@ impl Pipeline {
 }
 
 impl Sent {
-    fn execute(&self, connection: &Connection, part: Range<usize>) {
+    fn execute(&self, ends: &Endpoints, part: Range<usize>) {
         if self.posted.revoked.as_ref().is_some_and(|revoked| revoked.get()) {
-            return connection.world().count_fault("revoked_write_arrives");
+            return ends.world.count_fault("revoked_write_arrives");
         }
-        let (world, Posted { work, replies, at, .. }) = (connection.world(), &*self.posted);
+        let (world, Posted { work, replies, at, .. }) = (&ends.world, &*self.posted);
         let reply = &mut replies.borrow_mut()[self.reply_at..];
         world.node.execute(self.verb, part.clone(), &work.payload()[self.payload_at..], reply);
         let (layout, delay) = (&world.node.layout, world.now().saturating_sub(*at));
@@ -297,15 +294,15 @@ impl Sent {
             && word(reply) == expect
         {
             let change = (LeaseWord::from_word(expect), LeaseWord::from_word(swap));
-            let by = &connection.process;
+            let by = &ends.process;
             world.checker(|checker| checker.lease_word_changed(by, *at, seat, change));
         }
         if let (Op::Write { .. }, Some(page)) = (self.verb.op, world.node.page(self.verb.address)) {
-            world.checker(|checker| checker.written(&connection.process, page));
+            world.checker(|checker| checker.written(&ends.process, page));
         }
         trace!(
             world,
-            connection.process,
+            ends.process,
             "  [{}] {}{}{}",
             work.labels().join(" "),
             describe(layout, self.verb, word(reply)),
@@ -314,31 +311,31 @@ impl Sent {
         );
     }
 
-    fn complete(&self, connection: &Connection) {
-        let mut counts = connection.world().counts.borrow_mut();
+    fn complete(&self, ends: &Endpoints) {
+        let mut counts = ends.world.counts.borrow_mut();
         counts.verbs += 1;
         counts.bytes += len(self.verb) as u64;
         drop(counts);
-        if !connection.is_open() {
-            connection.world().count_fault("verb_after_session");
+        if !ends.is_open() {
+            ends.world.count_fault("verb_after_session");
         }
         if self.posted.verbs_left.replace(self.posted.verbs_left.get() - 1) == 1 {
-            connection.world().counts.borrow_mut().round_trips += 1;
-            connection.hear_ack(self.posted.ack);
+            ends.world.counts.borrow_mut().round_trips += 1;
+            ends.hear_ack(self.posted.ack);
         }
     }
 }
 
 /// Waits until `time` and until the node runs, and says whether it still serves the session.
-async fn admits(connection: &Connection, time: Time) -> bool {
-    let world = connection.world();
+async fn admits(ends: &Endpoints, time: Time) -> bool {
+    let world = &ends.world;
     while world.now() < time.max(world.node.away.until()) {
         world.executor.sleep_until(time.max(world.node.away.until())).await;
     }
-    connection.is_served()
+    ends.is_served()
 }
 
-fn audit(connection: &Connection) {
-    let mover = connection.is_open().then_some(&connection.process);
-    connection.world().checker(|checker| checker.stepped(connection.world(), mover));
+fn audit(ends: &Endpoints) {
+    let mover = ends.is_open().then_some(&ends.process);
+    ends.world.checker(|checker| checker.stepped(&ends.world.env, mover));
 }

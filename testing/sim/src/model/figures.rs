@@ -6,7 +6,8 @@ use serde::Serialize;
 
 use super::Model;
 use crate::executor::{Time, ms, us};
-use crate::world::{Counts, World};
+use crate::outcome::Counts;
+use crate::world::World;
 
 /// How often the reserves are added up. The traffic changes only at these moments.
 pub(super) const SAMPLE_PERIOD: Duration = ms(20);

@@ -8,7 +8,7 @@ use crate::checker::REFUSAL_LIMIT;
 use crate::client::Client;
 use crate::executor::ms;
 use crate::failpoints::Failpoint;
-use crate::faults::{Injection, Kind};
+use crate::injection::{Injection, Kind};
 use crate::scenario::Scenario;
 use crate::worker::Worker;
 use crate::world::World;

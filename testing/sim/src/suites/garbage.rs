@@ -15,8 +15,8 @@ use keelring_protocol::layout::{FORMAT_WORD, HEADER_LEN, Header, Layout, LeaseWo
 
 use super::storms;
 use crate::executor::ms;
-use crate::faults::{Injection, Kind};
-use crate::process::Process;
+use crate::fabric;
+use crate::injection::{Injection, Kind};
 use crate::rng::Rng;
 use crate::scenario::Scenario;
 use crate::trace::trace;
@@ -69,7 +69,7 @@ fn run_input(input: Vec<u8>, traced: bool) -> Outcome {
             world.sleep(ms(40)).await;
             // A ledger is read only once its holder is dead.
             if let Some(client) = world.clients().first().filter(|_| round % 4 == 0) {
-                Injection { kind: Kind::Crash, span: ms(0) }.inject(&client.process);
+                world.inject(Injection { kind: Kind::Crash, span: ms(0) }, &client.process);
                 fleet::start_client(world);
             }
             corrupt(world, scribble, guarded);
@@ -83,10 +83,10 @@ async fn operate(world: &Rc<World>) {
     world.sleep(ms(1_000)).await;
     world.workers_stopped.set(true);
     world.sleep(world.scenario.geometry.lease).await;
-    world.clients().iter().for_each(|client| client.close());
+    world.clients().iter().for_each(|client| world.close(client));
     world.sleep(ms(100)).await;
     let commands = async {
-        let conn = Process::operator(world).server().open().await?;
+        let conn = fabric::server(world, &world.new_operator()).open().await?;
         admin::snapshot(&conn).await?;
         admin::audit(&conn, &mut |_, _| {}).await?;
         admin::repair(&conn).await
@@ -132,7 +132,7 @@ fn corrupt(world: &Rc<World>, scribble: &[u8; SCRIBBLE_LEN], guarded: bool) {
     drop(memory);
     trace!(world, "server", "*** is corrupted by {scribble:?}");
     world.node.changed.set(true);
-    world.checker(|checker| checker.stepped(world, None));
+    world.checker(|checker| checker.stepped(&world.env, None));
 }
 
 /// Changes bytes under a checksum, and mends it. A CRC is linear, so its context does not matter.

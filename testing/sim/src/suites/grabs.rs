@@ -14,7 +14,8 @@ use crate::checker::REFUSAL_LIMIT;
 use crate::client::Client;
 use crate::executor::ms;
 use crate::failpoints::Failpoint;
-use crate::faults::{self, Injection, Kind};
+use crate::faults;
+use crate::injection::{Injection, Kind};
 use crate::rng::Rng;
 use crate::scenario::Scenario;
 use crate::world::World;
@@ -75,7 +76,7 @@ async fn start(pool: &[Rc<World>], policy: Policy) -> Rc<Client> {
 }
 
 fn pause(server: &World, span: Duration) {
-    Injection { kind: Kind::ServerPause, span }.inject(&server.clients()[0].process);
+    server.inject(Injection { kind: Kind::ServerPause, span }, &server.clients()[0].process);
 }
 
 /// One of two servers is down, so nobody can prove the pool empty. Two clients each wait for `count`

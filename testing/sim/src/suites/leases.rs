@@ -12,7 +12,8 @@ use crate::checker::REFUSAL_LIMIT;
 use crate::client::Client;
 use crate::executor::ms;
 use crate::failpoints::Failpoint;
-use crate::faults::{self, Injection, Kind};
+use crate::faults;
+use crate::injection::{Injection, Kind};
 use crate::process::Process;
 use crate::scenario::Scenario;
 use crate::world::World;
@@ -67,8 +68,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     }
 }
 
-fn inject(kind: Kind, millis: u64, victim: &Rc<Process>) {
-    Injection { kind, span: ms(millis) }.inject(victim);
+fn inject(world: &World, kind: Kind, millis: u64, victim: &Rc<Process>) {
+    world.inject(Injection { kind, span: ms(millis) }, victim);
 }
 
 /// Starts a client that holds one page and does nothing.
@@ -108,7 +109,7 @@ async fn expect_loss(world: &World, client: &Client) {
 async fn generation_wraps(world: &Rc<World>) {
     let (sleeper, _bystander) = (start_holder(world).await, start_holder(world).await);
     let wakes_at = world.now() + ms(60_000);
-    inject(Kind::Pause, 60_000, &sleeper.process);
+    inject(world, Kind::Pause, 60_000, &sleeper.process);
     let is_free = || count_seats(world, SeatState::Free) == 1;
     lifecycle::expect(world, "the seat is free", ms(10_000), is_free).await;
     for _ in 0..17_000 {
@@ -122,7 +123,7 @@ async fn generation_wraps(world: &Rc<World>) {
         }
     }
     assert!(world.now() < wakes_at, "the sleeper wakes last");
-    inject(Kind::ServerRestart, 100, &sleeper.process);
+    inject(world, Kind::ServerRestart, 100, &sleeper.process);
     world.executor.sleep_until(wakes_at).await;
     expect_loss(world, &sleeper).await;
 }
@@ -135,16 +136,16 @@ async fn restored_from_snapshot(world: &Rc<World>) {
         for ending in [Kind::Reset, Kind::ServerRestart] {
             let (client, seat) = start_seated_holder(world).await;
             world.sleep(ms(1_000)).await;
-            inject(Kind::Pause, 2_100, &client.process);
+            inject(world, Kind::Pause, 2_100, &client.process);
             world.sleep(ms(10)).await;
             let word = LeaseWord::from_word(world.node.word(layout.lease_word(seat)));
             let later = (0..renewals).fold(word, |word, _| word.renewed());
             world.node.set_word(layout.lease_word(seat), later.word());
             let sequence = world.node.word(layout.sequence(seat));
             world.node.set_word(layout.sequence(seat), sequence.wrapping_add(renewals));
-            inject(ending, 0, &client.process);
+            inject(world, ending, 0, &client.process);
             expect_loss(world, &client).await;
-            inject(Kind::Crash, 0, &client.process);
+            inject(world, Kind::Crash, 0, &client.process);
             world.sleep(ms(12_000)).await;
         }
     }
@@ -154,9 +155,9 @@ async fn restored_from_snapshot(world: &Rc<World>) {
 /// for so long that its seat is reclaimed. That client must still poison the server.
 async fn lone_witness(world: &Rc<World>, span: u64, absence: u64) {
     let witness = start_holder(world).await;
-    inject(Kind::ServerRollback, span, &witness.process);
+    inject(world, Kind::ServerRollback, span, &witness.process);
     world.sleep(ms(span)).await;
-    inject(Kind::Pause, absence, &witness.process);
+    inject(world, Kind::Pause, absence, &witness.process);
     let is_poisoned = || !world.ask(|checker| checker.is_formatted());
     lifecycle::expect(world, "the server is poisoned", ms(absence + 900), is_poisoned).await;
 }
@@ -188,7 +189,7 @@ async fn slow_server(world: &Rc<World>) {
     for round_trip in [200, 400, 550, 700, 900, 1_200, 3_000].map(ms) {
         world.node.slow.begin(world.now(), round_trip, ms(30_000));
         world.sleep(ms(5_000)).await;
-        inject(Kind::ServerPause, 650, &anybody);
+        inject(world, Kind::ServerPause, 650, &anybody);
         world.sleep(ms(28_000)).await;
     }
 }
@@ -198,7 +199,7 @@ async fn slow_admission(world: &Rc<World>) {
     let anybody = world.clients()[0].process.clone();
     for outage in [Kind::ServerRestart, Kind::ServerPause] {
         faults::slow_admission(world, ms(250), ms(17_000));
-        inject(outage, 3_100, &anybody);
+        inject(world, outage, 3_100, &anybody);
         world.sleep(ms(25_000)).await;
     }
 }
@@ -210,7 +211,7 @@ async fn recovery_from_afar(world: &Rc<World>) {
         let limit = ms(9_000) + 50 * round_trip;
         let client = Client::start(world, Policy::PLAIN);
         grab_all(&client).await;
-        inject(Kind::Crash, 0, &client.process);
+        inject(world, Kind::Crash, 0, &client.process);
         for warden in world.processes.borrow().iter() {
             faults::slow_link(warden, round_trip, limit);
         }
@@ -231,15 +232,16 @@ async fn endless_troubles(world: &Rc<World>) {
     for (trouble, deadline) in [130_000, 130_000, 30_000].map(ms).into_iter().enumerate() {
         let began = world.now();
         let (victim, ends_at) = (start_holder(world).await, world.now() + LIMIT);
-        inject(Kind::Crash, 0, &victim.process);
+        inject(world, Kind::Crash, 0, &victim.process);
         match trouble {
             0 => faults::crash_loop(world, ms(400), ms(100), LIMIT),
-            1 => repeat(&warden, Kind::Reset, 0, ms(400), LIMIT),
+            1 => repeat(world, &warden, Kind::Reset, 0, ms(400), LIMIT),
             // Clients keep coming back, and the warden's own session keeps breaking.
             _ => {
-                repeat(&warden, Kind::Reset, 0, ms(3_000), LIMIT);
+                repeat(world, &warden, Kind::Reset, 0, ms(3_000), LIMIT);
                 for _ in 0..12 {
                     repeat(
+                        world,
                         &start_holder(world).await.process,
                         Kind::CutBoth,
                         2_100,
@@ -262,21 +264,28 @@ async fn endless_troubles(world: &Rc<World>) {
 async fn troubled_bystanders(world: &Rc<World>) {
     let victim = start_holder(world).await;
     for bystander in &world.clients()[..12] {
-        repeat(&bystander.process, Kind::CutBoth, 2_100, ms(2_400), ms(25_000));
+        repeat(world, &bystander.process, Kind::CutBoth, 2_100, ms(2_400), ms(25_000));
         world.sleep(ms(200)).await;
     }
     world.sleep(ms(5_000)).await;
-    inject(Kind::Crash, 0, &victim.process);
+    inject(world, Kind::Crash, 0, &victim.process);
     world.sleep(ms(25_000)).await;
 }
 
 /// Injects a fault again and again.
-fn repeat(victim: &Rc<Process>, kind: Kind, millis: u64, period: Duration, span: Duration) {
-    let (world, victim) = (victim.world.clone(), victim.clone());
+fn repeat(
+    world: &Rc<World>,
+    victim: &Rc<Process>,
+    kind: Kind,
+    millis: u64,
+    period: Duration,
+    span: Duration,
+) {
+    let (world, victim) = (world.clone(), victim.clone());
     let until = world.now() + span;
     world.clone().spawn(async move {
         while world.now() < until {
-            inject(kind, millis, &victim);
+            inject(&world, kind, millis, &victim);
             world.sleep(period).await;
         }
     });
@@ -292,14 +301,14 @@ async fn deaths_in_two_waves(world: &Rc<World>) {
             break client;
         }
         client.close();
-        world.clients().iter().take(1).for_each(|client| client.close());
+        world.clients().iter().take(1).for_each(|client| world.close(client));
         world.sleep(ms(100)).await;
     };
     world.sleep(ms(10_000)).await;
-    inject(Kind::Crash, 0, &victim.process);
+    inject(world, Kind::Crash, 0, &victim.process);
     world.sleep(ms(3_900)).await;
-    for client in world.clients().iter().filter(|client| !Rc::ptr_eq(client, &survivor)) {
-        inject(Kind::Crash, 0, &client.process);
+    for client in world.clients().iter().filter(|client| !Rc::ptr_eq(client, &survivor.view)) {
+        inject(world, Kind::Crash, 0, &client.process);
     }
     world.sleep(ms(10_000)).await;
 }
@@ -310,7 +319,7 @@ async fn short_lived_fleet(world: &Rc<World>) {
     let _stays = start_holder(world).await;
     for round in 0..1_000 {
         if round % 100 == 99 {
-            inject(Kind::Crash, 0, &start_holder(world).await.process);
+            inject(world, Kind::Crash, 0, &start_holder(world).await.process);
         }
         let (stage, client) = (world.clone(), Client::start(world, Policy::PLAIN));
         world.spawn(async move {
@@ -337,7 +346,7 @@ async fn late_renewal(world: &Rc<World>) {
         world.sleep(ms(1_000)).await;
         let held_up = Failpoint::at_step("renew", 0, Injection { kind: Kind::Reset, span: delay });
         world.failpoints.spring(held_up.only_for(&client.process)).await;
-        inject(Kind::Crash, 0, &client.process);
+        inject(world, Kind::Crash, 0, &client.process);
         let is_back = || world.ask(|checker| checker.is_recovered());
         lifecycle::expect(world, "the pages are back", ms(4_600), is_back).await;
     }
@@ -347,12 +356,12 @@ async fn late_renewal(world: &Rc<World>) {
 /// is held up until the seat is free. Neither delay is a quarantine, so no segment may leak.
 async fn reclaimer_frozen_before_a_claim(world: &Rc<World>) {
     let slow = world.processes.borrow()[0].clone();
-    inject(Kind::Crash, 0, &start_holder(world).await.process);
+    inject(world, Kind::Crash, 0, &start_holder(world).await.process);
     let nothing = Injection { kind: Kind::Pause, span: ms(0) };
     world.failpoints.spring(Failpoint::at_step("give.claim", 0, nothing).only_for(&slow)).await;
     // The claim has been answered, and the READ of the owner words is on its way.
     world.sleep(ms(3)).await;
-    inject(Kind::Pause, 3_500, &slow);
+    inject(world, Kind::Pause, 3_500, &slow);
     let stall = Injection { kind: Kind::Stall, span: ms(3_500) };
     world.failpoints.arm(Failpoint::at_step("ledger.claim", 0, stall).only_for(&slow));
     fleet::start_warden(world);
@@ -369,7 +378,7 @@ async fn spare_pages_after_a_restart(world: &Rc<World>) {
     let cut = Injection { kind: Kind::CutReplies, span: ms(20) };
     world.failpoints.spring(Failpoint::at_step("take.commit", 0, cut)).await;
     world.sleep(ms(1)).await;
-    inject(Kind::ServerRestart, 0, &client.process);
+    inject(world, Kind::ServerRestart, 0, &client.process);
     client
         .process
         .connections
@@ -392,7 +401,7 @@ async fn slow_reclaimer(world: &Rc<World>) {
         for _ in 0..25 {
             _ = victim.grab(2, REFUSAL_LIMIT).await;
         }
-        inject(Kind::Crash, 0, &victim.process);
+        inject(world, Kind::Crash, 0, &victim.process);
         let nothing = Injection { kind: Kind::Pause, span: ms(0) };
         world.failpoints.spring(Failpoint::at_step("adopt.fence", 0, nothing)).await;
         let latest = |process: &&Rc<Process>| process.reclaimed_at.get();

@@ -10,7 +10,8 @@ use keelring_protocol::settings::{Limit, Settings};
 use super::{pools, storms};
 use crate::executor::{Time, ms};
 use crate::failpoints::Failpoint;
-use crate::faults::{Injection, Kind, restart_blank};
+use crate::faults::restart_blank;
+use crate::injection::{Injection, Kind};
 use crate::operator::{self, address, insist};
 use crate::rng::Rng;
 use crate::trace::trace;
@@ -73,7 +74,7 @@ async fn evict(pool: &[Rc<World>]) {
     if world.rng.percent(50) {
         // The victim's writes are still on their way, or it sleeps until its seats are free again.
         let kind = world.rng.pick(&[Kind::StallData, Kind::Pause]);
-        Injection { kind, span: world.rng.up_to(ms(10_000)) }.inject(&victim);
+        world.inject(Injection { kind, span: world.rng.up_to(ms(10_000)) }, &victim);
     }
     insist(pool, async move |it: &Operator| it.evict(id).await).await;
     world.orders.evictions.borrow_mut().insert(id, Some(world.now()));

@@ -7,10 +7,11 @@ use keelring_protocol::timing::{QUARANTINE, SCAN_PERIOD};
 
 use super::storms;
 use crate::checker::REFUSAL_LIMIT;
-use crate::client::{Client, Refusal};
+use crate::client::Client;
+use crate::client_view::Refusal;
 use crate::executor::ms;
 use crate::failpoints::Failpoint;
-use crate::faults::{Injection, Kind};
+use crate::injection::{Injection, Kind};
 use crate::rng::Rng;
 use crate::scenario::Scenario;
 use crate::world::World;
@@ -93,7 +94,7 @@ async fn crash_loop(world: &Rc<World>) {
                 world.fail("stuck", format!("{} found no seat", client.process));
             }
             world.failpoints.disarm(&client.process);
-            crash.inject(&client.process);
+            world.inject(crash, &client.process);
         }
     }
     expect_room(world);
@@ -102,7 +103,7 @@ async fn crash_loop(world: &Rc<World>) {
 /// Half of the clients' links flap for ten quarantines. The others must not notice.
 async fn flapping(world: &Rc<World>) {
     let flap = Injection { kind: Kind::Flap, span: 10 * QUARANTINE };
-    world.clients().iter().step_by(2).for_each(|client| flap.inject(&client.process));
+    world.clients().iter().step_by(2).for_each(|client| world.inject(flap, &client.process));
     world.sleep(flap.span).await;
     expect_room(world);
 }
@@ -140,7 +141,7 @@ fn expect_room(world: &World) {
 async fn choke(world: &Rc<World>) {
     let client = Client::start(world, Policy::PLAIN);
     grab_all(&client).await;
-    Injection { kind: Kind::Crash, span: ms(0) }.inject(&client.process);
+    world.inject(Injection { kind: Kind::Crash, span: ms(0) }, &client.process);
     let stage = world.clone();
     world.spawn(async move {
         loop {
@@ -183,12 +184,12 @@ async fn last_word(world: &Rc<World>, step: &'static str) {
         world.sleep(ms(1_000) + world.rng.up_to(SCAN_PERIOD)).await;
         match step {
             "give.commit" => client.give_back(&pages[..2]),
-            "resume.fence" => reset(ms(0)).inject(&client.process),
+            "resume.fence" => world.inject(reset(ms(0)), &client.process),
             _ => {}
         }
         let held_up = Failpoint::at_step(step, 0, reset(ms(delay)));
         world.failpoints.spring(held_up.only_for(&client.process)).await;
-        crash.inject(&client.process);
+        world.inject(crash, &client.process);
         for _ in 0..2 {
             world.failpoints.spring(Failpoint::at_step("adopt.close", 0, crash)).await;
         }
@@ -203,7 +204,7 @@ async fn last_word(world: &Rc<World>, step: &'static str) {
 async fn stale_reclaimer(world: &Rc<World>) {
     let (client, slow) = (Client::start(world, Policy::PLAIN), fleet::start_warden(world));
     grab_all(&client).await;
-    Injection { kind: Kind::Crash, span: ms(0) }.inject(&client.process);
+    world.inject(Injection { kind: Kind::Crash, span: ms(0) }, &client.process);
     let [pause, stall] = [Kind::Pause, Kind::Stall].map(|kind| Injection { kind, span: ms(3_500) });
     world.failpoints.spring(Failpoint::at_step("give.claim", 1, pause).only_for(&slow)).await;
     world.failpoints.arm(Failpoint::at_step("ledger.claim", 0, stall).only_for(&slow));
@@ -279,7 +280,7 @@ async fn massacre(world: &Rc<World>, deaths: usize) {
     let mut clients = world.clients();
     world.rng.shuffle(&mut clients);
     let crash = Injection { kind: Kind::Crash, span: ms(0) };
-    clients[..deaths].iter().for_each(|client| crash.inject(&client.process));
+    clients[..deaths].iter().for_each(|client| world.inject(crash, &client.process));
     if deaths == clients.len() {
         fleet::start_client(world);
     }
@@ -290,7 +291,7 @@ async fn massacre(world: &Rc<World>, deaths: usize) {
 async fn outage(world: &Rc<World>) {
     for kind in [Kind::ServerPause, Kind::ServerRestart] {
         let witness = world.clients()[0].process.clone();
-        Injection { kind, span: ms(30_000) }.inject(&witness);
+        world.inject(Injection { kind, span: ms(30_000) }, &witness);
         world.sleep(ms(35_000)).await;
     }
 }

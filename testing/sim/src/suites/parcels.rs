@@ -12,7 +12,7 @@ use super::storms;
 use crate::client::Client;
 use crate::executor::ms;
 use crate::failpoints::{Failpoint, PARCEL_STEPS};
-use crate::faults::{Injection, Kind};
+use crate::injection::{Injection, Kind};
 use crate::rng::Rng;
 use crate::scenario::Scenario;
 use crate::shipper::Shipper;
@@ -95,7 +95,7 @@ async fn outsleep_an_entry(world: &Rc<World>) {
         let shipper = Shipper(Client::start_on(&pool, Policy::PLAIN));
         loop {
             world.sleep(ms(1_000)).await;
-            let job = world.parcels.borrow_mut().new_job(&pool, lease);
+            let job = world.parcels.borrow_mut().new_job(world, lease);
             if let Some(group) = shipper.join(job).await {
                 shipper.seal(&group, 2).await.expect("nothing is in its way");
                 return (shipper, group);
@@ -150,7 +150,7 @@ async fn script(pool: &[Rc<World>]) {
     pool.iter().for_each(|world| drop(fleet::start_warden(world)));
     world.sleep(ms(800)).await;
     let lease = world.scenario.geometry.lease;
-    let [kept, closed] = [(); 2].map(|()| world.parcels.borrow_mut().new_job(pool, lease));
+    let [kept, closed] = [(); 2].map(|()| world.parcels.borrow_mut().new_job(&world, lease));
     for is_first in [true, false] {
         let shipper = Shipper(Client::start_on(pool, Policy::PLAIN));
         let (process, world) = (shipper.0[0].process.clone(), world.clone());

@@ -12,7 +12,7 @@ use keelring_protocol::layout::Geometry;
 
 use crate::executor::{ms, us};
 use crate::failpoints::{Failpoint, STEPS};
-use crate::faults::{Injection, Kind};
+use crate::injection::{Injection, Kind};
 use crate::rng::Rng;
 use crate::scenario::Scenario;
 use crate::trace::trace;
@@ -259,7 +259,7 @@ impl Storm {
                 world.failpoints.arm(Failpoint::at_step(rng.pick(&STEPS), verbs, injection));
             } else if !world.processes.borrow().is_empty() {
                 let victim = rng.pick(&world.processes.borrow());
-                injection.inject(&victim);
+                world.inject(injection, &victim);
             }
         }
         // Failpoints stay armed a little longer, so that recovery itself is struck.
@@ -294,7 +294,7 @@ impl TargetedSeed {
             if self.kind == Kind::StallData && world.rng.percent(30) {
                 let mut clients = world.clients().into_iter();
                 let stalled = clients.find(|at| at.process.stalled_until.get() > world.now());
-                stalled.inspect(|client| client.close());
+                stalled.inspect(|client| world.close(client));
             }
         }
     }

@@ -53,7 +53,7 @@ impl Simulated {
                     let is_news =
                         matches!(result, Ok(_) | Err(Refusal::LeaseLost(_) | Refusal::Closed));
                     if is_news && is_unwoken {
-                        self.process.world.fail("hung", format!("{} was not woken", self.process));
+                        self.process.env.fail("hung", format!("{} was not woken", self.process));
                     }
                     return result;
                 }

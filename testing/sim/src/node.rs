@@ -10,7 +10,7 @@ use keelring_protocol::layout::{
 use keelring_verbs::{Op, ServerHello, Verb};
 
 use crate::executor::Time;
-use crate::process::{Outage, Slowness};
+use crate::outage::{Outage, Slowness};
 
 pub(crate) struct Node {
     /// The layout serves only to make sense of addresses, for the checker and the trace.
@@ -194,7 +194,7 @@ impl Node {
 }
 
 /// How many bytes a verb touches.
-pub(super) fn len(verb: Verb) -> usize {
+pub(crate) fn len(verb: Verb) -> usize {
     match verb.op {
         Op::Read { len } | Op::Write { len } => len as usize,
         Op::Cas { .. } | Op::Faa { .. } => 8,
@@ -202,7 +202,7 @@ pub(super) fn len(verb: Verb) -> usize {
 }
 
 /// Each verb of a work list, with where its bytes begin in the payload and in the replies.
-pub(super) fn with_offsets(verbs: &[Verb]) -> impl Iterator<Item = (Verb, usize, usize)> {
+pub(crate) fn with_offsets(verbs: &[Verb]) -> impl Iterator<Item = (Verb, usize, usize)> {
     verbs.iter().scan((0, 0), |(payload, reply), &verb| {
         let offsets = (verb, *payload, *reply);
         *if matches!(verb.op, Op::Write { .. }) { payload } else { reply } += len(verb);
@@ -210,6 +210,6 @@ pub(super) fn with_offsets(verbs: &[Verb]) -> impl Iterator<Item = (Verb, usize,
     })
 }
 
-pub(super) fn word(bytes: &[u8]) -> u64 {
+pub(crate) fn word(bytes: &[u8]) -> u64 {
     bytes.first_chunk().map_or(0, |word| u64::from_le_bytes(*word))
 }

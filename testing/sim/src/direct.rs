@@ -9,13 +9,12 @@ use keelring_verbs::{
     ConnectError, Fabric, InDoubt, KeepAliveToken, Pending, Replies, ServerHello, Session, WorkList,
 };
 
-use super::node::{len, with_offsets};
-use crate::process::POOL;
-use crate::world::World;
+use crate::environment::{Environment, POOL};
+use crate::node::{len, with_offsets};
 
 /// A runtime whose clock stands still, and a fabric and a session that answer at once.
 #[derive(Clone)]
-pub(crate) struct Direct(pub Rc<World>);
+pub(crate) struct Direct(pub Rc<Environment>);
 
 /// Runs protocol code that uses only [`Direct`].
 pub(crate) fn at_once<T>(work: impl Future<Output = T>) -> T {

@@ -1,0 +1,83 @@
+//! How a process reaches a server, and how a session begins.
+
+use std::rc::Rc;
+
+use keelring_protocol::Server;
+use keelring_verbs::{ConnectError, Fabric, Pending, SILENCE_MAX, Session};
+
+use super::connection::{Connection, Handle};
+use crate::environment::POOL;
+use crate::process::Process;
+use crate::world::World;
+
+/// Attempts to reach the node within one connect.
+const DIALS: u32 = 4;
+
+/// A world's server, as a process of that world reaches it.
+pub(crate) fn server(world: &Rc<World>, process: &Rc<Process>) -> Server {
+    let fabric = Box::new(Port { world: world.clone(), process: process.clone() });
+    Server { pool: POOL.into(), index: world.index as _, fabric, runtime: process.clone() }
+}
+
+/// A process's fabric.
+struct Port {
+    world: Rc<World>,
+    process: Rc<Process>,
+}
+
+impl Fabric for Port {
+    fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
+        let Port { world, process } = self;
+        Box::pin(async move {
+            for _ in 0..DIALS {
+                world.executor.sleep_until(process.time() + world.flight()).await;
+                if !shakes_hands(process).await {
+                    break;
+                }
+                let cut_until = process.requests_cut.until().max(process.replies_cut.until());
+                let is_misplaced = world.now() < world.node.misplaced.until();
+                if world.now() >= cut_until
+                    && (is_misplaced || world.now() >= world.node.closed_until())
+                {
+                    let session = Handle(Connection::open(world, process));
+                    world.sleep(process.flight()).await;
+                    return Ok(Rc::new(session) as _);
+                }
+                if (world.node.away.until()..world.node.deaf.until()).contains(&world.now()) {
+                    // Others' sessions work, so to this process a deaf node is a cut.
+                    process.cut_off(world.node.deaf.until());
+                }
+                if world.now() >= cut_until && world.now() < world.node.started_at.get() {
+                    break;
+                }
+                world.sleep(SILENCE_MAX / DIALS).await;
+            }
+            Err(ConnectError::Unreachable("no answer".into()))
+        })
+    }
+}
+
+/// Spends the time that a slow link, a slow server or a queue at the node adds to a handshake.
+/// Says whether the client was patient enough, and the node lasted.
+async fn shakes_hands(process: &Process) -> bool {
+    let (world, node) = (&process.env, &process.env.node);
+    let (delay, incarnation) = (process.delay(), node.incarnation.get());
+    let admission = node.admission.delay_since(world.now());
+    if (delay + admission).is_zero() || world.now() < node.started_at.get() {
+        return true;
+    }
+    let admitted_at = node.admits_until.get().max(world.now()) + admission;
+    let wait = admitted_at - world.now();
+    if delay.max(wait) > SILENCE_MAX {
+        // Those that give up come back in another order.
+        world.sleep(SILENCE_MAX).await;
+        return false;
+    }
+    node.admits_until.set(admitted_at);
+    world.sleep(wait).await;
+    // TCP's handshake and ours take three round trips. The caller spends the last way back.
+    for _ in 0..5 {
+        world.sleep(process.delay() / 2).await;
+    }
+    incarnation == node.incarnation.get()
+}
