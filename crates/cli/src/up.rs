@@ -41,7 +41,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut local = LocalPool::start(servers, geometry)?;
     local.pool.save(path)?;
     say(format!(
-        "{servers} servers with {} pages ({}) and a warden are up. The pool file is {path}.\n\
+        "{servers} servers and a warden are up, with {} pages ({}) in all. The pool file is {path}.\n\
          Try `keelring top --pool {path}`. Ctrl-C stops the pool and discards its pages.",
         grouped(pages),
         ByteSize(pages * PAGE_SIZE as u64),

@@ -7,6 +7,7 @@ fn main() -> keelring::Result<()> {
 
     let mut rows = [0; 12];
     page.read(0, &mut rows)?;
+    println!("read back: {}", String::from_utf8_lossy(&rows));
     drop(page); // back to the pool, as it would go if this process were killed
     client.close()
 }

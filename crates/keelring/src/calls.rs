@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::thread::Thread;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use keelring_protocol::cache::{Cache, Platform};
 use keelring_protocol::parcels::{Member, Parcels};
 use tokio::task::spawn_local;
 
+use crate::lock::lock;
 use crate::platform::Os;
 use crate::{Busy, Error, Result, clock};
 
@@ -117,8 +118,4 @@ impl<T> Drop for Sender<T> {
         self.0.is_over.store(true, Release);
         self.0.caller.unpark();
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

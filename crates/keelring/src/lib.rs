@@ -36,6 +36,7 @@ mod error;
 mod fork;
 mod io;
 mod lease_id;
+mod lock;
 #[cfg(feature = "prometheus")]
 pub mod metrics;
 mod options;
@@ -44,6 +45,7 @@ mod parcels;
 mod platform;
 mod pool;
 mod registry;
+mod retry;
 mod runtime;
 mod server_set;
 mod shared;

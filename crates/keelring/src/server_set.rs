@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::Pool;
+use keelring_protocol::settings::SERVERS_MAX;
 
 /// A set of servers, each named by its place in the pool file.
 ///
@@ -16,22 +16,22 @@ use crate::Pool;
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct ServerSet(u32);
 
-const _: () = assert!(Pool::SERVERS_MAX <= u32::BITS as usize);
+const _: () = assert!(SERVERS_MAX <= u32::BITS as usize);
 
 impl ServerSet {
     /// The set that has only `server`.
     ///
     /// # Panics
     ///
-    /// Panics unless `server` is below [`Pool::SERVERS_MAX`].
+    /// Panics unless `server` is below [`Pool::SERVERS_MAX`](crate::Pool::SERVERS_MAX).
     pub fn only(server: usize) -> ServerSet {
-        assert!(server < Pool::SERVERS_MAX, "no pool has a server {server}");
+        assert!(server < SERVERS_MAX, "no pool has a server {server}");
         ServerSet(1 << server)
     }
 
     /// Whether the set has `server`.
     pub fn contains(self, server: usize) -> bool {
-        server < Pool::SERVERS_MAX && self.0 >> server & 1 == 1
+        server < SERVERS_MAX && self.0 >> server & 1 == 1
     }
 
     /// How many servers the set has.
@@ -46,7 +46,7 @@ impl ServerSet {
 
     /// The servers, in rising order.
     pub fn iter(self) -> impl Iterator<Item = usize> + Clone {
-        (0..Pool::SERVERS_MAX).filter(move |&server| self.contains(server))
+        (0..SERVERS_MAX).filter(move |&server| self.contains(server))
     }
 }
 

@@ -6,7 +6,7 @@ use std::fmt;
 use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use keelring_protocol::run_warden;
 use keelring_protocol::settings::Settings;
 use tokio::sync::oneshot;
 
+use crate::lock::lock;
 use crate::runtime::{OsRuntime, outrank_workers, reload_keys, server};
 use crate::stats::ServerCounters;
 use crate::{Error, Options, Pool, Result, ServerStats, Stats};
@@ -93,7 +94,7 @@ impl Warden {
 
 impl Shared {
     fn merge(&self, copy: &Settings) -> Settings {
-        let mut settings = self.settings.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut settings = lock(&self.settings);
         settings.merge(copy);
         settings.clone()
     }

@@ -44,7 +44,7 @@ impl Acceptor {
         let origin = region.origin();
         let server_hello = ServerHello {
             region_len: region.len(),
-            incarnation: u64::from_le_bytes(handshake::random()),
+            incarnation: u64::from_le_bytes(keelring_verbs::random()),
             uptime: Duration::ZERO,
             keep_alive: config.keep_alive,
         };

@@ -64,6 +64,11 @@ pub enum Class {
     Bulk = 1,
 }
 
+impl Class {
+    /// Every class, in the order of their numbers.
+    pub const ALL: [Class; 2] = [Class::Small, Class::Bulk];
+}
+
 /// Which way the bytes of a list move.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {

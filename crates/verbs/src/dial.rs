@@ -36,7 +36,7 @@ pub struct Dialer {
 impl Dialer {
     /// A new identity, for the node at `host:port`.
     pub fn new(address: String, keyring: impl Into<Keyring>) -> Self {
-        let newest = SessionId { fabric: u128::from_le_bytes(handshake::random()), attempt: 0 };
+        let newest = SessionId { fabric: u128::from_le_bytes(crate::random()), attempt: 0 };
         Self {
             address,
             keyring: keyring.into(),

@@ -24,6 +24,7 @@ use sha2::Sha256;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 pub use crate::keep_alive::SessionId;
+use crate::random::random;
 use crate::{ConnectError, KeepAliveToken, Key, Keyring, KeyringId, Keys, ServerHello};
 
 const MAGIC: [u8; 8] = *b"KEELWIRE";
@@ -68,13 +69,6 @@ pub enum Verdict {
     Stale,
     /// The node serves the other transport.
     WrongTransport,
-}
-
-/// Bytes from the operating system's random source.
-pub fn random<const N: usize>() -> [u8; N] {
-    let mut bytes = [0; N];
-    getrandom::fill(&mut bytes).expect("Linux always has random bytes");
-    bytes
 }
 
 /// The client's side, up to its proof of the key. Returns the key that the node chose. The caller

@@ -34,6 +34,7 @@ pub mod keep_alive;
 #[cfg(feature = "tcp")]
 mod key;
 pub mod memory;
+mod random;
 mod rdma_device;
 #[cfg(feature = "tcp")]
 mod report;
@@ -48,6 +49,7 @@ mod work_list;
 pub use dial::{Dialer, patiently};
 #[cfg(feature = "tcp")]
 pub use key::{Key, Keyring, KeyringId, Keys};
+pub use random::random;
 pub use rdma_device::RdmaDevice;
 #[cfg(feature = "tcp")]
 pub use report::NodeReport;

@@ -6,7 +6,7 @@
 //! has no thread but its background thread.
 
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -15,11 +15,12 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd};
 
 use super::job::{Failure, Job};
 use super::pipeline::{Pipeline, Waiting};
-use super::pool::{CLASSES, ChannelPool};
+use super::pool::ChannelPool;
 use super::route::Route;
 use super::share::Share;
 use super::sleep;
 use crate::clock;
+use crate::lock::lock;
 
 /// Starting a thread takes about as long as one transfer, so a short wait is enough to spread that.
 const IDLE_MAX: Duration = Duration::from_millis(200);
@@ -57,7 +58,7 @@ struct Running {
 impl IoThread {
     /// The thread itself starts with the first job.
     pub fn new(route: Arc<Route>) -> IoThread {
-        let pools = CLASSES.map(|class| ChannelPool::new(class, channels(class)));
+        let pools = Class::ALL.map(|class| ChannelPool::new(class, channels(class)));
         IoThread { route, inbox: Mutex::default(), pools }
     }
 
@@ -98,7 +99,7 @@ impl IoThread {
     }
 
     fn inbox(&self) -> MutexGuard<'_, Inbox> {
-        self.inbox.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.inbox)
     }
 
     fn run(&self, eventfd: &OwnedFd) {

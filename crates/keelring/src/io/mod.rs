@@ -28,7 +28,7 @@ pub use counters::TransferStats;
 use io_thread::IoThread;
 pub(crate) use job::{Failure, Job};
 use pipeline::{Pipeline, Waiting};
-use pool::{CLASSES, ChannelPool};
+use pool::ChannelPool;
 use route::Route;
 pub(crate) use share::Completion;
 use share::Share;
@@ -78,7 +78,7 @@ impl Io {
             let suggested = path.channels().map(|opener| opener.suggested(class));
             ChannelPool::new(class, self.channels.or(suggested).unwrap_or(1).clamp(1, CHANNELS_MAX))
         };
-        self.servers[server].pools.get_or_init(|| CLASSES.map(pool));
+        self.servers[server].pools.get_or_init(|| Class::ALL.map(pool));
         self.servers[server].route.path.store(Some(path));
     }
 

@@ -5,15 +5,14 @@
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use keelring_protocol::{DataPath, Instant};
 use keelring_verbs::channel::{Channel, Class};
 use rustix::thread::futex;
 
-/// The classes of channels, in the order of their numbers.
-pub(super) const CLASSES: [Class; 2] = [Class::Small, Class::Bulk];
+use crate::lock::lock;
 
 /// How long a slot is left out after its channel could not be opened.
 const SUSPENSION: Duration = Duration::from_secs(1);
@@ -102,7 +101,7 @@ impl ChannelPool {
     }
 
     fn contents(&self, slot: u32) -> MutexGuard<'_, Option<Open>> {
-        self.slots[slot as usize].lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.slots[slot as usize])
     }
 
     fn give_back(&self, mut mask: u32) {

@@ -11,7 +11,8 @@ use keelring_protocol::cache::{Handle, Refusal};
 use keelring_protocol::layout::{NAME_LEN_MAX, Part};
 use keelring_protocol::parcels::{Failure, KEEP_MAX, Member, Parcels};
 
-use super::{ClientRef, ParcelWriter, explain};
+use super::store::store;
+use super::{ClientRef, explain};
 use crate::{Client, Invalid, ListedParcel, PAGE_SIZE, Page, ParcelRef, Result, clock};
 
 /// A membership of a group: a named lease that holds the parcels of one job.
@@ -108,16 +109,11 @@ impl Group {
     ///
     /// # Errors
     ///
-    /// Fails as [`ParcelWriter::append`] and [`seal`](Self::seal) do.
+    /// Fails as [`ParcelWriter::append`](crate::ParcelWriter::append) and [`seal`](Self::seal) do.
     pub fn put(&self, key: &[u8], bytes: &[u8]) -> Result<ParcelRef> {
         check_key(key)?;
-        let pages = super::writer::store(self.client().get()?, bytes)?;
+        let pages = store(self.client().get()?, bytes)?;
         self.seal(key, pages, bytes.len() as u64)
-    }
-
-    /// Begins a parcel whose bytes come bit by bit.
-    pub fn writer(&self) -> ParcelWriter {
-        ParcelWriter::new(self.clone())
     }
 
     /// Seals the first `len` bytes of pages that the caller has written. No byte is copied. From

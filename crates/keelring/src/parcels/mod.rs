@@ -5,6 +5,7 @@
 
 mod group;
 mod parcel;
+mod store;
 mod writer;
 
 use std::sync::Arc;

@@ -1,28 +1,13 @@
-//! Writing the bytes of a parcel to pages.
+//! A parcel whose bytes come bit by bit.
 
-use std::time::{Duration, Instant};
 use std::{fmt, io};
 
-use keelring_protocol::cache::Grab;
-use keelring_protocol::layout::Part;
-use keelring_verbs::channel::Direction;
-
-use super::Group;
-use crate::platform::block_on;
-use crate::shared::Shared;
-use crate::sinks::VecSink;
-use crate::transfer::{Plan, run};
-use crate::{Busy, Error, PAGE_SIZE, Page, ParcelRef, Result};
+use super::group::Group;
+use super::store::{PART_LEN, store};
+use crate::{PAGE_SIZE, Page, ParcelRef, Result};
 
 /// Small appends are gathered until they fill a part.
-const BUFFER_LEN: usize = Part::PAGES_MAX * PAGE_SIZE;
-
-/// A returned page can be grabbed within a second, so a pool counts as full only after this long.
-const FULL_AFTER: Duration = Duration::from_millis(1_500);
-
-/// How long one attempt waits for pages, and the pause before the next.
-const GRAB_DEADLINE: Duration = Duration::from_millis(100);
-const RETRY: Duration = Duration::from_millis(10);
+const BUFFER_LEN: usize = PART_LEN;
 
 /// A parcel that is being written. Its pages are this process's until it is sealed, and dropping it
 /// returns them. It keeps at most 1 MiB in local memory.
@@ -49,18 +34,22 @@ pub struct ParcelWriter {
     buffer: Vec<u8>,
 }
 
-impl ParcelWriter {
-    pub(super) fn new(group: Group) -> ParcelWriter {
-        ParcelWriter { group, pages: Vec::new(), buffer: Vec::new() }
+impl Group {
+    /// Begins a parcel whose bytes come bit by bit.
+    pub fn writer(&self) -> ParcelWriter {
+        ParcelWriter { group: self.clone(), pages: Vec::new(), buffer: Vec::new() }
     }
+}
 
+impl ParcelWriter {
     /// Appends bytes. A long run of them goes to the pool straight from the caller's memory.
     ///
     /// # Errors
     ///
     /// Nothing has then been appended, and the writer can still be used.
     ///
-    /// - [`Error::Empty`], [`Busy::TooFew`], [`Busy::OverLimit`]: no pages came for 1.5 s.
+    /// - [`Error::Empty`](crate::Error::Empty), [`Busy::TooFew`](crate::Busy::TooFew),
+    ///   [`Busy::OverLimit`](crate::Busy::OverLimit): no pages came for 1.5 s.
     /// - Any other error of a grab or a write, if it lasts until
     ///   [`Options::transfer_deadline`](crate::Options::transfer_deadline).
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
@@ -100,47 +89,6 @@ impl ParcelWriter {
         self.pages.append(&mut store(self.group.client().get()?, &self.buffer)?);
         self.group.seal(key, self.pages, len)
     }
-}
-
-/// Grabs pages and writes `bytes` to them. Each attempt grabs afresh, and so gets round a server
-/// that has gone away.
-pub(super) fn store(shared: &Shared, bytes: &[u8]) -> Result<Vec<Page>> {
-    let began = Instant::now();
-    loop {
-        let error = match try_to_store(shared, bytes) {
-            Ok(pages) => return Ok(pages),
-            Err(error) => error,
-        };
-        let patience = match error {
-            Error::Empty | Error::Busy(Busy::TooFew | Busy::OverLimit) => FULL_AFTER,
-            // A lost lease costs these bytes nothing. If it took earlier pages, the seal says so.
-            Error::Busy(_) | Error::LeaseLost { .. } => Duration::MAX,
-            _ => Duration::ZERO,
-        };
-        if began.elapsed() >= patience.min(shared.io.deadline) {
-            return Err(error);
-        }
-        std::thread::sleep(RETRY);
-    }
-}
-
-fn try_to_store(shared: &Shared, bytes: &[u8]) -> Result<Vec<Page>> {
-    let mut pages = Vec::with_capacity(bytes.len().div_ceil(PAGE_SIZE));
-    for part in bytes.chunks(BUFFER_LEN) {
-        let (count, mut sink) = (part.len().div_ceil(PAGE_SIZE), VecSink(&mut pages));
-        let mut grab = Grab::new(&*shared.cache, count, count, GRAB_DEADLINE);
-        block_on(&shared.cache.platform().workers, || grab.poll(&mut sink))
-            .map_err(|refusal| shared.explain(refusal))?;
-    }
-    if !pages.is_empty() {
-        let mut plan = Plan::new(Direction::Write, shared.io.deadline);
-        for (page, bytes) in pages.iter().zip(bytes.chunks(PAGE_SIZE)) {
-            plan.add(page, 0, bytes.as_ptr().cast_mut(), bytes.len())?;
-        }
-        // SAFETY: `bytes` is borrowed for the call, and a write only reads it.
-        unsafe { run(shared, plan) }?;
-    }
-    Ok(pages)
 }
 
 impl io::Write for ParcelWriter {

@@ -4,16 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::{Error, Result};
+use crate::retry::{FULL_AFTER, GRAB_DEADLINE, RETRY};
 use crate::{Busy, Client, PAGE_SIZE, Page, Transfer};
-
-/// A returned page can be grabbed within a second, so a pool counts as full only after this long.
-const FULL_AFTER: Duration = Duration::from_millis(1_500);
-
-/// How long one attempt waits for pages.
-const GRAB_DEADLINE: Duration = Duration::from_millis(100);
-
-/// The pause between attempts.
-const RETRY: Duration = Duration::from_millis(10);
 
 /// Consecutive bytes of a stream, in whole pages.
 pub(super) struct Chunk {

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 use std::pin::Pin;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Condvar, Mutex};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use keelring_verbs::channel::Direction;
 use super::plan::Plan;
 use super::range::{ReadRange, WriteRange};
 use crate::io::{Completion, Failure};
+use crate::lock::lock;
 use crate::shared::Shared;
 use crate::{Client, Error, Invalid, LeaseId, PAGE_SIZE, Page, Result, clock, fork};
 
@@ -297,8 +298,4 @@ impl<T: Send + Sync> Completion for State<T> {
             waker.wake();
         }
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -63,7 +63,7 @@ impl Acceptor {
     pub fn new(responder: Responder, keep_alive: bool) -> Result<Self, Error> {
         let server_hello = ServerHello {
             region_len: responder.region.len(),
-            incarnation: u64::from_le_bytes(handshake::random()),
+            incarnation: u64::from_le_bytes(keelring_verbs::random()),
             uptime: Duration::ZERO,
             keep_alive,
         };

@@ -140,7 +140,7 @@ impl QueuePair {
             gid: port.gid.bytes,
             // SAFETY: the queue pair is live.
             number: unsafe { pair.as_ref() }.qp_num.into(),
-            first_packet: (u32::from_le_bytes(crate::handshake::random()) >> 8).into(),
+            first_packet: (u32::from_le_bytes(crate::random()) >> 8).into(),
             lid: port.lid.into(),
             mtu: port.mtu,
             reads_max: nic.reads_max,

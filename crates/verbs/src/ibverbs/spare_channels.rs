@@ -8,8 +8,6 @@ use super::channel::Opener;
 use super::error::Error;
 use crate::channel::{Channel, ChannelError, ChannelOpener, Class};
 
-const CLASSES: [Class; 2] = [Class::Small, Class::Bulk];
-
 /// Which classes of channel a client has used, in any of its sessions with a node.
 #[derive(Debug, Default)]
 pub(super) struct ClassesUsed([AtomicBool; 2]);
@@ -28,7 +26,7 @@ impl SpareChannels {
     /// Starts to open one channel of each class that the client has used before. After a node's
     /// restart, the whole fleet then gets its queue pairs while it is waiting to resume anyway.
     pub fn as_used_before(opener: Opener, used: Arc<ClassesUsed>) -> Self {
-        let spares = CLASSES.map(|class| {
+        let spares = Class::ALL.map(|class| {
             let was_used = used.0[class as usize].load(Relaxed);
             was_used.then(|| opener.open(class)).into_iter().flatten().collect()
         });
@@ -40,7 +38,7 @@ impl SpareChannels {
     /// is for a node without the keep-alive, whose process need not run once a session has begun.
     pub fn all(opener: Opener) -> Result<Self, Error> {
         let suggested = [2, 1];
-        let [small, bulk] = CLASSES.map(|class| {
+        let [small, bulk] = Class::ALL.map(|class| {
             (0..suggested[class as usize]).map(|_| opener.open_now(class)).collect::<Result<_, _>>()
         });
         Ok(Self { opener, used: Arc::default(), spares: Mutex::new([small?, bulk?]), suggested })

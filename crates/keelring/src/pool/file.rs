@@ -1,77 +1,14 @@
-//! The pool file: which servers make up a pool, and its key.
+//! Reads and writes the pool file.
 
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, fchown};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
-use keelring_protocol::Fault;
-use keelring_protocol::layout::NAME_LEN_MAX;
-#[cfg(feature = "rdma")]
-use keelring_verbs::ibverbs::RdmaFabric;
-use keelring_verbs::tcp::TcpFabric;
-#[cfg(not(feature = "rdma"))]
-use keelring_verbs::{ConnectError, Pending, Session};
-use keelring_verbs::{Fabric, Keyring, Keys};
 use serde::{Deserialize, Serialize};
 
+use super::{KeyFile, Origin, Pool, Transport};
 use crate::{Error, Invalid, Key, RdmaDevice, Result};
-
-/// What a pool file says.
-///
-/// ```toml
-/// name = "tidewell"
-/// key = "64 hex digits"
-/// transport = "tcp"    # or "rdma", with an optional [rdma] table; see `RdmaDevice`
-/// servers = ["mem0:7400", "mem1:7400"]
-/// ```
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[non_exhaustive]
-pub struct Pool {
-    /// Written on each server by the format, so that another pool's server is refused.
-    pub name: String,
-    /// Admits a client to the memory nodes.
-    pub key: Key,
-    /// While the key is being changed, the key that is on its way out. It admits a client too.
-    pub old_key: Option<Key>,
-    /// How verbs travel.
-    pub transport: Transport,
-    /// Each server's `host:port`. A server's place in the list is its number, which never
-    /// changes. An empty string holds the place of a server that was removed.
-    pub servers: Vec<String>,
-    origin: Origin,
-}
-
-/// The file that a pool was read from, if any. Two pools that say the same are equal whatever this is.
-#[derive(Clone, Debug, Default)]
-struct Origin(Option<Arc<KeyFile>>);
-
-#[derive(Debug)]
-struct KeyFile {
-    path: PathBuf,
-    /// The keys when the pool was read.
-    loaded: Keys,
-    /// The keys when the file was last read.
-    keyring: Keyring,
-}
-
-impl PartialEq for Origin {
-    fn eq(&self, _: &Origin) -> bool {
-        true
-    }
-}
-
-impl Eq for Origin {}
-
-/// How verbs travel.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[non_exhaustive]
-pub enum Transport {
-    /// Emulated by the memory node, over TCP.
-    Tcp,
-    /// On an RDMA device.
-    Rdma(RdmaDevice),
-}
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -94,15 +31,6 @@ enum Kind {
 }
 
 impl Pool {
-    /// The most servers in a pool.
-    pub const SERVERS_MAX: usize = keelring_protocol::settings::SERVERS_MAX;
-
-    /// A pool over TCP, with a fresh key.
-    pub fn new(name: &str, servers: Vec<String>) -> Pool {
-        let (key, transport) = (Key::generate(), Transport::Tcp);
-        Pool { name: name.into(), key, old_key: None, transport, servers, origin: Origin(None) }
-    }
-
     /// Reads a pool file.
     ///
     /// # Errors
@@ -145,48 +73,6 @@ impl Pool {
             file.keyring.replace(now.keys());
         }
         Ok(has_changed)
-    }
-
-    /// The keys that connections use, which follow [`reload_keys`](Self::reload_keys).
-    #[doc(hidden)]
-    pub fn keyring(&self) -> Keyring {
-        self.key_file().map_or_else(|| self.keys().into(), |file| file.keyring.clone())
-    }
-
-    /// Whether [`reload_keys`](Self::reload_keys) can have any effect.
-    pub(crate) fn has_key_file(&self) -> bool {
-        self.key_file().is_some()
-    }
-
-    fn keys(&self) -> Keys {
-        Keys { newest: self.key.clone(), old: self.old_key.clone() }
-    }
-
-    fn key_file(&self) -> Option<&KeyFile> {
-        self.origin.0.as_deref().filter(|file| file.loaded == self.keys())
-    }
-
-    /// The numbers of the pool's servers.
-    pub fn numbers(&self) -> impl Iterator<Item = usize> + '_ {
-        (0..self.servers.len()).filter(|&server| self.address(server).is_some())
-    }
-
-    /// The address of the server with this number, if there is one.
-    pub fn address(&self, server: usize) -> Option<&str> {
-        self.servers.get(server).map(String::as_str).filter(|address| !address.is_empty())
-    }
-
-    /// The same pool with another list of servers.
-    pub(crate) fn with_servers(&self, servers: Vec<String>) -> Pool {
-        Pool { servers, ..self.clone() }
-    }
-
-    /// The same pool with this address under this number.
-    pub(crate) fn with_server(&self, server: usize, address: &str) -> Pool {
-        let mut servers = self.servers.clone();
-        servers.resize(servers.len().max(server + 1), String::new());
-        servers[server] = address.into();
-        self.with_servers(servers)
     }
 
     fn parse(text: &str) -> Result<Pool, String> {
@@ -245,80 +131,6 @@ impl Pool {
             file.persist(path).map(drop).map_err(Into::into)
         };
         write().map_err(Error::io(format!("write the pool file {}", path.display())))
-    }
-
-    /// Says what is wrong with this pool, if anything is.
-    ///
-    /// # Errors
-    ///
-    /// Fails with [`Invalid::Pool`] if the name is empty, too long or not printable, or if the
-    /// servers are too few, too many, repeated, or not written as `host:port`.
-    pub fn check(&self) -> Result<()> {
-        let has_port = |address: &str| {
-            let parts = address.rsplit_once(':');
-            parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
-        };
-        let mut addresses =
-            self.servers.iter().enumerate().filter(|(_, address)| !address.is_empty());
-        let repeated = |(at, address): &(usize, &String)| self.servers[..*at].contains(address);
-        let why = if !(1..=NAME_LEN_MAX).contains(&self.name.len())
-            || self.name.contains(char::is_control)
-        {
-            format!("`name` must be 1 to {NAME_LEN_MAX} bytes of printable text")
-        } else if self.numbers().next().is_none() || self.servers.len() > Pool::SERVERS_MAX {
-            format!("`servers` must list 1 to {} addresses", Pool::SERVERS_MAX)
-        } else if let Some((_, address)) = addresses.clone().find(|(_, address)| !has_port(address))
-        {
-            format!("server {address:?} must be written as host:port")
-        } else if let Some((_, address)) = addresses.find(repeated) {
-            format!("server {address:?} is listed twice; list each once")
-        } else if let Transport::Rdma(device) = &self.transport
-            && let Err(why) = device.check()
-        {
-            format!("in [rdma], {why}")
-        } else {
-            return Ok(());
-        };
-        Err(Invalid::Pool(why).into())
-    }
-
-    /// The transport to one server, for tests. It must be used inside a Tokio `LocalSet`.
-    #[cfg(feature = "testing")]
-    #[doc(hidden)]
-    pub fn fabric(&self, server: usize) -> Box<dyn Fabric> {
-        self.fabric_of(server)
-    }
-
-    /// The transport to one server. It must be used inside a Tokio `LocalSet`.
-    pub(crate) fn fabric_of(&self, server: usize) -> Box<dyn Fabric> {
-        let (address, key) = (self.servers[server].clone(), self.keyring());
-        match &self.transport {
-            Transport::Tcp => Box::new(TcpFabric::new(address, key)),
-            #[cfg(feature = "rdma")]
-            Transport::Rdma(device) => Box::new(RdmaFabric::new(address, key, device.clone())),
-            #[cfg(not(feature = "rdma"))]
-            Transport::Rdma(_) => Box::new(RdmaNotBuilt),
-        }
-    }
-
-    /// Turns a fault on one server into the error that the user sees.
-    pub(crate) fn explain(&self, server: usize, fault: Fault) -> Error {
-        let address = self.address(server).unwrap_or("removed").into();
-        match fault {
-            Fault::Unusable(reason) => Error::Unusable { server, address, reason },
-            other => Error::NoAnswer { server, address, detail: other.to_string() },
-        }
-    }
-}
-
-/// The way to an RDMA server in a build that has no RDMA transport. It says how to get one.
-#[cfg(not(feature = "rdma"))]
-struct RdmaNotBuilt;
-
-#[cfg(not(feature = "rdma"))]
-impl Fabric for RdmaNotBuilt {
-    fn connect(&self) -> Pending<'_, Result<std::rc::Rc<dyn Session>, ConnectError>> {
-        Box::pin(async { Err(ConnectError::Unsuitable(RdmaDevice::NOT_BUILT.into())) })
     }
 }
 

@@ -1,0 +1,42 @@
+//! Chooses the transport that leads to a pool's servers.
+
+use keelring_verbs::Fabric;
+#[cfg(feature = "rdma")]
+use keelring_verbs::ibverbs::RdmaFabric;
+use keelring_verbs::tcp::TcpFabric;
+#[cfg(not(feature = "rdma"))]
+use keelring_verbs::{ConnectError, Pending, RdmaDevice, Session};
+
+use super::{Pool, Transport};
+
+impl Pool {
+    /// The transport to one server, for tests. It must be used inside a Tokio `LocalSet`.
+    #[cfg(feature = "testing")]
+    #[doc(hidden)]
+    pub fn fabric(&self, server: usize) -> Box<dyn Fabric> {
+        self.fabric_of(server)
+    }
+
+    /// The transport to one server. It must be used inside a Tokio `LocalSet`.
+    pub(crate) fn fabric_of(&self, server: usize) -> Box<dyn Fabric> {
+        let (address, key) = (self.servers[server].clone(), self.keyring());
+        match &self.transport {
+            Transport::Tcp => Box::new(TcpFabric::new(address, key)),
+            #[cfg(feature = "rdma")]
+            Transport::Rdma(device) => Box::new(RdmaFabric::new(address, key, device.clone())),
+            #[cfg(not(feature = "rdma"))]
+            Transport::Rdma(_) => Box::new(RdmaNotBuilt),
+        }
+    }
+}
+
+/// The way to an RDMA server in a build that has no RDMA transport. It says how to get one.
+#[cfg(not(feature = "rdma"))]
+struct RdmaNotBuilt;
+
+#[cfg(not(feature = "rdma"))]
+impl Fabric for RdmaNotBuilt {
+    fn connect(&self) -> Pending<'_, Result<std::rc::Rc<dyn Session>, ConnectError>> {
+        Box::pin(async { Err(ConnectError::Unsuitable(RdmaDevice::NOT_BUILT.into())) })
+    }
+}
