@@ -103,6 +103,7 @@ pub unsafe extern "C" fn keelring_connect(
             }
             chosen.channels = Some(options.channels as usize).filter(|&count| count > 0);
         }
+        start_logging();
         let pool = Pool::load(pool_file)?;
         let tables = Arc::new(Tables::new(pool.servers.len()).ok_or_else(handle::no_memory)?);
         let prepared = tables.clone();
@@ -112,6 +113,15 @@ pub unsafe extern "C" fn keelring_connect(
         client.write(Box::into_raw(Box::new(Client(connected, tables))));
         Ok(())
     })
+}
+
+/// A C program cannot install a Rust logger, so the library logs to standard error by itself if
+/// `KEELRING_LOG` names a level.
+fn start_logging() {
+    if let Ok(filter) = std::env::var("KEELRING_LOG") {
+        // This fails if the process has a logger already, and that logger then stays.
+        _ = env_logger::Builder::new().parse_filters(&filter).try_init();
+    }
 }
 
 /// Gives back every page, even those that are still held, and frees the client. No other call that

@@ -97,7 +97,7 @@ impl ServerCounters {
                 self.round_trips.add(1);
                 self.atomics.add(atomics);
             }
-            Event::Reclaimed { seat, pages, client, found } => {
+            Event::Reclaimed { seat, pages, client, found, grounds } => {
                 self.adoptions.add(1);
                 self.pages_reclaimed.add(pages);
                 let why = match found {
@@ -108,7 +108,10 @@ impl ServerCounters {
                 };
                 log::info!(
                     target: "keelring::reclaim",
-                    "server {server}: took back {pages} pages from {client:?} in seat {seat}: {why}"
+                    "server {server}: took back {pages} pages from {client:?} in seat {seat}: {why}. \
+                     The seat was silent for {:.1?}, while the server answered us in {:.1?}.",
+                    grounds.silence,
+                    grounds.round_trip
                 );
             }
             Event::Releasing => self.releasing.add(1),

@@ -1,5 +1,7 @@
 //! What the protocol tells its runtime: figures for statistics, and the rare paths that it took.
 
+use std::time::Duration;
+
 use crate::layout::SeatState;
 
 /// Something that happened on a server.
@@ -20,6 +22,8 @@ pub enum Event {
         client: String,
         /// The state in which the seat's lease word stood still.
         found: SeatState,
+        /// The evidence on which this reclaimer fenced the seat.
+        grounds: Grounds,
     },
     /// A closing client has given back some more of its own pages.
     Releasing,
@@ -35,6 +39,15 @@ pub enum Event {
     },
     /// A rare path was taken.
     Took(Branch),
+}
+
+/// Why a failure detector took a seat's holder for dead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Grounds {
+    /// The silence that the detector counted against the holder.
+    pub silence: Duration,
+    /// How long the detector's own last scan of the server took.
+    pub round_trip: Duration,
 }
 
 macro_rules! branches {

@@ -61,7 +61,7 @@ pub mod tuning;
 pub use connection::{Connection, Server};
 pub use data::{Closed, DataPath, Permit, Stall};
 pub use driver::{AddressListener, Driver, Membership, SessionListener, run_warden};
-pub use event::{Branch, Event};
+pub use event::{Branch, Event, Grounds};
 pub use fault::{Fault, Unusable};
 pub use policy::{Policy, RingView};
 pub use runtime::{Instant, Runtime};

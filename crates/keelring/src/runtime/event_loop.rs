@@ -8,6 +8,7 @@ use keelring_protocol::{Event, Instant, Runtime, Server};
 use keelring_verbs::Pending;
 use tokio::task::LocalSet;
 
+use super::thread_times;
 use crate::stats::ServerCounters;
 use crate::{Error, Options, Pool, Result, clock};
 
@@ -20,7 +21,11 @@ pub(crate) struct OsRuntime {
 
 impl OsRuntime {
     pub fn new() -> Result<OsRuntime> {
-        let event_loop = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let event_loop = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .on_thread_park(thread_times::note_sleeping)
+            .on_thread_unpark(thread_times::note_waking)
+            .build();
         let event_loop = event_loop.map_err(Error::io("start an event loop"))?;
         Ok(OsRuntime { tasks: LocalSet::new(), event_loop })
     }

@@ -1,15 +1,20 @@
 //! Passes what the drivers and the refiller report on to the rest of the client.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
+use std::time::Duration;
 
 use keelring_protocol::cache::{PageListener, Platform};
 use keelring_protocol::{DataPath, Fault, Instant, SessionListener, Unusable};
 
-use crate::LeaseId;
+use super::thread_times::ThreadTimes;
+use crate::{LeaseId, clock};
 use crate::options::OnRefill;
 use crate::shared::Shared;
+
+/// The least time between two readings of the thread's times. Each reading opens a file.
+const THREAD_TIMES_PERIOD: Duration = Duration::from_secs(2);
 
 /// Tells the hook in the [`Options`](crate::Options) how large a reserve is about to be.
 #[derive(Clone)]
@@ -33,11 +38,25 @@ pub(super) struct ServerListener {
     server: usize,
     hook: RefillHook,
     is_seated: Cell<bool>,
+    last_renewal: RefCell<LastRenewal>,
+}
+
+/// What has happened since the last renewal. It explains the loss of a lease.
+struct LastRenewal {
+    posted_at: Instant,
+    /// A reading from shortly before that.
+    thread_times: ThreadTimes,
+    /// When and why the session ended.
+    session_end: Option<(Instant, Fault)>,
+    /// How many later sessions have failed, or could not be opened.
+    retries: u64,
 }
 
 impl ServerListener {
     pub fn new(hook: RefillHook, server: usize) -> ServerListener {
-        ServerListener { shared: hook.shared.clone(), server, hook, is_seated: Cell::new(false) }
+        let thread_times = ThreadTimes::now();
+        let last_renewal = RefCell::new(LastRenewal { posted_at: thread_times.at, thread_times, session_end: None, retries: 0 });
+        ServerListener { shared: hook.shared.clone(), server, hook, is_seated: Cell::new(false), last_renewal }
     }
 
     /// Whether the client has a seat on this server.
@@ -60,12 +79,20 @@ impl SessionListener for ServerListener {
         self.shared.servers[self.server].set_problem(self.server, None);
     }
 
-    fn renewed(&self, _: Instant) {
+    fn renewed(&self, posted_at: Instant) {
+        let mut last = self.last_renewal.borrow_mut();
+        (last.posted_at, last.session_end, last.retries) = (posted_at, None, 0);
+        if posted_at >= last.thread_times.at + THREAD_TIMES_PERIOD {
+            last.thread_times = ThreadTimes::now();
+        }
         self.hook.refilling(self.server, &[]);
         self.note_tried();
     }
 
     fn shut(&self, why: &Fault) {
+        let mut last = self.last_renewal.borrow_mut();
+        last.retries += u64::from(last.session_end.is_some());
+        last.session_end.get_or_insert_with(|| (clock::now(), why.clone()));
         if *why == Fault::Unusable(Unusable::Draining) {
             self.is_seated.set(false);
         }
@@ -80,7 +107,19 @@ impl SessionListener for ServerListener {
     }
 
     fn lease_lost(&self) {
-        log::warn!("server {}: the lease is lost, and with it every page there", self.server);
+        let LastRenewal { posted_at, thread_times, session_end, retries } = &*self.last_renewal.borrow();
+        let session = session_end.as_ref().map_or(String::new(), |(ended_at, why)| {
+            let after = *ended_at - *posted_at;
+            format!(" The session ended {after:.1?} after that ({why}), and {retries} more followed.")
+        });
+        log::warn!(
+            target: "keelring::lease",
+            "server {}: the lease is lost, and with it every page there. Its last renewal was \
+             posted {:.1?} ago.{session} {}.",
+            self.server,
+            clock::now() - *posted_at,
+            thread_times.elapsed()
+        );
         self.is_seated.set(false);
     }
 }

@@ -6,6 +6,7 @@ mod headroom;
 mod keys;
 mod listener;
 mod priority;
+mod thread_times;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

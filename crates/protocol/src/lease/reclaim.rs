@@ -12,7 +12,7 @@ use crate::layout::{ClientInfo, Layout, LeaseWord, OwnerTag, SeatState};
 use crate::ledger::{Recovered, Segment, segments_by_seat};
 use crate::ring::SlotRef;
 use crate::timing::{RECLAIMER_LEASE, WRITE_AGE_MAX, with_drift};
-use crate::{Branch, Connection, Event, Fault, Instant};
+use crate::{Branch, Connection, Event, Fault, Grounds, Instant};
 
 /// Reclaims a seat whose lease word has stood still at `expired` for its whole lease, and gives
 /// its pages back, unless another reclaimer does.
@@ -20,6 +20,7 @@ pub(super) async fn reclaim(
     conn: &Connection,
     index: u16,
     expired: LeaseWord,
+    grounds: Grounds,
 ) -> Result<(), Fault> {
     // Reclaim 1, the fence: the old holder can commit nothing more. A crash from here on leaves a
     // lease word that stands still, and is reclaimed again after a short lease.
@@ -37,7 +38,7 @@ pub(super) async fn reclaim(
         }
         _ => conn.now(),
     };
-    match Seat::new(conn, lease).recover(conn, expired.state, writes_end).await {
+    match Seat::new(conn, lease).recover(conn, expired.state, grounds, writes_end).await {
         Err(Fault::Fenced) => {
             conn.took(Branch::ReclaimerSuperseded);
             Ok(())
@@ -51,6 +52,7 @@ impl Seat {
         &mut self,
         conn: &Connection,
         found: SeatState,
+        grounds: Grounds,
         writes_end: Instant,
     ) -> Result<(), Fault> {
         // Reclaim 2: read the ledger. Had we been superseded meanwhile, its segments might have
@@ -90,7 +92,7 @@ impl Seat {
         let pages = ledger.held();
         (self.ledger, self.client_info.held) = (ledger, pages as u64);
         self.give_everything_back(conn).await?;
-        conn.runtime.report(Event::Reclaimed { seat: index, pages, client, found });
+        conn.runtime.report(Event::Reclaimed { seat: index, pages, client, found, grounds });
 
         // Reclaim 6: begin the seat's quarantine.
         self.renew_until(conn, writes_end).await?;

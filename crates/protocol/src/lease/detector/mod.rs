@@ -1,7 +1,7 @@
 //! The failure detector: finding the seats whose holders have stopped, and reclaiming them.
 //!
 //! Every client and every warden runs one for each server. It reads the lease words of a
-//! [`Window`] of seats, and keeps an [`Observation`](observation::Observation) of each. How much
+//! [`Window`] of seats, and keeps an [`Observation`] of each. How much
 //! of a holder's silence counts against it depends on the [`Evidence`](evidence::Evidence) that the
 //! holder could have renewed. After half a lease the detector marks the word as suspected, so that
 //! its count is not lost if the detector dies too. After a whole lease it reclaims the seat.
@@ -23,13 +23,14 @@ use futures_util::stream::FuturesUnordered;
 use keelring_verbs::{Pending, WorkList};
 
 pub(crate) use evidence::{Evidence, ServiceHistory};
+use observation::Observation;
 use window::Window;
 
 use super::reclaim::{end_quarantine, reclaim};
 use crate::connection::CasOp;
-use crate::layout::{LeaseWord, SeatState};
+use crate::layout::SeatState;
 use crate::timing::{RECLAIMER_LEASE, SCAN_PERIOD, TICK, WARDEN_HEAD_START};
-use crate::{Branch, Connection, Fault, Instant};
+use crate::{Branch, Connection, Fault, Grounds, Instant};
 
 /// The most seats that one detector reclaims at once.
 const RECLAIMS_MAX: usize = 8;
@@ -43,6 +44,8 @@ pub(crate) struct FailureDetector {
     format_id: u64,
     window: Window,
     history: ServiceHistory,
+    /// How long the last scan took.
+    round_trip: Duration,
 }
 
 impl FailureDetector {
@@ -58,17 +61,19 @@ impl FailureDetector {
         loop {
             alongside(&mut jobs, self.scan(conn)).await?;
             let (quarantined, mut dead): (Vec<_>, Vec<_>) =
-                self.expired(conn).partition(|(_, word)| word.state == SeatState::Quarantined);
+                self.expired(conn).partition(|seen| seen.word.state == SeatState::Quarantined);
             if !quarantined.is_empty() {
-                jobs.push(Box::pin(end_quarantine(conn, quarantined)));
+                let seats = quarantined.iter().map(|seen| (seen.seat, seen.word)).collect();
+                jobs.push(Box::pin(end_quarantine(conn, seats)));
             }
 
             let at_once = self.share_of(conn, dead.len());
             let mut next_scan = conn.runtime.sleep_until(self.next_scan_at(conn));
             loop {
                 while jobs.len() < at_once && !dead.is_empty() {
-                    let (seat, word) = dead.swap_remove(conn.pick(dead.len()));
-                    jobs.push(Box::pin(reclaim(conn, seat, word)));
+                    let seen = dead.swap_remove(conn.pick(dead.len()));
+                    let grounds = Grounds { silence: seen.silence, round_trip: self.round_trip };
+                    jobs.push(Box::pin(reclaim(conn, seen.seat, seen.word, grounds)));
                 }
                 match select(&mut next_scan, jobs.next()).await {
                     Either::Left(_) => break,
@@ -111,6 +116,7 @@ impl FailureDetector {
 
         let (absences, lease) = (replies.word(absences), layout.geometry.lease);
         let evidence = self.history.record_scan(posted_at, conn.now(), absences, lease);
+        self.round_trip = conn.now() - posted_at;
         if evidence.is_admitting {
             conn.took(Branch::WaitedForArrivals);
         }
@@ -120,11 +126,11 @@ impl FailureDetector {
     }
 
     /// The seats whose lease or quarantine is over.
-    fn expired(&self, conn: &Connection) -> impl Iterator<Item = (u16, LeaseWord)> {
+    fn expired(&self, conn: &Connection) -> impl Iterator<Item = Observation> {
         let head_start = conn.own_seat.get().map_or(Duration::ZERO, |_| WARDEN_HEAD_START);
         self.window.observations.iter().filter_map(move |seen| {
             let remaining = seen.remaining(&conn.layout.geometry, head_start)?;
-            remaining.is_zero().then_some((seen.seat, seen.word))
+            remaining.is_zero().then_some(*seen)
         })
     }
 

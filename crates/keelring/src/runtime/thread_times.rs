@@ -1,0 +1,69 @@
+//! Where the background thread's time goes. A client that loses a lease logs this, since a thread
+//! that was short of a processor and one that was blocked in the kernel need different remedies.
+
+use std::cell::Cell;
+use std::fmt;
+use std::io::Read;
+use std::time::Duration;
+
+use keelring_protocol::Instant;
+
+use crate::clock;
+
+thread_local! {
+    /// For how long this thread had been awake when it last fell asleep.
+    static AWAKE_FOR: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// When this thread's event loop last woke up.
+    static WOKE_AT: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+/// The event loop calls this when it has found work.
+pub(super) fn note_waking() {
+    WOKE_AT.set(Some(clock::now()));
+}
+
+/// The event loop calls this before it waits for work.
+pub(super) fn note_sleeping() {
+    AWAKE_FOR.set(awake_for(clock::now()));
+}
+
+fn awake_for(now: Instant) -> Duration {
+    AWAKE_FOR.get() + WOKE_AT.get().map_or(Duration::ZERO, |woke_at| now - woke_at)
+}
+
+/// The calling thread's totals at one moment.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ThreadTimes {
+    pub at: Instant,
+    /// The time in which the event loop had work, whether or not the thread was running.
+    awake: Duration,
+    /// The time on a processor, and the time in the queue for one, if the kernel tells.
+    scheduled: Option<[Duration; 2]>,
+}
+
+impl ThreadTimes {
+    pub fn now() -> ThreadTimes {
+        let at = clock::now();
+        ThreadTimes { at, awake: awake_for(at), scheduled: read_schedstat() }
+    }
+
+    /// Describes the time from then until now.
+    pub fn elapsed(&self) -> impl fmt::Display {
+        let now = ThreadTimes::now();
+        let (span, awake) = (now.at - self.at, now.awake.saturating_sub(self.awake));
+        let mut text = format!("In the last {span:.1?}, the background thread had work for {awake:.1?}");
+        if let Some((before, after)) = self.scheduled.zip(now.scheduled) {
+            let [ran, queued] = [0, 1].map(|field| after[field].saturating_sub(before[field]));
+            text += &format!(", ran for {ran:.1?}, and waited {queued:.1?} for a processor");
+        }
+        text
+    }
+}
+
+fn read_schedstat() -> Option<[Duration; 2]> {
+    let mut buffer = [0; 64];
+    let len = std::fs::File::open("/proc/thread-self/schedstat").ok()?.read(&mut buffer).ok()?;
+    let mut fields = str::from_utf8(&buffer[..len]).ok()?.split(' ');
+    let mut next = || fields.next()?.parse().ok().map(Duration::from_nanos);
+    Some([next()?, next()?])
+}
