@@ -9,10 +9,12 @@ use keelring_verbs::handshake::{self, Hello, Purpose, Verdict};
 use keelring_verbs::keep_alive::{SessionDeadline, SessionTable, now};
 use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, ServerHello};
 use rustix::process::{Resource, getrlimit};
+use tokio::task::spawn_local;
 
 use crate::barrier::{ExecutionBarrier, Session};
 use crate::channel::Channel;
 use crate::connection::Connection;
+use crate::lag::LagMonitor;
 use crate::machine::Machine;
 use crate::nic::Nic;
 use crate::peer::Peer;
@@ -48,10 +50,13 @@ impl Acceptor {
             uptime: Duration::ZERO,
             keep_alive: config.keep_alive,
         };
-        let threads = 2 * config.threads.max(1);
+        let ordinary = config.threads.max(1);
         let nic = Nic::new(config.latency, config.atomics_per_s);
-        let machine = Arc::new(Machine { region, nic, barrier: ExecutionBarrier::new(threads) });
-        let workers = (0..threads).map(|index| Worker::start(index, machine.clone()));
+        let barrier = ExecutionBarrier::new(2 * ordinary);
+        let lag = LagMonitor::new(ordinary + 1, now());
+        let machine = Arc::new(Machine { region, nic, barrier, lag });
+        let workers =
+            (0..2 * ordinary).map(|index| Worker::start(index, index < ordinary, machine.clone()));
         let workers = workers.collect::<io::Result<_>>()?;
         let (session_table, started) = (SessionTable::new(config.keep_alive), Instant::now());
         Ok(Self {
@@ -69,6 +74,7 @@ impl Acceptor {
     }
 
     pub(crate) async fn serve(&mut self) {
+        spawn_local(keep_checking_in(self.machine.clone(), self.workers.len() / 2));
         loop {
             let client = self.listener.next(&self.machine.region).await;
             if let Err(error) = self.admit(client).await {
@@ -129,5 +135,14 @@ impl Acceptor {
             replaced.end();
         }
         Some(session)
+    }
+}
+
+/// Shows the lag monitor how far behind the listener is. This task queues with the handshakes.
+async fn keep_checking_in(machine: Arc<Machine>, thread: usize) {
+    loop {
+        let time = now();
+        let due = machine.lag.check_in(thread, time);
+        tokio::time::sleep(Duration::from_nanos(due - time)).await;
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use keelring_verbs::KeepAliveToken;
 use keelring_verbs::keep_alive::now;
 use keelring_verbs::tcp::Fault;
-use keelring_verbs::tcp::wire::{self, Request};
+use keelring_verbs::tcp::wire::{self, ReplyHeader, Request};
 
 use crate::Credential;
 use crate::barrier::Session;
@@ -102,8 +102,13 @@ impl Peer for Connection {
             let replies = self.outbound.append();
             self.executed += 1;
             let reads = Reads::of_request(self.executed);
+            let header = ReplyHeader {
+                token: KeepAliveToken(time),
+                len: request.reply_len,
+                is_node_behind: machine.lag.is_behind(time),
+            };
             let reply = || {
-                replies.extend(wire::reply_header(KeepAliveToken(time), Ok(request.reply_len)));
+                replies.extend(header.encode());
                 execute(&request, reads, &machine.region, replies);
             };
             machine.barrier.pass(worker, &self.session, reply).ok_or(Fault::Dead)?;
@@ -135,9 +140,7 @@ impl Peer for Connection {
         self.session.session_deadline.cut();
         why.log(&self.socket);
         if let Close::Refused(fault) = why {
-            self.outbound
-                .append()
-                .extend(wire::reply_header(KeepAliveToken::default(), Err(fault)));
+            self.outbound.append().extend(wire::refusal(fault));
             // A courtesy: the client learns of the end from the closed socket in any case.
             let _ = self.socket.write(self.outbound.pending());
         }

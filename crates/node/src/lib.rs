@@ -12,6 +12,7 @@ mod credentials;
 mod execute;
 mod huge_pages;
 mod identity;
+mod lag;
 mod listener;
 mod machine;
 mod nic;

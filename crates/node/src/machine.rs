@@ -1,6 +1,7 @@
 //! The emulated server: its memory, its NIC, and the barrier that orders the end of a session.
 
 use crate::barrier::ExecutionBarrier;
+use crate::lag::LagMonitor;
 use crate::nic::Nic;
 use crate::region::Region;
 
@@ -9,4 +10,6 @@ pub(crate) struct Machine {
     pub(crate) region: Region,
     pub(crate) nic: Nic,
     pub(crate) barrier: ExecutionBarrier,
+    /// Watches the workers that serve sessions, by their numbers, and then the listener.
+    pub(crate) lag: LagMonitor,
 }

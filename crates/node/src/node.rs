@@ -44,7 +44,7 @@ impl Node {
         let (ready, is_ready) = std::sync::mpsc::channel();
         let (stop, stopped) = oneshot::channel();
         let thread = thread::Builder::new().name("memnode-listen".into()).spawn(move || {
-            outrank_clients();
+            raise_priority();
             LocalSet::new().block_on(&runtime, async {
                 match open() {
                     Ok((address, origin, serving)) => {
@@ -81,11 +81,11 @@ impl Drop for Node {
     }
 }
 
-/// A NIC does not wait for a core, so this thread and the workers that it starts take a higher
-/// priority, where the process may. The listener needs that priority too. After an outage, a client
-/// that is admitted seconds later than the others could lose its lease.
-fn outrank_clients() {
-    const NICE: i32 = -15;
+/// A NIC does not wait for a core, so this thread and the workers that it starts take the highest
+/// priority that the process may have. A client's background thread does the same, and a node that
+/// shares a machine with clients must not rank below them.
+fn raise_priority() {
     let thread = Some(rustix::thread::gettid());
-    _ = getpriority_process(thread).and_then(|nice| setpriority_process(thread, nice.min(NICE)));
+    let Ok(nice) = getpriority_process(thread) else { return };
+    _ = (-20..nice).find(|&higher| setpriority_process(thread, higher).is_ok());
 }

@@ -29,6 +29,7 @@ const SWEEP_NS: u64 = 1_000_000_000;
 const EVENTS_MAX: usize = 32;
 const WAKE_UP: u64 = u64::MAX;
 const TIMER: u64 = u64::MAX - 1;
+const CHECK_IN: u64 = u64::MAX - 2;
 
 type Arrivals = mpsc::Sender<Box<dyn Peer>>;
 
@@ -39,16 +40,27 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    pub(crate) fn start(index: usize, machine: Arc<Machine>) -> io::Result<Self> {
+    /// Only a worker that `serves_sessions` checks in with the lag monitor.
+    pub(crate) fn start(
+        index: usize,
+        serves_sessions: bool,
+        machine: Arc<Machine>,
+    ) -> io::Result<Self> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         let wake_up = Arc::new(eventfd(0, EventfdFlags::CLOEXEC)?);
         let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
         // Edge-triggered, so that neither has to be read.
         epoll::add(&epoll, &wake_up, EventData::new_u64(WAKE_UP), EventFlags::IN | EventFlags::ET)?;
         epoll::add(&epoll, &timer, EventData::new_u64(TIMER), EventFlags::IN | EventFlags::ET)?;
+        let check_in = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
+        epoll::add(&epoll, &check_in, EventData::new_u64(CHECK_IN), EventFlags::IN)?;
+        if serves_sessions {
+            set_timer(&check_in, now())?;
+        }
         let (sender, arrivals) = mpsc::channel();
         let (watched, agenda, scratch) = (Slab::new(), BinaryHeap::new(), vec![0; TURN_BYTES]);
-        let state = Loop { index, machine, epoll, timer, alarm: 0, watched, agenda, scratch };
+        let state =
+            Loop { index, machine, epoll, timer, alarm: 0, check_in, watched, agenda, scratch };
         let thread = thread::Builder::new().name(format!("memnode-{index}")).spawn(move || {
             state.run(&arrivals).expect("epoll and timerfd accept valid arguments");
         })?;
@@ -91,6 +103,8 @@ struct Loop {
     timer: OwnedFd,
     /// When the timer fires.
     alarm: u64,
+    /// Fires when the next check-in with the lag monitor is due.
+    check_in: OwnedFd,
     watched: Slab<Watched>,
     /// When which connection has a request due. An entry may have outlived its connection.
     agenda: BinaryHeap<Reverse<(u64, usize)>>,
@@ -113,6 +127,9 @@ impl Loop {
                         }
                     },
                     TIMER => {}
+                    CHECK_IN => {
+                        set_timer(&self.check_in, self.machine.lag.check_in(self.index, now()))?;
+                    }
                     token => self.on_ready(token as usize, event.flags),
                 }
             }
@@ -132,9 +149,7 @@ impl Loop {
         let is_soon = wake_at <= time + SPIN_NS_MAX;
         if !is_soon && !self.watched.is_empty() && !(time + 1..=wake_at).contains(&self.alarm) {
             self.alarm = wake_at;
-            let it_value = Duration::from_nanos(wake_at).try_into().map_err(io::Error::other)?;
-            let once = Itimerspec { it_interval: Timespec::default(), it_value };
-            timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)?;
+            set_timer(&self.timer, wake_at)?;
         }
         let timeout = is_soon.then(Timespec::default);
         match epoll::wait(&self.epoll, spare_capacity(events), timeout.as_ref()) {
@@ -227,4 +242,11 @@ impl Loop {
             connection.close(why);
         }
     }
+}
+
+/// Makes a timer fire once, at a reading of the node's clock.
+fn set_timer(timer: &OwnedFd, at: u64) -> io::Result<()> {
+    let it_value = Duration::from_nanos(at).try_into().map_err(io::Error::other)?;
+    let once = Itimerspec { it_interval: Timespec::default(), it_value };
+    Ok(timerfd_settime(timer, TimerfdTimerFlags::ABSTIME, &once).map(drop)?)
 }

@@ -51,6 +51,12 @@ pub trait Session {
         None
     }
 
+    /// Whether the latest reply said that the node is keeping some of its clients waiting. This
+    /// session may be prompt all the same, because a node that runs in software has several threads.
+    fn is_node_behind(&self) -> bool {
+        false
+    }
+
     /// The newest timestamp that the node has sent. It may be 100 ms older than the newest reply.
     fn token(&self) -> KeepAliveToken;
 

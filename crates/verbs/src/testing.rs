@@ -89,6 +89,10 @@ impl<I: Interceptor> Session for InterceptedSession<I> {
         self.interceptor.channels(&self.state, &*self.inner)
     }
 
+    fn is_node_behind(&self) -> bool {
+        self.inner.is_node_behind()
+    }
+
     fn token(&self) -> KeepAliveToken {
         self.inner.token()
     }

@@ -112,9 +112,11 @@ impl Drop for Process {
     }
 }
 
-/// How far the memory nodes, and the library's background threads, go ahead of the workers.
+/// How far the memory nodes go ahead of the workers. The library's background threads go as far.
 pub(crate) const SERVER_PRIORITY: i32 = 20;
-pub(crate) const LINK_PRIORITY: i32 = 5;
+
+/// How far the one thread of a probe goes ahead of the workers.
+pub(crate) const PROBE_PRIORITY: i32 = 5;
 
 /// Raises a thread's priority, if we may.
 pub(crate) fn promote(thread: Pid, by: i32) {

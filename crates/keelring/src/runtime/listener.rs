@@ -9,9 +9,9 @@ use keelring_protocol::cache::{PageListener, Platform};
 use keelring_protocol::{DataPath, Fault, Instant, SessionListener, Unusable};
 
 use super::thread_times::ThreadTimes;
-use crate::{LeaseId, clock};
 use crate::options::OnRefill;
 use crate::shared::Shared;
+use crate::{LeaseId, clock};
 
 /// The least time between two readings of the thread's times. Each reading opens a file.
 const THREAD_TIMES_PERIOD: Duration = Duration::from_secs(2);
@@ -55,8 +55,19 @@ struct LastRenewal {
 impl ServerListener {
     pub fn new(hook: RefillHook, server: usize) -> ServerListener {
         let thread_times = ThreadTimes::now();
-        let last_renewal = RefCell::new(LastRenewal { posted_at: thread_times.at, thread_times, session_end: None, retries: 0 });
-        ServerListener { shared: hook.shared.clone(), server, hook, is_seated: Cell::new(false), last_renewal }
+        let last_renewal = RefCell::new(LastRenewal {
+            posted_at: thread_times.at,
+            thread_times,
+            session_end: None,
+            retries: 0,
+        });
+        ServerListener {
+            shared: hook.shared.clone(),
+            server,
+            hook,
+            is_seated: Cell::new(false),
+            last_renewal,
+        }
     }
 
     /// Whether the client has a seat on this server.
@@ -107,10 +118,13 @@ impl SessionListener for ServerListener {
     }
 
     fn lease_lost(&self) {
-        let LastRenewal { posted_at, thread_times, session_end, retries } = &*self.last_renewal.borrow();
+        let LastRenewal { posted_at, thread_times, session_end, retries } =
+            &*self.last_renewal.borrow();
         let session = session_end.as_ref().map_or(String::new(), |(ended_at, why)| {
             let after = *ended_at - *posted_at;
-            format!(" The session ended {after:.1?} after that ({why}), and {retries} more followed.")
+            format!(
+                " The session ended {after:.1?} after that ({why}), and {retries} more followed."
+            )
         });
         log::warn!(
             target: "keelring::lease",

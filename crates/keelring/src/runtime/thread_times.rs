@@ -51,7 +51,8 @@ impl ThreadTimes {
     pub fn elapsed(&self) -> impl fmt::Display {
         let now = ThreadTimes::now();
         let (span, awake) = (now.at - self.at, now.awake.saturating_sub(self.awake));
-        let mut text = format!("In the last {span:.1?}, the background thread had work for {awake:.1?}");
+        let mut text =
+            format!("In the last {span:.1?}, the background thread had work for {awake:.1?}");
         if let Some((before, after)) = self.scheduled.zip(now.scheduled) {
             let [ran, queued] = [0, 1].map(|field| after[field].saturating_sub(before[field]));
             text += &format!(", ran for {ran:.1?}, and waited {queued:.1?} for a processor");

@@ -140,7 +140,7 @@ fn an_overtaken_handshake_does_not_end_the_newer_session() {
         stream.write_all(&a_write_request()).await.unwrap();
         let mut header = [0; wire::HEADER_LEN];
         stream.read_exact(&mut header).await.unwrap();
-        assert!(wire::parse_reply_header(&header).is_ok());
+        assert!(wire::ReplyHeader::decode(&header).is_ok());
     });
 }
 

@@ -28,6 +28,6 @@ mod table_moves;
 mod transaction;
 mod word;
 
-pub(crate) use detector::{Evidence, FailureDetector, Jobs, ServiceHistory, alongside};
+pub(crate) use detector::{Evidence, FailureDetector, Jobs, Scan, ServiceHistory, alongside};
 pub(crate) use seat::Seat;
 pub(crate) use table_moves::{Claimed, Freed, parts_per_commit};

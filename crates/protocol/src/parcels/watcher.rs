@@ -14,7 +14,7 @@ use super::ending::{ending, give_back};
 use super::entries::{Entry, quarantined, read_entries};
 use super::member::Members;
 use crate::layout::{GroupState, GroupWord, ServerState, SlotState};
-use crate::lease::{Evidence, Jobs, ServiceHistory, alongside};
+use crate::lease::{Evidence, Jobs, Scan, ServiceHistory, alongside};
 use crate::ring::SlotRef;
 use crate::timing::{LEASE, PAUSE, SCAN_PERIOD, with_drift};
 use crate::{Branch, Connection, Fault, Instant};
@@ -75,7 +75,8 @@ impl GroupWatcher {
         let joined = members.joined(conn);
         let absences = conn.read_words("group.read", conn.layout.absences(), 1);
         let (entries, absences) = try_join(read_entries(conn), absences).await?;
-        let evidence = self.history.record_scan(posted_at, conn.now(), absences[0], lease);
+        let scan = Scan::answered(conn, posted_at, absences[0]);
+        let evidence = self.history.record_scan(scan, conn.now(), lease);
         self.observe(&entries, &evidence, lease);
         Members::renew(conn, &joined, &entries).await?;
 

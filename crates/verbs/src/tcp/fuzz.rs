@@ -140,8 +140,14 @@ mod tests {
 
     #[test]
     fn damaged_replies() {
-        let reply =
-            |len| [&wire::reply_header(KeepAliveToken(1), Ok(len))[..], &vec![9; len]].concat();
+        let reply = |len| {
+            [
+                &wire::ReplyHeader { token: KeepAliveToken(1), len, is_node_behind: false }
+                    .encode()[..],
+                &vec![9; len],
+            ]
+            .concat()
+        };
         let whole = [8, 0, 20].map(reply).concat();
         assert_eq!(replies(&whole), 3);
         for seed in 0..20_000 {

@@ -127,6 +127,10 @@ impl Session for TcpSession {
         Some(Arc::new(Opener(self.shared.channels.clone())))
     }
 
+    fn is_node_behind(&self) -> bool {
+        self.shared.pipeline.borrow().is_node_behind
+    }
+
     fn token(&self) -> KeepAliveToken {
         self.shared.token.get()
     }

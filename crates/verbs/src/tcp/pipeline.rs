@@ -6,7 +6,7 @@ use std::task::Waker;
 
 use tokio::sync::oneshot;
 
-use super::wire::{self, HEADER_LEN};
+use super::wire::{HEADER_LEN, ReplyHeader};
 use crate::{InDoubt, KeepAliveToken, Replies, WorkList};
 
 #[derive(Default)]
@@ -19,6 +19,8 @@ pub(super) struct Pipeline {
     /// What has come of the first awaited reply.
     header: Vec<u8>,
     body: Vec<u8>,
+    /// What the latest reply said.
+    pub(super) is_node_behind: bool,
     /// Wakes the socket's task.
     pub(super) pump: Option<Waker>,
 }
@@ -77,12 +79,13 @@ impl Pipeline {
         while !bytes.is_empty() {
             fill(&mut self.header, HEADER_LEN, &mut bytes);
             let Some(header) = self.header.first_chunk() else { break };
-            let (token, len) = wire::parse_reply_header(header)
+            let ReplyHeader { token, len, is_node_behind } = ReplyHeader::decode(header)
                 .map_err(|fault| InDoubt(format!("the memory node refused {fault}")))?;
             if !self.is_owed_a_reply() || len != self.awaited[0].0 {
                 return Err(InDoubt("the memory node sent a reply that fits no request".into()));
             }
             newest.set(newest.get().max(token));
+            self.is_node_behind = is_node_behind;
             fill(&mut self.body, len, &mut bytes);
             if self.body.len() == len
                 && let Some((_, sender)) = self.awaited.pop_front()

@@ -7,10 +7,11 @@
 //!           2 CAS    address: u64, expect: u64, swap: u64
 //!           3 FAA    address: u64, add: u64
 //! revoke    channel: u64, 0xffffffff: u32, 0: u32
-//! reply     token: u64, len: u32, fault: u32, what the verbs fetched
+//! reply     token: u64, len: u32, status: u32, what the verbs fetched
 //! ```
 //!
-//! A fenced verb has 128 added to its tag. Replies come in the order of their requests.
+//! A fenced verb has 128 added to its tag. Replies come in the order of their requests. A
+//! reply's status is zero, or 2^31 if the node is behind, or else the code of a fault.
 
 use super::channel_wire::ChannelId;
 use super::fault::Fault;
@@ -23,6 +24,8 @@ const VERB_LEN_MAX: usize = 25;
 const FENCED: u8 = 128;
 /// In place of `verbs_len`, it marks a request as a REVOKE.
 const REVOKE: u32 = u32::MAX;
+/// The status of a reply from a node that is behind.
+const BEHIND: u32 = 1 << 31;
 
 /// What a node would say to this work list, for a transport whose node sees only single verbs.
 pub fn check(work: &WorkList, region_len: u64) -> Result<(), Fault> {
@@ -130,20 +133,41 @@ impl<'a> Request<'a> {
     }
 }
 
-/// The start of a reply that is followed by so many bytes, or of the last reply of a session.
-pub fn reply_header(token: KeepAliveToken, outcome: Result<usize, Fault>) -> [u8; HEADER_LEN] {
-    match outcome {
-        Ok(len) => pack(token, len as u32, 0),
-        Err(fault) => pack(token, 0, fault as u32),
+/// The start of a reply.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReplyHeader {
+    /// When the node executed the request.
+    pub token: KeepAliveToken,
+    /// How many bytes follow.
+    pub len: usize,
+    /// See [`Session::is_node_behind`](crate::Session::is_node_behind).
+    pub is_node_behind: bool,
+}
+
+impl ReplyHeader {
+    /// The header's bytes.
+    pub fn encode(self) -> [u8; HEADER_LEN] {
+        pack(self.token, self.len as u32, if self.is_node_behind { BEHIND } else { 0 })
+    }
+
+    /// The inverse of [`encode`](Self::encode).
+    ///
+    /// # Errors
+    ///
+    /// Gives the fault of a [`refusal`].
+    pub fn decode(bytes: &[u8; HEADER_LEN]) -> Result<Self, Fault> {
+        match unpack(bytes) {
+            (token, len, status @ (0 | BEHIND)) => {
+                Ok(Self { token, len: len as usize, is_node_behind: status == BEHIND })
+            }
+            (_, _, code) => Err(Fault::from_code(code)),
+        }
     }
 }
 
-/// The inverse of [`reply_header`].
-pub fn parse_reply_header(header: &[u8; HEADER_LEN]) -> Result<(KeepAliveToken, usize), Fault> {
-    match unpack(header) {
-        (token, len, 0) => Ok((token, len as usize)),
-        (_, _, code) => Err(Fault::from_code(code)),
-    }
+/// The last reply of a session that the node ends.
+pub fn refusal(fault: Fault) -> [u8; HEADER_LEN] {
+    pack(KeepAliveToken::default(), 0, fault as u32)
 }
 
 fn check_size(work: &WorkList) -> Result<(), Fault> {

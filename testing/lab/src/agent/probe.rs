@@ -14,7 +14,7 @@ use super::contents::Contents;
 use super::notes::Notes;
 use super::ownership::OwnershipTracker;
 use super::{Allocator, Site};
-use crate::process::{LINK_PRIORITY, promote};
+use crate::process::{PROBE_PRIORITY, promote};
 
 const GRAB_PAGES: usize = 4096;
 const DEADLINE: Duration = Duration::from_millis(5);
@@ -28,7 +28,7 @@ pub(super) fn probe<A: Allocator>(site: Site<'_, A>) -> Result<()> {
     let (agent, clock) = (site.agent, site.agent.clock());
     agent.await_start()?;
     // This one thread must outeat the whole fleet, even when the cores are full.
-    promote(rustix::thread::gettid(), LINK_PRIORITY);
+    promote(rustix::thread::gettid(), PROBE_PRIORITY);
     let mut probes = agent.assignment.workload.probes.clone();
     probes.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     for probe in probes {

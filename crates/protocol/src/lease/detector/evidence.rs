@@ -2,15 +2,15 @@
 //!
 //! Silence says that a holder is dead only if the holder could have renewed. A failure detector
 //! knows nothing of the holder's link, but it does know how the server has treated the detector
-//! itself. So time counts only between two replies of one session, and it counts in full only while
+//! itself, and whether the node says that it is keeping others waiting. So time counts only between two replies of one session, and it counts in full only while
 //! a holder could have done all that it needs, connecting again included, well within its lease.
 //!
 //! Time in a working session always counts for something. So nothing puts a reclaim off for ever.
 
 use std::time::Duration;
 
-use crate::Instant;
 use crate::timing::{LEASE_ROUND_TRIPS, SCAN_PERIOD, TICK};
+use crate::{Connection, Instant};
 
 /// The most that the wait before a scan counts for. In a longer wait we were not running, and the
 /// server may have been away without our noticing.
@@ -20,12 +20,29 @@ const WAIT_MAX: Duration = SCAN_PERIOD.saturating_add(TICK).saturating_add(TICK)
 const ADMISSION_GAP_MAX: Duration = Duration::from_millis(500);
 
 /// Time in which a holder may have been unable to get in counts this many times less. That is so
-/// while the server is admitting clients, and in a session that turns out to be brief.
+/// while the node is behind or is admitting clients, and in a session that turns out to be brief.
 const ADMISSION_SLOWDOWN: f64 = 16.0;
 
 /// A session that is shorter than this is brief. In a longer session, a client that is up to 150 ms
 /// away has had time to notice the server and to make the six round trips that bring it back.
 const BRIEF_SESSION: Duration = Duration::from_secs(1);
+
+/// What the reply to one scan says about the server.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Scan {
+    pub round_trip: Duration,
+    /// The server's sum of the absences of clients that have resumed, in milliseconds.
+    pub absences: u64,
+    pub is_node_behind: bool,
+}
+
+impl Scan {
+    /// A scan whose reply has just come.
+    pub fn answered(conn: &Connection, posted_at: Instant, absences: u64) -> Scan {
+        let is_node_behind = conn.session.is_node_behind();
+        Scan { round_trip: conn.now() - posted_at, absences, is_node_behind }
+    }
+}
 
 /// What one scan has shown about the time since the scan before it.
 #[derive(Clone, Copy, Debug)]
@@ -38,13 +55,16 @@ pub(crate) struct Evidence {
     round_trip: Duration,
     /// Whether clients were still coming back from a disturbance that also hit us.
     pub is_admitting: bool,
+    /// Whether the node said that it was keeping some of its clients waiting.
+    is_node_behind: bool,
 }
 
 impl Evidence {
     /// How much silence to count against a lease of this length.
     pub fn silence(&self, lease: Duration) -> Duration {
         let needed = LEASE_ROUND_TRIPS * self.round_trip;
-        let slowdown = if self.is_admitting { ADMISSION_SLOWDOWN } else { 1.0 };
+        let may_be_kept_out = self.is_admitting || self.is_node_behind;
+        let slowdown = if may_be_kept_out { ADMISSION_SLOWDOWN } else { 1.0 };
         self.served.div_f64(needed.div_duration_f64(lease).max(slowdown))
     }
 }
@@ -54,7 +74,7 @@ impl Evidence {
 pub(crate) struct ServiceHistory {
     scanned_at: Instant,
     session_began_at: Instant,
-    /// When a session of ours last began, or a scan was slow.
+    /// When a session of ours last began, a scan was slow, or the node was behind.
     disturbed_at: Instant,
     /// The server's sum of the absences of clients that have resumed, in milliseconds.
     absences: Option<u64>,
@@ -74,17 +94,10 @@ impl ServiceHistory {
         if was_brief { counted - counted.div_f64(ADMISSION_SLOWDOWN) } else { Duration::ZERO }
     }
 
-    /// Takes in a scan that was posted at `posted_at`, and has just been answered. `lease` is the
-    /// length of a client's lease.
-    pub fn record_scan(
-        &mut self,
-        posted_at: Instant,
-        now: Instant,
-        absences: u64,
-        lease: Duration,
-    ) -> Evidence {
-        let round_trip = now - posted_at;
-        if round_trip > TICK {
+    /// Takes in a scan that has just been answered. `lease` is the length of a client's lease.
+    pub fn record_scan(&mut self, scan: Scan, now: Instant, lease: Duration) -> Evidence {
+        let Scan { round_trip, absences, is_node_behind } = scan;
+        if round_trip > TICK || is_node_behind {
             self.disturbed_at = now;
         }
         // The clients that resumed since the last scan were kept out along with us only if they
@@ -99,6 +112,7 @@ impl ServiceHistory {
             served: in_session.min(WAIT_MAX + round_trip),
             round_trip,
             is_admitting: now < self.admitting_until,
+            is_node_behind,
         };
         self.scanned_at = now;
         self.in_this_session += evidence.silence(lease);
@@ -109,22 +123,73 @@ impl ServiceHistory {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::timing::LEASE;
+    use crate::timing::{LEASE, RECONNECT};
 
     const fn ms(count: u64) -> Duration {
         Duration::from_millis(count)
     }
 
+    /// A detector, and the silence that it has counted against a holder who never renews.
+    #[derive(Default)]
+    struct Watcher {
+        history: ServiceHistory,
+        now: Instant,
+        silence: Duration,
+    }
+
+    impl Watcher {
+        fn begin_session(&mut self) {
+            self.silence -= self.history.begin_session(self.now);
+        }
+
+        fn scan_after(&mut self, wait: Duration, scan: Scan) {
+            self.now = self.now + wait + scan.round_trip;
+            self.silence += self.history.record_scan(scan, self.now, LEASE).silence(LEASE);
+        }
+    }
+
     /// Scans after each of the waits, and adds up the silence.
     fn silence(round_trip: Duration, waits: impl IntoIterator<Item = Duration>) -> Duration {
-        let (mut history, mut now) = (ServiceHistory::default(), Instant(1));
-        history.begin_session(now);
-        let scan = |wait| {
-            let posted_at = now + wait;
-            now = posted_at + round_trip;
-            history.record_scan(posted_at, now, 0, LEASE).silence(LEASE)
+        let mut watcher = Watcher::default();
+        watcher.begin_session();
+        for wait in waits {
+            watcher.scan_after(wait, Scan { round_trip, ..Scan::default() });
+        }
+        watcher.silence
+    }
+
+    #[test]
+    fn while_the_node_is_behind_a_prompt_detector_counts_a_sixteenth() {
+        let mut watcher = Watcher::default();
+        watcher.begin_session();
+        for _ in 0..100 {
+            watcher.scan_after(ms(400), Scan { is_node_behind: true, ..Scan::default() });
+        }
+        assert_eq!(watcher.silence, ms(40_000) / 16);
+        // The clients that were kept out now come back one by one.
+        for returned in 1..=10 {
+            watcher.scan_after(ms(400), Scan { absences: returned * 40_000, ..Scan::default() });
+        }
+        assert_eq!(watcher.silence, ms(44_000) / 16);
+    }
+
+    /// A client that is 150 ms away needs the reconnection delay and six round trips to come back.
+    /// A node that lives for 2 s at a time must not slow recovery down.
+    #[test]
+    fn a_session_counts_in_full_only_if_a_distant_client_could_have_come_back_in_it() {
+        let silence_of_ten_sessions = |length: u64| {
+            let mut watcher = Watcher::default();
+            for _ in 0..10 {
+                watcher.begin_session();
+                (0..length / 50).for_each(|_| watcher.scan_after(ms(50), Scan::default()));
+                watcher.now = watcher.now + ms(100);
+            }
+            watcher.begin_session();
+            watcher.silence
         };
-        waits.into_iter().map(scan).sum()
+        let too_brief = (RECONNECT + 6 * ms(150)).as_millis() as u64;
+        assert_eq!(silence_of_ten_sessions(too_brief), 10 * ms(too_brief) / 16);
+        assert_eq!(silence_of_ten_sessions(1_000), ms(10_000));
     }
 
     #[test]

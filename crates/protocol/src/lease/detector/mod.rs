@@ -22,7 +22,7 @@ use futures_util::future::{Either, select};
 use futures_util::stream::FuturesUnordered;
 use keelring_verbs::{Pending, WorkList};
 
-pub(crate) use evidence::{Evidence, ServiceHistory};
+pub(crate) use evidence::{Evidence, Scan, ServiceHistory};
 use observation::Observation;
 use window::Window;
 
@@ -114,9 +114,9 @@ impl FailureDetector {
         let posted_at = conn.now();
         let replies = conn.post_and_read_counters(work).await?;
 
-        let (absences, lease) = (replies.word(absences), layout.geometry.lease);
-        let evidence = self.history.record_scan(posted_at, conn.now(), absences, lease);
-        self.round_trip = conn.now() - posted_at;
+        let scan = Scan::answered(conn, posted_at, replies.word(absences));
+        let evidence = self.history.record_scan(scan, conn.now(), layout.geometry.lease);
+        self.round_trip = scan.round_trip;
         if evidence.is_admitting {
             conn.took(Branch::WaitedForArrivals);
         }

@@ -102,7 +102,7 @@ impl Observation {
 
 #[cfg(test)]
 mod tests {
-    use super::super::evidence::ServiceHistory;
+    use super::super::evidence::{Scan, ServiceHistory};
     use super::*;
 
     #[test]
@@ -113,7 +113,8 @@ mod tests {
         let seen = Observation { silence: almost, ..Observation::first(0, word, Instant(0)) };
         let silence_after = |absence| {
             let now = Instant(0) + absence;
-            let evidence = ServiceHistory::default().record_scan(now, now, 0, geometry.lease);
+            let evidence =
+                ServiceHistory::default().record_scan(Scan::default(), now, geometry.lease);
             seen.after(word, &evidence, &geometry).silence
         };
         assert!(silence_after(geometry.lease) > almost);

@@ -1,0 +1,67 @@
+//! Some of a node's threads get no processor, while another thread goes on answering at once.
+//!
+//! This test finds the node's threads by their names, so it has a process to itself.
+
+#[allow(dead_code)]
+#[path = "client/fixture.rs"]
+mod fixture;
+
+use std::time::Duration;
+
+use fixture::{TIMEOUT, eventually};
+use keelring::admin::{self, Format, Geometry};
+use keelring::{Client, Options, Pool};
+use keelring_node::{Config, Node};
+
+/// Well over a lease.
+const STALL: Duration = Duration::from_secs(7);
+
+/// Makes the thread of this name sleep for [`STALL`], wherever it is.
+fn stall(name: &str) {
+    extern "C" fn sleep(_: libc::c_int) {
+        std::thread::sleep(STALL);
+    }
+    let mut tasks = std::fs::read_dir("/proc/self/task").unwrap().map(|task| task.unwrap());
+    let has_name = |task: &std::fs::DirEntry| {
+        std::fs::read_to_string(task.path().join("comm")).is_ok_and(|comm| comm.trim() == name)
+    };
+    let thread: libc::pid_t =
+        tasks.find(has_name).unwrap().file_name().to_str().unwrap().parse().unwrap();
+    // SAFETY: the handler only sleeps, which is allowed in a signal handler.
+    unsafe {
+        libc::signal(libc::SIGUSR1, sleep as *const () as libc::sighandler_t);
+        assert_eq!(libc::syscall(libc::SYS_tgkill, libc::getpid(), thread, libc::SIGUSR1), 0);
+    }
+}
+
+#[test]
+fn clients_that_the_node_keeps_waiting_are_not_evicted_by_those_that_it_answers() {
+    let (folder, geometry) = (tempfile::tempdir().unwrap(), Geometry::new(65_536));
+    let mut pool = Pool::new("test", Vec::new());
+    let config = Config::new(folder.path().join("region"), geometry.region_len(), pool.key.clone());
+    let node =
+        Node::start(Config { threads: 2, listen: ([127, 0, 0, 1], 0).into(), ..config }).unwrap();
+    pool.servers.push(node.address().to_string());
+    admin::format(&pool, 0, &Format { geometry, shuffle: None, force: false }).unwrap();
+
+    // Sessions go to the two workers in turn.
+    let holders = [1, 2, 3, 4].map(|mark| {
+        let client = Client::connect(&pool, Options::default().with_deadline(TIMEOUT)).unwrap();
+        let mut page = eventually(|| client.grab().ok());
+        eventually(|| page.write(0, &[mark]).ok());
+        (client, page, mark)
+    });
+    stall("memnode-listen");
+    stall("memnode-1");
+    eventually(|| holders.iter().find(|holder| holder.0.stats().servers[0].problem.is_some()));
+    std::thread::sleep(STALL);
+
+    for (client, page, mark) in &holders {
+        let mut found = [0];
+        eventually(|| {
+            assert_eq!(client.stats().leases_lost, 0);
+            page.read(0, &mut found).ok()
+        });
+        assert_eq!(found, [*mark]);
+    }
+}

@@ -1,0 +1,78 @@
+//! Notices when one of the threads that sessions depend on has fallen behind.
+//!
+//! A node has several threads, and on a full machine each is starved on its own. One thread can
+//! then answer a failure detector at once, while another thread keeps a healthy client waiting for
+//! seconds, or while the listener lets nobody in. The detector would take that client for dead. So
+//! every reply says whether any such thread is behind.
+//!
+//! Each of those threads sets a timer, and checks in when its event loop reaches that timer. The
+//! timer queues behind the requests that were there first, so it is as late as they are.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// The time from one check-in until the next is due.
+const PERIOD_NS: u64 = 100_000_000;
+
+/// A thread that is later than this is behind. With less lag, a client has time for a handshake.
+const LAG_NS_MAX: u64 = 150_000_000;
+
+/// The node still counts as behind for this long after a late check-in, so that every failure
+/// detector gets a reply that says so.
+const REMEMBERED_NS: u64 = 500_000_000;
+
+/// All times are readings of the node's clock.
+pub(crate) struct LagMonitor {
+    /// When each thread must next check in.
+    due: Vec<AtomicU64>,
+    behind_until: AtomicU64,
+}
+
+impl LagMonitor {
+    /// For so many threads, whose first check-in is due now.
+    pub(crate) fn new(threads: usize, now: u64) -> Self {
+        let due = (0..threads).map(|_| AtomicU64::new(now)).collect();
+        Self { due, behind_until: AtomicU64::new(0) }
+    }
+
+    /// Notes that a thread has reached its timer, and says when that timer should fire next.
+    pub(crate) fn check_in(&self, thread: usize, now: u64) -> u64 {
+        let lag = now.saturating_sub(self.due[thread].load(Relaxed));
+        if lag > LAG_NS_MAX {
+            self.behind_until.fetch_max(now + REMEMBERED_NS, Relaxed);
+            log::info!(
+                "thread {} was {} ms late, so dead clients are timed more slowly; see \"Sizing\" in the operations guide",
+                std::thread::current().name().unwrap_or_default(),
+                lag / 1_000_000
+            );
+        }
+        self.due[thread].store(now + PERIOD_NS, Relaxed);
+        now + PERIOD_NS
+    }
+
+    /// Whether some thread is behind now, or was a moment ago.
+    pub(crate) fn is_behind(&self, now: u64) -> bool {
+        now < self.behind_until.load(Relaxed)
+            || self.due.iter().any(|due| now > due.load(Relaxed) + LAG_NS_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_late_thread_puts_the_node_behind_until_shortly_after_it_catches_up() {
+        let monitor = LagMonitor::new(2, 0);
+        let is_behind_at = |period: u64| {
+            let now = period * PERIOD_NS;
+            monitor.check_in(0, now);
+            if !(3..10).contains(&period) {
+                monitor.check_in(1, now);
+            }
+            monitor.is_behind(now)
+        };
+        let behind: Vec<u64> = (0..20).filter(|&period| is_behind_at(period)).collect();
+        assert_eq!(behind, Vec::from_iter(5..15));
+    }
+}
