@@ -1,8 +1,13 @@
-//! The four one-sided verbs: READ, WRITE, 8-byte CAS and FAA.
+//! The four one-sided RDMA verbs, and two transports for them. The verbs are READ, WRITE, and the
+//! 8-byte atomics compare-and-swap (CAS) and fetch-and-add (FAA).
 //!
-//! A [`Fabric`] leads to one memory node. It opens [`Session`]s, and a session carries
-//! [`WorkList`]s of verbs. The contents of pages go over the session's [`channel`]s instead.
-//! Nothing here knows what the bytes mean.
+//! A [`Fabric`] is a client's way to one memory node. A fabric opens [`Session`]s, which are reliable
+//! connections. A session carries [`WorkList`]s, and the verbs of one work list cost one round
+//! trip together. The contents of pages travel on further connections, the session's [`channel`]s.
+//! Nothing in this crate knows what the bytes mean.
+//!
+//! The feature `tcp` adds a transport on which the memory node emulates the verbs. The feature
+//! `ibverbs` adds a transport on real RDMA devices.
 //!
 //! # Ordering
 //!
@@ -34,6 +39,7 @@ pub mod keep_alive;
 #[cfg(feature = "tcp")]
 mod key;
 pub mod memory;
+#[cfg(feature = "tcp")]
 mod random;
 mod rdma_device;
 #[cfg(feature = "tcp")]
@@ -49,6 +55,7 @@ mod work_list;
 pub use dial::{Dialer, patiently};
 #[cfg(feature = "tcp")]
 pub use key::{Key, Keyring, KeyringId, Keys};
+#[cfg(feature = "tcp")]
 pub use random::random;
 pub use rdma_device::RdmaDevice;
 #[cfg(feature = "tcp")]
