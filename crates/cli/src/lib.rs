@@ -1,7 +1,7 @@
 //! The `keelring` command. Each subcommand has a file of its own.
 //!
-//! This is a library only so that `keelring-lab` can start the same memory nodes and wardens. Its
-//! interface may change in any release.
+//! This crate is a library only so that `keelring-lab` can start the same memory nodes and wardens.
+//! The library's interface may change in any release.
 
 mod audit;
 mod common;

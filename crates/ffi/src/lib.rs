@@ -1,8 +1,11 @@
-//! libkeelring: the [`keelring`] crate for C and C++. `include/keelring.h` is generated from the
-//! comments here, and begins with the rules for pointers that every call relies on.
+//! libkeelring, which offers the [`keelring`] crate to C and C++.
 //!
-//! All that this crate adds is distrust. Rust's types make a second return of a page impossible;
-//! C copies handles freely, so `table` records which ones are good.
+//! The header `include/keelring.h` is generated from the comments in this crate. The header begins
+//! with the rules for pointers that every call relies on.
+//!
+//! This crate adds one thing to the Rust library: it checks every page handle. In Rust, the types
+//! make a second return of a page impossible. A C program can copy handles freely, so the module
+//! `table` records which handles are still valid.
 
 // The header states the one contract, for pointers, that all these functions share.
 #![allow(clippy::missing_safety_doc)]

@@ -8,23 +8,36 @@
 //!
 //! let mut rows = [0; 12];
 //! page.read(0, &mut rows)?;
-//! drop(page); // It goes back to the pool, as it would if this process were killed.
+//! drop(page); // Returns the page. So would the death of this process.
 //! client.close()?;
 //! # Ok::<(), keelring::Error>(())
 //! ```
 //!
-//! One [`Client`] serves all the threads of a process. Grabs and returns touch only local memory;
-//! one background thread talks to the servers.
+//! One [`Client`] serves all the threads of a process. A thread *grabs* a [`Page`] from the client's
+//! local cache, and *returns* the page by dropping it. One background thread refills the cache, and
+//! renews the client's *lease* on each server. If the process dies, its leases expire, and the
+//! other clients recover its pages.
 //!
-//! To hand data to other processes, seal it into the parcels of a [`Group`].
+//! # Where to look
 //!
-//! Calls may block, but none of them starts an event loop on the calling thread. They can
+//! | To do this | Use |
+//! |---|---|
+//! | Find a pool's servers | [`Pool`], which reads the file that `keelring up` or `keelring init` wrote |
+//! | Grab many pages at once | [`Client::grab_exact`], [`Client::grab_up_to`] |
+//! | Read or write many pages | [`Client::read_ranges`], or [`Client::submit_read`] for a future |
+//! | Keep a temporary file in the pool | [`stream::Stream`] |
+//! | Hand data to other processes | [`Group`], whose *parcels* outlive their writer |
+//! | Decide what to do after a failure | [`Error`] |
+//! | Administer a pool | [`admin`], [`Warden`] |
+//!
+//! Calls may block, but none of them starts an event loop on the calling thread. The calls can
 //! therefore be made from inside an asynchronous runtime.
 //!
 //! # Features
 //!
 //! - `rdma` adds the transport on libibverbs. Without it, verbs are emulated over TCP.
-//! - `testing` adds the hooks that Keelring's own tests use. They may change in any release.
+//! - `prometheus` adds the module `metrics`, which formats a client's statistics for Prometheus.
+//! - `testing` adds the hooks that Keelring's own tests use. Those hooks may change in any release.
 
 #![warn(missing_debug_implementations, clippy::missing_errors_doc)]
 

@@ -1,8 +1,14 @@
-//! A memory node executes the four verbs on bytes, and never interprets them.
+//! The memory node, which is the process that offers a server's memory to the clients of a pool.
 //!
-//! It stands in for a NIC in front of a server's memory. One thread runs the [`Listener`], and
-//! hands each admitted socket to a worker. A worker reads requests, asks the NIC model when each is
-//! due, and executes it on the [`Region`] if the barrier finds its session alive.
+//! The memory is a file, the [`Region`]. The node never interprets the region's bytes. One thread
+//! runs the [`Listener`], which admits only peers that prove the pool's key.
+//!
+//! Over TCP, the node stands in for a NIC, and executes the four verbs itself. Each admitted socket
+//! goes to a worker thread. The worker reads requests, asks a model of a NIC when each request is
+//! due, and then executes the request, unless the request's session has ended meanwhile.
+//!
+//! With the feature `ibverbs`, a real NIC executes the verbs. The node then only sets up queue
+//! pairs, and revokes the queue pairs of clients that have stopped renewing their leases.
 
 mod acceptor;
 mod barrier;

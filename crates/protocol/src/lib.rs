@@ -1,13 +1,17 @@
 //! Keelring's protocol: how clients share a ring of free pages with one-sided verbs alone, and
 //! lose nothing when they crash.
 //!
-//! There are no sockets, threads or clocks here. A [`Runtime`] supplies time and randomness, a
-//! [`Fabric`](keelring_verbs::Fabric) the verbs, and a [`Platform`](cache::Platform) the workers' wake-ups,
-//! so the simulator runs exactly the code that ships.
+//! This crate has no sockets, threads or clocks. A [`Runtime`] supplies time and randomness. A
+//! [`Fabric`](keelring_verbs::Fabric) supplies the verbs, and a [`Platform`](cache::Platform) wakes
+//! the workers. The simulator has its own versions of all three, and so runs the code that ships.
 //!
 //! # The invariant
 //!
-//! Every page is in exactly one of:
+//! Free page ids lie in the *slots* of a ring. Each client has a *seat*, whose *ledger* lists the
+//! client's pages. A *move* passes a batch of ids between a slot and a ledger. The client first
+//! claims the slot, as TAKING or FILLING, and then *commits* the move with one CAS on its seat.
+//!
+//! At every moment, each page is in exactly one of these places:
 //!
 //! - a FULL slot, of the ring or of the parcel table;
 //! - a seat's committed ledger;

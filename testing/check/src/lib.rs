@@ -1,11 +1,11 @@
-//! Checks what clients saw against the five promises.
+//! Checks what clients saw against promises 1 to 5 of `docs/promises.md`.
 //!
 //! The input is a [`History`]: the answers that clients got, and the faults that struck. Nothing
 //! here knows the protocol or reads the allocator's records. A violation is counted only if the
 //! history proves it, so every uncertainty, in a fault's extent or between clocks, counts in the
 //! allocator's favour. A check that had no chance to fire says `None`, not zero.
 //!
-//! Who held a page when comes from one of two sources. Clients on one machine share an [`Owners`]
+//! Two sources can say who held a page at what time. Clients on one machine share an [`Owners`]
 //! table, which covers every page. Clients on many machines log their holds of a sample of pages.
 
 mod calls;

@@ -1,7 +1,8 @@
 //! Runs workloads and faults against real processes, and reports what happened.
 //!
-//! A [`Workload`] says what to do. [`run`] starts a [`Cluster`] of memory nodes and a fleet of
-//! [`agent`]s, one process a client, strikes them as the workload's faults say, and drains the
+//! A [`Workload`] says what to do. [`run()`] starts a [`Cluster`] of memory nodes and a fleet of
+//! [`agent`]s, with one process for each client. It then injects the workload's
+//! faults, and drains the
 //! pool. What the agents saw adds up to a [`Record`], and a [`Report`] measures and checks that.
 //! [`machines`] does the same with the clients spread over many machines.
 //!
