@@ -1,11 +1,13 @@
-//! `keelring audit`
+//! `keelring audit` accounts for every page by its id.
 
 use anyhow::{Result, ensure};
 use keelring::Pool;
 use keelring::admin::{self, Audit};
 use serde::Serialize;
 
-use crate::common::{Servers, at_once, grouped, problem, say};
+use crate::flags::Servers;
+use crate::output::{grouped, problem, say};
+use crate::parallel::at_once;
 
 #[derive(clap::Args)]
 #[command(after_help = "It succeeds only if every page is in exactly one place. \

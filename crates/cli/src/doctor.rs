@@ -1,4 +1,4 @@
-//! `keelring doctor`
+//! `keelring doctor` checks this machine and every server, and says what to fix.
 
 #[cfg(feature = "rdma")]
 mod rdma;
@@ -13,7 +13,10 @@ use keelring::admin::{self, Configuration, NodeReport, Speed};
 use keelring::{Options, Pool, Transport};
 use rustix::process::{Resource, getrlimit};
 
-use crate::common::{PoolFile, at_once, check_distinct_nodes, grouped, problem, say};
+use crate::flags::PoolFile;
+use crate::nodes::check_distinct_nodes;
+use crate::output::{grouped, problem, say};
+use crate::parallel::at_once;
 use crate::shape::{differences, geometries};
 use crate::view::{Lease, PoolView, Usage};
 

@@ -1,4 +1,4 @@
-//! `keelring evict`
+//! `keelring evict` ends a client's leases, and takes its pages back.
 
 use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
@@ -8,7 +8,9 @@ use anyhow::{Result, bail, ensure};
 use keelring::admin::{self, ClientId, Observer, SeatState};
 use keelring::{Options, Pool, Warden};
 
-use crate::common::{PoolFile, at_once, pages_text, say, table, warn_of_missed};
+use crate::flags::PoolFile;
+use crate::output::{pages_text, say, table, warn_of_missed};
+use crate::parallel::at_once;
 
 /// How often the command looks whether the pages are back.
 const POLL: Duration = Duration::from_millis(250);

@@ -1,10 +1,13 @@
-//! `keelring format`
+//! `keelring format` makes every page of a server free.
 
 use anyhow::{Result, anyhow, bail, ensure};
 use keelring::admin::{self, Format, Geometry};
 use keelring::{Error, Pool, Unusable};
 
-use crate::common::{Servers, at_once, check_distinct_nodes, pages_text, say};
+use crate::flags::Servers;
+use crate::nodes::check_distinct_nodes;
+use crate::output::{pages_text, say};
+use crate::parallel::at_once;
 use crate::shape::{Reference, Shape, reference_geometry};
 
 #[derive(clap::Args)]

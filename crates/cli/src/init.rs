@@ -1,9 +1,10 @@
-//! `keelring init`
+//! `keelring init` writes the pool file for a new pool.
 
 use anyhow::{Result, ensure};
 use keelring::{Pool, RdmaDevice, Transport};
 
-use crate::common::{PoolFile, say};
+use crate::flags::PoolFile;
+use crate::output::say;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -1,4 +1,4 @@
-//! `keelring key`
+//! `keelring key` changes the pool's key while the pool runs.
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -7,7 +7,9 @@ use anyhow::{Result, ensure};
 use keelring::admin::{self, NodeReport};
 use keelring::{Key, Pool};
 
-use crate::common::{PoolFile, at_once, problem, say};
+use crate::flags::PoolFile;
+use crate::output::{problem, say};
+use crate::parallel::at_once;
 
 /// How long running processes get to read their files and prove a key, before we ask the nodes.
 const RELOAD_TIME: Duration = Duration::from_millis(1_200);

@@ -12,7 +12,7 @@ use keelring::admin::{self, Format, Geometry};
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tempfile::TempDir;
 
-use crate::common::at_once;
+use crate::parallel::at_once;
 
 /// Room beyond the allocator's metadata, in bytes, for the pages that get written.
 pub const PAGE_ROOM: u64 = 1 << 30;

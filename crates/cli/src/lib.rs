@@ -4,9 +4,9 @@
 //! The library's interface may change in any release.
 
 mod audit;
-mod common;
 mod doctor;
 mod evict;
+mod flags;
 mod format;
 mod http;
 mod init;
@@ -17,9 +17,13 @@ mod logger;
 mod memnode;
 mod metrics;
 mod moved;
+mod nodes;
+mod output;
+mod parallel;
 mod reference;
 mod server;
 mod shape;
+mod signals;
 mod status;
 mod top;
 mod up;

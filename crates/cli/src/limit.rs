@@ -1,4 +1,4 @@
-//! `keelring limit`
+//! `keelring limit` shows and sets the most pages that a client may hold.
 
 use std::str::FromStr;
 
@@ -7,7 +7,8 @@ use bytesize::ByteSize;
 use keelring::PAGE_SIZE;
 use keelring::admin::{self, Limit, Settings};
 
-use crate::common::{PoolFile, pages_text, say, table, warn_of_missed};
+use crate::flags::PoolFile;
+use crate::output::{pages_text, say, table, warn_of_missed};
 
 #[derive(clap::Args)]
 #[command(after_help = "Running clients obey a new limit within about a second. A client that is \

@@ -1,4 +1,4 @@
-//! `keelring memnode`
+//! `keelring memnode` serves one server's memory.
 
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
@@ -9,7 +9,9 @@ use bytesize::ByteSize;
 use keelring::{Pool, RdmaDevice, Transport};
 use keelring_node::{Config, Node, Origin};
 
-use crate::common::{PoolFile, address_of, say, stop_signals};
+use crate::flags::{PoolFile, address_of};
+use crate::output::say;
+use crate::signals::stop_signals;
 
 /// How often the node reads the pool file's keys.
 const KEY_POLL: Duration = Duration::from_millis(500);

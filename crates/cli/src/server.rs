@@ -1,4 +1,4 @@
-//! `keelring server`
+//! `keelring server` adds, drains and removes the servers of a running pool.
 
 use std::time::{Duration, Instant};
 
@@ -6,9 +6,9 @@ use anyhow::{Context, Result, bail};
 use keelring::admin::{self, Configuration, Format, Geometry};
 use keelring::{Error, Invalid, Pool};
 
-use crate::common::{
-    PoolFile, check_distinct_nodes, grouped, pages_text, say, table, warn_of_missed,
-};
+use crate::flags::PoolFile;
+use crate::nodes::check_distinct_nodes;
+use crate::output::{grouped, pages_text, say, table, warn_of_missed};
 use crate::shape::{Shape, reference_geometry};
 use crate::view::PoolView;
 

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use keelring::Pool;
 use keelring::admin::{self, Geometry};
 
-use crate::common::at_once;
+use crate::parallel::at_once;
 
 #[derive(clap::Args)]
 pub struct Shape {

@@ -1,8 +1,9 @@
-//! `keelring status`
+//! `keelring status` shows the servers and the clients once.
 
 use anyhow::{Result, ensure};
 
-use crate::common::{PoolFile, grouped, say, table};
+use crate::flags::PoolFile;
+use crate::output::{grouped, say, table};
 use crate::view::{ClientView, GroupView, PoolView, ServerView};
 
 #[derive(clap::Args)]

@@ -1,4 +1,4 @@
-//! `keelring top`
+//! `keelring top` shows the servers and the clients live.
 
 use std::collections::VecDeque;
 use std::io::IsTerminal;
@@ -18,7 +18,9 @@ use ratatui::widgets::{
 use ratatui::{DefaultTerminal, Frame};
 use signal_hook::iterator::Signals;
 
-use crate::common::{PoolFile, grouped, stop_signals};
+use crate::flags::PoolFile;
+use crate::output::grouped;
+use crate::signals::stop_signals;
 use crate::view::{ClientView, Lease, LiveView, PoolView, ServerView, Usage};
 
 const REFRESH: Duration = Duration::from_millis(500);

@@ -1,4 +1,4 @@
-//! `keelring up`
+//! `keelring up` runs a whole pool on this machine.
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -10,8 +10,11 @@ use keelring::admin::{self, Geometry};
 use keelring::{Error, PAGE_SIZE, Pool};
 use signal_hook::consts::SIGHUP;
 
-use crate::common::{PoolFile, at_once, grouped, say, stop_signals};
+use crate::flags::PoolFile;
 use crate::launch::LocalPool;
+use crate::output::{grouped, say};
+use crate::parallel::at_once;
+use crate::signals::stop_signals;
 
 #[derive(clap::Args)]
 pub struct Args {

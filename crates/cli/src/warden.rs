@@ -1,4 +1,4 @@
-//! `keelring warden`
+//! `keelring warden` takes back the pages of clients that die.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -6,8 +6,11 @@ use std::sync::Arc;
 use anyhow::Result;
 use keelring::{Error, Options, Pool, Warden, admin};
 
-use crate::common::{PoolFile, at_once, say, stop_signals};
+use crate::flags::PoolFile;
 use crate::metrics;
+use crate::output::say;
+use crate::parallel::at_once;
+use crate::signals::stop_signals;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -1,4 +1,4 @@
-//! Connecting and closing.
+//! The C calls that connect and close a client.
 
 use std::ffi::{OsStr, c_char};
 use std::os::unix::ffi::OsStrExt;

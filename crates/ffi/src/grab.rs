@@ -1,4 +1,4 @@
-//! Grabs.
+//! The C calls that grab pages.
 
 use std::ptr::NonNull;
 use std::time::Duration;

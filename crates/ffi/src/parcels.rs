@@ -1,4 +1,4 @@
-//! Groups and parcels.
+//! The C calls on groups and parcels.
 
 use std::ffi::{c_char, c_void};
 use std::time::Duration;

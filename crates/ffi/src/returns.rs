@@ -1,4 +1,4 @@
-//! Returns.
+//! The C calls that return pages.
 
 use std::time::Duration;
 

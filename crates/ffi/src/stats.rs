@@ -1,4 +1,4 @@
-//! Statistics.
+//! The C calls that give a client's statistics.
 
 use crate::Client;
 use crate::args::Versioned;

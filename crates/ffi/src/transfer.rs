@@ -1,4 +1,4 @@
-//! Reads and writes.
+//! The C calls that read and write pages.
 
 use std::ffi::c_void;
 

@@ -1,11 +1,10 @@
 //! What can go wrong, and what to do about it.
 
-use std::path::PathBuf;
 use std::{fmt, io};
 
 use keelring_protocol::Unusable;
 
-use crate::{BadReference, LeaseId, PAGE_SIZE, ParcelError, ServerSet};
+use crate::{BadReference, Invalid, LeaseId, ParcelError, ServerSet};
 
 /// The result of a call to Keelring.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -110,137 +109,6 @@ pub enum Busy {
     /// A read or a write reached its deadline, although its servers have answered lately.
     #[error("the transfer did not finish in time; try again, or allow a longer deadline")]
     TimedOut,
-}
-
-/// What is wrong with an argument or a file.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[non_exhaustive]
-pub enum Invalid {
-    /// A pool file cannot be understood.
-    #[error("bad pool file {}: {detail}", path.display())]
-    PoolFile {
-        /// Where the file is.
-        path: PathBuf,
-        /// What is wrong in the file. The text never quotes the key.
-        detail: String,
-    },
-    /// A [`Pool`](crate::Pool) has a bad name, or a bad list of servers.
-    #[error("{0}")]
-    Pool(String),
-    /// A [`Policy`](crate::Policy) has a value that is out of range.
-    #[error("{0}")]
-    Policy(String),
-    /// A [`Geometry`](crate::admin::Geometry) has a value that is out of range.
-    #[error("{0}")]
-    Geometry(String),
-    /// The pool has no server with this number.
-    #[error("there is no server {server}; choose from {servers:?}")]
-    NoSuchServer {
-        /// The number that was asked for.
-        server: usize,
-        /// The numbers of the pool's servers.
-        servers: ServerSet,
-    },
-    /// A change to the pool's settings would be wrong.
-    #[error("{0}")]
-    Change(String),
-    /// A server cannot be removed yet.
-    #[error(
-        "{clients} clients still use the server; wait for them to return its pages, or evict \
-         them, and keep a warden running for those that have died"
-    )]
-    ServerInUse {
-        /// How many clients have a seat there.
-        clients: usize,
-    },
-    /// The process has as many clients open as it can have.
-    #[error("{limit} clients are open; share one between threads")]
-    TooManyClients {
-        /// How many clients a process can have open.
-        limit: usize,
-    },
-    /// The page was grabbed by another client of this process.
-    #[error("a page of another client; use the one that grabbed it")]
-    ForeignPage,
-    /// A range of bytes runs past the end of a page.
-    #[error("{len} bytes at offset {offset} overrun a page; stay within {PAGE_SIZE}")]
-    PageOverrun {
-        /// Where the range starts.
-        offset: usize,
-        /// How many bytes the range has.
-        len: usize,
-    },
-    /// A buffer is not as long as the pages that it is to be copied to or from.
-    #[error("the buffer has {actual} bytes; give {expected}")]
-    BufferLength {
-        /// How many bytes the pages have.
-        expected: usize,
-        /// How many bytes the buffer has.
-        actual: usize,
-    },
-    /// A range of bytes is backwards, or runs past the end of a list of pages.
-    #[error("bytes {start}..{end} are not inside {pages} pages; give a range that is")]
-    OutsidePages {
-        /// Where the range starts.
-        start: usize,
-        /// Where the range ends.
-        end: usize,
-        /// How many pages there are.
-        pages: usize,
-    },
-    /// A group's name is empty or too long, or has a control character.
-    #[error("a group's name is 1 to 64 bytes of printable text; choose such a name")]
-    GroupName,
-    /// A group's keep time is too long.
-    #[error("a group is kept for at most 7 days after its last member; choose a shorter time")]
-    KeepTime,
-    /// A parcel's key is too long.
-    #[error("the key has {len} bytes; give at most {}", crate::Group::KEY_LEN_MAX)]
-    ParcelKey {
-        /// How many bytes it has.
-        len: usize,
-    },
-    /// A parcel's bytes do not end in its last page.
-    #[error(
-        "{len} bytes do not end in the last of {pages} pages; seal just the pages that they fill"
-    )]
-    ParcelLength {
-        /// The parcel's length.
-        len: u64,
-        /// How many pages were given.
-        pages: usize,
-    },
-    /// A range of bytes runs past the end of a parcel.
-    #[error("{len} bytes at offset {offset} overrun the parcel; stay within {parcel_len}")]
-    OutsideParcel {
-        /// Where the range starts.
-        offset: u64,
-        /// How many bytes the range has.
-        len: usize,
-        /// How many bytes the parcel has.
-        parcel_len: u64,
-    },
-    /// Bytes or text are not a [`ParcelRef`](crate::ParcelRef).
-    #[error(transparent)]
-    Reference(BadReference),
-    /// A server that is to be removed still has pages of parcels.
-    #[error(
-        "the server still has {parts} parts of parcels; wait for their groups to end, which \
-         `keelring status` lists"
-    )]
-    ServerHasParcels {
-        /// How many slots of its parcel table are in use.
-        parts: usize,
-    },
-    /// Memory cannot be registered.
-    #[error("the memory is empty, or a part of it is registered already; register each byte once")]
-    Registration,
-    /// [`Options::channels`](crate::Options::channels) is out of range.
-    #[error("the number of channels is out of range; choose 1 to {limit}")]
-    Channels {
-        /// The most channels of each class that a client can have to one server.
-        limit: usize,
-    },
 }
 
 fn describe_io(action: &str, source: &io::Error, out: &mut fmt::Formatter<'_>) -> fmt::Result {

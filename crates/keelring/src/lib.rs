@@ -47,6 +47,7 @@ mod client;
 mod clock;
 mod error;
 mod fork;
+mod invalid;
 mod io;
 mod lease_id;
 mod lock;
@@ -70,7 +71,8 @@ mod transfer;
 mod warden;
 
 pub use client::Client;
-pub use error::{Busy, Error, Invalid, Result};
+pub use error::{Busy, Error, Result};
+pub use invalid::Invalid;
 pub use io::TransferStats;
 pub use keelring_protocol::layout::PAGE_SIZE;
 pub use keelring_protocol::parcels::{BadReference, ListedParcel, ParcelError, ParcelRef};
@@ -89,11 +91,17 @@ pub use stats::{ServerStats, Stats};
 pub use transfer::{Buffer, ReadRange, Registration, Transfer, WriteRange};
 pub use warden::Warden;
 
-/// Not for users: the benchmark puts these in front of Redis, so that the comparison is fair.
+/// Parts of the client that Keelring's other crates reuse. They are not for users.
+///
+/// The benchmark puts the same cache in front of Redis, so that the comparison is fair.
 #[doc(hidden)]
 pub mod parts {
-    pub use crate::clock::{CycleCounter, now};
-    pub use crate::platform::{block_on, thread_hint};
-    pub use crate::runtime::outrank_workers;
-    pub use crate::sync::EventCount;
+    pub use crate::platform::thread_hint;
+    #[cfg(feature = "testing")]
+    pub use crate::{
+        clock::{CycleCounter, now},
+        platform::block_on,
+        runtime::outrank_workers,
+        sync::EventCount,
+    };
 }

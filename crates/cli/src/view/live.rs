@@ -8,7 +8,7 @@ use keelring::{Pool, admin};
 
 use super::poller::{PERIOD, Poller};
 use super::{PoolView, ServerView};
-use crate::common::at_once;
+use crate::parallel::at_once;
 
 /// How often the list of servers is read.
 const LIST_PERIOD: Duration = Duration::from_secs(2);

@@ -12,7 +12,7 @@ use serde::Serialize;
 pub use live::LiveView;
 use poller::Poller;
 
-use crate::common::at_once;
+use crate::parallel::at_once;
 
 #[derive(Serialize)]
 pub struct PoolView {

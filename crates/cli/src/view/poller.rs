@@ -8,7 +8,7 @@ use keelring::admin::{self, Observer, SeatSnapshot, SeatState, ServerState, Snap
 use keelring::{Error, Pool};
 
 use super::{ClientView, Lease, ServerView, Usage};
-use crate::common::problem;
+use crate::output::problem;
 
 /// The time between two snapshots. A running client renews its lease within that time.
 pub(super) const PERIOD: Duration = Duration::from_millis(700);

@@ -1,0 +1,58 @@
+//! How commands print numbers, tables and problems.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+
+use bytesize::ByteSize;
+use comfy_table::{CellAlignment, Table, presets};
+use keelring::{Error, PAGE_SIZE, admin};
+
+/// What is wrong with a server, for places that have named the server already.
+pub fn problem(error: &Error) -> String {
+    match error {
+        Error::Unusable { reason, .. } => reason.to_string(),
+        Error::NoAnswer { detail, .. } => detail.clone(),
+        other => format!("{other:#}"),
+    }
+}
+
+/// Prints a line. Unlike `println!`, it does not mind a reader that has seen enough.
+pub fn say(line: impl Display) {
+    let _ = writeln!(io::stdout(), "{line}");
+}
+
+/// A number with its thousands set apart.
+pub fn grouped(number: u64) -> String {
+    match number {
+        0..1000 => number.to_string(),
+        _ => format!("{},{:03}", grouped(number / 1000), number % 1000),
+    }
+}
+
+/// A number of pages, and their size.
+pub fn pages_text(pages: u64) -> String {
+    format!("{} pages ({})", grouped(pages), ByteSize(pages.saturating_mul(PAGE_SIZE as u64)))
+}
+
+/// The columns after the first `texts` hold numbers.
+pub fn table(header: &[&str], texts: usize, rows: impl Iterator<Item = Vec<String>>) -> String {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING).set_header(header).add_rows(rows);
+    for (index, column) in table.column_iter_mut().enumerate() {
+        let alignment = if index < texts { CellAlignment::Left } else { CellAlignment::Right };
+        column.set_padding((0, 2)).set_cell_alignment(alignment);
+    }
+    table.trim_fmt()
+}
+
+/// Says which servers have not stored a change. It has taken effect all the same.
+pub fn warn_of_missed(now: &admin::Configuration) {
+    for error in &now.missed {
+        eprintln!("warning: {error}");
+    }
+    if !now.missed.is_empty() {
+        eprintln!(
+            "The change has taken effect. A warden gives it to those servers when they are back."
+        );
+    }
+}
