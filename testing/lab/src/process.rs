@@ -150,3 +150,16 @@ pub(crate) fn cpu_s(process: u32) -> f64 {
         after_name.split_whitespace().skip(11).take(2).flat_map(str::parse::<u64>).sum();
     ticks as f64 / rustix::param::clock_ticks_per_second() as f64
 }
+
+/// A process's own resident memory: not its code, and not what it shares. Zero if it is gone.
+pub(crate) fn private_bytes(process: u32) -> u64 {
+    let statm = std::fs::read_to_string(format!("/proc/{process}/statm")).unwrap_or_default();
+    let mut pages = statm.split_whitespace().skip(1).flat_map(str::parse::<u64>);
+    let (resident, shared) = (pages.next().unwrap_or(0), pages.next().unwrap_or(0));
+    resident.saturating_sub(shared) * rustix::param::page_size() as u64
+}
+
+/// How many files and sockets a process has open, or zero if it is gone.
+pub(crate) fn open_files(process: u32) -> u32 {
+    std::fs::read_dir(format!("/proc/{process}/fd")).map_or(0, |files| files.count() as u32)
+}

@@ -9,6 +9,7 @@ use crate::Workload;
 use crate::calls::Calls;
 use crate::distribution::Distribution;
 use crate::record::{Mark, Record, Usage};
+use crate::samples::Sample;
 use crate::service::{Tally, Timed, silent_handout_s_max};
 use crate::workload::Interface;
 
@@ -118,6 +119,9 @@ pub struct Report {
     pub wall_s: BTreeMap<String, f64>,
     /// Each measured second.
     pub series: Vec<Second>,
+    /// The samples that `sample_every_s` asked for.
+    #[serde(default)]
+    pub samples: Vec<Sample>,
     /// Each fault, in measured seconds.
     pub marks: Vec<Mark>,
     /// The time of every grab call.
@@ -262,6 +266,7 @@ impl Report {
             clock_error_s: record.history.clock_error,
             wall_s: BTreeMap::new(),
             series,
+            samples: Vec::new(),
             marks,
             grab_ns_distribution: grabs,
             workload: workload.clone(),

@@ -12,6 +12,7 @@ use crate::fleet::Fleet;
 use crate::freezes::FreezeDetector;
 use crate::nemesis::{Nemesis, Relays};
 use crate::recovery::RecoveryTimer;
+use crate::samples::Sampler;
 use crate::workload::{Interface, PoolSpec};
 use crate::{Cluster, Report, Workload};
 
@@ -77,10 +78,12 @@ pub fn run(
     let keelring = cluster.as_ref().filter(|_| !spec.redis && spec.program.is_none());
     let mut nemesis = Nemesis::new(workload, start, relays)?;
     let mut timer = keelring.map(|cluster| RecoveryTimer::start(cluster.pool(), fleet.clock));
+    let mut sampler = Sampler::start(workload, start, keelring.map(|it| it.pool().clone()));
     while fleet.clock.now() < end || !nemesis.is_done(fleet.clock.now()) {
         fleet.poll()?;
         nemesis.act(&mut fleet, cluster.as_mut())?;
         timer.iter_mut().for_each(|timer| timer.follow(&fleet.record.history.faults));
+        sampler.iter_mut().for_each(|sampler| sampler.poll(&mut fleet, cluster.as_mut()));
         cluster.iter_mut().try_for_each(Cluster::check)?;
         progress(load_progress(workload, fleet.clock.now() - start));
     }
@@ -106,6 +109,7 @@ pub fn run(
     Ok(Report {
         seats_emptied_s_max: emptied.iter().copied().reduce(f64::max),
         seats_emptied_measured: emptied.len() as u64,
+        samples: sampler.map(Sampler::finish).unwrap_or_default(),
         wall_s: wall_s.map(|(phase, seconds)| (phase.into(), seconds)).into(),
         ..Report::new(workload, std::mem::take(&mut fleet.record), cores_servers)
     })

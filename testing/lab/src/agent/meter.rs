@@ -81,12 +81,6 @@ fn nanos(clock: ClockId) -> u64 {
     (time.tv_sec * 1_000_000_000 + time.tv_nsec) as u64
 }
 
-/// The process's own resident memory: not its code, and not the ownership table.
-pub(super) fn rss_bytes() -> u64 {
-    let [_, resident, shared] = numbers("/proc/self/statm");
-    resident.saturating_sub(shared) * rustix::param::page_size() as u64
-}
-
 /// How long the calling thread has been ready to run but without a core, in all its life.
 pub(super) fn core_wait_s() -> f64 {
     numbers::<2>("/proc/thread-self/schedstat")[1] as f64 / 1e9

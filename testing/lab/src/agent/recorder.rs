@@ -11,11 +11,12 @@ use hdrhistogram::Histogram;
 use keelring_check::{Event, Fault, FaultKind, Lease, Seen, Span};
 
 use super::histogram::{empty, histogram};
-use super::meter::{Meter, rss_bytes};
+use super::meter::Meter;
 use super::notes::{Notes, STALL_S};
 use super::service_log::ServiceLog;
 use super::{Agent, Counters, Message};
 use crate::calls::Calls;
+use crate::process::private_bytes;
 use crate::record::{Record, Tick};
 
 pub(super) struct Recorder<'a> {
@@ -139,7 +140,7 @@ impl<'a> Recorder<'a> {
                 used,
                 held,
                 reserved: counters.reserved,
-                rss_bytes: rss_bytes(),
+                rss_bytes: private_bytes(std::process::id()),
             };
             state.unsent = Record {
                 ticks: vec![tick],

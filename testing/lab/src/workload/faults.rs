@@ -28,6 +28,8 @@ pub struct FaultSpec {
     /// How many are struck at once.
     #[serde(default = "one")]
     pub count: u32,
+    /// Victims are chosen only from the first so many clients, wardens or servers.
+    pub among: Option<u32>,
     /// How often the fault happens.
     #[serde(default = "one")]
     pub times: u32,
@@ -234,7 +236,9 @@ impl Workload {
                     Some(step) => Victim::At(step.clone()),
                     None => {
                         let is_ready = |&(victim, free_at): &(u32, f64)| {
-                            free_at <= at_s && named.is_none_or(|named| named == victim)
+                            free_at <= at_s
+                                && named.is_none_or(|named| named == victim)
+                                && fault.among.is_none_or(|among| victim < among)
                         };
                         let next = queue.iter().position(is_ready).with_context(|| {
                             format!(
@@ -289,6 +293,8 @@ impl FaultSpec {
         within("for_s", self.for_s.unwrap_or(1.0), 0.05, 1e6)?;
         within("every_s", self.every_s.unwrap_or(1.0), 0.01, 1e6)?;
         within("count", self.count, 1.0, 8000.0)?;
+        within("among", self.among.unwrap_or(1), 1.0, 1e6)?;
+        ensure!(self.among.is_none() || self.step.is_none(), "give among or step, but not both");
         within("times", self.times, 1.0, 10_000.0)?;
         within("server", self.server.unwrap_or(0), 0.0, workload.pool.servers as f64 - 1.0)?;
         let may_last = self.kind == Kind::Kill && self.target != Target::Server;

@@ -33,6 +33,8 @@ pub struct Workload {
     pub drain: bool,
     /// Decides the order of the ids, the load's schedule and the faults' victims.
     pub seed: u64,
+    /// How often a run on one machine takes a [`Sample`](crate::Sample). By default it takes none.
+    pub sample_every_s: Option<u32>,
     /// The memory servers.
     pub pool: PoolSpec,
     /// The client processes.
@@ -58,6 +60,7 @@ impl Default for Workload {
             idle_s: 0.0,
             drain: true,
             seed: 1,
+            sample_every_s: None,
             pool: PoolSpec::default(),
             clients: Clients::default(),
             load: Load::default(),
@@ -166,6 +169,7 @@ impl Workload {
     /// Refuses values that make no sense, alone or together.
     pub fn validate(&self) -> Result<()> {
         within("seconds", self.seconds, 1.0, 1e6)?;
+        within("sample_every_s", self.sample_every_s.unwrap_or(1), 1.0, 1e6)?;
         within("warm_up_s", self.warm_up_s, 0.0, 3600.0)?;
         within("idle_s", self.idle_s, 0.0, 3600.0)?;
         ensure!(
