@@ -1,4 +1,4 @@
-"""Runs a TPC-H join and aggregation on a fresh `distributed` cluster of worker processes.
+"""Runs a TPC-H join and aggregation on a `distributed` cluster of worker processes.
 
 The query is TPC-H's query 12 without its filters, so that every row of `lineitem` and `orders` is
 shuffled. Money is in cents, which makes all sums exact. `check.py` starts this program.
@@ -127,6 +127,30 @@ def warm_up():
     import keelring.dask  # noqa: F401
 
 
+def prepare_scratch(scratch):
+    """Makes the scratch folder and the log of scans. Each machine has its own."""
+    scratch.mkdir(parents=True, exist_ok=True)
+    (scratch / "scans").touch()
+
+
+@contextlib.contextmanager
+def connect(args):
+    """Yields a client of the scheduler that was named, or of a fresh cluster on this machine."""
+    with contextlib.ExitStack() as stack:
+        cluster = args.scheduler or stack.enter_context(
+            distributed.LocalCluster(
+                n_workers=args.workers,
+                threads_per_worker=1,
+                memory_limit=args.memory if args.memory != "0" else 0,
+                dashboard_address="127.0.0.1:0",
+                silence_logs=logging.CRITICAL,
+            )
+        )
+        client = stack.enter_context(distributed.Client(cluster))
+        client.wait_for_workers(args.workers)
+        yield client
+
+
 def give_up(*_):
     """Ends the whole job. A cluster whose workers have all paused for memory never finishes."""
     print(json.dumps({"error": "out of time"}), flush=True)
@@ -142,6 +166,7 @@ def main():
     add("--pool", help="the pool file")
     add("--keep", type=float, default=30.0)
     add("--workers", type=int, default=4)
+    add("--scheduler", help="use this running cluster, whose machines all have the files")
     add("--memory", default="0", help="each worker's memory limit, such as 1GiB")
     add("--kill", choices=["worker", "job"])
     add("--kill-at", type=float, default=0.75, help="the share of files that is read by then")
@@ -150,22 +175,18 @@ def main():
     add("--rows", action="store_true", help="also save every joined row")
     add("--limit", type=int, default=600, help="give up after this many seconds")
     args = parser.parse_args()
+    if args.scheduler and args.kill:
+        parser.error("--kill needs the job's own cluster; kill a worker from outside instead")
 
     if os.getpgrp() != os.getpid():
         os.setpgid(0, 0)
     signal.signal(signal.SIGALRM, give_up)
     signal.alarm(args.limit)
-    (args.scratch / "scans").touch()
+    prepare_scratch(args.scratch)
     dask.config.set({"temporary-directory": str(args.scratch)})
-    cluster = distributed.LocalCluster(
-        n_workers=args.workers,
-        threads_per_worker=1,
-        memory_limit=args.memory if args.memory != "0" else 0,
-        dashboard_address="127.0.0.1:0",
-        silence_logs=logging.CRITICAL,
-    )
     report = {}
-    with cluster, distributed.Client(cluster) as client:
+    with connect(args) as client:
+        client.run(prepare_scratch, args.scratch)
         client.run(warm_up)
         try:
             run_query(args, report)

@@ -46,6 +46,8 @@ pub(super) enum Kind {
     Cut,
     /// Nobody could reach the servers.
     Outage,
+    /// The servers were slow or lossy for everybody.
+    Slow,
     /// The servers lost their memory, and were formatted again by the end.
     Wipe,
 }
@@ -60,11 +62,12 @@ impl Declared {
     pub(super) fn validate(&self, machines: u32, servers: usize) -> Result<()> {
         for (number, fault) in (1..).zip(&self.faults) {
             let needs_machines = matches!(fault.kind, Kind::Kill | Kind::Pause | Kind::Cut);
-            let needs_servers = matches!(fault.kind, Kind::Cut | Kind::Outage | Kind::Wipe);
+            let needs_servers =
+                matches!(fault.kind, Kind::Cut | Kind::Outage | Kind::Slow | Kind::Wipe);
             ensure!(
                 needs_machines != fault.machines.is_empty()
                     && needs_servers != fault.servers.is_empty(),
-                "fault {number}: a kill or pause lists machines, an outage or wipe lists servers, and a cut lists both"
+                "fault {number}: a kill or pause lists machines, an outage, slow or wipe lists servers, and a cut lists both"
             );
             ensure!(
                 fault.machines.iter().all(|&machine| machine < machines),
@@ -100,6 +103,7 @@ impl Declaration {
             Kind::Pause => "machine_pause",
             Kind::Cut => "machine_cut",
             Kind::Outage => "server_outage",
+            Kind::Slow => "server_slow",
             Kind::Wipe => "server_wipe",
         }
     }

@@ -126,6 +126,7 @@ impl Merged<'_> {
                 .flat_map(|&client| servers().map(move |server| FaultKind::Cut(client, server)))
                 .collect(),
             Kind::Outage => servers().map(FaultKind::Outage).collect(),
+            Kind::Slow => servers().map(FaultKind::Slow).collect(),
             Kind::Wipe => servers().map(FaultKind::Wipe).collect(),
         };
         let fault = |kind| Fault {
@@ -196,7 +197,7 @@ impl Merged<'_> {
     }
 
     /// One machine cannot tell a cut link from an outage, and a cut excuses more. So a silence is
-    /// taken for a cut unless an outage was declared, and then it may cost no lease.
+    /// taken for a cut unless a server's fault was declared, and then it may cost no lease.
     fn infer_cuts(&mut self, machine: u32, part: &Part) {
         let mut by_server = BTreeMap::<u32, Vec<Span>>::new();
         for &(server, attempt) in &part.observations.silences {
@@ -214,11 +215,12 @@ impl Merged<'_> {
                         && span.widened(SILENCE_SLACK_S).contains(silence)
                 };
                 let declared = self
-                    .declarations(&[Kind::Outage, Kind::Wipe, Kind::Cut])
+                    .declarations(&[Kind::Outage, Kind::Slow, Kind::Wipe, Kind::Cut])
                     .find(explains)
                     .map(|(found, _)| found.kind);
                 let kinds = match declared {
                     Some(Kind::Outage | Kind::Wipe) => vec![FaultKind::Outage(server)],
+                    Some(Kind::Slow) => vec![FaultKind::Slow(server)],
                     _ => {
                         part.clients.iter().map(|&client| FaultKind::Cut(client, server)).collect()
                     }

@@ -72,7 +72,8 @@ pub struct Job<'a> {
 
 /// Runs this machine's clients, which give everything back at the end.
 pub fn share(job: Job<'_>, share: Share, progress: &mut dyn FnMut(Progress)) -> Result<()> {
-    let workload = job.workload;
+    let workload = &job.workload.adapted()?;
+    let job = Job { workload, ..job };
     ensure!(
         share.machine < share.machines,
         "machines are numbered from 0 to one less than --machines"
@@ -130,8 +131,9 @@ fn begin(job: Job<'_>, clock: Clock, share: Share) -> Result<(Fleet, Writer, Pol
     ensure!(!workload.pool.redis, "pool.redis runs on one machine only; use `keelring-lab bench`");
     let pool = Pool::load(pool_file)?;
     let (servers, pages) = (pool.servers.len(), workload.pool.pages_per_server);
+    // The workload may count servers that will be added while it runs.
     ensure!(
-        servers == workload.pool.servers,
+        servers <= workload.pool.servers,
         "the pool has {servers} servers; add --set pool.servers={servers}"
     );
     for server in 0..servers {
@@ -148,7 +150,7 @@ fn begin(job: Job<'_>, clock: Clock, share: Share) -> Result<(Fleet, Writer, Pol
     }
     let writer = Writer::create(record_file, &Header { workload: workload.clone(), share })?;
     let fleet = Fleet::new(program, workload, pool_file, clock, Some(share.machine))?;
-    Ok((fleet, writer, Poller::start(&pool, clock)))
+    Ok((fleet, writer, Poller::start(&pool, clock, share)))
 }
 
 fn end(

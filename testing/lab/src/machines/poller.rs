@@ -10,9 +10,14 @@ use keelring::Pool;
 use keelring_check::Span;
 use serde::{Deserialize, Serialize};
 
+use super::Share;
 use crate::clock::Clock;
 
-const PING_EVERY: Duration = Duration::from_millis(200);
+/// The least and the most time between a machine's handshakes with one server.
+const PING_GAP_S: (f64, f64) = (0.2, 1.0);
+/// Within those bounds, a server gets this many handshakes a second from all machines together.
+/// Many more would cost the server more than the workload does.
+const PINGS_PER_S: f64 = 500.0;
 /// A handshake that takes longer than this may have waited out a cut.
 const SLOW_S: f64 = 0.3;
 const BEAT_EVERY: Duration = Duration::from_millis(20);
@@ -67,11 +72,13 @@ impl Observations {
 pub(super) struct Poller(Arc<Mutex<Observations>>);
 
 impl Poller {
-    pub(super) fn start(pool: &Pool, clock: Clock) -> Self {
+    pub(super) fn start(pool: &Pool, clock: Clock, share: Share) -> Self {
+        let gap_s = (f64::from(share.machines) / PINGS_PER_S).clamp(PING_GAP_S.0, PING_GAP_S.1);
+        let gap = Duration::from_secs_f64(gap_s);
         let observations = Arc::default();
         for server in 0..pool.servers.len() {
             let (pool, observations) = (pool.clone(), Arc::downgrade(&observations));
-            thread::spawn(move || ping(&pool, server, clock, &observations));
+            thread::spawn(move || ping(&pool, server, clock, gap, &observations));
         }
         let for_beat = Arc::downgrade(&observations);
         thread::spawn(move || beat(clock, &for_beat));
@@ -88,7 +95,13 @@ fn report(observations: &Weak<Mutex<Observations>>, new: Observations) -> bool {
     observations.upgrade().map(|all| all.lock().expect("adding does not panic").add(new)).is_some()
 }
 
-fn ping(pool: &Pool, server: usize, clock: Clock, observations: &Weak<Mutex<Observations>>) {
+fn ping(
+    pool: &Pool,
+    server: usize,
+    clock: Clock,
+    gap: Duration,
+    observations: &Weak<Mutex<Observations>>,
+) {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()
@@ -112,7 +125,8 @@ fn ping(pool: &Pool, server: usize, clock: Clock, observations: &Weak<Mutex<Obse
             if !report(observations, new) {
                 return;
             }
-            tokio::time::sleep(PING_EVERY).await;
+            // Machines that were started together must not go on asking together.
+            tokio::time::sleep(gap.mul_f64(0.75 + fastrand::f64() / 2.0)).await;
         }
     });
 }

@@ -120,7 +120,9 @@ impl Workload {
                 (workload.pool.wardens, workload.drain) = (0, false);
                 workload.probes.clear();
                 workload.faults.retain(|fault| {
-                    fault.target == Target::Client && !needs_link(fault) && fault.kind != Kind::Slow
+                    let needs_pool =
+                        fault.kind == Kind::Slow || fault.kind.operation_target().is_some();
+                    fault.target == Target::Client && !needs_link(fault) && !needs_pool
                 });
             }
             Interface::C => {
@@ -223,6 +225,22 @@ mod tests {
             let workload = Workload::load(&file.unwrap().path()).unwrap();
             assert_eq!(workload.with(&[""]).unwrap(), workload);
         }
+    }
+
+    #[test]
+    fn an_allocator_that_does_nothing_suffers_only_faults_that_need_no_pool() {
+        let soak = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/soak.toml");
+        let soak = Workload::load(&soak).unwrap().with(&["clients.interface='nothing'"]).unwrap();
+        let kinds: Vec<_> = soak.adapted().unwrap().faults.iter().map(|fault| fault.kind).collect();
+        assert_eq!(kinds, [Kind::Kill, Kind::Pause, Kind::Pause]);
+    }
+
+    #[test]
+    fn victims_come_only_from_among_the_first_clients() {
+        let kills = "fault=[{kind='kill',at_s=0,for_s=0.1,times=9,every_s=1,among=2}]";
+        let injections = Workload::default().with(&[kills]).unwrap().injections().unwrap();
+        assert_eq!(injections.len(), 9);
+        assert!(injections.iter().all(|it| matches!(it.victim, Victim::Number(0 | 1))));
     }
 
     #[test]
