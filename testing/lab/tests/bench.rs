@@ -116,6 +116,24 @@ fn a_run_reports_its_load_and_says_what_it_could_not_check() {
 }
 
 #[test]
+fn samples_show_every_process_and_the_ledgers() {
+    let (report, _) = Fixture::new("").report("small.toml --set sample_every_s=1");
+    let sample = &report["samples"][0];
+    assert_eq!(sample["second"], 1);
+    // Four clients, a warden, two memory nodes and the benchmark.
+    let processes = sample["processes"].as_object().unwrap();
+    assert_eq!(processes.len(), 8, "{sample}");
+    for footprint in processes.values() {
+        assert!(footprint["private_bytes"].as_u64() > Some(0), "{sample}");
+        assert!(footprint["files"].as_u64() > Some(2), "{sample}");
+    }
+    // On a busy machine, a server may not answer in time for every sample.
+    let samples = report["samples"].as_array().unwrap().iter();
+    let mut servers = samples.flat_map(|sample| sample["servers"].as_array().unwrap());
+    assert!(servers.any(|server| server["ledger_segments"].as_u64() > Some(0)), "{sample}");
+}
+
+#[test]
 fn scheduled_faults_strike_and_are_counted() {
     let faults = "fault = [
         { kind = 'kill', at_s = 0.1, for_s = 0.5, step = 'give.claim' },
@@ -336,6 +354,11 @@ fn the_records_of_two_machines_are_checked_as_one() {
     assert!(is_clean, "{}", report["findings"]);
     assert_checked(&report, "double_hold corrupt lost evicted");
     assert!((1e-9..1.0).contains(&report["clock_error_s"].as_f64().unwrap()));
+
+    let slow = "fault = [{ kind = 'slow', servers = [1], at_s = 1, for_s = 1 }]";
+    fs::write(fixture.0.path().join("slow.toml"), slow).unwrap();
+    let (slowed, _) = fixture.report("merge 0.gz 1.gz --faults slow.toml");
+    assert_eq!(slowed["faults"]["server_slow"], 1);
 
     let (partial, is_clean) = fixture.report("merge 1.gz");
     assert!(is_clean, "{}", partial["findings"]);
