@@ -1,23 +1,32 @@
 //! From an address to a stream on which the handshake has succeeded.
+//!
+//! A node lets clients in one after another. If each client hung up after a second and queued
+//! again, a queue that was longer than a second would consist only of abandoned connections, and
+//! nobody would get in for as long as the clients kept trying. So a dialer keeps its oldest
+//! unanswered handshake open from one attempt to the next. Each attempt also opens a new
+//! connection, in case the network has lost the old one.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use futures_util::future::{select_all, select_ok};
+use futures_util::future::{Either, select, select_all, select_ok};
 use tokio::net::TcpStream;
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 
-use crate::handshake::{self, Hello, Purpose, SessionId};
+use crate::handshake::{self, Greeting, Hello, Purpose, SessionId};
 use crate::{ConnectError, KeepAliveToken, Keyring, NodeReport, SILENCE_MAX, ServerHello};
 
 /// The kernel repeats a lost SYN only after a second, which is all the time that a server gets to
 /// come back into use. So we send our own, on a fresh socket, this often.
 const REDIAL: Duration = Duration::from_millis(250);
 const DIALS: u32 = (SILENCE_MAX.as_millis() / REDIAL.as_millis()) as u32;
+
+/// A handshake that has waited for this long is probably lost, and a newer one takes its place.
+const HANDSHAKE_AGE_MAX: Duration = Duration::from_secs(60);
 
 type Lookup = oneshot::Receiver<io::Result<Vec<SocketAddr>>>;
 
@@ -31,6 +40,44 @@ pub struct Dialer {
     /// A name lookup that outlasts one attempt to connect also serves the next attempt. So a
     /// resolver that never answers ties up only one thread.
     lookup: Mutex<Option<Lookup>>,
+    /// Our place in the node's queue.
+    unanswered: RefCell<Option<Handshake>>,
+}
+
+/// A stream on which the handshake has succeeded.
+#[derive(Debug)]
+#[non_exhaustive]
+pub struct Dialed {
+    /// The stream.
+    pub stream: TcpStream,
+    /// The name of the session.
+    pub session: SessionId,
+    /// What the node says about itself.
+    pub server_hello: ServerHello,
+    /// The session's keep-alive counts from this token.
+    pub token: KeepAliveToken,
+}
+
+/// A handshake in which it is the node's turn.
+#[derive(Debug)]
+struct Handshake {
+    stream: TcpStream,
+    session: SessionId,
+    began: Instant,
+    /// This is taken when we send our proof.
+    greeting: Option<Greeting>,
+}
+
+enum Winner {
+    Older,
+    Newer,
+}
+
+impl Handshake {
+    /// Waits until the node has sent something, or the connection has broken.
+    async fn answered(&self) {
+        _ = self.stream.peek(&mut [0]).await;
+    }
 }
 
 impl Dialer {
@@ -42,6 +89,7 @@ impl Dialer {
             keyring: keyring.into(),
             newest: Cell::new(newest),
             lookup: Mutex::default(),
+            unanswered: RefCell::default(),
         }
     }
 
@@ -57,17 +105,54 @@ impl Dialer {
         self.newest.get()
     }
 
-    /// Connects and shakes hands. Either step fails after [`SILENCE_MAX`].
-    pub async fn dial(
-        &self,
-        purpose: Purpose,
-        session: SessionId,
-    ) -> Result<(TcpStream, ServerHello, KeepAliveToken), ConnectError> {
-        let mut stream = self.connect().await?;
-        let hello = Hello { purpose, session };
-        let (server_hello, token) =
-            patiently(handshake::introduce(&mut stream, &self.keyring, hello)).await??;
-        Ok((stream, server_hello, token))
+    /// Connects and shakes hands. The session gets the name `session`, unless the node first
+    /// answers the handshake of an earlier call. All calls must therefore have the same purpose.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the node refuses us, or if one of the steps takes longer than [`SILENCE_MAX`].
+    pub async fn dial(&self, purpose: Purpose, session: SessionId) -> Result<Dialed, ConnectError> {
+        let mut handshake = self.first_answered(Hello { purpose, session }).await?;
+        if let Some(greeting) = handshake.greeting.take() {
+            patiently(greeting.prove(&mut handshake.stream)).await??;
+            if let Err(silence) = patiently(handshake.answered()).await {
+                self.unanswered.replace(Some(handshake));
+                return Err(silence);
+            }
+        }
+        let Handshake { mut stream, session, .. } = handshake;
+        let (server_hello, token) = patiently(handshake::receive_verdict(&mut stream)).await??;
+        Ok(Dialed { stream, session, server_hello, token })
+    }
+
+    /// Begins a handshake, and gives that one or the unanswered one, whichever the node answers
+    /// first. The other is closed, so that it cannot replace the session that we are about to get.
+    async fn first_answered(&self, hello: Hello) -> Result<Handshake, ConnectError> {
+        let mut newer = None;
+        let attempt = async {
+            let mut stream = self.connect().await?;
+            let greeting = Some(Greeting::send(&mut stream, &self.keyring, hello).await?);
+            let handshake =
+                Handshake { stream, session: hello.session, began: Instant::now(), greeting };
+            patiently(newer.insert(handshake).answered()).await
+        };
+        let older = self.unanswered.take().filter(|it| it.began.elapsed() < HANDSHAKE_AGE_MAX);
+        let outcome = match &older {
+            None => attempt.await.map(|()| Winner::Newer),
+            Some(older) => match select(pin!(older.answered()), pin!(attempt)).await {
+                Either::Left(_) => Ok(Winner::Older),
+                Either::Right((outcome, _)) => outcome.map(|()| Winner::Newer),
+            },
+        };
+        let answered = match outcome {
+            Ok(Winner::Older) => older,
+            Ok(Winner::Newer) => newer,
+            Err(error) => {
+                self.unanswered.replace(older.or(newer));
+                return Err(error);
+            }
+        };
+        Ok(answered.expect("only a handshake that exists is answered"))
     }
 
     /// Asks the node about itself, without beginning a session. This also shows the node the

@@ -71,6 +71,66 @@ pub enum Verdict {
     WrongTransport,
 }
 
+/// The client's side of a handshake whose first message has been sent. The caller bounds the time
+/// of each step.
+#[derive(Debug)]
+pub(crate) struct Greeting {
+    opening: Vec<u8>,
+    offered: [Key; 2],
+}
+
+impl Greeting {
+    pub(crate) async fn send(
+        stream: &mut (impl AsyncWrite + Unpin),
+        keyring: &Keyring,
+        hello: Hello,
+    ) -> io::Result<Greeting> {
+        let opening = [
+            &[hello.purpose as u8][..],
+            &hello.session.fabric.to_le_bytes(),
+            &hello.session.attempt.to_le_bytes(),
+            &keyring.id().0.to_le_bytes(),
+            &random::<16>(),
+        ]
+        .concat();
+        let keys = keyring.keys();
+        let offered = [&keys.newest, keys.old.as_ref().unwrap_or(&keys.newest)];
+        let tags = offered.map(|key| proof(key, b"tag", &opening, &[]).finalize().into_bytes());
+        stream.write_all(&[&MAGIC[..], &[VERSION], &opening, &tags[0], &tags[1]].concat()).await?;
+        Ok(Greeting { offered: offered.map(Key::clone), opening })
+    }
+
+    /// Checks the node's proof, and sends ours. Returns the key that the node chose.
+    pub(crate) async fn prove(
+        self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ) -> Result<Key, ConnectError> {
+        let Greeting { opening, offered } = self;
+        if receive(stream).await? != MAGIC {
+            return Err(ConnectError::Unsuitable(
+                "what answers there is not a memory node; check the address in the pool file"
+                    .into(),
+            ));
+        }
+        let version = stream.read_u8().await?;
+        if version != VERSION {
+            return Err(ConnectError::Unsuitable(format!(
+                "the memory node speaks wire version {version} and this client version {VERSION}; \
+             run the same release on both"
+            )));
+        }
+        let key =
+            offered.get(usize::from(stream.read_u8().await?)).ok_or(ConnectError::WrongKey)?;
+        let nonce: [u8; 16] = receive(stream).await?;
+        let theirs: [u8; 32] = receive(stream).await?;
+        proof(key, b"node", &opening, &nonce)
+            .verify_slice(&theirs)
+            .map_err(|_| ConnectError::WrongKey)?;
+        stream.write_all(&proof(key, b"client", &opening, &nonce).finalize().into_bytes()).await?;
+        Ok(key.clone())
+    }
+}
+
 /// The client's side, up to its proof of the key. Returns the key that the node chose. The caller
 /// bounds its time.
 ///
@@ -82,39 +142,7 @@ pub async fn prove(
     keyring: &Keyring,
     hello: Hello,
 ) -> Result<Key, ConnectError> {
-    let opening = [
-        &[hello.purpose as u8][..],
-        &hello.session.fabric.to_le_bytes(),
-        &hello.session.attempt.to_le_bytes(),
-        &keyring.id().0.to_le_bytes(),
-        &random::<16>(),
-    ]
-    .concat();
-    let keys = keyring.keys();
-    let offered = [&keys.newest, keys.old.as_ref().unwrap_or(&keys.newest)];
-    let tags = offered.map(|key| proof(key, b"tag", &opening, &[]).finalize().into_bytes());
-    stream.write_all(&[&MAGIC[..], &[VERSION], &opening, &tags[0], &tags[1]].concat()).await?;
-
-    if receive(stream).await? != MAGIC {
-        return Err(ConnectError::Unsuitable(
-            "what answers there is not a memory node; check the address in the pool file".into(),
-        ));
-    }
-    let version = stream.read_u8().await?;
-    if version != VERSION {
-        return Err(ConnectError::Unsuitable(format!(
-            "the memory node speaks wire version {version} and this client version {VERSION}; \
-             run the same release on both"
-        )));
-    }
-    let key = *offered.get(usize::from(stream.read_u8().await?)).ok_or(ConnectError::WrongKey)?;
-    let nonce: [u8; 16] = receive(stream).await?;
-    let theirs: [u8; 32] = receive(stream).await?;
-    proof(key, b"node", &opening, &nonce)
-        .verify_slice(&theirs)
-        .map_err(|_| ConnectError::WrongKey)?;
-    stream.write_all(&proof(key, b"client", &opening, &nonce).finalize().into_bytes()).await?;
-    Ok(key.clone())
+    Greeting::send(stream, keyring, hello).await?.prove(stream).await
 }
 
 /// The client's side of the whole handshake. The caller bounds its time.
@@ -128,6 +156,13 @@ pub async fn introduce(
     hello: Hello,
 ) -> Result<(ServerHello, KeepAliveToken), ConnectError> {
     prove(stream, keyring, hello).await?;
+    receive_verdict(stream).await
+}
+
+/// The client's last step.
+pub(crate) async fn receive_verdict(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> Result<(ServerHello, KeepAliveToken), ConnectError> {
     let verdict: [u8; 48] = receive(stream).await?;
     let word = |index: usize| u64::from_le_bytes(verdict.as_chunks().0[index]);
     match word(0) {

@@ -52,7 +52,7 @@ pub mod testing;
 mod work_list;
 
 #[cfg(feature = "tcp")]
-pub use dial::{Dialer, patiently};
+pub use dial::{Dialed, Dialer, patiently};
 #[cfg(feature = "tcp")]
 pub use key::{Key, Keyring, KeyringId, Keys};
 #[cfg(feature = "tcp")]

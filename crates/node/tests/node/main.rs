@@ -1,6 +1,7 @@
 //! The memory node, through real sockets.
 
 mod nic;
+mod queueing;
 mod restarts;
 mod strangers;
 

@@ -22,7 +22,7 @@ impl TcpFixture {
 
     async fn raw_session(&self) -> TcpStream {
         let dialer = self.dialer();
-        dialer.dial(Purpose::TcpControl, dialer.next_session()).await.unwrap().0
+        dialer.dial(Purpose::TcpControl, dialer.next_session()).await.unwrap().stream
     }
 
     async fn assert_unharmed(&self) {
@@ -134,7 +134,7 @@ fn an_overtaken_handshake_does_not_end_the_newer_session() {
     run(async {
         let dialer = fixture.dialer();
         let (older, newer) = (dialer.next_session(), dialer.next_session());
-        let (mut stream, ..) = dialer.dial(Purpose::TcpControl, newer).await.unwrap();
+        let mut stream = dialer.dial(Purpose::TcpControl, newer).await.unwrap().stream;
         assert!(dialer.dial(Purpose::TcpControl, older).await.is_err());
         assert!(dialer.dial(Purpose::TcpSmallChannel, older).await.is_err());
         stream.write_all(&a_write_request()).await.unwrap();

@@ -61,8 +61,8 @@ impl RdmaFabric {
             driver_thread::run(move || DeviceList::with(&device).map(drop)).await?;
             self.has_found_device.set(true);
         }
-        let id = self.dialer.next_session();
-        let (mut stream, server_hello, token) = self.dialer.dial(Purpose::Rdma, id).await?;
+        let crate::Dialed { mut stream, server_hello, token, .. } =
+            self.dialer.dial(Purpose::Rdma, self.dialer.next_session()).await?;
         let hello_at = Instant::now();
         let offer: Offer = patiently(receive(&mut stream)).await??;
         let mut queue = self.send_queue(stream.local_addr()?.ip()).await?;

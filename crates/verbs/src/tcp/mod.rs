@@ -26,8 +26,8 @@ use tokio::task::{AbortHandle, spawn_local};
 use crate::channel::ChannelOpener;
 use crate::handshake::Purpose;
 use crate::{
-    ConnectError, Dialer, Fabric, InDoubt, KeepAliveToken, Keyring, Pending, Replies, ServerHello,
-    Session, WorkList,
+    ConnectError, Dialed, Dialer, Fabric, InDoubt, KeepAliveToken, Keyring, Pending, Replies,
+    ServerHello, Session, WorkList,
 };
 use channel::{Channels, Opener};
 pub use fault::Fault;
@@ -47,8 +47,8 @@ impl TcpFabric {
 impl Fabric for TcpFabric {
     fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
         Box::pin(async {
-            let id = self.0.next_session();
-            let (stream, server_hello, token) = self.0.dial(Purpose::TcpControl, id).await?;
+            let Dialed { stream, session: id, server_hello, token } =
+                self.0.dial(Purpose::TcpControl, self.0.next_session()).await?;
             let channels =
                 Arc::new(Channels::new(stream.peer_addr()?, self.0.keyring().clone(), id));
             let (pipeline, ended) = Default::default();
