@@ -58,6 +58,16 @@ enum Action {
         #[arg(long)]
         force: bool,
     },
+    /// Let new clients use a restarted server while the other servers are down
+    ///
+    /// Clients normally ask the other servers whether a restarted server is still in the pool. Do
+    /// this only if you know that the server was never removed with --force.
+    Confirm {
+        #[command(flatten)]
+        pool: PoolFile,
+        /// The server's number or address
+        server: String,
+    },
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -74,6 +84,13 @@ pub fn run(args: Args) -> Result<()> {
         }
         Action::Remove { pool, server, wait_s, force } => {
             remove(&pool, &server, Duration::from_secs(wait_s), force)
+        }
+        Action::Confirm { pool, server } => {
+            let now = pool.current()?;
+            let server = number(&now, &pool, &server)?;
+            let now = admin::confirm_server(&now, server)?;
+            say(format!("New clients may use server {server} ({}).", now.pool.servers[server]));
+            Ok(())
         }
     }
 }
@@ -109,9 +126,8 @@ fn remove(file: &PoolFile, server: &str, wait: Duration, force: bool) -> Result<
                 say(format!("Server {server} is removed. Its memory node can be stopped."));
                 if force {
                     say(format!(
-                        "Delete server {server}'s region file before its node can start again. The \
-                         region may not know of the removal, so a client with an older pool file \
-                         could write pages there and lose them."
+                        "If server {server}'s node is only paused or cut off, stop it. Until then, a \
+                         client that reaches no other server could write pages there and lose them."
                     ));
                 }
                 return record(file, &now);

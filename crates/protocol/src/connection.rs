@@ -83,6 +83,8 @@ pub struct Connection {
     settings_word: Cell<SettingsWord>,
     /// Is notified when a READ finds that the settings word has changed.
     pub(crate) settings_changed: Notify,
+    /// The incarnation of the node that last caught up, as last read.
+    pub(crate) caught_up: Cell<Option<u64>>,
     groups_used: Cell<u32>,
     /// Is notified when a READ finds that the server's first group has been created.
     pub(crate) groups_changed: Notify,
@@ -115,6 +117,7 @@ impl Connection {
             server: header.server as usize,
             settings_word: Cell::default(),
             settings_changed: Notify::default(),
+            caught_up: Cell::new(None),
             groups_used: Cell::new(0),
             groups_changed: Notify::default(),
             may_have_parts: Cell::new(false),
@@ -138,13 +141,13 @@ impl Connection {
         Ok(replies)
     }
 
-    /// One round trip that ends with a READ of the format word, the settings word, the lanes' counters
-    /// and the number of group entries in use.
+    /// One round trip that ends with a READ of the format word, the settings word, the lanes' counters,
+    /// the number of group entries in use, and the incarnation that has caught up.
     pub(crate) async fn post_and_read_counters(
         &self,
         mut work: WorkList,
     ) -> Result<Replies, Fault> {
-        let read = work.read(FORMAT_WORD, 24 + 16 * self.layout.geometry.lanes as usize);
+        let read = work.read(FORMAT_WORD, 32 + 16 * self.layout.geometry.lanes as usize);
         let replies = self.post(work).await?;
         self.see(&replies, read)?;
         Ok(replies)
@@ -170,12 +173,21 @@ impl Connection {
             self.may_have_parts.set(settings_word.state() == ServerState::Active);
             self.groups_changed.notify();
         }
+        if !self.has_caught_up() {
+            self.caught_up.set(Some(next()));
+        }
         Ok(())
     }
 
     /// The settings word, as last read.
     pub fn settings_word(&self) -> SettingsWord {
         self.settings_word.get()
+    }
+
+    /// Whether the node has caught up with the pool since its process last started. If not, the
+    /// server may have been removed meanwhile.
+    pub fn has_caught_up(&self) -> bool {
+        self.caught_up.get() == Some(self.session.server_hello().incarnation)
     }
 
     /// How many group entries have ever been used, as last read.

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use keelring_protocol::admin::{self, Format, Snapshot};
+use keelring_protocol::admin::{self, Format, Operator, Snapshot};
 use keelring_protocol::layout::SeatState;
 use keelring_protocol::{Connection, Fault, Policy};
 
@@ -17,6 +17,7 @@ use crate::executor::ms;
 use crate::fabric;
 use crate::faults::restart_blank;
 use crate::fleet::start_warden;
+use crate::operator;
 use crate::process::Process;
 use crate::trace::trace;
 use crate::world::World;
@@ -162,6 +163,7 @@ async fn drain(world: &Rc<World>) {
     // The others must leave it a seat.
     let others = world.clients();
     others.iter().skip(geometry.seats as usize - 1).for_each(|client| world.close(client));
+    confirm_if_alone(world).await;
     let (warden, client) = (start_warden(world), Client::start(world, Policy::PLAIN));
     let seated = || client.opened_at.get().is_some();
     expect(world, "a fresh client has a seat", limit(world), seated).await;
@@ -178,6 +180,16 @@ async fn drain(world: &Rc<World>) {
             (_, Some(page)) => return world.fail("lost", format!("a drain never got page {page}")),
             (_, None) => return world.fail("stuck", "a drained pool is not called empty".into()),
         }
+    }
+}
+
+/// The draining client is connected to this server only. If the node has restarted since the last
+/// client of the whole pool stopped, that client therefore needs the operator's word.
+async fn confirm_if_alone(world: &Rc<World>) {
+    let has_caught_up = remote_state(world).is_ok_and(|conn| conn.has_caught_up());
+    if world.servers > 1 && !has_caught_up {
+        let server = world.index;
+        operator::insist(&world.pool(), async move |it: &Operator| it.confirm(server).await).await;
     }
 }
 

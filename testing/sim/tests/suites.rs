@@ -98,6 +98,15 @@ fn operations_that_are_killed_and_repeated_break_no_promise() {
 }
 
 #[test]
+fn removals_by_force_bind_the_nodes_that_come_back() {
+    let report = passes("removals");
+    assert!(report.branches["CaughtUp"] > 0, "no restarted node caught up");
+    for fault in ["server_removed_by_force", "forced_removal_refused", "operator_killed"] {
+        assert!(report.faults.contains_key(fault), "no seed had {fault}");
+    }
+}
+
+#[test]
 fn crowds_that_take_turns_break_no_promise() {
     let report = passes("crowds");
     for branch in BY_CROWD {

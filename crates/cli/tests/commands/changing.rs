@@ -263,7 +263,7 @@ fn a_drain_can_be_called_off_and_a_dead_server_given_up() {
     succeeds(&file, &format!("server drain {address}"));
     fails(&file, "server remove 0", "add --force");
     assert!(pages.iter().all(Page::is_held));
-    assert!(succeeds(&file, "server remove 0 --force").contains("Delete server 0's region file"));
+    assert!(succeeds(&file, "server remove 0 --force").contains("paused or cut off, stop it"));
     eventually(|| matches!(client.grab(), Err(Error::LeaseLost { server: 0, .. })).then_some(()));
     assert!(pages.iter().all(|page| page.is_held() == (page.server() == 1)));
     eventually(|| matches!(client.grab(), Err(Error::Empty)).then_some(()));

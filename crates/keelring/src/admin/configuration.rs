@@ -108,9 +108,24 @@ pub fn remove_server(pool: &Pool, server: usize) -> Result<Configuration> {
 ///
 /// # Errors
 ///
-/// Fails as [`remove_server`] does.
+/// Fails as [`remove_server`] does, or with [`Invalid::Change`] if another server that lends pages
+/// cannot be told.
 pub fn remove_lost_server(pool: &Pool, server: usize) -> Result<Configuration> {
     operate(pool, async |operator| operator.remove(server, true).await)
+}
+
+/// Declares that a server whose node has restarted is still in the pool.
+///
+/// Clients normally prove that by asking the other servers, and take no new seat on the server
+/// until they have. This call is for when those servers are down. If the server was in fact removed
+/// with [`remove_lost_server`], what clients write there afterwards is lost.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](super#errors), or with [`Invalid::Change`] if the pool
+/// file or a server that answers says that there is no such server.
+pub fn confirm_server(pool: &Pool, server: usize) -> Result<Configuration> {
+    operate(pool, async |operator| operator.confirm(server).await)
 }
 
 fn operate(

@@ -35,8 +35,8 @@ pub use keelring_verbs::{NodeReport, ServerHello};
 use blocking::BlockingConnection;
 pub use blocking::Observer;
 pub use configuration::{
-    Configuration, add_server, configuration, drain_server, evict, remove_lost_server,
-    remove_server, request_key_reload, set_limit,
+    Configuration, add_server, configuration, confirm_server, drain_server, evict,
+    remove_lost_server, remove_server, request_key_reload, set_limit,
 };
 
 #[cfg(doc)]

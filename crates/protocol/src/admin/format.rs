@@ -151,7 +151,9 @@ impl Writer<'_> {
             self.write(layout.body(slot), &layout.encode_body(slot, stamp, ids)).await?;
         }
         self.write_words(layout.slot(0), &slots).await?;
-        self.write_words(layout.head(0), &[counters.as_flattened(), &[0]].concat()).await?;
+        let (groups_used, caught_up) = (0, self.conn.session.server_hello().incarnation);
+        let words = [counters.as_flattened(), &[groups_used, caught_up]].concat();
+        self.write_words(layout.head(0), &words).await?;
         let groups = vec![[GroupWord::FORMATTED.word(), 0]; layout.groups as usize];
         self.write_words(layout.group_word(0), groups.as_flattened()).await?;
         self.write_words(layout.lease_word(0), &vec![LeaseWord::FORMATTED.word(); seats as usize])

@@ -72,6 +72,18 @@ impl PoolSettings {
         self.is_member(server).then_some(()).ok_or_else(|| ChangeError::Refused(why()))
     }
 
+    /// Fails unless every server that lends pages has answered, as the removal of `lost` requires.
+    fn expect_lenders(&self, lost: usize) -> Result<(), ChangeError> {
+        let lends = |server: usize| self.settings.server_state(server) == ServerState::Active;
+        match self.copies.iter().find(|(server, copy)| lends(**server) && copy.is_err()) {
+            Some((server, Err(fault))) => Err(ChangeError::Refused(format!(
+                "every server that lends pages must store the removal of server {lost}, but server \
+                 {server} cannot be used ({fault}). Bring it back, or drain it too, and run this again"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     fn blame(&self, server: usize, fault: Fault) -> ChangeError {
         ChangeError::Server { server, address: self.addresses[server].clone(), fault }
     }
@@ -152,11 +164,14 @@ impl Operator<'_> {
     }
 
     /// Removes a draining server on which no client has a seat. `is_lost` allows the removal of a
-    /// draining server that cannot be used, and so cannot say who holds its pages.
+    /// draining server that cannot be used, and so cannot say who holds its pages. That server does
+    /// not learn of its removal, so every server that lends pages must. If its node starts again,
+    /// clients ask those servers before they use it.
     ///
     /// # Errors
     ///
-    /// Fails if the server is not draining, is in use, or cannot be used and is not given up.
+    /// Fails if the server is not draining, is in use, or cannot be used and is not given up. A
+    /// server cannot be given up while another that lends pages does not answer.
     pub async fn remove(&self, server: usize, is_lost: bool) -> Result<PoolSettings, ChangeError> {
         let known = self.read().await;
         let not_draining = || {
@@ -164,7 +179,8 @@ impl Operator<'_> {
             ChangeError::Refused(format!("server {server} still lends pages; {advice}"))
         };
         if server < SERVERS_MAX && known.settings.server_state(server) == ServerState::Removed {
-            return Ok(self.spread(known.settings).await);
+            let now = self.spread(known.settings).await;
+            return if is_lost { now.expect_lenders(server).map(|()| now) } else { Ok(now) };
         }
         known.expect_member(server)?;
         if known.settings.server_state(server) == ServerState::Active {
@@ -187,9 +203,28 @@ impl Operator<'_> {
                     settings.set_server_state(server, ServerState::Removed, revision);
                     Ok(())
                 };
-                self.change(known, edit).await
+                known.expect_lenders(server)?;
+                let now = self.change(known, edit).await?;
+                now.expect_lenders(server).map(|()| now)
             }
         }
+    }
+
+    /// Lets new clients use a server whose node has restarted, although too few of the other
+    /// servers answer to prove that it is still in the pool.
+    ///
+    /// # Errors
+    ///
+    /// Fails if there is no such server, as after its removal, or if the server cannot be used.
+    pub async fn confirm(&self, server: usize) -> Result<PoolSettings, ChangeError> {
+        let known = self.read().await;
+        known.expect_member(server)?;
+        let catch_up = async {
+            let conn = (self.dial)(server, &known.addresses[server]).open().await?;
+            settings::catch_up(&conn, &known.settings).await
+        };
+        let settings = catch_up.await.map_err(|fault| known.blame(server, fault))?;
+        Ok(self.spread(settings).await)
     }
 
     /// Formats the memory node at `address` and adds it to the pool, under the lowest free number.

@@ -122,6 +122,22 @@ impl Membership {
         }
     }
 
+    /// Takes in a copy of the settings that was read for another purpose.
+    pub(super) fn merge(&self, copy: &Settings) {
+        if self.settings.borrow_mut().merge(copy) {
+            self.apply();
+        }
+    }
+
+    pub(super) fn settings(&self) -> Settings {
+        self.settings.borrow().clone()
+    }
+
+    /// The pool's addresses, by server number.
+    pub(super) fn addresses(&self) -> Vec<String> {
+        self.addresses.borrow().clone()
+    }
+
     pub(super) fn want_keys(&self) {
         self.keys_wanted.notify();
     }

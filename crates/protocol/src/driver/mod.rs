@@ -1,6 +1,7 @@
 //! One client's whole life on one server: connect, join or resume, serve the workers, and after
 //! any fault begin again.
 
+mod catch_up;
 mod listener;
 mod membership;
 mod search;
@@ -13,9 +14,10 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{Either, select};
-use keelring_verbs::ConnectError;
+use futures_util::future::{Either, select, try_join};
+use keelring_verbs::{ConnectError, SILENCE_MAX};
 
+use catch_up::catch_up;
 pub use listener::SessionListener;
 pub use membership::{AddressListener, Membership};
 use serve::Service;
@@ -111,13 +113,46 @@ impl Driver {
         conn.own_seat.set(seat.as_ref().map(Seat::index));
         let holding = pin!(self.hold(conn, seat, resumes));
         let watching = pin!(watch.run(conn, &self.membership.parcels.members));
-        let following = pin!(self.follow_settings(conn, copy_read));
+        let following = pin!(async {
+            let catching_up = self.catch_up_for_others(conn, resumes);
+            try_join(self.follow_settings(conn, copy_read), catching_up)
+                .await
+                .map(|(never, ())| never)
+        });
         match select(holding, select(watching, following)).await {
             Either::Left((outcome, _)) => outcome,
             Either::Right((Either::Left((Err(fault), _)) | Either::Right((Err(fault), _)), _)) => {
                 Err(fault)
             }
         }
+    }
+
+    /// A client that resumes its seat does not wait for the node to catch up. It still does that
+    /// work, so that a newcomer can use the server even if the other servers are down by then.
+    async fn catch_up_for_others(&self, conn: &Connection, resumes: bool) -> Result<(), Fault> {
+        while resumes && !catch_up(conn, &self.membership, &self.address).await? {
+            conn.runtime.sleep_until(conn.runtime.next_tick(conn.now(), SCAN_PERIOD)).await;
+        }
+        Ok(())
+    }
+
+    /// Catches the node up before a join, and says whether that worked. A new client opens all its
+    /// sessions at once, so the other drivers get as long as a silent server would.
+    async fn catch_up_to_join(&self, conn: &Connection) -> Result<bool, Fault> {
+        while !catch_up(conn, &self.membership, &self.address).await? {
+            if conn.now() >= conn.opened_at + SILENCE_MAX {
+                self.shut(&Fault::Unreachable(format!(
+                    "its node has restarted, and the servers that could say whether it is still in \
+                     the pool do not answer; bring one back, or run `keelring server confirm {}`",
+                    self.number()
+                )));
+                return Ok(false);
+            }
+            conn.sleep(RECONNECT).await;
+            // This keeps the session alive, and shows whether somebody else has done the work.
+            conn.read_counters().await?;
+        }
+        Ok(true)
     }
 
     /// Keeps the membership up to date, until the session fails or this driver must end. Every
@@ -193,9 +228,10 @@ impl Driver {
         seat.release(conn).await.err().unwrap_or(Unusable::Draining.into())
     }
 
-    /// Takes a seat, unless none is free, the server is draining or the client is closing.
+    /// Takes a seat, unless none is free, the server is draining or has not caught up, or the
+    /// client is closing.
     async fn try_to_join(&self, conn: &Connection) -> Result<Option<Seat>, Fault> {
-        if self.refiller.cache().is_closing() {
+        if self.refiller.cache().is_closing() || !self.catch_up_to_join(conn).await? {
             return Ok(None);
         }
         // Reading and freeing parcels needs a seat, even on a server that lends nothing.

@@ -8,6 +8,7 @@
 //! | settings word    | one [`SettingsWord`]                       | CAS |
 //! | lanes            | a head and a tail each                     | FAA, CAS |
 //! | groups used      | how many group entries were ever used      | CAS |
+//! | caught up        | the node's incarnation, once that has caught up | format; CAS |
 //! | absences         | the milliseconds that resumed clients were away, in all | FAA |
 //! | scan starts      | how far each lane is settled, for sweeps   | CAS |
 //! | lease words      | a [`LeaseWord`] for each seat              | CAS |
@@ -181,6 +182,12 @@ impl Layout {
     /// The address of the number of group entries that were ever used. It follows the last lane.
     pub fn groups_used(&self) -> u64 {
         self.head(self.geometry.lanes)
+    }
+
+    /// The address of the last incarnation of the node that is known to have missed no removal. The
+    /// READ of the lanes' counters ends with this word.
+    pub fn caught_up(&self) -> u64 {
+        self.groups_used() + 8
     }
 
     /// The address of the word that says how far a lane is settled.

@@ -225,6 +225,11 @@ impl Parcels {
         self.servers[server].conn.replace(conn);
     }
 
+    /// The session of a server's driver, while it has one.
+    pub(crate) fn conn(&self, server: usize) -> Option<Rc<Connection>> {
+        self.servers[server].conn.borrow().clone()
+    }
+
     pub(crate) fn queue(&self, server: usize) -> &Queue {
         &self.servers[server].queue
     }
@@ -233,10 +238,6 @@ impl Parcels {
 impl Parcels {
     fn pool(&self) -> impl Iterator<Item = usize> {
         (0..SERVERS_MAX).filter(|&server| self.servers[server].is_in_pool.get())
-    }
-
-    fn conn(&self, server: usize) -> Option<Rc<Connection>> {
-        self.servers[server].conn.borrow().clone()
     }
 
     /// Runs round trips that are harmless to repeat, in as many sessions as that takes.

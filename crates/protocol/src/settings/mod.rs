@@ -12,7 +12,7 @@ mod store;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use store::{Stored, load, publish, update};
-pub(crate) use store::{initial, try_store};
+pub(crate) use store::{catch_up, initial, try_store};
 
 use crate::layout::{ClientId, NAME_LEN_MAX, ServerState};
 

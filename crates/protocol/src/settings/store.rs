@@ -92,6 +92,20 @@ pub async fn publish(conn: &Connection, settings: &Settings) -> Result<Settings,
     Ok(merged)
 }
 
+/// Gives a restarted node the settings that it has missed, and records that it has caught up.
+/// `settings` must include every removal from before the node started. Returns the merged copy.
+pub(crate) async fn catch_up(conn: &Connection, settings: &Settings) -> Result<Settings, Fault> {
+    // A crash after this leaves a node that the next client catches up again.
+    let merged = publish(conn, settings).await?;
+    while !conn.has_caught_up() {
+        let (seen, incarnation) = (conn.caught_up.get(), conn.session.server_hello().incarnation);
+        let mut work = labelled("settings.catch_up");
+        work.cas(conn.layout.caught_up(), seen.unwrap_or_default(), incarnation);
+        conn.post_and_read_counters(work).await?;
+    }
+    Ok(merged)
+}
+
 /// Stores a copy if the settings word is still `seen`, and says whether it did.
 pub(crate) async fn try_store(
     conn: &Connection,

@@ -21,6 +21,7 @@ mod one_head_counter;
 mod operations;
 mod parcels;
 mod reclaimer_dies;
+mod removed_server;
 mod server_restarts;
 mod slow_links;
 mod stale_client;

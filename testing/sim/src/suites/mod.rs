@@ -9,6 +9,7 @@ mod operations;
 mod ordeals;
 mod parcels;
 mod pools;
+mod removals;
 mod storms;
 
 use std::ops::Range;
@@ -47,11 +48,13 @@ pub enum Suite {
     Parcels,
     /// One small script of those, with each fault between each two of its verbs.
     Handovers,
+    /// Nodes that come back after their servers were removed by force, and clients with old pool files.
+    Removals,
 }
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 13] = [
+    pub const ALL: [(&str, Suite); 14] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("ordeals", Suite::Ordeals),
@@ -65,6 +68,7 @@ impl Suite {
         ("grabs", Suite::Grabs),
         ("parcels", Suite::Parcels),
         ("handovers", Suite::Handovers),
+        ("removals", Suite::Removals),
     ];
 
     /// How many seeds the tests run. Those of the crash points are all that there are.
@@ -81,6 +85,7 @@ impl Suite {
             Suite::Leases => leases::COUNT,
             Suite::Parcels => 2_000,
             Suite::Handovers => parcels::count_crash_points(),
+            Suite::Removals => 500,
             Suite::Transfers => 1_500,
             Suite::Grabs => 50 * grabs::COUNT,
         }
@@ -101,6 +106,7 @@ impl Suite {
             Suite::Garbage => garbage::run(seed, traced),
             Suite::Delays => storms::run_with_delays(seed, traced),
             Suite::Leases => leases::run(seed, traced),
+            Suite::Removals => removals::run(seed, traced),
             Suite::Grabs => grabs::run(seed, traced),
         }
     }
