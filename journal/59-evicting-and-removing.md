@@ -54,7 +54,7 @@ An independent check of real processes found two defects.
 The client's own settings are not proof enough: a new server may have taken the number a moment ago, and its parcels would read as `Gone`. So the client
 reads the settings of every other server first. Only a reference to a number outside the pool pays for that.
 
-**A server that was removed by force can come back and confirm writes. This is still open.** A client with an older pool file started while the other nodes were frozen,
+**A server that was removed by force could come back and confirm writes.** [Decision 96](96-a-restarted-node-catches-up.md) has since closed this. A client with an older pool file started while the other nodes were frozen,
 wrote 2,000 pages and 30 parcels to the removed node, and lost them all. None of these options was built:
 
 | Option | What goes wrong |
@@ -63,7 +63,7 @@ wrote 2,000 pages and 30 parcels to the removed node, and lost them all. None of
 | The node refuses to start if its pool file shows the removal | The machine was down, so its file is the old one. |
 | A new client takes no page until a second server has answered | It closes the gap for one removed server, but no client could start while only one server is up. |
 
-For now the command and [the promises](../docs/promises.md) state the limit and its remedy, which is to delete the region file.
+Until then, the command and the promises stated the limit and its remedy, which was to delete the region file.
 
 ## Planted bugs
 

@@ -40,6 +40,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 52 | [Each client watches as far as its sixteenth running successor](52-each-client-watches-sixteen-successors.md) | stands |
 | 53 | [An idle client renews every 450 ms, and the keep-alive is acknowledged sooner](53-an-idle-client-renews-every-450-ms.md) | stands |
 | 54 | [A lease is renewed beside long work, and a slow reclaimer gives way](54-renew-beside-long-work.md) | stands |
+| 95 | [A node that is behind says so, and a client keeps its place in the queue](95-a-node-that-is-behind-says-so.md) | stands |
 
 ## The client's cache and its refill policy
 
@@ -106,6 +107,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 59 | [Evicting a client, and removing a server](59-evicting-and-removing.md) | stands |
 | 60 | [The key changes in two steps, and no session breaks](60-changing-the-key.md) | stands |
 | 61 | [A Debian package, made with debhelper](61-the-debian-package.md) | stands |
+| 96 | [A restarted node catches up before it gives out a new seat](96-a-restarted-node-catches-up.md) | stands |
 
 ## C and Python
 
