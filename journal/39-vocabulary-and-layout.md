@@ -31,6 +31,20 @@ simulator. The protocol performs no I/O, and yet it could not be built without T
 
 The times come from a busy machine, and are only hints.
 
+## No files import each other in a circle
+
+Transfers, parcels and the simulator's growth brought thirteen circles of imports. Most ended when one shared type moved
+into a file below its users. Two circles needed a choice.
+
+| Circle | Choice | Rejected | Commit |
+|---|---|---|---|
+| The client's state owned the I/O threads, and each I/O thread held the client's state. | An I/O thread holds only its server's `Route`, and reports to a transfer through the trait `Completion`. | Giving each job its own reference to the counters, which adds a contended atomic to every submitted transfer. | `e3f68bd` |
+| In the simulator, the world, its processes, its clients and its checker all referred to each other. | Layers: an `Environment`, a `Process`, the checker with a `ClientView`, the `World`, the fabric, and the `Client`. Two traits and one function pointer carry the calls that go up. | Putting the four structs in one file, which hides the circle and does not remove it. | `b79f461` |
+
+The rejected options were not built. `keelring-lab sim --suite SUITE --json` gave the same counts before and after `b79f461`, in twelve of thirteen suites.
+In `operations`, 6 of 300 seeds differed. That suite kept a list of clients while it ran an eviction, and the list kept a crashed client's session
+open by accident. The old code with that list dropped gave the same counts as the new code.
+
 ## What kept its old name
 
 Anything that another program reads stayed as it was: the bytes in remote memory, the wire, the
