@@ -70,10 +70,9 @@ fn a_dead_clients_ledger_is_corrupt() {
     holder.await_death();
     let booked = admin::audit(cluster.pool(), 0).unwrap().held as usize;
     assert!((held.len()..=held.len() + BATCH).contains(&booked), "its ledger has {booked} pages");
-    for segment in remote_state.segments() {
-        let address = remote_state.layout.segment(segment) + 100;
-        remote_state.write(address, &[!remote_state.read(address, 1)[0]]);
-    }
+    // A checkpoint may have replaced all older records, so only the newest is sure to be needed.
+    let address = remote_state.newest_ledger_byte();
+    remote_state.write(address, &[!remote_state.read(address, 1)[0]]);
 
     let client = bystander(cluster.pool());
     eventually(|| (client.stats().spoiled > 0).then_some(()));
