@@ -22,6 +22,9 @@ use rustix::process::{Signal, getpid, kill_process};
 use super::{Agent, Message, Role};
 use crate::workload::{Injection, Kind, Target, Victim};
 
+/// On full cores, an injection or a replacement can come about this late.
+const NEMESIS_LAG_S: f64 = 0.5;
+
 /// The intercept for this agent, if any of the workload's faults needs one.
 pub(super) fn intercept(agent: &Arc<Agent>) -> Result<Option<Intercept>> {
     let me = match agent.assignment.role {
@@ -39,6 +42,9 @@ pub(super) fn intercept(agent: &Arc<Agent>) -> Result<Option<Intercept>> {
     };
     let mut injections: Vec<_> =
         agent.assignment.workload.injections()?.into_iter().enumerate().collect();
+    let names_me = |injection: &&Injection| matches!(injection.victim, Victim::Number(number) if me == Some((injection.target, number)));
+    let scheduled = injections.iter().map(|(_, injection)| injection).filter(names_me);
+    let scheduled: Arc<[f64]> = scheduled.map(|injection| injection.at_s).collect();
     injections.retain(|(_, injection)| concerns_me(injection));
     if injections.is_empty() {
         return Ok(None);
@@ -51,7 +57,7 @@ pub(super) fn intercept(agent: &Arc<Agent>) -> Result<Option<Intercept>> {
         let injections = on_link
             .map(|(index, injection)| (*index, injection.clone(), AtomicBool::new(false)))
             .collect();
-        intercepted(inner, Link { agent: agent.clone(), injections })
+        intercepted(inner, Link { agent: agent.clone(), injections, scheduled: scheduled.clone() })
     })))
 }
 
@@ -62,6 +68,8 @@ struct Link {
     /// Each injection, with its index among the workload's injections, and whether it has found its
     /// victim.
     injections: Arc<[(usize, Injection, AtomicBool)]>,
+    /// When the injections that name this agent begin, in measured seconds.
+    scheduled: Arc<[f64]>,
 }
 
 #[derive(Clone, Copy)]
@@ -94,6 +102,7 @@ impl Link {
         self.injections.iter().find_map(|(index, injection, is_spent)| {
             let Victim::At(step) = &injection.victim else { return None };
             let is_due = is_loaded && injection.at_s <= time && steps.contains(&step.as_str());
+            let is_due = is_due && !self.would_miss_a_fault(injection, time);
             // Only one process can create the file.
             let is_first = || {
                 File::create_new(self.agent.assignment.dir.join(format!("strike-{index}"))).is_ok()
@@ -101,6 +110,13 @@ impl Link {
             (is_due && !is_spent.swap(true, Relaxed) && is_first())
                 .then_some((*index, injection.kind))
         })
+    }
+
+    /// Whether a scheduled fault would find no victim, if an aimed kill struck this agent at `time`.
+    /// The kill then goes to the next agent that takes the step.
+    fn would_miss_a_fault(&self, aimed: &Injection, time: f64) -> bool {
+        let dead = Span::new(time, time + aimed.span().seconds()).widened(NEMESIS_LAG_S);
+        aimed.kind == Kind::Kill && self.scheduled.iter().any(|&at| dead.contains(Span::at(at)))
     }
 
     fn hit(&self, injection: usize, signal: Signal) {
