@@ -100,7 +100,7 @@ impl Shipper {
             world.count_fault("parcel_spanned_servers");
         }
         self.log(|log, _| {
-            log.seal_succeeded(attendance, reference, key, words);
+            log.seal_succeeded(attendance, reference, key, (&pages, words));
             Ok(())
         });
         Ok(())
@@ -164,7 +164,7 @@ impl Shipper {
     pub async fn free(&self, parcel: usize) {
         let (world, first) = (self.world(), &self.0[0]);
         let reference = world.parcels.borrow().sealed[parcel].reference;
-        world.parcels.borrow_mut().freeing(parcel);
+        world.parcels.borrow_mut().freeing(&first.process, parcel);
         let outcome = first.parcels.free(&[reference], self.deadline()).await;
         trace!(world, first.process, "frees {reference:?}: {outcome:?}");
         self.log(|log, _| {

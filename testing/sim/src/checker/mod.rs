@@ -86,6 +86,8 @@ struct Page {
     holder: Option<Holder>,
     /// Whether it has come out of a part, and has not been in the ring since.
     is_freed: bool,
+    /// When a write last landed on it from a writer that no longer held it.
+    written_late_at: Option<Time>,
     ownership: Ownership,
     since: Time,
 }
@@ -109,10 +111,6 @@ pub(crate) struct Checker {
     /// Whether a verb or a pause has outlived the quarantine. Only that excuses a leftover owner
     /// tag.
     pub overdue: bool,
-    /// Whether a write has landed on a page that its writer no longer held.
-    has_late_page_write: bool,
-    /// When a process last died or lost its lease.
-    last_end: Time,
     /// When the ring last had no room at all.
     choked_at: Time,
     /// When faults struck reclaimers at work.
@@ -261,11 +259,14 @@ impl Checker {
     }
 
     /// Hears that a write has landed on a page. Only the keep-alive can stop a late one.
-    pub fn written(&mut self, writer: &Rc<Process>, page: u32) -> Verdict {
+    pub fn written(&mut self, writer: &Rc<Process>, posted_at: Time, page: u32) -> Verdict {
         let is_held =
             |hand: &Hand| hand.stage == Stage::Held && Rc::ptr_eq(&hand.client.process, writer);
         let hand = self.pages[page as usize].hands.iter().find(|hand| is_held(hand));
-        self.has_late_page_write |= !hand.is_some_and(|hand| self.is_live(&hand.client));
+        // The writer may have returned the page and grabbed it again while the write was on its way.
+        if !hand.is_some_and(|hand| hand.since <= posted_at && self.is_live(&hand.client)) {
+            self.pages[page as usize].written_late_at = Some(writer.env.now());
+        }
         match self.other_holder(writer, page) {
             Some(other_holder) if writer.env.scenario.keep_alive && !self.rolled_back => {
                 Err(("corrupt", format!("{writer} wrote to page {page}, which {other_holder} has")))
@@ -325,7 +326,6 @@ impl Checker {
 
     /// Hears that a process no longer answers for its pages.
     pub fn ended(&mut self, process: &Rc<Process>) -> Verdict {
-        self.last_end = process.env.now();
         for page in &mut self.pages {
             page.hands.retain(|hand| !Rc::ptr_eq(&hand.client.process, process));
             if matches!(&page.ownership, Ownership::Claimed(by) if Rc::ptr_eq(by, process)) {

@@ -35,7 +35,10 @@ struct Job {
     members: Vec<(Weak<Attendance>, bool)>,
     /// For each server, when a member was last able to renew the group there.
     attended_at: Vec<Time>,
-    /// When the job last had any member, running or not.
+    /// The processes that were members or have freed a parcel, and may still have a claim or a
+    /// renewal under way. Each has the time at which it last had cause to.
+    visitors: Vec<(Rc<Process>, Time)>,
+    /// When the job last had any member or visitor, running or not.
     left_at: Time,
     /// The last time at which the group may have ended on some server without being closed.
     doubted_at: Option<Time>,
@@ -44,6 +47,26 @@ struct Job {
 }
 
 impl Job {
+    fn visit(&mut self, process: &Rc<Process>) {
+        self.left_at = process.env.now();
+        self.visitors.retain(|(other, _)| !Rc::ptr_eq(other, process));
+        self.visitors.push((process.clone(), self.left_at));
+    }
+
+    /// Forgets the visitors that have ended, or have had a calm [`RECOVERY`] to finish their work.
+    fn dismiss_visitors(&mut self, now: Time) {
+        if !self.visitors.is_empty() {
+            self.left_at = now;
+        }
+        self.visitors.retain(|(process, since)| {
+            let facets = process.facets();
+            let troubles =
+                facets.iter().map(|at| at.troubled_until().max(at.env.node.troubled_until()));
+            facets.iter().any(Process::is_listed)
+                && now < troubles.fold(*since, Time::max) + RECOVERY
+        });
+    }
+
     fn is_doubted_since(&self, time: Time) -> bool {
         self.doubted_at.is_some_and(|at| at >= time)
     }
@@ -55,6 +78,8 @@ pub(crate) struct Sealed {
     pub reference: ParcelRef,
     pub job: usize,
     pub key: Vec<u8>,
+    /// The server and the index of each page.
+    pages: Vec<(usize, u32)>,
     /// The first word of each page.
     pub words: Vec<u64>,
     /// When its sealer began to join the group, and when the seal ended.
@@ -81,6 +106,7 @@ impl ParcelLog {
             keep,
             members,
             attended_at,
+            visitors: Vec::new(),
             left_at: now,
             doubted_at: None,
             closed_at: None,
@@ -100,7 +126,7 @@ impl ParcelLog {
 
     pub fn joining(&mut self, process: &Rc<Process>, job: usize) -> Rc<Attendance> {
         let member = Rc::new(Attendance { job, process: process.clone(), began: process.time() });
-        self.jobs[job].left_at = process.env.now();
+        self.jobs[job].visit(process);
         self.jobs[job].members.push((Rc::downgrade(&member), false));
         member
     }
@@ -119,7 +145,7 @@ impl ParcelLog {
         member: &Attendance,
         reference: ParcelRef,
         key: Vec<u8>,
-        words: Vec<u64>,
+        (pages, words): (&[Handle], Vec<u64>),
     ) {
         let (job, joined_at, sealed_at) = (member.job, member.began, member.process.time());
         let (is_being_freed, freed_at) = (false, None);
@@ -127,6 +153,7 @@ impl ParcelLog {
             reference,
             job,
             key,
+            pages: pages.iter().map(|page| (page.server(), page.index())).collect(),
             words,
             joined_at,
             sealed_at,
@@ -135,7 +162,8 @@ impl ParcelLog {
         });
     }
 
-    pub fn freeing(&mut self, parcel: usize) {
+    pub fn freeing(&mut self, process: &Rc<Process>, parcel: usize) {
+        self.jobs[self.sealed[parcel].job].visit(process);
         self.sealed[parcel].is_being_freed = true;
     }
 
@@ -169,14 +197,18 @@ impl ParcelLog {
         began: Time,
         (first, words): (usize, &[u64]),
     ) -> Verdict {
-        let Sealed { reference, words: sealed, freed_at, .. } = &self.sealed[parcel];
+        let Sealed { reference, words: sealed, pages, joined_at, freed_at, .. } =
+            &self.sealed[parcel];
         // Only the keep-alive stops the late write of a page's earlier holder.
-        let is_guarded = |world: &Rc<CheckedServer>| {
-            world.scenario.keep_alive || !world.ask(|at| at.has_late_page_write)
+        let is_overwritten = |&(server, page): &(usize, u32)| {
+            let late_at = pool[server].ask(|at| at.pages[page as usize].written_late_at);
+            !pool[server].scenario.keep_alive && late_at >= Some(*joined_at)
         };
+        let is_wrong =
+            |(at, word): (usize, &u64)| *word != sealed[at] && !is_overwritten(&pages[at]);
         if !is_judged(pool) {
             Ok(())
-        } else if *words != sealed[first..][..words.len()] && pool.iter().all(is_guarded) {
+        } else if (first..).zip(words).any(is_wrong) {
             Err(("corrupt", format!("a read of {reference:?} gave {words:x?} of {sealed:x?}")))
         } else if freed_at.is_some_and(|at| at < began) {
             Err(("corrupt", format!("{reference:?} was read after it had been freed")))
@@ -241,8 +273,10 @@ impl ParcelLog {
         self.note_doubts(pool);
         for (&(server, page), &number) in self.offered.iter().filter(|_| is_judged(pool)) {
             let (world, job) = (&pool[server], &self.jobs[number]);
-            let Some(calm_since) = world.ask(|checker| checker.calm_since(world)) else { continue };
-            let due = job.left_at.max(calm_since) + job.keep + RECLAIM;
+            let Some(watched_since) = world.ask(|checker| checker.watched_since(world)) else {
+                continue;
+            };
+            let due = job.left_at.max(watched_since) + job.keep + RECLAIM;
             if world.now() > due && world.ask(|checker| checker.is_sealed(page)) {
                 let left_at = job.left_at.as_secs_f64();
                 let what = format!("page {page} of server {server} is still in job {number}");
@@ -268,9 +302,8 @@ impl ParcelLog {
             let members: Vec<_> = members
                 .filter(|(at, _)| at.process.facets().iter().any(Process::is_listed))
                 .collect();
-            if !members.is_empty() {
-                job.left_at = now;
-            }
+            members.iter().for_each(|(member, _)| job.visit(&member.process));
+            job.dismiss_visitors(now);
             for world in pool {
                 let is_able = |(member, has_joined): &(Rc<Attendance>, bool)| {
                     let facet = &member.process.facets()[world.index];
@@ -300,9 +333,9 @@ impl Checker {
         self.is_formatted() && matches!(self.pages[page as usize].holder, Some(Holder::Group(_)))
     }
 
-    /// Since when no process has been struck and the server has answered, if anybody is watching.
-    fn calm_since(&self, env: &Environment) -> Option<Time> {
-        let troubled_until = self.processes.borrow().iter().map(|at| at.troubled_until()).max()?;
-        Some(troubled_until.max(env.node.troubled_until()).max(self.last_end).max(self.choked_at))
+    /// Since when the server has answered and some process has watched it, if any is watching.
+    fn watched_since(&self, env: &Environment) -> Option<Time> {
+        let untroubled = self.processes.borrow().iter().map(|at| at.troubled_until()).min()?;
+        Some(untroubled.max(env.node.troubled_until()).max(self.choked_at))
     }
 }

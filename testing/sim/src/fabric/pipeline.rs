@@ -298,7 +298,7 @@ impl Sent {
             world.checker(|checker| checker.lease_word_changed(by, *at, seat, change));
         }
         if let (Op::Write { .. }, Some(page)) = (self.verb.op, world.node.page(self.verb.address)) {
-            world.checker(|checker| checker.written(&ends.process, page));
+            world.checker(|checker| checker.written(&ends.process, *at, page));
         }
         trace!(
             world,
