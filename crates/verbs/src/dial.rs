@@ -13,11 +13,13 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{Either, select, select_all, select_ok};
+use rustix::io::Errno;
 use tokio::net::TcpStream;
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::handshake::{self, Greeting, Hello, Purpose, SessionId};
+use crate::kept_socket::{KeptSocket, Spare};
 use crate::{ConnectError, KeepAliveToken, Keyring, NodeReport, SILENCE_MAX, ServerHello};
 
 /// The kernel repeats a lost SYN only after a second, which is all the time that a server gets to
@@ -42,6 +44,7 @@ pub struct Dialer {
     lookup: Mutex<Option<Lookup>>,
     /// Our place in the node's queue.
     unanswered: RefCell<Option<Handshake>>,
+    spare: Spare,
 }
 
 /// A stream on which the handshake has succeeded.
@@ -49,7 +52,7 @@ pub struct Dialer {
 #[non_exhaustive]
 pub struct Dialed {
     /// The stream.
-    pub stream: TcpStream,
+    pub stream: KeptSocket,
     /// The name of the session.
     pub session: SessionId,
     /// What the node says about itself.
@@ -61,7 +64,7 @@ pub struct Dialed {
 /// A handshake in which it is the node's turn.
 #[derive(Debug)]
 struct Handshake {
-    stream: TcpStream,
+    stream: KeptSocket,
     session: SessionId,
     began: Instant,
     /// This is taken when we send our proof.
@@ -90,6 +93,7 @@ impl Dialer {
             newest: Cell::new(newest),
             lookup: Mutex::default(),
             unanswered: RefCell::default(),
+            spare: Spare::default(),
         }
     }
 
@@ -114,14 +118,14 @@ impl Dialer {
     pub async fn dial(&self, purpose: Purpose, session: SessionId) -> Result<Dialed, ConnectError> {
         let mut handshake = self.first_answered(Hello { purpose, session }).await?;
         if let Some(greeting) = handshake.greeting.take() {
-            patiently(greeting.prove(&mut handshake.stream)).await??;
+            patiently(greeting.prove(&mut *handshake.stream)).await??;
             if let Err(silence) = patiently(handshake.answered()).await {
                 self.unanswered.replace(Some(handshake));
                 return Err(silence);
             }
         }
         let Handshake { mut stream, session, .. } = handshake;
-        let (server_hello, token) = patiently(handshake::receive_verdict(&mut stream)).await??;
+        let (server_hello, token) = patiently(handshake::receive_verdict(&mut *stream)).await??;
         Ok(Dialed { stream, session, server_hello, token })
     }
 
@@ -131,7 +135,7 @@ impl Dialer {
         let mut newer = None;
         let attempt = async {
             let mut stream = self.connect().await?;
-            let greeting = Some(Greeting::send(&mut stream, &self.keyring, hello).await?);
+            let greeting = Some(Greeting::send(&mut *stream, &self.keyring, hello).await?);
             let handshake =
                 Handshake { stream, session: hello.session, began: Instant::now(), greeting };
             patiently(newer.insert(handshake).answered()).await
@@ -165,16 +169,35 @@ impl Dialer {
         let mut stream = self.connect().await?;
         let hello = Hello { purpose: Purpose::Report, session: self.newest.get() };
         patiently(async {
-            handshake::prove(&mut stream, &self.keyring, hello).await?;
-            Ok(NodeReport::receive(&mut stream).await?)
+            handshake::prove(&mut *stream, &self.keyring, hello).await?;
+            Ok(NodeReport::receive(&mut *stream).await?)
         })
         .await?
     }
 
-    async fn connect(&self) -> Result<TcpStream, ConnectError> {
-        let stream = patiently(async { reach(&self.resolve().await?).await }).await??;
+    async fn connect(&self) -> Result<KeptSocket, ConnectError> {
+        let stream = patiently(async {
+            match self.connect_afresh().await {
+                Err(error) if is_out_of_files(&error) || self.spare.is_needed() => {
+                    self.spare.redial().await
+                }
+                outcome => outcome,
+            }
+        });
+        let stream = stream.await??;
+        // Dialling a closed port of this machine can connect a socket to itself, which would keep
+        // the node from binding that port when it restarts.
+        if stream.local_addr()? == stream.peer_addr()? {
+            return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
+        }
         stream.set_nodelay(true)?;
         Ok(stream)
+    }
+
+    async fn connect_afresh(&self) -> io::Result<KeptSocket> {
+        let stream = reach(&self.resolve().await?).await?;
+        let peer = stream.peer_addr()?;
+        Ok(self.spare.keep(stream, peer))
     }
 
     async fn resolve(&self) -> io::Result<Vec<SocketAddr>> {
@@ -212,14 +235,11 @@ async fn reach(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
             select_ok(addresses.iter().map(|address| Box::pin(TcpStream::connect(address)))).await
         })
     });
-    let (stream, _) = select_all(attempts).await.0?;
-    // Dialling a closed port of this machine can connect a socket to itself, which would keep the
-    // node from binding that port when it restarts.
-    if stream.local_addr()? == stream.peer_addr()? {
-        rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO))?;
-        return Err(io::ErrorKind::ConnectionRefused.into());
-    }
-    Ok(stream)
+    select_all(attempts).await.0.map(|(stream, _)| stream)
+}
+
+fn is_out_of_files(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
 }
 
 /// Waits for [`SILENCE_MAX`] in steps, so that a pause of this process uses up only one step.

@@ -37,6 +37,8 @@ pub mod handshake;
 pub mod ibverbs;
 pub mod keep_alive;
 #[cfg(feature = "tcp")]
+mod kept_socket;
+#[cfg(feature = "tcp")]
 mod key;
 pub mod memory;
 #[cfg(feature = "tcp")]
@@ -53,6 +55,8 @@ mod work_list;
 
 #[cfg(feature = "tcp")]
 pub use dial::{Dialed, Dialer, patiently};
+#[cfg(feature = "tcp")]
+pub use kept_socket::KeptSocket;
 #[cfg(feature = "tcp")]
 pub use key::{Key, Keyring, KeyringId, Keys};
 #[cfg(feature = "tcp")]

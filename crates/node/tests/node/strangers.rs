@@ -6,7 +6,7 @@ use futures_util::future::join;
 use keelring_verbs::conformance::{Fixture, KEY, connect, load, run, store, work_list_of};
 use keelring_verbs::handshake::{self, Hello, Purpose, SessionId};
 use keelring_verbs::tcp::{TcpFabric, wire};
-use keelring_verbs::{ConnectError, Dialer, Fabric, KeepAliveToken, SILENCE_MAX};
+use keelring_verbs::{ConnectError, Dialer, Fabric, KeepAliveToken, KeptSocket, SILENCE_MAX};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
@@ -20,7 +20,7 @@ impl TcpFixture {
         Dialer::new(self.config.listen.to_string(), KEY)
     }
 
-    async fn raw_session(&self) -> TcpStream {
+    async fn raw_session(&self) -> KeptSocket {
         let dialer = self.dialer();
         dialer.dial(Purpose::TcpControl, dialer.next_session()).await.unwrap().stream
     }

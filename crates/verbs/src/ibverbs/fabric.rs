@@ -64,7 +64,7 @@ impl RdmaFabric {
         let crate::Dialed { mut stream, server_hello, token, .. } =
             self.dialer.dial(Purpose::Rdma, self.dialer.next_session()).await?;
         let hello_at = Instant::now();
-        let offer: Offer = patiently(receive(&mut stream)).await??;
+        let offer: Offer = patiently(receive(&mut *stream)).await??;
         let mut queue = self.send_queue(stream.local_addr()?.ip()).await?;
 
         let (node, socket) = NodeStream::new(stream, server_hello.keep_alive, token);

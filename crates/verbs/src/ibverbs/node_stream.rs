@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use rustix::io::Errno;
 use tokio::io::{AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
@@ -20,6 +19,7 @@ use zerocopy::IntoBytes;
 use super::error::Error;
 use super::gate::Gate;
 use super::wire::{Endpoint, Kind, Message, receive};
+use crate::KeptSocket;
 use crate::{KeepAliveToken, keep_alive};
 
 const PING_PERIOD: Duration = Duration::from_millis(100);
@@ -118,19 +118,12 @@ pub(super) struct NodeStream {
 
 /// The stream, and the requests that are to be written to it.
 pub(super) struct Socket {
-    stream: TcpStream,
+    stream: KeptSocket,
     requests: mpsc::UnboundedReceiver<Request>,
 }
 
-impl Drop for Socket {
-    fn drop(&mut self) {
-        // A forked child may hold a copy of the socket, so closing ours would not tell the node.
-        _ = rustix::net::shutdown(&self.stream, rustix::net::Shutdown::Both);
-    }
-}
-
 impl NodeStream {
-    pub fn new(stream: TcpStream, keep_alive: bool, token: KeepAliveToken) -> (Self, Socket) {
+    pub fn new(stream: KeptSocket, keep_alive: bool, token: KeepAliveToken) -> (Self, Socket) {
         let (sender, requests) = mpsc::unbounded_channel();
         let handle =
             NodeHandle { gate: Gate::new(keep_alive), requests: sender, pairs_opened: 0.into() };

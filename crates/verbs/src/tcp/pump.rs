@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 
 use super::pipeline::Pipeline;
 use super::silence::Silence;
-use crate::{InDoubt, KeepAliveToken, SILENCE_MAX};
+use crate::{InDoubt, KeepAliveToken, KeptSocket, SILENCE_MAX};
 
 /// A session moves this much each way before the thread's other tasks get a turn.
 const TURN_BYTES: usize = 128 << 10;
@@ -25,7 +25,7 @@ thread_local! {
 
 /// Runs until the connection breaks, and says why it did.
 pub(super) async fn run(
-    stream: TcpStream,
+    stream: KeptSocket,
     pipeline: &RefCell<Pipeline>,
     token: &Cell<KeepAliveToken>,
 ) -> InDoubt {
@@ -39,7 +39,7 @@ pub(super) async fn run(
 }
 
 struct Pump<'a> {
-    stream: TcpStream,
+    stream: KeptSocket,
     token: &'a Cell<KeepAliveToken>,
     silence: Silence,
 }
@@ -54,7 +54,7 @@ impl Pump<'_> {
         }
         if !pipeline.is_idle() && self.silence.is_too_long(cx) {
             // Just after a pause the runtime may not know yet what the socket holds.
-            if recv(&self.stream, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT).is_err() {
+            if recv(&*self.stream, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT).is_err() {
                 return Poll::Ready(Err(InDoubt(format!("no answer within {SILENCE_MAX:?}"))));
             }
             return Poll::Ready(Ok(()));
@@ -96,7 +96,7 @@ impl Pump<'_> {
         let mut total = 0;
         while total < TURN_BYTES {
             let mut buffer = ReadBuf::new(scratch);
-            if Pin::new(&mut self.stream).poll_read(cx, &mut buffer).map_err(broke)?.is_pending() {
+            if Pin::new(&mut *self.stream).poll_read(cx, &mut buffer).map_err(broke)?.is_pending() {
                 break;
             }
             if buffer.filled().is_empty() {

@@ -1,8 +1,12 @@
 //! Clients, the warden and a node run out of files or memory for longer than a lease.
 
-use keelring_check::Violation::Corrupt;
+use std::time::Duration;
 
-use crate::fixture::{check, check_faults, struck};
+use keelring_check::Violation::Corrupt;
+use keelring_protocol::layout::SeatState;
+
+use crate::commands::{cluster, eventually};
+use crate::fixture::*;
 
 #[test]
 fn running_out_of_files_costs_no_lease() {
@@ -30,6 +34,27 @@ fn a_first_write_at_the_file_limit_costs_no_lease() {
         data = { token_share = 0, bulk_share = 0.1, bulk_pages = 1 }
         fault = [{ kind = 'no_files', at_s = 0, for_s = 7, count = 6 }]";
     assert_eq!(struck(&check("first-write", workload, &[Corrupt]), "client_no_files"), 6);
+}
+
+#[test]
+fn a_client_resumes_though_another_thread_takes_every_free_descriptor() {
+    let mut cluster = cluster(&spec(1));
+    let (mut holder, held) = ScriptedClient::holding(&cluster, BATCH);
+    let state = RemoteState::of(&cluster);
+    let generation = || {
+        let mut words = state.lease_words().into_iter();
+        words.find(|word| word.state == SeatState::Live).map(|word| word.generation)
+    };
+    holder.ask(Order::HoardFiles(true)).unwrap();
+    for _ in 0..3 {
+        let before = eventually(generation);
+        cluster.kill(0);
+        std::thread::sleep(Duration::from_millis(300));
+        cluster.restart(0).unwrap();
+        eventually(|| generation().filter(|&now| now != before));
+    }
+    holder.ask(Order::HoardFiles(false)).unwrap();
+    assert_eq!(eventually(|| holder.ask(Order::Verify).ok()), held);
 }
 
 /// A process that is refused memory may abort. That is a crash like any other.
