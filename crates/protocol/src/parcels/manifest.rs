@@ -2,11 +2,14 @@
 //!
 //! 1. READ the root's word and body, and then those of the parts that it links to.
 //! 2. READ the pages.
-//! 3. When those READs have run, READ the words of their parts again.
+//! 3. When those READs have run, READ the words of their parts and of the root again.
 //!
 //! A page leaves a part only after a free has changed that part's word, and the word comes back
 //! only if that free was never committed. So if step 3 finds the words unchanged, step 2 read the
 //! sealed bytes. Until then the bytes count for nothing.
+//!
+//! The root is what makes a parcel exist. Once a group has ended on the root's server, no free can
+//! find the parts on other servers, and those parts may outlast a free that has succeeded.
 
 use std::ops::Range;
 
@@ -150,10 +153,7 @@ impl Manifest {
         offset: u64,
         into: &mut [u8],
     ) -> Result<(), R::Error> {
-        let (spans, mut touched) = self.spans(offset..offset + into.len() as u64);
-        if touched.is_empty() {
-            touched.push(self.parts[0]);
-        }
+        let (spans, touched) = self.spans(offset..offset + into.len() as u64);
         // The nonces are read too, because a manifest may be kept while a stamp comes round.
         let word = |at: &Located, address| Span { server: at.link.server.into(), address, len: 8 };
         let words =
@@ -171,10 +171,10 @@ impl Manifest {
         steps.await.inspect_err(|_| into.fill(0))
     }
 
-    /// Where some of the parcel's bytes are, and which parts hold them.
+    /// Where some of the parcel's bytes are, and the parts that hold them, after the root.
     fn spans(&self, Range { mut start, end }: Range<u64>) -> (Vec<Span>, Vec<Located>) {
         assert!(end <= self.reference.len, "a read must lie inside its parcel");
-        let (mut spans, mut numbers, page_size) = (Vec::new(), Vec::new(), PAGE_SIZE as u64);
+        let (mut spans, mut numbers, page_size) = (Vec::new(), vec![0], PAGE_SIZE as u64);
         while start < end {
             let (number, address) = self.pages[(start / page_size) as usize];
             let server = self.parts[number as usize].link.server.into();
@@ -259,16 +259,127 @@ async fn read_parts<R: Remote>(remote: &R, wanted: &[ParcelRef]) -> Result<Vec<F
                 found.push(Found { link, layout, state: word.state, part });
             }
             Some(_) => {}
-            None => {
-                // The slot may have gone to another part between the two READs.
-                let (server, mut again) = (link.server.into(), [0; 8]);
-                let span = Span { server, address: layout.slot(link.slot), len: 8 };
-                remote.read(&[span], &mut again).await?;
-                if u64::from_le_bytes(again) == link.sealed().word() {
-                    return Err(ParcelError::Corrupt { server }.into());
-                }
+            None if is_damaged(remote, link, &layout).await? => {
+                return Err(ParcelError::Corrupt { server: link.server.into() }.into());
             }
+            None => {}
         }
     }
     Ok(found)
+}
+
+/// Whether a body fails its checksum while its slot stays sealed. Call this after the slot's word
+/// has been read.
+///
+/// The first READ of the body proves nothing, because it may have run before the READ of the word.
+/// A stale reference can then meet another part that is being sealed under the same stamp.
+async fn is_damaged<R: Remote>(remote: &R, link: Link, layout: &Layout) -> Result<bool, R::Error> {
+    let span = |address, len| [Span { server: link.server.into(), address, len }];
+    let (body_at, word_at) =
+        (span(layout.part(link.slot), Part::LEN), span(layout.slot(link.slot), 8));
+    let (mut body, mut word, sealed) = (vec![0; Part::LEN], [0; 8], link.sealed());
+    remote.read_in_turn((&body_at, &mut body), (&word_at, &mut word)).await?;
+    Ok(u64::from_le_bytes(word) == sealed.word()
+        && layout.decode_part(link.slot, sealed.stamp, &body).is_none())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::{Cell, RefCell};
+    use std::collections::BTreeMap;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+    use crate::layout::{Geometry, Stamp};
+
+    const LEN: u64 = PAGE_SIZE as u64;
+
+    /// Servers whose memory is zero, except where something was stored.
+    #[derive(Default)]
+    struct Servers {
+        stored: RefCell<BTreeMap<(usize, u64), Vec<u8>>>,
+        /// How many of the next READs of a body are torn.
+        torn_reads: Cell<u32>,
+    }
+
+    fn layout() -> Layout {
+        Layout::new(Geometry::new(4096), 7)
+    }
+
+    impl Servers {
+        fn seal(&self, server: u8, part: &Part) -> Link {
+            let link = Link { server, slot: layout().table().start, stamp: 0 };
+            let body = layout().encode_part(link.slot, Stamp(0), part);
+            self.store(link, layout().part(link.slot), &body);
+            self.store(link, layout().part(link.slot) + Part::NONCE_AT, &part.nonce.to_le_bytes());
+            self.store(link, layout().slot(link.slot), &link.sealed().word().to_le_bytes());
+            link
+        }
+
+        fn store(&self, link: Link, address: u64, bytes: &[u8]) {
+            self.stored.borrow_mut().insert((link.server.into(), address), bytes.to_vec());
+        }
+
+        fn load(&self, root: Link, nonce: u64) -> Result<Manifest, ParcelError> {
+            Manifest::load(self, ParcelRef { root, nonce, len: LEN }).now_or_never().unwrap()
+        }
+    }
+
+    impl Remote for Servers {
+        type Error = ParcelError;
+
+        async fn is_removed(&self, _: usize) -> Result<bool, ParcelError> {
+            Ok(false)
+        }
+
+        async fn layout(&self, _: usize) -> Result<Layout, ParcelError> {
+            Ok(layout())
+        }
+
+        async fn read(&self, spans: &[Span], mut into: &mut [u8]) -> Result<(), ParcelError> {
+            for span in spans {
+                let bytes = into.split_off_mut(..span.len).unwrap();
+                if let Some(stored) = self.stored.borrow().get(&(span.server, span.address)) {
+                    bytes[..stored.len()].copy_from_slice(stored);
+                }
+                if span.len == Part::LEN && self.torn_reads.get() > 0 {
+                    self.torn_reads.update(|left| left - 1);
+                    bytes[0] ^= 1;
+                }
+            }
+            Ok(())
+        }
+    }
+
+    /// A parcel of one page on server 1, whose root is on server 0. Gives the root.
+    fn seal_across(servers: &Servers, nonce: u64) -> Link {
+        let mut leaf = Part::new(nonce, LEN, &[]);
+        leaf.push(0, 3);
+        let links = [servers.seal(1, &leaf)];
+        let mut root = Part::new(nonce, LEN, &links);
+        root.key = Some(Vec::new());
+        servers.seal(0, &root)
+    }
+
+    #[test]
+    fn an_open_parcel_is_gone_with_its_root() {
+        let servers = Servers::default();
+        let root = seal_across(&servers, 1);
+        let manifest = servers.load(root, 1).unwrap();
+        let read = || manifest.read(&servers, 0, &mut [0; 8]).now_or_never().unwrap();
+        assert_eq!(read(), Ok(()));
+        servers.store(root, layout().slot(root.slot), &[0; 8]);
+        assert_eq!(read(), Err(ParcelError::Gone));
+    }
+
+    #[test]
+    fn a_stale_reference_is_gone_even_if_its_read_of_the_next_part_is_torn() {
+        let servers = Servers::default();
+        let root = seal_across(&servers, 2);
+        servers.torn_reads.set(1);
+        assert_eq!(servers.load(root, 1).err(), Some(ParcelError::Gone));
+        servers.torn_reads.set(u32::MAX);
+        assert_eq!(servers.load(root, 2).err(), Some(ParcelError::Corrupt { server: 0 }));
+    }
 }
