@@ -35,7 +35,8 @@ pub(crate) async fn transfer(
     work.label(if value.is_some() { "page.write" } else { "page.read" });
     value.inspect(|value| work.write(address, &value.to_le_bytes()));
     let fetched = value.is_none().then(|| work.read_word(address));
-    let touches = |how| world.checker(|checker| checker.touches(process, page, how));
+    let asked_at = world.now();
+    let touches = |how| world.checker(|checker| checker.touches(process, page, how, asked_at));
     let replies = post(process, path, (direction, work), deadline, touches).await?;
     fetched.map(|word| replies.word(word)).or(value)
 }

@@ -277,7 +277,20 @@ impl Checker {
 
     /// Hears that a client has let a transfer begin, or has called it a success. Neither relies on
     /// the keep-alive, because the client can tell from its own clock that the page may be gone.
-    pub fn touches(&mut self, process: &Rc<Process>, page: u32, how: &str) -> Verdict {
+    ///
+    /// If the server has lost its memory since `asked_at`, a transfer that completes has run on the
+    /// old memory, because its session ended with that memory. The page's new holder is then no
+    /// rival, and [`written`](Self::written) still judges every write where it lands.
+    pub fn touches(
+        &mut self,
+        process: &Rc<Process>,
+        page: u32,
+        how: &str,
+        asked_at: Time,
+    ) -> Verdict {
+        if how == "completed" && self.amnesia_at >= Some(asked_at) {
+            return Ok(());
+        }
         match self.other_holder(process, page) {
             Some(other_holder) if !self.rolled_back && !process.life.is_dead() => Err((
                 "corrupt",
