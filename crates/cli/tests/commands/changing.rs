@@ -246,6 +246,29 @@ fn a_running_client_follows_servers_that_come_and_go_and_keeps_its_pages() {
 }
 
 #[test]
+fn an_add_that_was_killed_after_its_format_is_finished_although_a_client_uses_the_server() {
+    let cluster = cluster(&spec(2));
+    let (stale, file) = (cluster.pool_file(), copy_of(&cluster.pool_file(), "operator"));
+    let add = format!("server add {} --pages {PAGES}", cluster.pool().servers[1]);
+    let settings_word = || {
+        let bytes = tamper(cluster.pool(), 0, |work| work.read_word(SETTINGS_WORD));
+        u64::from_le_bytes(bytes.try_into().unwrap())
+    };
+    succeeds(&file, "server drain 1");
+    succeeds(&file, "server remove 1");
+    let (file_before, word_before) = (copy_of(&file, "before"), settings_word());
+    succeeds(&file, &add);
+    let (client, mut pages) = (connect(&stale, "early"), Vec::new());
+    gets_exactly(&client, &mut pages, 2 * PAGES);
+
+    // This leaves what a kill would have left: only the new server knows that it was added.
+    let word_after = settings_word();
+    tamper(cluster.pool(), 0, |work| work.cas(SETTINGS_WORD, word_after, word_before));
+    assert!(succeeds(&file_before, &add).contains("Server 1"));
+    pages.iter_mut().for_each(|page| eventually(|| page.write(0, b"still mine").ok()));
+}
+
+#[test]
 fn a_drain_can_be_called_off_and_a_dead_server_given_up() {
     let mut cluster = cluster(&spec(2));
     let (file, address) = (cluster.pool_file(), cluster.pool().servers[0].clone());

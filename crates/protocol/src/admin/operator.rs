@@ -254,18 +254,20 @@ impl Operator<'_> {
             return Err(known.blame(server, fault.clone()));
         }
 
-        // Add 1. A crash here leaves a server that no client has heard of. It is formatted again.
+        // Add 1. A crash here leaves a server that only its own copy of the settings names. It is
+        // formatted again, unless clients whose pool files list it have begun to use it.
         let (server, is_discarded) = self.choose_number(&known, address).await?;
         let mut with_it = known.settings.clone();
         with_it.add_server(server, address, with_it.next_revision(self.clock));
         let format = Format { force: format.force || is_discarded, ..*format };
         let formatted =
             format_with_settings(&(self.dial)(server, address), &format, &with_it).await;
-        formatted.map_err(|fault| ChangeError::Server {
-            server,
-            address: address.into(),
-            fault,
-        })?;
+        if let Err(fault) = formatted {
+            let interrupted = self.interrupted_add(&known, server, address).await;
+            with_it = interrupted
+                .filter(|_| matches!(fault, Fault::Unusable(Unusable::InUse(_))))
+                .ok_or(ChangeError::Server { server, address: address.into(), fault })?;
+        }
 
         // Add 2. Clients begin to use the server when any other server names it.
         let edit = |settings: &mut Settings, _| match settings.addresses(self.file).get(server) {
@@ -278,6 +280,19 @@ impl Operator<'_> {
             }
         };
         self.change(known, edit).await
+    }
+
+    /// The settings that an earlier attempt to add this server has left there, if it did.
+    async fn interrupted_add(
+        &self,
+        known: &PoolSettings,
+        server: usize,
+        address: &str,
+    ) -> Option<Settings> {
+        let conn = (self.dial)(server, address).open().await.ok()?;
+        let mut settings = settings::load(&conn).await.ok()?.settings;
+        settings.merge(&known.settings);
+        (settings.addresses(&[]).get(server)? == address).then_some(settings)
     }
 
     /// The number for a new server, and whether its region holds a server that the pool has given
