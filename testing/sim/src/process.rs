@@ -221,6 +221,17 @@ impl Process {
         extend(&self.link_troubled_until, until);
     }
 
+    /// For how long the process is paused between two times.
+    pub fn paused_between(&self, from: Time, to: Time) -> Duration {
+        let (mut total, mut counted_to) = (Duration::ZERO, from);
+        // Pauses are in the order of their starts, and may overlap.
+        for pause in self.pauses.borrow().iter() {
+            total += pause.end.min(to).saturating_sub(pause.start.max(counted_to));
+            counted_to = counted_to.max(pause.end);
+        }
+        total
+    }
+
     /// What slowness, of its link and of the server, now adds to a round trip.
     pub fn delay(&self) -> Duration {
         self.delay_at(self.env.now())

@@ -66,7 +66,10 @@ impl Connection {
         let patience = if world.scenario.rdma { ms(950) } else { SILENCE_MAX };
         while self.is_open() {
             let since = self.pipelines[Queue::Control as usize].silent_since(world.now());
-            let since = since.unwrap_or(world.now()).max(self.ends.process.life.frozen_until.get());
+            let since = since.unwrap_or(world.now());
+            // As in the real transports, a pause puts the end off by its own length at most.
+            let frozen_until = self.ends.process.life.frozen_until.get();
+            let since = since + self.ends.process.paused_between(since, frozen_until);
             if world.now() >= since + patience {
                 trace!(world, self.ends.process, "hears nothing, and ends its session");
                 self.end();
@@ -130,6 +133,11 @@ impl Session for Handle {
         );
         connection.check(&work);
         Box::pin(connection.pipelines[Queue::Control as usize].post(&connection.ends, work, None))
+    }
+
+    fn is_node_behind(&self) -> bool {
+        let world = &self.0.ends.world;
+        !world.scenario.rdma && world.now() < world.node.deaf.until()
     }
 
     fn token(&self) -> KeepAliveToken {

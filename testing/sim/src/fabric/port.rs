@@ -31,7 +31,15 @@ impl Fabric for Port {
         Box::pin(async move {
             for _ in 0..DIALS {
                 world.executor.sleep_until(process.time() + world.flight()).await;
-                if !shakes_hands(process).await {
+                let has_shaken_hands = shakes_hands(process).await;
+                let is_deaf =
+                    (world.node.away.until()..world.node.deaf.until()).contains(&world.now());
+                if is_deaf && world.scenario.rdma {
+                    // The device goes on serving others' sessions, and cannot say that the node is
+                    // behind. So to this process a deaf node is a cut.
+                    process.cut_off(world.node.deaf.until());
+                }
+                if !has_shaken_hands {
                     break;
                 }
                 let cut_until = process.requests_cut.until().max(process.replies_cut.until());
@@ -42,10 +50,6 @@ impl Fabric for Port {
                     let session = Handle(Connection::open(world, process));
                     world.sleep(process.flight()).await;
                     return Ok(Rc::new(session) as _);
-                }
-                if (world.node.away.until()..world.node.deaf.until()).contains(&world.now()) {
-                    // Others' sessions work, so to this process a deaf node is a cut.
-                    process.cut_off(world.node.deaf.until());
                 }
                 if world.now() >= cut_until && world.now() < world.node.started_at.get() {
                     break;
