@@ -44,6 +44,14 @@ Each figure is one run of the command above, on a machine that had other work. T
 | The node serves the newest connection first | | Not built. The kernel's queue is first in, first out, and the listener lacked the time even to empty it. |
 | **The same bit, and a client keeps its oldest unanswered handshake open** | 0, 0, 0, 0 | Chosen. |
 
+Those runs collapse only now and then. Pausing one node for 2 s makes all its clients queue at once, and gives a clearer comparison. We added `--with pause.toml`, whose one fault is
+`{ kind = "pause", target = "server", at_s = 2, for_s = 2 }`, and ran the two builds in turn.
+
+| Build | Healthy clients' leases lost |
+|---|---|
+| As it was | 580, 1,301, 4 |
+| As chosen | 0, 0, 0 |
+
 ## The choice
 
 The listener and each worker that serves sessions check in with a timer ten times a second. The timer queues behind their other work. If a check-in is over 150 ms late, every reply says so.
@@ -56,6 +64,10 @@ The price is that a dead client's pages come back late while a node is overloade
 
     cargo test -p keelring --test starved_node       # stops two of a node's threads for 7 s
     cargo test -p keelring-node --test node queueing
+    scripts/mutants behind-counts
+
+The simulator had a fault in which a node lets nobody in, but it excused the evictions that followed. Over TCP it no longer does. On RDMA it still does, because a device cannot report that its node is behind.
+With the keep-alive, a stopped RDMA node vouches for no session, so nobody can judge. Without the keep-alive, that case remains open.
 
 ## Wrong guesses
 
