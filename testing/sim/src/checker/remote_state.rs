@@ -141,7 +141,8 @@ impl Page {
                 // A return's second runs from the call, for as long as its client was running.
                 let left = self.hands.extract_if(.., |hand| hand.is_leaving());
                 let returns = left.filter(|hand| hand.stage == Stage::Leaving { returned: true });
-                let since = returns.map(|hand| {
+                // A page that a format has freed did not come from a return to the old memory.
+                let since = returns.filter(|_| before.is_some()).map(|hand| {
                     let troubled_until = hand.client.process.troubled_until();
                     hand.since.max(troubled_until).max(env.node.troubled_until())
                 });
