@@ -24,7 +24,11 @@ fn children(parent: &mut Process) -> Vec<(i32, String)> {
         read("status").filter(|text| text.contains(&status))?;
         Some((entry.file_name().to_str()?.parse().ok()?, read("cmdline")?.replace('\0', " ")))
     };
-    fs::read_dir("/proc").unwrap().flatten().filter_map(child).collect()
+    // A process has no command line for a moment, while the kernel loads its program.
+    eventually(|| {
+        let all: Vec<_> = fs::read_dir("/proc").unwrap().flatten().filter_map(child).collect();
+        all.iter().all(|(_, line)| !line.is_empty()).then_some(all)
+    })
 }
 
 fn region_directory(children: &[(i32, String)]) -> PathBuf {
