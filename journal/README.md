@@ -152,6 +152,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | Log | What it records |
 |---|---|
 | [changed-tests.md](runs/changed-tests.md) | Each fault test that was replaced, and its review by somebody else |
+| [flaky-tests.md](runs/flaky-tests.md) | Tests that failed now and then, their causes, and how often each check was repeated |
 | [footprint.md](runs/footprint.md) | A client's memory and idle cost, and a run of fifteen minutes |
 | [independent-check-of-the-client.md](runs/independent-check-of-the-client.md) | The same for parcels, transfers and an operator's changes |
 | [independent-check.md](runs/independent-check.md) | The runs and findings of a second checker, written from the documents alone |
