@@ -51,3 +51,6 @@ because a reference has a random nonce.
 
 The suite `operations` first failed 39 of 3,000 seeds. Its last step drains each server with a client that is connected to that server alone, and such a client now rightly waits
 after a restart. The simulated operator now confirms the server first.
+
+At first a joiner did all the steps before it began to watch the server. One fresh seed in 12,000 then found a late reclaim: a client died while it was writing the settings, and the survivors waited
+a lease for its claim. Catching up now runs beside the failure detector, and a client joins as soon as it has the proof.

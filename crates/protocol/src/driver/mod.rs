@@ -15,9 +15,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select, try_join};
-use keelring_verbs::{ConnectError, SILENCE_MAX};
+use keelring_verbs::ConnectError;
 
-use catch_up::catch_up;
+use catch_up::CatchUp;
 pub use listener::SessionListener;
 pub use membership::{AddressListener, Membership};
 use serve::Service;
@@ -104,17 +104,23 @@ impl Driver {
         }
         // A failure detector without a seat reads every lease word, so we try to join first.
         let resumes = seat.is_some();
-        let mut copy_read = None;
+        let (mut copy_read, catch_up) = (None, CatchUp::new(conn));
         if !resumes {
             // A limit or an eviction binds a client before its first page.
             self.read_settings(conn, &mut copy_read).await?;
-            *seat = self.try_to_join(conn).await?;
+            *seat = self.try_to_join(conn, &catch_up).await?;
         }
         conn.own_seat.set(seat.as_ref().map(Seat::index));
-        let holding = pin!(self.hold(conn, seat, resumes));
+        let holding = pin!(self.hold(conn, seat, resumes, &catch_up));
         let watching = pin!(watch.run(conn, &self.membership.parcels.members));
         let following = pin!(async {
-            let catching_up = self.catch_up_for_others(conn, resumes);
+            // A client that resumes its seat catches the node up only for the sake of later clients.
+            let on_delay = |why: &Fault| {
+                if !resumes {
+                    self.shut(why);
+                }
+            };
+            let catching_up = catch_up.run(conn, &self.membership, &self.address, on_delay);
             try_join(self.follow_settings(conn, copy_read), catching_up)
                 .await
                 .map(|(never, ())| never)
@@ -125,34 +131,6 @@ impl Driver {
                 Err(fault)
             }
         }
-    }
-
-    /// A client that resumes its seat does not wait for the node to catch up. It still does that
-    /// work, so that a newcomer can use the server even if the other servers are down by then.
-    async fn catch_up_for_others(&self, conn: &Connection, resumes: bool) -> Result<(), Fault> {
-        while resumes && !catch_up(conn, &self.membership, &self.address).await? {
-            conn.runtime.sleep_until(conn.runtime.next_tick(conn.now(), SCAN_PERIOD)).await;
-        }
-        Ok(())
-    }
-
-    /// Catches the node up before a join, and says whether that worked. A new client opens all its
-    /// sessions at once, so the other drivers get as long as a silent server would.
-    async fn catch_up_to_join(&self, conn: &Connection) -> Result<bool, Fault> {
-        while !catch_up(conn, &self.membership, &self.address).await? {
-            if conn.now() >= conn.opened_at + SILENCE_MAX {
-                self.shut(&Fault::Unreachable(format!(
-                    "its node has restarted, and the servers that could say whether it is still in \
-                     the pool do not answer; bring one back, or run `keelring server confirm {}`",
-                    self.number()
-                )));
-                return Ok(false);
-            }
-            conn.sleep(RECONNECT).await;
-            // This keeps the session alive, and shows whether somebody else has done the work.
-            conn.read_counters().await?;
-        }
-        Ok(true)
     }
 
     /// Keeps the membership up to date, until the session fails or this driver must end. Every
@@ -193,13 +171,14 @@ impl Driver {
         conn: &Connection,
         seat: &mut Option<Seat>,
         resumes: bool,
+        catch_up: &CatchUp,
     ) -> Result<(), Fault> {
         // While we have no seat, the failure detector goes on, and may free one.
         while seat.is_none() && !self.refiller.cache().is_closing() {
             let retry_at = conn.runtime.next_tick(conn.now(), SCAN_PERIOD);
-            select(pin!(self.refiller.closing(self.number())), conn.runtime.sleep_until(retry_at))
-                .await;
-            *seat = self.try_to_join(conn).await?;
+            let retry = select(catch_up.proved(), conn.runtime.sleep_until(retry_at));
+            select(pin!(self.refiller.closing(self.number())), retry).await;
+            *seat = self.try_to_join(conn, catch_up).await?;
         }
         let kept = seat;
         let Some(seat) = kept else { return Ok(()) };
@@ -230,8 +209,12 @@ impl Driver {
 
     /// Takes a seat, unless none is free, the server is draining or has not caught up, or the
     /// client is closing.
-    async fn try_to_join(&self, conn: &Connection) -> Result<Option<Seat>, Fault> {
-        if self.refiller.cache().is_closing() || !self.catch_up_to_join(conn).await? {
+    async fn try_to_join(
+        &self,
+        conn: &Connection,
+        catch_up: &CatchUp,
+    ) -> Result<Option<Seat>, Fault> {
+        if self.refiller.cache().is_closing() || !catch_up.is_member() {
             return Ok(None);
         }
         // Reading and freeing parcels needs a seat, even on a server that lends nothing.
