@@ -98,3 +98,11 @@ pub const HOLE_AGE: Duration = Duration::from_millis(250);
 /// For how long a scan of all the lease words is reused, if the scan found no spare pages and no
 /// counter has moved since. Each refusal at an empty pool would otherwise need its own scan.
 pub const BARE_SCAN_AGE: Duration = Duration::from_millis(200);
+
+/// For an experiment: the number at `index` in the variable `X`, whose numbers are separated by commas.
+pub fn x(index: usize, default: f64) -> f64 {
+    static X: std::sync::LazyLock<Vec<Option<f64>>> = std::sync::LazyLock::new(|| {
+        std::env::var("X").unwrap_or_default().split(',').map(|text| text.parse().ok()).collect()
+    });
+    X.get(index).copied().flatten().unwrap_or(default)
+}

@@ -73,6 +73,20 @@ impl Outbox {
         out.extend_from_slice(&back[..count.saturating_sub(front.len())]);
         self.pages.drain(..count);
         self.collected += count as u64;
+        self.drop_empty_runs();
+    }
+
+    /// Removes the `count` oldest pages, which will not be given after all. No flush waits for them.
+    pub fn withdraw(&mut self, count: usize) -> Vec<u32> {
+        // The later pages move up, and their runs with them.
+        for (start, _) in &mut self.runs {
+            *start = start.saturating_sub(count as u64).max(self.collected);
+        }
+        self.drop_empty_runs();
+        self.pages.drain(..count).collect()
+    }
+
+    fn drop_empty_runs(&mut self) {
         while self.runs.get(1).is_some_and(|(start, _)| *start <= self.collected) {
             self.runs.pop_front();
         }

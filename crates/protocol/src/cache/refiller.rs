@@ -40,8 +40,10 @@ pub struct Plan {
     pub takes: usize,
     /// Whether the driver may sweep the ring if tickets find no batch.
     pub may_sweep: bool,
-    /// The next tick, if the driver may draw tickets for then, and finish its slots only then.
-    pub pipeline_until: Option<Instant>,
+    /// Whether the driver may draw the tickets for its next transaction along with this one.
+    pub may_draw_ahead: bool,
+    /// The next tick, if the driver may finish its slots only then.
+    pub finish_at: Option<Instant>,
     /// Whether the client has pages of this server that no worker is using.
     pub has_spare: bool,
 }
@@ -174,7 +176,8 @@ impl Refiller {
             refused: cache.shortage.waiters.take_refused(),
             allowance: cache.allowance(),
         };
-        let outlook = planner.review(now, demand, |server, pages| self.reuse(server, pages));
+        let reuse = |server, pages| self.reuse(server, pages);
+        let outlook = planner.review(now, demand, reuse);
 
         for (server, _) in cache.members() {
             // Only new work wakes a driver. Two drivers that cannot do their work yet would
@@ -253,14 +256,15 @@ impl Refiller {
         }
     }
 
-    /// Moves the newest pages of an outbox to the reserve. No flush is waiting for them.
-    fn reuse(&self, server: usize, count: usize) {
+    /// Moves the oldest pages of an outbox to the reserve. No flush is waiting for them.
+    /// Gives a time that none of the remaining pages was returned before.
+    fn reuse(&self, server: usize, count: usize) -> Instant {
         let mut outbox = self.servers[server].outbox.borrow_mut();
-        let kept = outbox.pages.len() - count;
-        let pages: Vec<u32> = outbox.pages.drain(kept..).collect();
+        let pages = outbox.withdraw(count);
         self.listener.giving(server, &pages, false);
         self.push(server, &pages);
         self.cache.counters.reused.add(count);
+        outbox.since(0)
     }
 
     fn push(&self, server: usize, pages: &[u32]) {
@@ -367,7 +371,8 @@ impl Refiller {
         let plan = Plan {
             takes: work.quota,
             may_sweep: work.quota > 0 && planner.may_sweep(&source),
-            pipeline_until: planner.pipeline_until(&source),
+            may_draw_ahead: planner.may_draw_ahead(&source),
+            finish_at: planner.finish_at(&source),
             has_spare: stock.reserved() + stock.outbox + leaving.len() > 0,
         };
         (plan, returns)

@@ -109,7 +109,7 @@ impl<'a> Service<'a> {
         let now = conn.now();
         let give_at =
             if self.seat.leaving.is_empty() { Instant::NEVER } else { self.give_backoff.until() };
-        let finish_at = match plan.pipeline_until {
+        let finish_at = match plan.finish_at {
             _ if self.seat.is_finished() => Instant::NEVER,
             Some(_) => self.finish_at,
             None => now,
@@ -192,7 +192,7 @@ impl<'a> Service<'a> {
     async fn transact(&mut self, takes: Takes, plan: &Plan) -> Result<(), Fault> {
         let (conn, batches, leaving) = (self.conn, takes.len(), self.seat.leaving.len());
         let was_by_ticket = takes.by_ticket > 0;
-        self.seat.prefetches_tickets = plan.pipeline_until.is_some();
+        self.seat.prefetches_tickets = plan.may_draw_ahead;
         let has_moved = self.seat.transact(conn, takes.by_ticket, takes.skipped).await?;
         if leaving > 0 && self.seat.leaving.len() >= leaving {
             self.give_backoff.fail(conn.now(), conn.runtime.phase(), 1);
@@ -208,7 +208,7 @@ impl<'a> Service<'a> {
         }
         // The commit has won, so workers need not wait for the last round trip.
         self.hand_over();
-        match plan.pipeline_until.filter(|_| has_moved) {
+        match plan.finish_at.filter(|_| has_moved) {
             Some(tick_at) => {
                 self.finish_at = tick_at;
                 self.seat.finish_later(conn).await

@@ -15,11 +15,16 @@ pub(super) fn periods() -> impl Iterator<Item = Duration> {
     })
 }
 
-/// The time in which each of so many clients may visit a dry ring once. It is at most half of the
-/// renewal period, so that a finding of "empty" is renewed before it expires.
-pub(super) fn first_backoff(clients: usize) -> Duration {
+/// The time in which each of so many clients may visit a server once.
+pub(super) fn visit_period(clients: usize) -> Duration {
     let least = VISIT_GAP * u32::try_from(clients).unwrap_or(u32::MAX);
-    periods().skip(1).take_while(|&period| period >= least).last().unwrap_or(RENEWAL / 2)
+    periods().take_while(|&period| period >= least).last().unwrap_or(RENEWAL)
+}
+
+/// The first back-off at a dry ring. It is at most half of the renewal period, so that a finding
+/// of "empty" is renewed before it expires.
+pub(super) fn first_backoff(clients: usize) -> Duration {
+    visit_period(clients).min(RENEWAL / 2)
 }
 
 /// An exponential back-off. Clients differ in their phase, so they do not come back together.

@@ -9,7 +9,7 @@ use super::watermarks::Watermarks;
 use crate::Instant;
 use crate::layout::MOVES_MAX;
 use crate::timing::RENEWAL;
-use crate::tuning::{GATHER_MAX, PIGGYBACK_WEIGHT, PIPELINE_DEPTH, SWEEPERS, UNUSED_AGE};
+use crate::tuning::{GATHER_MAX, PIGGYBACK_WEIGHT, PIPELINE_DEPTH, SWEEPERS, UNUSED_AGE, x};
 
 /// What the workers have asked for.
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,6 +57,16 @@ pub(crate) struct Outlook {
     pub deferral: Deferral,
 }
 
+/// The pages that a review adds to the reserves.
+#[derive(Clone, Copy, Debug, Default)]
+struct Refill {
+    pages: usize,
+    /// How many of those pages grabs are waiting for.
+    lacking: usize,
+    /// Whether the reserves cannot wait for the next tick.
+    is_urgent: bool,
+}
+
 /// Follows one client's demand and its servers' rings. It only does arithmetic.
 #[derive(Debug)]
 pub(crate) struct Planner {
@@ -71,6 +81,8 @@ pub(crate) struct Planner {
     refused: (usize, Instant),
     /// The period of the ticks, and the next tick.
     tick: (Duration, Instant),
+    /// Whether workers use the reserves up before a renewal is due, as of the last review.
+    is_busy: bool,
     /// When the reserved pages are next aged.
     age_at: Instant,
     /// Since when pages have been gathering at dry rings for a grab that they do not suffice for.
@@ -93,6 +105,7 @@ impl Planner {
             demand: Rate::default(),
             refused: Default::default(),
             tick: (RENEWAL, Instant::default()),
+            is_busy: false,
             age_at: Instant::default(),
             gathering_since: None,
             popped: 0,
@@ -137,15 +150,20 @@ impl Planner {
         self.sources.iter().flatten()
     }
 
-    /// The next tick, if the server may leave the last step of a transaction until then, and draw
-    /// its tickets for then.
-    pub fn pipeline_until(&self, source: &Source) -> Option<Instant> {
-        let (period, tick_at) = self.tick;
+    /// Whether the server may draw its tickets a tick ahead.
+    pub fn may_draw_ahead(&self, source: &Source) -> bool {
         let own =
             self.demand.per_second() * PIPELINE_DEPTH.as_secs_f64() / source.ring.batch() as f64;
         let taken = source.taken_by_others_in(PIPELINE_DEPTH) + own as usize;
         let is_deep = source.ring.spare_batches() > taken + source.ring.clients;
-        (is_deep && period < RENEWAL && !source.stock.is_flushing).then_some(tick_at)
+        is_deep && self.is_busy && !source.stock.is_flushing
+    }
+
+    /// The next tick, if the server may leave the last step of a transaction until then. After a
+    /// whole renewal period, the returns in that transaction would be late.
+    pub fn finish_at(&self, source: &Source) -> Option<Instant> {
+        let (period, tick_at) = self.tick;
+        (self.may_draw_ahead(source) && period < RENEWAL).then_some(tick_at)
     }
 
     /// Whether a page that was returned no earlier than `since` may wait for the next tick.
@@ -165,7 +183,7 @@ impl Planner {
         &mut self,
         now: Instant,
         demand: Demand,
-        reuse: impl FnMut(usize, usize),
+        reuse: impl FnMut(usize, usize) -> Instant,
     ) -> Outlook {
         self.demand.observe(now, demand.asked);
         let mut marks = Watermarks::new(&self.policy, self.demand.per_second(), self.sources());
@@ -173,6 +191,7 @@ impl Planner {
         marks.low = marks.low.min(demand.allowance.div_ceil(2));
         let is_tick = now >= self.tick.1;
         self.tick = (marks.tick, now.next_tick(marks.tick, self.phase));
+        self.is_busy = marks.is_busy;
         // At dry rings others are waiting for our returns, but each give is a visit too.
         self.linger =
             self.policy.linger.min(if marks.is_dry { marks.backoff } else { Duration::MAX });
@@ -180,8 +199,20 @@ impl Planner {
         let mut outlook = Outlook { review_at: self.tick.1, ..Outlook::default() };
         let wanted = self.wanted(now, demand);
         self.plan_trims(now, &marks, wanted, demand.allowance, &mut outlook);
+        let mut refill = self.refill(&marks, wanted, demand.allowance, is_tick);
+        let is_forced = x(0, 1.0) > 0.0
+            && (marks.is_outpaced
+                || x(0, 1.0) > 1.0 && refill.lacking > 0
+                || x(0, 1.0) > 2.0 && refill.is_urgent && self.reserved() < marks.low / 2)
+            && if marks.is_dry { !is_tick && x(1, 1.0) > 0.0 } else { !is_tick || x(2, 1.0) > 0.0 };
+        self.reuse(
+            &mut refill,
+            is_forced,
+            if marks.is_dry { 0 } else { (marks.batch as f64 * x(5, 1.0)) as usize },
+            reuse,
+        );
         self.plan_gives(now, &marks, is_tick, &mut outlook);
-        self.plan_takes(now, &marks, (wanted, demand.allowance), is_tick, reuse, &mut outlook);
+        self.plan_takes(now, &marks, refill, &mut outlook);
 
         let is_over_limit = demand.waiting.max(self.refused.0) > demand.allowance;
         if is_over_limit && demand.waiting > 0 {
@@ -305,33 +336,75 @@ impl Planner {
         outlook.wake_after_returns = if needs_first_return { 0 } else { large * servers };
     }
 
-    /// Plans to fill the reserves, if a tick has come or they cannot wait for one.
-    fn plan_takes(
-        &mut self,
-        now: Instant,
-        marks: &Watermarks,
-        (wanted, allowance): (usize, usize),
-        is_tick: bool,
-        reuse: impl FnMut(usize, usize),
-        outlook: &mut Outlook,
-    ) {
-        let reserved = self.reserved();
+    /// What the reserves need now. They need nothing unless a tick has come or they cannot wait for one.
+    fn refill(&self, marks: &Watermarks, wanted: usize, allowance: usize, is_tick: bool) -> Refill {
         let lenders = self.sources().filter(|source| source.lends());
-        let level = reserved + lenders.map(|at| at.work.quota * at.ring.batch()).sum::<usize>();
-        let is_hungry = level < wanted;
-        let goal = if is_hungry && marks.is_dry && !self.policy.reserve.is_zero() {
+        let coming: usize = lenders.map(|source| source.work.quota * source.ring.batch()).sum();
+        let level = self.reserved() + coming;
+        let goal = if level < wanted && marks.is_dry && !self.policy.reserve.is_zero() {
             // At dry rings the budget is zero, but a client that comes seldom must take enough.
             let until_next_visit = self.demand.per_second() * marks.backoff.as_secs_f64();
             marks.high.max(until_next_visit as usize) + wanted
         } else {
             marks.high + wanted
         };
-        let missing = goal.min(allowance).saturating_sub(level);
-        let is_urgent = is_hungry || level < marks.low;
-        if is_urgent || is_tick {
-            let missing = missing - self.reuse(missing, reuse);
+        let is_urgent = level < wanted.max(marks.low);
+        Refill {
+            pages: if is_urgent || is_tick { goal.min(allowance).saturating_sub(level) } else { 0 },
+            lacking: wanted.saturating_sub(level),
+            is_urgent,
+        }
+    }
+
+    /// Moves pages from the outboxes to the reserves, if the user prefers that to the rings, or if
+    /// it `is_too_soon` for another visit to the rings.
+    fn reuse(
+        &mut self,
+        refill: &mut Refill,
+        is_too_soon: bool,
+        mut slack: usize,
+        mut reuse: impl FnMut(usize, usize) -> Instant,
+    ) {
+        let asked = refill.pages;
+        for (server, source) in self.sources.iter_mut().enumerate() {
+            if let Some(source) = source
+                && (is_too_soon || self.policy.reuse && source.ring.spare_batches() > 0)
+                && source.lends()
+                && !source.stock.is_flushing
+                && asked > 0
+            {
+                let outbox = source.stock.outbox;
+                let pages = if outbox <= refill.pages + slack { outbox } else { refill.pages };
+                if pages == 0 {
+                    continue;
+                }
+                slack -= pages.saturating_sub(refill.pages);
+                source.stock.outbox_since = reuse(server, pages);
+                source.stock.outbox -= pages;
+                source.stock.pushed += pages as u64;
+                source.work.gives = false;
+                refill.pages = refill.pages.saturating_sub(pages);
+                refill.lacking = refill.lacking.saturating_sub(pages);
+            }
+        }
+        // The smaller half of a refill can wait for the tick.
+        if is_too_soon && refill.lacking == 0 && 2 * refill.pages < asked {
+            *refill = Refill::default();
+        }
+    }
+
+    /// Plans to take a refill from the rings.
+    fn plan_takes(
+        &mut self,
+        now: Instant,
+        marks: &Watermarks,
+        refill: Refill,
+        outlook: &mut Outlook,
+    ) {
+        let Refill { pages, lacking, is_urgent } = refill;
+        if pages > 0 {
             let rounding = if is_urgent { 0 } else { marks.batch / 2 };
-            self.distribute(now, missing.saturating_sub(rounding), is_hungry);
+            self.distribute(now, pages.saturating_sub(rounding), lacking > 0);
         }
 
         // Workers need not wake us while a refill is under way, since its end brings a review.
@@ -342,34 +415,11 @@ impl Planner {
         let backoffs = self.sources().filter(|at| at.lends()).map(|at| at.backoff.until());
         outlook.is_listening = suspect_at.is_none() && backoffs.clone().any(|until| until <= now);
         outlook.wake_below =
-            if outlook.is_listening && reserved >= marks.low { marks.low } else { 0 };
+            if outlook.is_listening && self.reserved() >= marks.low { marks.low } else { 0 };
         if is_urgent || !outlook.is_listening {
             let next = backoffs.filter(|&until| until > now).min();
             outlook.review_at = outlook.review_at.min(next.unwrap_or(Instant::NEVER));
         }
-    }
-
-    /// Refills reserves from their own outboxes if the user allows that, and says by how many pages.
-    fn reuse(&mut self, missing: usize, mut reuse: impl FnMut(usize, usize)) -> usize {
-        let mut reused = 0;
-        for (server, source) in self.sources.iter_mut().enumerate() {
-            if let Some(source) = source
-                && self.policy.reuse
-                && source.lends()
-                && source.ring.spare_batches() > 0
-                && !source.stock.is_flushing
-            {
-                let pages = source.stock.outbox.min(missing - reused);
-                reuse(server, pages);
-                source.stock.outbox -= pages;
-                // A short batch may go on waiting, but only if its oldest page can.
-                let is_due = source.stock.outbox_since + self.policy.linger <= self.tick.1;
-                let least = if is_due { 1 } else { source.ring.batch() };
-                source.work.gives &= source.stock.outbox >= least;
-                reused += pages;
-            }
-        }
-        reused
     }
 
     /// Raises the servers' quotas by `pages` in all. Each batch goes to a random server, weighted
@@ -422,7 +472,10 @@ mod tests {
         planner.source(0).unwrap().stock =
             Stock { outbox: 3, is_answering: true, ..Stock::default() };
         let demand = Demand { waiting: 1, allowance: usize::MAX, ..Demand::default() };
-        planner.review(now, demand, |_, pages| assert_eq!(pages, 1));
+        planner.review(now, demand, |_, pages| {
+            assert_eq!(pages, 1);
+            Instant(0)
+        });
         let source = planner.source(0).unwrap();
         assert_eq!((source.stock.outbox, source.work.gives), (2, true));
     }

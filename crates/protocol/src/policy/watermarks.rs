@@ -7,12 +7,12 @@
 
 use std::time::Duration;
 
-use super::backoff::{first_backoff, periods};
+use super::backoff::{first_backoff, periods, visit_period};
 use super::options::Policy;
 use super::source::Source;
 use crate::timing::RENEWAL;
 use crate::tuning::{
-    BUSY_MULTIPLE, IDLE_BATCHES_MAX, IDLE_SHARE_OF_FREE, IDLE_SHARE_OF_POOL, LOW_WATERMARK_SHARE,
+    BUSY_MULTIPLE, IDLE_BATCHES_MAX, IDLE_SHARE_OF_FREE, IDLE_SHARE_OF_POOL, LOW_WATERMARK_SHARE, x,
 };
 
 /// Levels for all of a client's reserves together, in pages, and the periods that go with them.
@@ -26,8 +26,12 @@ pub(super) struct Watermarks {
     pub trim_above: usize,
     /// The size of a batch.
     pub batch: usize,
-    /// The time between refills. It follows the volume.
+    /// The time between refills. It follows the volume, down to the visit period.
     pub tick: Duration,
+    /// Whether workers use the reserves up before the next tick, although that is as soon as may be.
+    pub is_outpaced: bool,
+    /// Whether workers use the reserves up before a renewal is due.
+    pub is_busy: bool,
     /// The first back-off at a dry ring.
     pub backoff: Duration,
     /// Whether the budget is zero, because no ring has a batch to spare.
@@ -42,22 +46,23 @@ impl Watermarks {
         sources: impl Iterator<Item = &'a Source>,
     ) -> Watermarks {
         let (mut pool, mut free, mut fleet_demand) = (0.0, 0.0, demand);
-        let (mut clients, mut batch, mut idle_max) = (1, 1, 0);
+        let (mut clients, mut batch, mut batches) = (1, 1, 0);
         for Source { ring, others, .. } in sources.filter(|source| !source.stock.is_draining) {
             pool += f64::from(ring.geometry.pages);
             free += (ring.spare_batches() * ring.batch()) as f64;
             fleet_demand += others.per_second() * ring.batch() as f64;
             (clients, batch) = (clients.max(ring.clients), batch.max(ring.batch()));
-            idle_max += IDLE_BATCHES_MAX * ring.batch();
+            batches += ring.batch();
         }
         let budget = (pool * IDLE_SHARE_OF_POOL).min(free * IDLE_SHARE_OF_FREE);
 
         // Pages come by the batch, so nobody keeps spare pages unless there is a batch for everybody.
         let is_affordable = free >= (clients * batch) as f64;
-        let idle = (budget as usize / clients).min(idle_max);
+        let idle = (budget as usize / clients).min(IDLE_BATCHES_MAX * batches);
         let idle = if is_affordable && !policy.reserve.is_zero() { idle } else { 0 };
-        let horizon_s =
-            policy.reserve.as_secs_f64().min(BUSY_MULTIPLE * budget / fleet_demand.max(1.0));
+        let visit_period = visit_period(clients);
+        let wish = policy.reserve.as_secs_f64().max(visit_period.as_secs_f64() * x(4, 0.0));
+        let horizon_s = wish.min(x(3, BUSY_MULTIPLE) * budget / fleet_demand.max(1.0));
         let high = idle + (demand * horizon_s) as usize;
         // The idle share is there for a step in the load, so it is refilled as soon as it is broken into.
         let low =
@@ -65,14 +70,24 @@ impl Watermarks {
 
         // A refill rounds up to a batch. A client that is grabbing keeps that much.
         let rounding = if high > idle && is_affordable { batch } else { 0 };
-        let backoff = first_backoff(clients);
         let lasts =
             |period: &Duration| demand * period.as_secs_f64() <= (high - low).max(batch) as f64;
-        let tick = match high {
+        let lasts_for = match high {
             0 => RENEWAL,
-            _ => periods().find(lasts).or(periods().last()).unwrap_or(RENEWAL),
+            _ => periods().find(lasts).unwrap_or_default(),
         };
-        let trim_above = high + high.max(rounding);
-        Watermarks { high, low, trim_above, batch, tick, backoff, is_dry: free == 0.0 }
+        let is_worth_a_visit = (high - low) as f64 >= x(6, 2.0) * batches as f64;
+        let visit_period = if is_worth_a_visit { periods().last().unwrap() } else { visit_period };
+        Watermarks {
+            high,
+            low,
+            trim_above: high + high.max(rounding),
+            batch,
+            tick: lasts_for.max(visit_period),
+            is_outpaced: !is_worth_a_visit && !lasts(&visit_period),
+            is_busy: lasts_for < RENEWAL,
+            backoff: first_backoff(clients),
+            is_dry: free == 0.0,
+        }
     }
 }
