@@ -1,13 +1,22 @@
 //! A set of page ids that is cheap to change and is only ever read bucket by bucket.
 //!
 //! A seat's takes and gives of any one page alternate. So the seat holds exactly the pages that it
-//! has moved an odd number of times. A move only appends the page to its bucket. Two entries for
-//! the same page cancel each other when the bucket is next read.
+//! has moved an odd number of times. A move only appends the page to a list. Two entries for the same
+//! page cancel each other when its bucket is next read.
+//!
+//! The lists are filled like the two passes of a radix sort. An id first joins the list of its
+//! *group* of buckets, and goes to its own bucket when a bucket of that group is read. Appending to
+//! a thousand buckets directly would miss the processor's cache for nearly every id.
+
+/// The buckets in a group.
+const GROUP_LEN: u32 = 32;
 
 /// The ids that were toggled an odd number of times.
 pub(crate) struct IdSet {
     /// An id's bucket is `id >> shift`, and its offset there fits in 16 bits.
     shift: u32,
+    /// For each group, the toggled ids that have not reached their buckets.
+    groups: Vec<Vec<u32>>,
     buckets: Vec<Vec<u16>>,
     /// How many offsets at the front of each bucket are known to have no pairs among them.
     settled: Vec<usize>,
@@ -25,6 +34,7 @@ impl IdSet {
         let buckets = pages.div_ceil(1 << shift) as usize;
         IdSet {
             shift,
+            groups: vec![Vec::new(); buckets.div_ceil(GROUP_LEN as usize)],
             buckets: vec![Vec::new(); buckets],
             settled: vec![0; buckets],
             scratch: vec![0; (1usize << shift).div_ceil(64)],
@@ -42,20 +52,36 @@ impl IdSet {
 
     /// Adds those ids that are absent, and removes those that are present.
     pub fn toggle(&mut self, ids: &[u32]) {
-        let mask = (1 << self.shift) - 1;
         for &id in ids {
+            self.groups[((id >> self.shift) / GROUP_LEN) as usize].push(id);
+        }
+    }
+
+    /// Moves the ids of this bucket's group to their buckets.
+    fn distribute_group_of(&mut self, bucket: u32) {
+        let (ids, mask) = (&mut self.groups[(bucket / GROUP_LEN) as usize], (1 << self.shift) - 1);
+        if ids.is_empty() {
+            return;
+        }
+        let len = ids.len();
+        for id in ids.drain(..) {
             self.buckets[(id >> self.shift) as usize].push((id & mask) as u16);
+        }
+        if ids.capacity() > (4 * len).max(1024) {
+            ids.shrink_to(len);
         }
     }
 
     /// Replaces a bucket's contents.
     pub fn replace(&mut self, bucket: u32, offsets: Vec<u16>) {
+        self.distribute_group_of(bucket);
         self.buckets[bucket as usize] = offsets;
         self.settled[bucket as usize] = 0;
     }
 
     /// The offsets of a bucket's ids, in no particular order.
     pub fn offsets(&mut self, bucket: u32) -> &[u16] {
+        self.distribute_group_of(bucket);
         let (offsets, odd) = (&mut self.buckets[bucket as usize], &mut self.scratch[..]);
         let settled = &mut self.settled[bucket as usize];
         if offsets.len() == *settled {
