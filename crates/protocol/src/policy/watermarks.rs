@@ -46,15 +46,19 @@ impl Watermarks {
         sources: impl Iterator<Item = &'a Source>,
     ) -> Watermarks {
         let (mut pool, mut free, mut fleet_demand) = (0.0, 0.0, demand);
-        let (mut clients, mut batch, mut batches) = (1, 1, 0);
+        let (mut clients, mut batch, mut batches) = (0, 1, 0);
+        let mut servers = 0;
         for Source { ring, others, .. } in sources.filter(|source| !source.stock.is_draining) {
             pool += f64::from(ring.geometry.pages);
             free += (ring.spare_batches() * ring.batch()) as f64;
             fleet_demand += others.per_second() * ring.batch() as f64;
-            (clients, batch) = (clients.max(ring.clients), batch.max(ring.batch()));
+            (clients, servers, batch) =
+                (clients + ring.clients, servers + 1, batch.max(ring.batch()));
             batches += ring.batch();
         }
-        let budget = (pool * IDLE_SHARE_OF_POOL).min(free * IDLE_SHARE_OF_FREE);
+        // Each server's count is from a small sample of its seats.
+        let clients = (clients / servers.max(1)).max(1);
+        let budget = (pool * x(7, IDLE_SHARE_OF_POOL)).min(free * IDLE_SHARE_OF_FREE);
 
         // Pages come by the batch, so nobody keeps spare pages unless there is a batch for everybody.
         let is_affordable = free >= (clients * batch) as f64;
