@@ -57,16 +57,6 @@ pub(crate) struct Outlook {
     pub deferral: Deferral,
 }
 
-/// The pages that a review adds to the reserves.
-#[derive(Clone, Copy, Debug, Default)]
-struct Refill {
-    pages: usize,
-    /// How many of those pages grabs are waiting for.
-    lacking: usize,
-    /// Whether the reserves cannot wait for the next tick.
-    is_urgent: bool,
-}
-
 /// Follows one client's demand and its servers' rings. It only does arithmetic.
 #[derive(Debug)]
 pub(crate) struct Planner {
@@ -189,6 +179,7 @@ impl Planner {
         let mut marks = Watermarks::new(&self.policy, self.demand.per_second(), self.sources());
         marks.high = marks.high.min(demand.allowance);
         marks.low = marks.low.min(demand.allowance.div_ceil(2));
+        marks.min = marks.min.min(marks.low);
         let is_tick = now >= self.tick.1;
         self.tick = (marks.tick, now.next_tick(marks.tick, self.phase));
         self.is_busy = marks.is_busy;
@@ -199,20 +190,9 @@ impl Planner {
         let mut outlook = Outlook { review_at: self.tick.1, ..Outlook::default() };
         let wanted = self.wanted(now, demand);
         self.plan_trims(now, &marks, wanted, demand.allowance, &mut outlook);
-        let mut refill = self.refill(&marks, wanted, demand.allowance, is_tick);
-        let is_forced = x(0, 1.0) > 0.0
-            && (marks.is_outpaced
-                || x(0, 1.0) > 1.0 && refill.lacking > 0
-                || x(0, 1.0) > 2.0 && refill.is_urgent && self.reserved() < marks.low / 2)
-            && if marks.is_dry { !is_tick && x(1, 1.0) > 0.0 } else { !is_tick || x(2, 1.0) > 0.0 };
-        self.reuse(
-            &mut refill,
-            is_forced,
-            if marks.is_dry { 0 } else { (marks.batch as f64 * x(5, 1.0)) as usize },
-            reuse,
-        );
+        self.reuse(&marks, (wanted, demand.allowance), is_tick, reuse);
         self.plan_gives(now, &marks, is_tick, &mut outlook);
-        self.plan_takes(now, &marks, refill, &mut outlook);
+        self.plan_takes(now, &marks, (wanted, demand.allowance), is_tick, &mut outlook);
 
         let is_over_limit = demand.waiting.max(self.refused.0) > demand.allowance;
         if is_over_limit && demand.waiting > 0 {
@@ -336,75 +316,87 @@ impl Planner {
         outlook.wake_after_returns = if needs_first_return { 0 } else { large * servers };
     }
 
-    /// What the reserves need now. They need nothing unless a tick has come or they cannot wait for one.
-    fn refill(&self, marks: &Watermarks, wanted: usize, allowance: usize, is_tick: bool) -> Refill {
-        let lenders = self.sources().filter(|source| source.lends());
-        let coming: usize = lenders.map(|source| source.work.quota * source.ring.batch()).sum();
-        let level = self.reserved() + coming;
-        let goal = if level < wanted && marks.is_dry && !self.policy.reserve.is_zero() {
-            // At dry rings the budget is zero, but a client that comes seldom must take enough.
-            let until_next_visit = self.demand.per_second() * marks.backoff.as_secs_f64();
-            marks.high.max(until_next_visit as usize) + wanted
-        } else {
-            marks.high + wanted
+    /// The level to which a refill brings the reserves, when `wanted` pages are waited for.
+    fn goal(&self, marks: &Watermarks, (wanted, allowance): (usize, usize)) -> usize {
+        let is_hungry = self.level() < wanted;
+        // At dry rings the budget is zero, but a client that comes seldom must take enough.
+        let until_next_visit = match is_hungry && marks.is_dry && !self.policy.reserve.is_zero() {
+            true => (self.demand.per_second() * marks.backoff.as_secs_f64()) as usize,
+            false => 0,
         };
-        let is_urgent = level < wanted.max(marks.low);
-        Refill {
-            pages: if is_urgent || is_tick { goal.min(allowance).saturating_sub(level) } else { 0 },
-            lacking: wanted.saturating_sub(level),
-            is_urgent,
-        }
+        (marks.high.max(until_next_visit) + wanted).min(allowance)
     }
 
-    /// Moves pages from the outboxes to the reserves, if the user prefers that to the rings, or if
-    /// it `is_too_soon` for another visit to the rings.
+    /// The pages that are reserved, or that the drivers have been told to take.
+    fn level(&self) -> usize {
+        let lenders = self.sources().filter(|source| source.lends());
+        self.reserved() + lenders.map(|at| at.work.quota * at.ring.batch()).sum::<usize>()
+    }
+
+    /// Refills the reserves from their own outboxes, where the rings are too slow or too costly.
     fn reuse(
         &mut self,
-        refill: &mut Refill,
-        is_too_soon: bool,
-        mut slack: usize,
+        marks: &Watermarks,
+        (wanted, allowance): (usize, usize),
+        is_tick: bool,
         mut reuse: impl FnMut(usize, usize) -> Instant,
     ) {
-        let asked = refill.pages;
+        let reserved = self.reserved();
+        let is_low = reserved < marks.low.max(wanted);
+        let is_allowed = if x(0, 1.0) == 0.0 {
+            false
+        } else if marks.is_dry {
+            // What is in the outboxes at a tick goes to the clients that have no returns of their own.
+            marks.is_outpaced && is_low && !is_tick
+        } else if marks.is_outpaced || self.policy.reuse {
+            is_low || is_tick
+        } else {
+            reserved < marks.min.max(wanted) && marks.high > 0 && x(1, 1.0) > 0.0
+        };
+        if !is_allowed {
+            return;
+        }
+        let mut missing = self.goal(marks, (wanted, allowance)).saturating_sub(reserved);
+        // The reserves may round up by a batch, so that no short batch is left to give.
+        let mut room = (missing + marks.batch * usize::from(!marks.is_dry))
+            .min(allowance.saturating_sub(reserved));
         for (server, source) in self.sources.iter_mut().enumerate() {
             if let Some(source) = source
-                && (is_too_soon || self.policy.reuse && source.ring.spare_batches() > 0)
                 && source.lends()
                 && !source.stock.is_flushing
-                && asked > 0
+                && (marks.is_dry || source.ring.spare_batches() > 0 || marks.is_outpaced)
             {
-                let outbox = source.stock.outbox;
-                let pages = if outbox <= refill.pages + slack { outbox } else { refill.pages };
-                if pages == 0 {
-                    continue;
+                let stock = &mut source.stock;
+                let pages = if stock.outbox <= room { stock.outbox } else { missing };
+                if pages > 0 {
+                    stock.outbox_since = reuse(server, pages);
+                    (stock.outbox, stock.pushed) =
+                        (stock.outbox - pages, stock.pushed + pages as u64);
+                    source.work.gives = false;
+                    (missing, room) = (missing.saturating_sub(pages), room - pages);
                 }
-                slack -= pages.saturating_sub(refill.pages);
-                source.stock.outbox_since = reuse(server, pages);
-                source.stock.outbox -= pages;
-                source.stock.pushed += pages as u64;
-                source.work.gives = false;
-                refill.pages = refill.pages.saturating_sub(pages);
-                refill.lacking = refill.lacking.saturating_sub(pages);
             }
-        }
-        // The smaller half of a refill can wait for the tick.
-        if is_too_soon && refill.lacking == 0 && 2 * refill.pages < asked {
-            *refill = Refill::default();
         }
     }
 
-    /// Plans to take a refill from the rings.
+    /// Plans to fill the reserves, if a tick has come or they cannot wait for one.
     fn plan_takes(
         &mut self,
         now: Instant,
         marks: &Watermarks,
-        refill: Refill,
+        (wanted, allowance): (usize, usize),
+        is_tick: bool,
         outlook: &mut Outlook,
     ) {
-        let Refill { pages, lacking, is_urgent } = refill;
-        if pages > 0 {
-            let rounding = if is_urgent { 0 } else { marks.batch / 2 };
-            self.distribute(now, pages.saturating_sub(rounding), lacking > 0);
+        let (reserved, level) = (self.reserved(), self.level());
+        let missing = self.goal(marks, (wanted, allowance)).saturating_sub(level);
+        let is_hungry = level < wanted;
+        let is_urgent = is_hungry || level < marks.low;
+        if is_urgent || is_tick {
+            // Returns soon make up for a small gap, so an outpaced client leaves that open.
+            let gap = if marks.is_outpaced { (marks.high - marks.low) / 2 } else { 0 };
+            let rounding = if is_urgent { 0 } else { gap.max(marks.batch / 2) };
+            self.distribute(now, missing.saturating_sub(rounding), is_hungry);
         }
 
         // Workers need not wake us while a refill is under way, since its end brings a review.
@@ -414,8 +406,13 @@ impl Planner {
         outlook.review_at = outlook.review_at.min(suspect_at.unwrap_or(Instant::NEVER));
         let backoffs = self.sources().filter(|at| at.lends()).map(|at| at.backoff.until());
         outlook.is_listening = suspect_at.is_none() && backoffs.clone().any(|until| until <= now);
-        outlook.wake_below =
-            if outlook.is_listening && self.reserved() >= marks.low { marks.low } else { 0 };
+        let can_act_at = [marks.low, marks.min]
+            .into_iter()
+            .skip(usize::from(!outlook.is_listening && !marks.is_outpaced));
+        outlook.wake_below = can_act_at.filter(|&mark| reserved >= mark).max().unwrap_or(0);
+        if reserved < marks.min && x(2, 1.0) > 0.0 {
+            outlook.wake_after_returns = outlook.wake_after_returns.min(marks.batch);
+        }
         if is_urgent || !outlook.is_listening {
             let next = backoffs.filter(|&until| until > now).min();
             outlook.review_at = outlook.review_at.min(next.unwrap_or(Instant::NEVER));

@@ -22,6 +22,8 @@ pub(super) struct Watermarks {
     pub high: usize,
     /// Below this, the reserves are filled without waiting for the tick.
     pub low: usize,
+    /// Below this, the rings have been too slow, and the reserves are filled from the outboxes.
+    pub min: usize,
     /// Above this, unused pages are given back.
     pub trim_above: usize,
     /// The size of a batch.
@@ -85,6 +87,7 @@ impl Watermarks {
         Watermarks {
             high,
             low,
+            min: (low as f64 * x(5, 0.5)) as usize,
             trim_above: high + high.max(rounding),
             batch,
             tick: lasts_for.max(visit_period),
