@@ -36,6 +36,10 @@ pub const RATE_MEMORY: Duration = Duration::from_millis(300);
 /// pass from reserve to reserve at a dry ring, and reach no worker.
 pub const UNUSED_AGE: Duration = Duration::from_nanos(RENEWAL.as_nanos() as u64 / 2);
 
+/// A refill of so many batches from each server is worth its round trips in a fleet of any size.
+/// Clients with smaller refills must keep to the [`VISIT_GAP`], and reuse their own returns in between.
+pub const VISIT_BATCHES_MIN: usize = 2;
+
 // Which server a client turns to.
 
 /// A transaction costs its round trips however little it moves. So a server that gets a

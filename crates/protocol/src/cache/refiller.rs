@@ -40,10 +40,8 @@ pub struct Plan {
     pub takes: usize,
     /// Whether the driver may sweep the ring if tickets find no batch.
     pub may_sweep: bool,
-    /// Whether the driver may draw the tickets for its next transaction along with this one.
-    pub may_draw_ahead: bool,
-    /// The next tick, if the driver may finish its slots only then.
-    pub finish_at: Option<Instant>,
+    /// The next tick, if the driver may draw tickets for then, and finish its slots only then.
+    pub pipeline_until: Option<Instant>,
     /// Whether the client has pages of this server that no worker is using.
     pub has_spare: bool,
 }
@@ -371,8 +369,7 @@ impl Refiller {
         let plan = Plan {
             takes: work.quota,
             may_sweep: work.quota > 0 && planner.may_sweep(&source),
-            may_draw_ahead: planner.may_draw_ahead(&source),
-            finish_at: planner.finish_at(&source),
+            pipeline_until: planner.pipeline_until(&source),
             has_spare: stock.reserved() + stock.outbox + leaving.len() > 0,
         };
         (plan, returns)

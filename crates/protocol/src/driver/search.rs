@@ -29,6 +29,8 @@ pub(super) struct Search {
     were_tickets_stale: bool,
     /// The skipped batches of the last sweep that we have not tried yet.
     untried: Vec<SlotRef>,
+    /// Whether other clients have taken a batch of that list before us.
+    is_untried_stale: bool,
     /// When those batches no longer count as being in sight. An idle client would otherwise take a
     /// dry ring for stocked, and keep its reserve for ever.
     untried_until: Instant,
@@ -44,6 +46,12 @@ impl Search {
         plan: &Plan,
     ) -> Result<(Takes, Availability), Fault> {
         if !self.untried.is_empty() {
+            if std::mem::take(&mut self.is_untried_stale) {
+                let found =
+                    seat.keep_during(conn, conn.reread_slots("sweep", &self.untried)).await?;
+                let mut found = found.into_iter();
+                self.untried.retain(|slot_ref| found.next() == Some(*slot_ref));
+            }
             return Ok((self.take_untried(plan), Availability::Unknown));
         }
         let began = conn.now();
@@ -56,6 +64,7 @@ impl Search {
             self.sweeper.corrupt.append(&mut seat.corrupt);
             match seat.keep_during(conn, self.sweeper.sweep(conn)).await? {
                 Finding::SkippedBatches(skipped) => {
+                    self.is_untried_stale = false;
                     (self.untried, self.untried_until) = (skipped, conn.now() + TICKET_KEPT_FOR);
                 }
                 Finding::Unsure => {}
@@ -83,10 +92,14 @@ impl Search {
         seat.batches_in_sight(conn) + untried
     }
 
-    /// Hears that a transaction got none of the batches that it tried for.
-    pub fn failed(&mut self, was_by_ticket: bool) {
-        self.were_tickets_stale = was_by_ticket;
-        // Others have been here since our sweep.
-        self.untried.clear();
+    /// Hears that a transaction got none of the batches that it tried for. Says whether the last
+    /// sweep found further batches, which are worth a look before the client backs off.
+    pub fn failed(&mut self, seat: &mut Seat, was_by_ticket: bool) -> bool {
+        // Others have been here since our draw or our sweep.
+        if was_by_ticket {
+            seat.tickets().abandon_drawn_ahead();
+        }
+        (self.were_tickets_stale, self.is_untried_stale) = (was_by_ticket, true);
+        !self.untried.is_empty()
     }
 }

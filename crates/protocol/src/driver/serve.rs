@@ -109,7 +109,7 @@ impl<'a> Service<'a> {
         let now = conn.now();
         let give_at =
             if self.seat.leaving.is_empty() { Instant::NEVER } else { self.give_backoff.until() };
-        let finish_at = match plan.finish_at {
+        let finish_at = match plan.pipeline_until {
             _ if self.seat.is_finished() => Instant::NEVER,
             Some(_) => self.finish_at,
             None => now,
@@ -147,6 +147,7 @@ impl<'a> Service<'a> {
         let ring = RingView {
             geometry,
             depth: self.search.batches_in_sight(conn, self.seat),
+            drawn_ahead: self.seat.tickets().drawn_ahead(),
             clients: conn.clients.get(),
             taken: conn.lanes().iter().fold(0, |sum, lane| lane.head.wrapping_add(sum)),
         };
@@ -192,7 +193,7 @@ impl<'a> Service<'a> {
     async fn transact(&mut self, takes: Takes, plan: &Plan) -> Result<(), Fault> {
         let (conn, batches, leaving) = (self.conn, takes.len(), self.seat.leaving.len());
         let was_by_ticket = takes.by_ticket > 0;
-        self.seat.prefetches_tickets = plan.may_draw_ahead;
+        self.seat.prefetches_tickets = plan.pipeline_until.is_some();
         let has_moved = self.seat.transact(conn, takes.by_ticket, takes.skipped).await?;
         if leaving > 0 && self.seat.leaving.len() >= leaving {
             self.give_backoff.fail(conn.now(), conn.runtime.phase(), 1);
@@ -201,14 +202,13 @@ impl<'a> Service<'a> {
         }
         if batches > 0 {
             let pages = self.seat.arrived.len();
-            if pages == 0 {
-                self.search.failed(was_by_ticket);
+            if pages > 0 || !self.search.failed(self.seat, was_by_ticket) {
+                self.refiller.took(self.server, batches, pages);
             }
-            self.refiller.took(self.server, batches, pages);
         }
         // The commit has won, so workers need not wait for the last round trip.
         self.hand_over();
-        match plan.finish_at.filter(|_| has_moved) {
+        match plan.pipeline_until.filter(|_| has_moved) {
             Some(tick_at) => {
                 self.finish_at = tick_at;
                 self.seat.finish_later(conn).await

@@ -16,7 +16,7 @@ use keelring_verbs::WorkList;
 
 use super::seat::Seat;
 use crate::layout::{ClientInfo, LeaseWord, MOVES_MAX, SeatState};
-use crate::ring::{Request, SlotRef};
+use crate::ring::{Request, SlotRef, Tickets};
 use crate::{Branch, Connection, Fault};
 
 impl Seat {
@@ -179,7 +179,13 @@ impl Seat {
 
     /// About how many batches we could take by ticket.
     pub fn batches_in_sight(&self, conn: &Connection) -> usize {
-        conn.depth() as usize + self.transaction.tickets.due_for_retry(conn.now())
+        let tickets = &self.transaction.tickets;
+        conn.depth() as usize + tickets.due_for_retry(conn.now()) + tickets.drawn_ahead()
+    }
+
+    /// The tickets that we have drawn and not used.
+    pub fn tickets(&mut self) -> &mut Tickets {
+        &mut self.transaction.tickets
     }
 
     fn note_what_is_due(&mut self, conn: &Connection) {

@@ -71,8 +71,6 @@ pub(crate) struct Planner {
     refused: (usize, Instant),
     /// The period of the ticks, and the next tick.
     tick: (Duration, Instant),
-    /// Whether workers use the reserves up before a renewal is due, as of the last review.
-    is_busy: bool,
     /// When the reserved pages are next aged.
     age_at: Instant,
     /// Since when pages have been gathering at dry rings for a grab that they do not suffice for.
@@ -95,7 +93,6 @@ impl Planner {
             demand: Rate::default(),
             refused: Default::default(),
             tick: (RENEWAL, Instant::default()),
-            is_busy: false,
             age_at: Instant::default(),
             gathering_since: None,
             popped: 0,
@@ -140,20 +137,15 @@ impl Planner {
         self.sources.iter().flatten()
     }
 
-    /// Whether the server may draw its tickets a tick ahead.
-    pub fn may_draw_ahead(&self, source: &Source) -> bool {
+    /// The next tick, if the server may leave the last step of a transaction until then, and draw
+    /// its tickets for then.
+    pub fn pipeline_until(&self, source: &Source) -> Option<Instant> {
+        let (period, tick_at) = self.tick;
         let own =
             self.demand.per_second() * PIPELINE_DEPTH.as_secs_f64() / source.ring.batch() as f64;
         let taken = source.taken_by_others_in(PIPELINE_DEPTH) + own as usize;
         let is_deep = source.ring.spare_batches() > taken + source.ring.clients;
-        is_deep && self.is_busy && !source.stock.is_flushing
-    }
-
-    /// The next tick, if the server may leave the last step of a transaction until then. After a
-    /// whole renewal period, the returns in that transaction would be late.
-    pub fn finish_at(&self, source: &Source) -> Option<Instant> {
-        let (period, tick_at) = self.tick;
-        (self.may_draw_ahead(source) && period < RENEWAL).then_some(tick_at)
+        (is_deep && period < RENEWAL && !source.stock.is_flushing).then_some(tick_at)
     }
 
     /// Whether a page that was returned no earlier than `since` may wait for the next tick.
@@ -182,7 +174,6 @@ impl Planner {
         marks.min = marks.min.min(marks.low);
         let is_tick = now >= self.tick.1;
         self.tick = (marks.tick, now.next_tick(marks.tick, self.phase));
-        self.is_busy = marks.is_busy;
         // At dry rings others are waiting for our returns, but each give is a visit too.
         self.linger =
             self.policy.linger.min(if marks.is_dry { marks.backoff } else { Duration::MAX });
@@ -464,7 +455,13 @@ mod tests {
     fn reusing_some_returned_pages_does_not_hold_back_those_that_are_due() {
         let policy = Policy { reserve: Duration::ZERO, ..Policy::default().with_reuse(true) };
         let (mut planner, now) = (Planner::new(policy, 0, 0), Instant(0) + 10 * RENEWAL);
-        let ring = RingView { geometry: Geometry::new(1 << 20), depth: 100, clients: 1, taken: 0 };
+        let ring = RingView {
+            geometry: Geometry::new(1 << 20),
+            depth: 100,
+            drawn_ahead: 0,
+            clients: 1,
+            taken: 0,
+        };
         planner.observe(0, now, ring);
         planner.source(0).unwrap().stock =
             Stock { outbox: 3, is_answering: true, ..Stock::default() };

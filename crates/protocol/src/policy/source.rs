@@ -15,6 +15,8 @@ pub struct RingView {
     pub geometry: Geometry,
     /// About how many batches the client could take by ticket.
     pub depth: usize,
+    /// How many of those the client has drawn ahead. They say nothing of what is left for others.
+    pub drawn_ahead: usize,
     /// About how many clients share the server.
     pub clients: usize,
     /// A count that rises by one for each batch that any client takes. It may wrap.
@@ -29,7 +31,7 @@ impl RingView {
     /// The batches beyond those of a dry ring.
     pub(super) fn spare_batches(&self) -> usize {
         let dry = self.geometry.lanes as usize + self.clients / CLIENTS_PER_DRY_BATCH;
-        self.depth.saturating_sub(dry)
+        self.depth.saturating_sub(self.drawn_ahead + dry)
     }
 }
 

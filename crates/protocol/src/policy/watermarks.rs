@@ -12,7 +12,8 @@ use super::options::Policy;
 use super::source::Source;
 use crate::timing::RENEWAL;
 use crate::tuning::{
-    BUSY_MULTIPLE, IDLE_BATCHES_MAX, IDLE_SHARE_OF_FREE, IDLE_SHARE_OF_POOL, LOW_WATERMARK_SHARE, x,
+    BUSY_MULTIPLE, IDLE_BATCHES_MAX, IDLE_SHARE_OF_FREE, IDLE_SHARE_OF_POOL, LOW_WATERMARK_SHARE,
+    VISIT_BATCHES_MIN, x,
 };
 
 /// Levels for all of a client's reserves together, in pages, and the periods that go with them.
@@ -32,8 +33,6 @@ pub(super) struct Watermarks {
     pub tick: Duration,
     /// Whether workers use the reserves up before the next tick, although that is as soon as may be.
     pub is_outpaced: bool,
-    /// Whether workers use the reserves up before a renewal is due.
-    pub is_busy: bool,
     /// The first back-off at a dry ring.
     pub backoff: Duration,
     /// Whether the budget is zero, because no ring has a batch to spare.
@@ -66,9 +65,8 @@ impl Watermarks {
         let is_affordable = free >= (clients * batch) as f64;
         let idle = (budget as usize / clients).min(IDLE_BATCHES_MAX * batches);
         let idle = if is_affordable && !policy.reserve.is_zero() { idle } else { 0 };
-        let visit_period = visit_period(clients);
-        let wish = policy.reserve.as_secs_f64().max(visit_period.as_secs_f64() * x(4, 0.0));
-        let horizon_s = wish.min(x(3, BUSY_MULTIPLE) * budget / fleet_demand.max(1.0));
+        let horizon_s =
+            policy.reserve.as_secs_f64().min(x(3, BUSY_MULTIPLE) * budget / fleet_demand.max(1.0));
         let high = idle + (demand * horizon_s) as usize;
         // The idle share is there for a step in the load, so it is refilled as soon as it is broken into.
         let low =
@@ -78,21 +76,22 @@ impl Watermarks {
         let rounding = if high > idle && is_affordable { batch } else { 0 };
         let lasts =
             |period: &Duration| demand * period.as_secs_f64() <= (high - low).max(batch) as f64;
-        let lasts_for = match high {
-            0 => RENEWAL,
-            _ => periods().find(lasts).unwrap_or_default(),
+        let is_outpaced = high - low < VISIT_BATCHES_MIN * batches
+            && !lasts(&visit_period(clients))
+            && !policy.reserve.is_zero()
+            && x(0, 1.0) > 0.0;
+        let tick = match high == 0 || is_outpaced {
+            true => RENEWAL,
+            false => periods().find(lasts).or(periods().last()).unwrap_or(RENEWAL),
         };
-        let is_worth_a_visit = (high - low) as f64 >= x(6, 2.0) * batches as f64;
-        let visit_period = if is_worth_a_visit { periods().last().unwrap() } else { visit_period };
         Watermarks {
             high,
             low,
             min: (low as f64 * x(5, 0.5)) as usize,
             trim_above: high + high.max(rounding),
             batch,
-            tick: lasts_for.max(visit_period),
-            is_outpaced: !is_worth_a_visit && !lasts(&visit_period),
-            is_busy: lasts_for < RENEWAL,
+            tick,
+            is_outpaced,
             backoff: first_backoff(clients),
             is_dry: free == 0.0,
         }

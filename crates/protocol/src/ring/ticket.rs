@@ -83,6 +83,17 @@ impl Tickets {
         self.pending.iter().filter(|pending| now < pending.until).count()
     }
 
+    /// How many tickets for taking were drawn ahead. Their batches lie behind the heads, where
+    /// other clients find them only by a sweep.
+    pub fn drawn_ahead(&self) -> usize {
+        self.takes.len()
+    }
+
+    /// Leaves the batches of the tickets that were drawn ahead to the sweeps.
+    pub fn abandon_drawn_ahead(&mut self) {
+        self.takes.clear();
+    }
+
     pub(super) fn keep_pending(&mut self, pending: PendingTicket, now: Instant) {
         self.pending.extend((now < pending.until).then_some(pending));
     }

@@ -94,7 +94,7 @@ impl Link {
             holder,
             batch: geometry.batch as usize,
             server,
-            view: RingView { geometry, depth: 0, clients: 1, taken: 0 },
+            view: RingView { geometry, depth: 0, drawn_ahead: 0, clients: 1, taken: 0 },
             renewed_at: Instant::default(),
             logged: Vec::new(),
             held: 0,
