@@ -57,9 +57,14 @@ impl Outbox {
         self.oldest_flush.is_some()
     }
 
+    /// Whether the flush with this number has not been covered yet.
+    pub fn is_new_flush(&self, number: u64) -> bool {
+        number > self.newest_flush.number
+    }
+
     /// Hears that the flushes up to `number` cover the pages that the outbox has now.
     pub fn cover(&mut self, number: u64) {
-        if number > self.newest_flush.number {
+        if self.is_new_flush(number) {
             self.newest_flush = FlushMark { number, end: self.collected + self.pages.len() as u64 };
             self.oldest_flush.get_or_insert(self.newest_flush);
         }

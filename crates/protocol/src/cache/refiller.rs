@@ -29,6 +29,9 @@ pub trait PageListener {
     /// These pages have left a server's outbox or reserve, to be given.
     fn giving(&self, _server: usize, _pages: &[u32], _are_returns: bool) {}
 
+    /// These pages have left a server's reserve for its outbox.
+    fn unreserved(&self, _server: usize, _pages: &[u32]) {}
+
     /// The returns that were collected so far are in the ring, except for the last `except`.
     fn delivered(&self, _server: usize, _except: usize) {}
 }
@@ -62,6 +65,8 @@ pub struct Refiller {
 #[derive(Default)]
 struct ServerSide {
     outbox: RefCell<Outbox>,
+    /// Every reused page has left the reserve once so many pages have been popped from it.
+    reused_until: Cell<u64>,
     /// When the server becomes suspect, unless its driver hears from it before then.
     answers_until: Cell<Instant>,
     /// Whether the server has ever been in the pool. Its lease id outlasts its membership.
@@ -232,6 +237,9 @@ impl Refiller {
             let count = outbox.pages.len() - before;
             entry.released.add(count);
             outbox.date(count, since);
+            if outbox.is_new_flush(asked) {
+                self.undo_reuse(server, &mut outbox, since);
+            }
             outbox.cover(asked);
             drop(outbox);
             self.settle_flushes(server);
@@ -261,8 +269,22 @@ impl Refiller {
         let pages = outbox.withdraw(count);
         self.listener.giving(server, &pages, false);
         self.push(server, &pages);
+        self.servers[server].reused_until.set(self.cache.servers[server].reserve.pushed());
         self.cache.counters.reused.add(count);
         outbox.since(0)
+    }
+
+    /// Moves the reused pages that no worker has grabbed back to the outbox, since a flush must
+    /// bring them to the ring. The pages ahead of them in the reserve go along.
+    fn undo_reuse(&self, server: usize, outbox: &mut Outbox, since: Instant) {
+        let popped = self.cache.servers[server].reserve.popped();
+        let count = self.servers[server].reused_until.get().saturating_sub(popped);
+        let before = outbox.pages.len();
+        self.pop(server, count as usize, |pages| {
+            self.listener.unreserved(server, pages);
+            outbox.pages.extend(pages);
+        });
+        outbox.date(outbox.pages.len() - before, since);
     }
 
     fn push(&self, server: usize, pages: &[u32]) {

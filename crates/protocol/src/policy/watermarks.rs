@@ -87,7 +87,7 @@ impl Watermarks {
         Watermarks {
             high,
             low,
-            min: (low as f64 * x(5, 0.5)) as usize,
+            min: (low as f64 * x(5, LOW_WATERMARK_SHARE)) as usize,
             trim_above: high + high.max(rounding),
             batch,
             tick,

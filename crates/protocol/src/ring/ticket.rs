@@ -5,8 +5,7 @@
 
 use keelring_verbs::{Replies, Word, WorkList};
 
-use crate::layout::MOVES_MAX;
-use crate::tuning::{DEEP_LANE, TICKET_KEPT_FOR};
+use crate::tuning::{DEEP_LANE, TICKET_KEPT_FOR, TICKETS_AHEAD_MAX};
 use crate::{Branch, Connection, Instant};
 
 /// A position in a lane.
@@ -44,7 +43,8 @@ pub(crate) struct Tickets {
 pub(crate) struct TicketRequests([Option<TicketRequest>; 2]);
 
 impl Tickets {
-    /// Adds draws that leave enough tickets for another transaction of about this size.
+    /// Adds draws that leave enough tickets for another transaction of about this size. A large
+    /// transaction can afford a round trip for its own draws.
     pub fn next_tickets(
         &self,
         conn: &Connection,
@@ -53,7 +53,8 @@ impl Tickets {
         gives: usize,
     ) -> TicketRequests {
         let lacking = |used: usize, left: &[Ticket]| {
-            (used + usize::from(used > 1)).min(MOVES_MAX).saturating_sub(left.len())
+            let wanted = (used + usize::from(used > 1)).min(TICKETS_AHEAD_MAX);
+            if used > wanted { 0 } else { wanted.saturating_sub(left.len()) }
         };
         let (takes, gives) = (lacking(takes, &self.takes), lacking(gives, &self.gives));
         let gives = (gives > 0).then(|| TicketRequest::from_tail(conn, work, gives, false));

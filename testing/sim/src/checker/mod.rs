@@ -55,12 +55,20 @@ struct Hand {
     client: Rc<ClientView>,
     stage: Stage,
     since: Time,
+    /// When a worker returned the page, if the page has gone to the reserve since, and not to the ring.
+    reused: Option<Time>,
 }
 
 impl Hand {
     fn is_return_of(&self, client: &Rc<ClientView>) -> bool {
         Rc::ptr_eq(&self.client, client)
             && matches!(self.stage, Stage::Returned | Stage::Leaving { returned: true })
+    }
+
+    /// When a worker of this client returned the page, if the page has not been in the ring since.
+    fn returned_at(&self, client: &Rc<ClientView>) -> Option<Time> {
+        let reused = self.reused.filter(|_| Rc::ptr_eq(&self.client, client));
+        reused.or(self.is_return_of(client).then_some(self.since))
     }
 
     fn is_leaving(&self) -> bool {
@@ -142,8 +150,9 @@ impl Checker {
 
     fn set_stage(&mut self, client: &Rc<ClientView>, page: u32, stage: Stage) {
         let hands = &mut self.pages[page as usize].hands;
-        hands.retain(|hand| !Rc::ptr_eq(&hand.client, client));
-        hands.push(Hand { client: client.clone(), stage, since: client.env().now() });
+        let old = hands.extract_if(.., |hand| Rc::ptr_eq(&hand.client, client)).last();
+        let reused = old.and_then(|old| old.returned_at(client)).filter(|_| stage != Stage::Held);
+        hands.push(Hand { client: client.clone(), stage, since: client.env().now(), reused });
     }
 
     /// Hears that pages have entered a client's reserve.
@@ -202,6 +211,12 @@ impl Checker {
         Ok(())
     }
 
+    /// Hears that pages have moved from a client's reserve to its outbox.
+    pub fn unreserved(&mut self, client: &Rc<ClientView>, pages: &[u32]) -> Verdict {
+        pages.iter().for_each(|&id| self.set_stage(client, id, Stage::Returned));
+        Ok(())
+    }
+
     /// Hears that a worker has handed a page in to be sealed.
     pub fn offered(&mut self, client: &Rc<ClientView>, page: u32) -> Verdict {
         self.set_stage(client, page, Stage::Offered);
@@ -241,14 +256,14 @@ impl Checker {
     /// Lists the pages that a client's workers have returned, and that are not in the ring yet.
     pub fn list_returned(&mut self, client: &Rc<ClientView>, out: &mut Vec<usize>) -> Verdict {
         let is_returned =
-            |&id: &usize| self.pages[id].hands.iter().any(|at| at.is_return_of(client));
+            |&id: &usize| self.pages[id].hands.iter().any(|at| at.returned_at(client).is_some());
         out.extend((0..self.pages.len()).filter(is_returned));
         Ok(())
     }
 
     /// Hears that a flush has succeeded, which began at `began` with these pages `returned`.
     pub fn flushed(&mut self, client: &Rc<ClientView>, returned: &[usize], began: Time) -> Verdict {
-        let is_late = |hand: &Hand| hand.is_return_of(client) && hand.since <= began;
+        let is_late = |hand: &Hand| hand.returned_at(client).is_some_and(|at| at <= began);
         match returned.iter().find(|&&id| self.pages[id].hands.iter().any(is_late)) {
             Some(id) if self.is_timely() => {
                 let who = &client.process;

@@ -29,6 +29,11 @@ impl PageListener for Servers {
         client.checker(|checker, this| checker.collected(this, pages));
     }
 
+    fn unreserved(&self, server: usize, pages: &[u32]) {
+        let Some(client) = self.get(server) else { return };
+        client.checker(|checker, this| checker.unreserved(this, pages));
+    }
+
     fn delivered(&self, server: usize, except: usize) {
         let Some(client) = self.get(server) else { return };
         let last = client.last_collected.borrow();
