@@ -44,6 +44,8 @@ pub struct Counters {
     pub leases_lost: Counter,
     /// Returned pages that went straight to a reserve.
     pub reused: Counter,
+    /// Pages that a flush moved from a reserve to an outbox.
+    pub(super) unreserved: Counter,
     /// Pages that left a reserve for a grab that then failed.
     pub(super) put_back: Counter,
     /// Pages that have gone from an outbox to the ring.

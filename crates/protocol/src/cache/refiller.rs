@@ -284,7 +284,9 @@ impl Refiller {
             self.listener.unreserved(server, pages);
             outbox.pages.extend(pages);
         });
-        outbox.date(outbox.pages.len() - before, since);
+        let count = outbox.pages.len() - before;
+        outbox.date(count, since);
+        self.cache.counters.unreserved.add(count);
     }
 
     fn push(&self, server: usize, pages: &[u32]) {

@@ -250,7 +250,8 @@ impl<P: Platform + ?Sized> Cache<P> {
 
     /// The pages that workers have ever returned, and that have reached the ring.
     pub fn returned(&self) -> u64 {
-        self.counters.delivered.get().saturating_sub(self.counters.put_back.get())
+        let Counters { delivered, put_back, unreserved, .. } = &*self.counters;
+        delivered.get().saturating_sub(put_back.get() + unreserved.get())
     }
 
     /// Where one server's pages are.

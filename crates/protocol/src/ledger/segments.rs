@@ -78,8 +78,10 @@ impl SegmentCache {
 
     /// Hands over the segments that the next records are unlikely to need, to be freed.
     pub fn surplus(&mut self) -> Vec<Segment> {
-        let keep = SPARE_MIN + (3.0 * self.recent_need) as usize;
+        let most = SPARE_MIN + (3.0 * self.recent_need) as usize;
         self.recent_need *= 15.0 / 16.0;
+        // Freeing costs a round trip, so it goes well below the bound and is then rarely needed.
+        let keep = if self.ready.len() > most { most.midpoint(SPARE_MIN) } else { most };
         self.ready.split_off(keep.min(self.ready.len()))
     }
 
