@@ -34,7 +34,9 @@ pub struct Counts {
     pub round_trips: u64,
     /// Times that workers woke a background thread.
     pub wake_ups: u64,
-    /// Pages that left a reserve without reaching a worker, or that were reused.
+    /// Pages that went from an outbox to a reserve.
+    pub reused: u64,
+    /// Pages that left a reserve without reaching a worker.
     pub trimmed: u64,
     /// Times that every page was accounted for.
     pub audits: u64,

@@ -29,6 +29,9 @@ pub trait PageListener {
     /// These pages have left a server's outbox or reserve, to be given.
     fn giving(&self, _server: usize, _pages: &[u32], _are_returns: bool) {}
 
+    /// These pages have left a server's outbox, and will enter its reserve next.
+    fn reusing(&self, _server: usize, _pages: &[u32]) {}
+
     /// These pages have left a server's reserve for its outbox.
     fn unreserved(&self, _server: usize, _pages: &[u32]) {}
 
@@ -267,7 +270,7 @@ impl Refiller {
     fn reuse(&self, server: usize, count: usize) -> Instant {
         let mut outbox = self.servers[server].outbox.borrow_mut();
         let pages = outbox.withdraw(count);
-        self.listener.giving(server, &pages, false);
+        self.listener.reusing(server, &pages);
         self.push(server, &pages);
         self.servers[server].reused_until.set(self.cache.servers[server].reserve.pushed());
         self.cache.counters.reused.add(count);

@@ -334,15 +334,9 @@ impl Planner {
     ) {
         let reserved = self.reserved();
         let is_low = reserved < marks.low.max(wanted);
-        let is_allowed = if x(0, 1.0) == 0.0 {
-            false
-        } else if marks.is_dry {
-            // What is in the outboxes at a tick goes to the clients that have no returns of their own.
-            marks.is_outpaced && is_low && !is_tick
-        } else if marks.is_outpaced || self.policy.reuse {
-            is_low || is_tick
-        } else {
-            reserved < marks.min.max(wanted) && marks.high > 0 && x(1, 1.0) > 0.0
+        let is_allowed = match marks.is_outpaced || self.policy.reuse {
+            true => is_low || is_tick,
+            false => reserved < marks.min.max(wanted) && marks.high > 0 && x(1, 1.0) > 0.0,
         };
         if !is_allowed {
             return;
@@ -355,7 +349,7 @@ impl Planner {
             if let Some(source) = source
                 && source.lends()
                 && !source.stock.is_flushing
-                && (marks.is_dry || source.ring.spare_batches() > 0 || marks.is_outpaced)
+                && (source.ring.spare_batches() > 0 || !is_tick)
             {
                 let stock = &mut source.stock;
                 let pages = if stock.outbox <= room { stock.outbox } else { missing };

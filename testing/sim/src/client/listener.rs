@@ -29,6 +29,12 @@ impl PageListener for Servers {
         client.checker(|checker, this| checker.collected(this, pages));
     }
 
+    fn reusing(&self, server: usize, pages: &[u32]) {
+        let Some(client) = self.get(server) else { return };
+        client.world().counts.borrow_mut().reused += pages.len() as u64;
+        client.checker(|checker, this| checker.collected(this, pages));
+    }
+
     fn unreserved(&self, server: usize, pages: &[u32]) {
         let Some(client) = self.get(server) else { return };
         client.checker(|checker, this| checker.unreserved(this, pages));

@@ -52,6 +52,8 @@ pub struct Figures {
     pub reserve_share_max: f64,
     /// The pages that went from a reserve back to a ring in a second, without reaching a worker.
     pub trimmed_per_s: f64,
+    /// The returned pages that went to their own client's reserve in a second, and not to a ring.
+    pub reused_per_s: f64,
     /// The same figures for each second.
     pub seconds: Vec<Second>,
 }
@@ -75,6 +77,8 @@ pub struct Second {
     pub wake_ups: u64,
     /// The pages that went from a reserve back to a ring.
     pub trimmed: u64,
+    /// The returned pages that went to their own client's reserve.
+    pub reused: u64,
     /// The largest share of the pool that was in reserves.
     pub reserve_share_max: f64,
 }
@@ -132,7 +136,7 @@ impl Log {
 
     /// Takes the counts of the sample period that ends now.
     pub fn sample(&mut self, world: &World, reserved: u64) {
-        let Counts { round_trips, bytes, wake_ups, trimmed, .. } = world.counts.take();
+        let Counts { round_trips, bytes, wake_ups, trimmed, reused, .. } = world.counts.take();
         let (scale, reserve_share) = (self.model.scale, reserved as f64 / self.model.pages());
         self.reserve_shares.push(reserve_share);
         let second = self.second(world.now() - SAMPLE_PERIOD).expect("it is being measured");
@@ -140,6 +144,7 @@ impl Log {
         second.bytes += bytes;
         second.wake_ups += wake_ups;
         second.trimmed += trimmed * u64::from(scale);
+        second.reused += reused * u64::from(scale);
         second.reserve_share_max = second.reserve_share_max.max(reserve_share);
     }
 
@@ -175,6 +180,7 @@ impl Log {
             reserve_share: reserve_shares.iter().sum::<f64>() / reserve_shares.len() as f64,
             reserve_share_max: reserve_shares.iter().copied().fold(0.0, f64::max),
             trimmed_per_s: rate(|at| at.trimmed),
+            reused_per_s: rate(|at| at.reused),
             seconds: seconds.clone(),
         }
     }

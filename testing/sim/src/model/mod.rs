@@ -52,6 +52,8 @@ pub struct Model {
     pub scale: u32,
     /// The least time of a round trip.
     pub round_trip: Duration,
+    /// What the first server adds to each round trip.
+    pub first_server_delay: Duration,
     /// The most time that each way takes on top, and that a background thread takes to wake.
     pub jitter: Duration,
     /// The time for which a round trip keeps its server busy.
@@ -79,6 +81,7 @@ impl Model {
             traffic: Traffic::Steady,
             scale: 1,
             round_trip: us(100),
+            first_server_delay: Duration::ZERO,
             jitter: us(100),
             trip_cost: us(10),
             atomic_cost: Duration::from_nanos(500),
@@ -96,7 +99,7 @@ impl Model {
     }
 
     /// The standard cases at full size, by name.
-    pub fn cases() -> [(&'static str, Model); 10] {
+    pub fn cases() -> [(&'static str, Model); 11] {
         let steady = Model::tidewell();
         let step = Model { warm_up: Duration::ZERO, length: ms(3_000), ..steady };
         let long = Model { length: ms(6_000), ..steady };
@@ -110,6 +113,7 @@ impl Model {
             ("hot", Model { traffic: Traffic::Hot, ..steady }),
             ("scarce", Model { held_share: 0.98, ..steady }),
             ("dry", Model { traffic: Traffic::Dry, held_share: 0.9, length: ms(8_000), ..steady }),
+            ("slow", Model { first_server_delay: ms(150), held_share: 0.85, ..long }),
             ("silent", Model { traffic: Traffic::Silent, ..long }),
         ]
     }
@@ -165,9 +169,11 @@ impl Model {
             trip_gap: self.trip_cost,
             ..Scenario::calm(self.seed, self.geometry.pages, self.geometry.batch, 1, 1)
         };
+        let mut scenarios = vec![scenario; self.servers];
+        scenarios[0].latency += self.first_server_delay / 2;
         let log = Rc::new(RefCell::new(Log::new(self)));
         let shared = log.clone();
-        let outcome = World::run_pool(vec![scenario; self.servers], false, async move |pool| {
+        let outcome = World::run_pool(scenarios, false, async move |pool| {
             self.run(pool, &shared).await;
         });
         outcome.violation.map_or_else(|| Ok(log.borrow_mut().figures()), Err)
