@@ -71,6 +71,9 @@ pub(crate) struct Planner {
     refused: (usize, Instant),
     /// The period of the ticks, and the next tick.
     tick: (Duration, Instant),
+    /// Whether no server could be asked for part of the last refill. A slow server is in the middle of a
+    /// transaction at most ticks, and would otherwise be given pages but seldom asked for any.
+    is_refill_owed: bool,
     /// When the reserved pages are next aged.
     age_at: Instant,
     /// Since when pages have been gathering at dry rings for a grab that they do not suffice for.
@@ -93,6 +96,7 @@ impl Planner {
             demand: Rate::default(),
             refused: Default::default(),
             tick: (RENEWAL, Instant::default()),
+            is_refill_owed: false,
             age_at: Instant::default(),
             gathering_since: None,
             popped: 0,
@@ -171,7 +175,6 @@ impl Planner {
         let mut marks = Watermarks::new(&self.policy, self.demand.per_second(), self.sources());
         marks.high = marks.high.min(demand.allowance);
         marks.low = marks.low.min(demand.allowance.div_ceil(2));
-        marks.min = marks.min.min(marks.low);
         let is_tick = now >= self.tick.1;
         self.tick = (marks.tick, now.next_tick(marks.tick, self.phase));
         // At dry rings others are waiting for our returns, but each give is a visit too.
@@ -334,11 +337,7 @@ impl Planner {
     ) {
         let reserved = self.reserved();
         let is_low = reserved < marks.low.max(wanted);
-        let is_allowed = match marks.is_outpaced || self.policy.reuse {
-            true => is_low || is_tick,
-            false => reserved < marks.min.max(wanted) && marks.high > 0 && x(1, 1.0) > 0.0,
-        };
-        if !is_allowed {
+        if !((marks.is_outpaced || self.policy.reuse) && (is_low || is_tick)) {
             return;
         }
         let mut missing = self.goal(marks, (wanted, allowance)).saturating_sub(reserved);
@@ -377,11 +376,12 @@ impl Planner {
         let missing = self.goal(marks, (wanted, allowance)).saturating_sub(level);
         let is_hungry = level < wanted;
         let is_urgent = is_hungry || level < marks.low;
-        if is_urgent || is_tick {
+        if is_urgent || is_tick || self.is_refill_owed {
             // Returns soon make up for a small gap, so an outpaced client leaves that open.
             let gap = if marks.is_outpaced { (marks.high - marks.low) / 2 } else { 0 };
             let rounding = if is_urgent { 0 } else { gap.max(marks.batch / 2) };
-            self.distribute(now, missing.saturating_sub(rounding), is_hungry);
+            let left = self.distribute(now, missing.saturating_sub(rounding), is_hungry);
+            self.is_refill_owed = left > 0 && x(1, 1.0) > 0.0;
         }
 
         // Workers need not wake us while a refill is under way, since its end brings a review.
@@ -391,13 +391,8 @@ impl Planner {
         outlook.review_at = outlook.review_at.min(suspect_at.unwrap_or(Instant::NEVER));
         let backoffs = self.sources().filter(|at| at.lends()).map(|at| at.backoff.until());
         outlook.is_listening = suspect_at.is_none() && backoffs.clone().any(|until| until <= now);
-        let can_act_at = [marks.low, marks.min]
-            .into_iter()
-            .skip(usize::from(!outlook.is_listening && !marks.is_outpaced));
-        outlook.wake_below = can_act_at.filter(|&mark| reserved >= mark).max().unwrap_or(0);
-        if reserved < marks.min && x(2, 1.0) > 0.0 {
-            outlook.wake_after_returns = outlook.wake_after_returns.min(marks.batch);
-        }
+        let can_act = outlook.is_listening || marks.is_outpaced;
+        outlook.wake_below = if can_act && reserved >= marks.low { marks.low } else { 0 };
         if is_urgent || !outlook.is_listening {
             let next = backoffs.filter(|&until| until > now).min();
             outlook.review_at = outlook.review_at.min(next.unwrap_or(Instant::NEVER));
@@ -406,7 +401,7 @@ impl Planner {
 
     /// Raises the servers' quotas by `pages` in all. Each batch goes to a random server, weighted
     /// by depth, which evens the rings out without sending the whole fleet to the deepest.
-    fn distribute(&mut self, now: Instant, mut pages: usize, is_hungry: bool) {
+    fn distribute(&mut self, now: Instant, mut pages: usize, is_hungry: bool) -> usize {
         let is_open = |source: &Source| source.lends() && now >= source.backoff.until();
         let weight = |source: &Source| {
             let Source { ring, work, .. } = source;
@@ -436,6 +431,7 @@ impl Planner {
             let part = pages.div_ceil(searchers * source.ring.batch());
             source.work.quota = (source.work.quota + part).min(MOVES_MAX);
         }
+        pages
     }
 }
 

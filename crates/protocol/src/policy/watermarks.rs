@@ -23,8 +23,6 @@ pub(super) struct Watermarks {
     pub high: usize,
     /// Below this, the reserves are filled without waiting for the tick.
     pub low: usize,
-    /// Below this, the rings have been too slow, and the reserves are filled from the outboxes.
-    pub min: usize,
     /// Above this, unused pages are given back.
     pub trim_above: usize,
     /// The size of a batch.
@@ -87,7 +85,6 @@ impl Watermarks {
         Watermarks {
             high,
             low,
-            min: (low as f64 * x(5, LOW_WATERMARK_SHARE)) as usize,
             trim_above: high + high.max(rounding),
             batch,
             tick,

@@ -113,7 +113,7 @@ impl Model {
             ("hot", Model { traffic: Traffic::Hot, ..steady }),
             ("scarce", Model { held_share: 0.98, ..steady }),
             ("dry", Model { traffic: Traffic::Dry, held_share: 0.9, length: ms(8_000), ..steady }),
-            ("slow", Model { first_server_delay: ms(150), held_share: 0.85, ..long }),
+            ("slow", Model { first_server_delay: ms(320), held_share: 0.85, ..long }),
             ("silent", Model { traffic: Traffic::Silent, ..long }),
         ]
     }
