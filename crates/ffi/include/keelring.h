@@ -223,6 +223,8 @@ typedef struct keelring_stats {
   uint64_t writes_failed;
   // Grabs refused because the client was at its limit.
   uint64_t refused_over_limit;
+  // Pages that workers returned, and that refilled the reserve without going through the ring.
+  uint64_t reused;
 } keelring_stats;
 
 // How one server stands with a client.

@@ -66,6 +66,8 @@ pub struct Stats {
     pub writes_failed: u64,
     /// Grabs refused because the client was at its limit.
     pub refused_over_limit: u64,
+    /// Pages that workers returned, and that refilled the reserve without going through the ring.
+    pub reused: u64,
 }
 
 // SAFETY: it has only words.
@@ -137,6 +139,7 @@ pub unsafe extern "C" fn keelring_get_stats(client: *const Client, stats: *mut S
             write_ns_max: now.writes.max_ns,
             writes_failed: now.writes.failed,
             refused_over_limit: now.refused_over_limit,
+            reused: now.reused,
         };
         figures.store(stats, "stats")
     })

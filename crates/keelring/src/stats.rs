@@ -18,7 +18,7 @@ pub struct Stats {
     pub grabbed: u64,
     /// Pages that workers returned, and that are in the ring.
     pub returned: u64,
-    /// Pages that workers returned, and that went straight to the reserve; see `Policy::reuse`.
+    /// Pages that workers returned, and that went straight to the reserve. `Policy::reuse` says when they do.
     pub reused: u64,
     /// Pages in the reserve now.
     pub reserved: u64,

@@ -64,8 +64,8 @@ pub const TICKETS_AHEAD_MAX: usize = 4;
 /// Its counters include the batches that are still being given, which a large fleet has many of.
 pub const CLIENTS_PER_DRY_BATCH: usize = 16;
 
-/// The time that a dry ring gets between two clients' visits. The first back-off is this times the
-/// number of clients, so a dry ring costs its server the same for any size of fleet.
+/// The time that a ring gets between two visits that move little or nothing. The first back-off is
+/// this times the number of clients, so a dry ring costs its server the same for any size of fleet.
 pub const VISIT_GAP: Duration = Duration::from_micros(250);
 
 /// The longest back-off of a fleet that is small enough to start below this.
@@ -106,11 +106,3 @@ pub const HOLE_AGE: Duration = Duration::from_millis(250);
 /// For how long a scan of all the lease words is reused, if the scan found no spare pages and no
 /// counter has moved since. Each refusal at an empty pool would otherwise need its own scan.
 pub const BARE_SCAN_AGE: Duration = Duration::from_millis(200);
-
-/// For an experiment: the number at `index` in the variable `X`, whose numbers are separated by commas.
-pub fn x(index: usize, default: f64) -> f64 {
-    static X: std::sync::LazyLock<Vec<Option<f64>>> = std::sync::LazyLock::new(|| {
-        std::env::var("X").unwrap_or_default().split(',').map(|text| text.parse().ok()).collect()
-    });
-    X.get(index).copied().flatten().unwrap_or(default)
-}

@@ -80,6 +80,7 @@ pub(crate) struct Tick {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Usage {
     pub(crate) returned: u64,
+    pub(crate) reused: u64,
     pub(crate) atomics: u64,
     pub(crate) round_trips: u64,
     pub(crate) cold_grabs: u64,
@@ -90,6 +91,7 @@ pub(crate) struct Usage {
 impl Usage {
     pub(crate) fn combine(self, other: Self, op: fn(u64, u64) -> u64) -> Self {
         Self {
+            reused: op(self.reused, other.reused),
             returned: op(self.returned, other.returned),
             atomics: op(self.atomics, other.atomics),
             round_trips: op(self.round_trips, other.round_trips),

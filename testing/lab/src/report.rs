@@ -32,6 +32,8 @@ pub struct Report {
     pub grabs_per_s: f64,
     /// Workers' pages that arrived in the ring.
     pub returns_per_s: f64,
+    /// Workers' pages that refilled their own client's reserve, and so did not go through the ring.
+    pub reused_per_s: f64,
     /// The time of every grab call, refused ones included.
     pub grab_us: Percentiles,
     /// The time of each thread's first grab after it woke, if there was any.
@@ -227,6 +229,7 @@ impl Report {
             run_pages: workload.load.run,
             held_share_min: series.iter().map(|second| second.held_share).fold(1.0, f64::min),
             grabs_per_s: all.pages as f64 / seconds,
+            reused_per_s: used.reused as f64 / seconds,
             returns_per_s: used.returned as f64 / seconds,
             grab_us: (&grabs).into(),
             wake_grab_us: times(Timed::WakeGrab),

@@ -4,7 +4,8 @@
 //! A client must wake to renew its leases anyway, and a commit is a renewal. So a client has a
 //! *tick*, whose period is the renewal period or a fraction of it. At each tick the planner fills
 //! the reserves to a high watermark and empties the outboxes. Between ticks it acts only if the
-//! reserves fall below a low watermark, a worker waits, or an outbox grows large.
+//! reserves fall below a low watermark, a worker waits, or an outbox grows large. A client
+//! whose refills would be too small and too frequent reuses its own returns instead.
 //!
 //! The numbers are in [`tuning`](crate::tuning).
 //!

@@ -13,7 +13,9 @@ pub struct Policy {
     pub reserve: Duration,
     /// How long a returned page may wait for its batch to fill; at most 460 ms.
     pub linger: Duration,
-    /// Whether returned pages may refill the reserve without going through the ring.
+    /// Whether returned pages refill the reserve whenever they can, without going through the ring.
+    /// Otherwise they do so only where the ring could not keep up: in a pool that is nearly full,
+    /// or in a very large fleet.
     pub reuse: bool,
 }
 

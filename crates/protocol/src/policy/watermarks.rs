@@ -13,7 +13,7 @@ use super::source::Source;
 use crate::timing::RENEWAL;
 use crate::tuning::{
     BUSY_MULTIPLE, IDLE_BATCHES_MAX, IDLE_SHARE_OF_FREE, IDLE_SHARE_OF_POOL, LOW_WATERMARK_SHARE,
-    VISIT_BATCHES_MIN, x,
+    VISIT_BATCHES_MIN,
 };
 
 /// Levels for all of a client's reserves together, in pages, and the periods that go with them.
@@ -27,9 +27,11 @@ pub(super) struct Watermarks {
     pub trim_above: usize,
     /// The size of a batch.
     pub batch: usize,
-    /// The time between refills. It follows the volume, down to the visit period.
+    /// The time between refills. It follows the volume, unless the client is outpaced.
     pub tick: Duration,
-    /// Whether workers use the reserves up before the next tick, although that is as soon as may be.
+    /// Whether refills would have to be both small and frequent, because the pool is nearly full or
+    /// the fleet is very large. A fleet that made those refills would spend its processors on round
+    /// trips. So an outpaced client reuses its own returns, and ticks only to renew its leases.
     pub is_outpaced: bool,
     /// The first back-off at a dry ring.
     pub backoff: Duration,
@@ -45,26 +47,24 @@ impl Watermarks {
         sources: impl Iterator<Item = &'a Source>,
     ) -> Watermarks {
         let (mut pool, mut free, mut fleet_demand) = (0.0, 0.0, demand);
-        let (mut clients, mut batch, mut batches) = (0, 1, 0);
-        let mut servers = 0;
+        let (mut servers, mut clients, mut batch, mut batch_of_each) = (0, 0, 1, 0);
         for Source { ring, others, .. } in sources.filter(|source| !source.stock.is_draining) {
             pool += f64::from(ring.geometry.pages);
             free += (ring.spare_batches() * ring.batch()) as f64;
             fleet_demand += others.per_second() * ring.batch() as f64;
-            (clients, servers, batch) =
-                (clients + ring.clients, servers + 1, batch.max(ring.batch()));
-            batches += ring.batch();
+            (servers, clients) = (servers + 1, clients + ring.clients);
+            (batch, batch_of_each) = (batch.max(ring.batch()), batch_of_each + ring.batch());
         }
-        // Each server's count is from a small sample of its seats.
+        // Each server's count of its clients is from a small sample, so the mean is the best guess.
         let clients = (clients / servers.max(1)).max(1);
-        let budget = (pool * x(7, IDLE_SHARE_OF_POOL)).min(free * IDLE_SHARE_OF_FREE);
+        let budget = (pool * IDLE_SHARE_OF_POOL).min(free * IDLE_SHARE_OF_FREE);
 
         // Pages come by the batch, so nobody keeps spare pages unless there is a batch for everybody.
         let is_affordable = free >= (clients * batch) as f64;
-        let idle = (budget as usize / clients).min(IDLE_BATCHES_MAX * batches);
+        let idle = (budget as usize / clients).min(IDLE_BATCHES_MAX * batch_of_each);
         let idle = if is_affordable && !policy.reserve.is_zero() { idle } else { 0 };
         let horizon_s =
-            policy.reserve.as_secs_f64().min(x(3, BUSY_MULTIPLE) * budget / fleet_demand.max(1.0));
+            policy.reserve.as_secs_f64().min(BUSY_MULTIPLE * budget / fleet_demand.max(1.0));
         let high = idle + (demand * horizon_s) as usize;
         // The idle share is there for a step in the load, so it is refilled as soon as it is broken into.
         let low =
@@ -74,10 +74,9 @@ impl Watermarks {
         let rounding = if high > idle && is_affordable { batch } else { 0 };
         let lasts =
             |period: &Duration| demand * period.as_secs_f64() <= (high - low).max(batch) as f64;
-        let is_outpaced = high - low < VISIT_BATCHES_MIN * batches
+        let is_outpaced = high - low < VISIT_BATCHES_MIN * batch_of_each
             && !lasts(&visit_period(clients))
-            && !policy.reserve.is_zero()
-            && x(0, 1.0) > 0.0;
+            && !policy.reserve.is_zero();
         let tick = match high == 0 || is_outpaced {
             true => RENEWAL,
             false => periods().find(lasts).or(periods().last()).unwrap_or(RENEWAL),

@@ -64,6 +64,8 @@ pub trait Allocator: Sync {
 pub struct Counters {
     /// Workers' pages that have reached the servers again.
     pub returned: u64,
+    /// Workers' pages that went to their own client's reserve instead.
+    pub reused: u64,
     /// Remote atomics.
     pub atomics: u64,
     /// Round trips for the allocator's own work.
@@ -75,8 +77,10 @@ pub struct Counters {
 }
 
 impl From<Stats> for Counters {
-    fn from(Stats { returned, atomics, round_trips, cold_grabs, reserved, .. }: Stats) -> Self {
-        Self { returned, atomics, round_trips, cold_grabs, reserved }
+    fn from(
+        Stats { returned, reused, atomics, round_trips, cold_grabs, reserved, .. }: Stats,
+    ) -> Self {
+        Self { returned, reused, atomics, round_trips, cold_grabs, reserved }
     }
 }
 

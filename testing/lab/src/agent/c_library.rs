@@ -49,7 +49,7 @@ struct COptions {
     linger_us: u64,
 }
 
-/// The first version of `keelring_stats`.
+/// `keelring_stats`. An older library leaves the fields that it does not know at zero.
 #[repr(C)]
 #[derive(Default)]
 struct CStats {
@@ -63,6 +63,8 @@ struct CStats {
     atomics: u64,
     round_trips: u64,
     _recovery: [u64; 3],
+    _transfers_and_limit: [u64; 11],
+    reused: u64,
 }
 
 type Client = *mut c_void;
@@ -370,8 +372,8 @@ impl Allocator for CLibrary {
         // SAFETY: the client is open, and the struct is as large as it says.
         let status = unsafe { (self.c.keelring_get_stats)(self.client, &mut stats) };
         assert_eq!(status, OK, "{}", self.last_error());
-        let CStats { returned, atomics, round_trips, cold_grabs, reserved, .. } = stats;
-        Counters { returned, atomics, round_trips, cold_grabs, reserved }
+        let CStats { returned, reused, atomics, round_trips, cold_grabs, reserved, .. } = stats;
+        Counters { returned, reused, atomics, round_trips, cold_grabs, reserved }
     }
 
     fn close(self) -> Result<()> {

@@ -32,7 +32,7 @@ impl Meter {
     /// What has been used since the last reading.
     pub(super) fn read(
         &mut self,
-        Counters { returned, atomics, round_trips, cold_grabs, .. }: Counters,
+        Counters { returned, reused, atomics, round_trips, cold_grabs, .. }: Counters,
     ) -> Usage {
         self.find_new_threads();
         let cpu_us = nanos(ClockId::ProcessCPUTime) / 1000;
@@ -44,7 +44,8 @@ impl Meter {
             self.background_wait_s = self.background_wait_s.max((now[1] - waited) as f64 / 1e9);
         }
         let background_cpu_us = self.background.values().map(|[ran, _]| ran).sum::<u64>() / 1000;
-        let total = Usage { returned, atomics, round_trips, cold_grabs, cpu_us, background_cpu_us };
+        let total =
+            Usage { returned, reused, atomics, round_trips, cold_grabs, cpu_us, background_cpu_us };
         total.combine(std::mem::replace(&mut self.last, total), u64::saturating_sub)
     }
 

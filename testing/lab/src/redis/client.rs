@@ -191,6 +191,7 @@ impl Allocator for Client {
         let cache = &*self.cache;
         Counters {
             returned: cache.returned(),
+            reused: cache.counters().reused.get(),
             atomics: 0,
             round_trips: self.round_trips.get(),
             cold_grabs: cache.counters().cold_grabs.get(),

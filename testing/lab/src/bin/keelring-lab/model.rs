@@ -23,11 +23,11 @@ pub fn run(names: &[String], scale: u32, seed: u64, threads: usize, json: bool) 
     println!("{:22}{:^24}{:^16}{:^24}{:^14}", "", "misses", "refused", "each second", "reserves");
     println!(
         "case       M pages/s       all  second  client     all   >1 ms   trips      MB  wakeups   \
-         mean    max  M trimmed/s"
+         mean    max  M trimmed/s   M reused/s"
     );
     for (name, at) in found {
         println!(
-            "{name:<10} {:>9.2}  {:>8.3}{:>8.3}{:>8.3}{:>8.3}{:>8.3}{:>8.0}{:>8.1}{:>9.0}{:>7.2}{:>7.2}{:>13.2}",
+            "{name:<10} {:>9.2}  {:>8.3}{:>8.3}{:>8.3}{:>8.3}{:>8.3}{:>8.0}{:>8.1}{:>9.0}{:>7.2}{:>7.2}{:>13.2}{:>13.2}",
             at.pages_per_s / 1e6,
             100.0 * at.miss_share,
             100.0 * at.miss_share_worst_second,
@@ -40,6 +40,7 @@ pub fn run(names: &[String], scale: u32, seed: u64, threads: usize, json: bool) 
             100.0 * at.reserve_share,
             100.0 * at.reserve_share_max,
             at.trimmed_per_s / 1e6,
+            at.reused_per_s / 1e6,
         );
     }
     Ok(())
