@@ -52,9 +52,10 @@ impl Report {
             f,
             "pages/s",
             format_args!(
-                "{} grabbed, {} returned",
+                "{} grabbed, {} returned to the ring, {} reused",
                 count(self.grabs_per_s),
-                count(self.returns_per_s)
+                count(self.returns_per_s),
+                count(self.reused_per_s)
             ),
         )?;
         row(f, "grab time", self.grab_us)?;
