@@ -7,7 +7,7 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use keelring_sim::{Figures, Model};
+use keelring_sim::{Figures, Model, Traffic};
 
 /// 640 clients on one server, which runs dry and stays oversubscribed.
 static DRY: LazyLock<Figures> = LazyLock::new(|| measure(crowd_at_a_dry_ring()));
@@ -29,10 +29,17 @@ fn small(name: &str) -> Model {
     case(name).shrunk(8).scaled(8)
 }
 
+/// A case with its whole fleet, for a short time.
+fn brief(model: Model) -> Model {
+    let second = Duration::from_secs(1);
+    Model { warm_up: second, length: second, ..model }.scaled(64)
+}
+
 fn crowd_at_a_dry_ring() -> Model {
     let (dry, seconds) = (case("dry"), Duration::from_secs);
     let pages_per_s = dry.pages_per_s / dry.servers as f64;
-    Model { servers: 1, pages_per_s, warm_up: seconds(1), length: seconds(5), ..dry }.scaled(32)
+    let (traffic, warm_up, length) = (Traffic::Handover, seconds(1), seconds(5));
+    Model { servers: 1, pages_per_s, traffic, warm_up, length, ..dry }.scaled(32)
 }
 
 fn measure(model: Model) -> Figures {
@@ -88,6 +95,32 @@ fn small_reserves_are_refilled_before_they_run_out() {
 #[test]
 fn small_refills_share_their_round_trips() {
     expect("the round trips a second", SCARCE.round_trips_per_s, 20_700.0);
+}
+
+#[test]
+fn a_large_fleet_in_a_nearly_full_pool_makes_few_round_trips() {
+    let found = measure(brief(case("scarce")));
+    expect("the round trips a second", found.round_trips_per_s, 50_000.0);
+    expect("the percentage refused", 100.0 * found.refused_share, 0.02);
+}
+
+#[test]
+fn a_large_fleet_with_pages_to_spare_returns_them_to_the_rings() {
+    let found = measure(brief(case("hot")));
+    expect("the percentage reused", 100.0 * found.reused_per_s / found.pages_per_s, 5.0);
+}
+
+#[test]
+fn tickets_that_were_drawn_ahead_do_not_hide_free_pages() {
+    let dry = Model { held_share: 0.85, length: Duration::from_secs(2), ..small("dry") };
+    // Small batches make each transaction a large one.
+    let found = measure(Model { geometry: dry.geometry.with_batch(8), ..dry });
+    expect("the megabytes a second, most of them sweeps", found.bytes_per_s / 1e6, 15.5);
+}
+
+#[test]
+fn a_slow_server_is_asked_for_the_pages_that_collect_there() {
+    expect("the percentage refused", 100.0 * measure(small("slow")).refused_share, 0.3);
 }
 
 #[test]

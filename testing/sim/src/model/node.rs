@@ -88,6 +88,9 @@ impl ComputeNode {
     /// What a thread does when it wakes.
     async fn run(self: Rc<Self>, returns: Returns) {
         let (world, run) = (self.client.world(), self.scaled(RUN));
+        if returns == Returns::Instead {
+            return self.give_back(run);
+        }
         let thread = self.threads_busy.replace(self.threads_busy.get() + 1);
         let (mut pages, mut asked) = (Vec::with_capacity(run), 0);
         while asked < run {
@@ -108,7 +111,7 @@ impl ComputeNode {
         match returns {
             Returns::Half => self.give_back(run / 2),
             Returns::Gradually => self.give_back(self.surplus().min(2 * run)),
-            Returns::Nothing | Returns::Everything => {}
+            Returns::Nothing | Returns::Instead | Returns::Everything => {}
         }
     }
 

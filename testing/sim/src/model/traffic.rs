@@ -29,6 +29,9 @@ pub enum Traffic {
     /// Nobody returns a page for two seconds. For four more, clients ask for twice what they
     /// return. Then they shrink to what they held at first.
     Dry,
+    /// Nobody returns a page for two seconds. Then half of the clients only return pages, and the
+    /// others only grab, at twice that rate. No client can reuse its own returns.
+    Handover,
     /// The load is steady, and one server answers nothing from the first second to the fourth.
     Silent,
 }
@@ -39,6 +42,8 @@ pub(super) enum Returns {
     Nothing,
     /// After each run, half as many pages as the run asked for.
     Half,
+    /// In place of each run, as many pages as the run would have asked for.
+    Instead,
     /// After each run, what it holds beyond its share, but at most twice the run.
     Gradually,
     /// All that it holds beyond its share, at once.
@@ -62,7 +67,9 @@ impl Traffic {
                 let hot = share * clients as f64 / count as f64;
                 (usual * (1.0 - share) + if is_hot { hot } else { 0.0 }, Returns::Gradually)
             }
-            Traffic::Dry if at < DRY.0 => (usual, Returns::Nothing),
+            Traffic::Dry | Traffic::Handover if at < DRY.0 => (usual, Returns::Nothing),
+            Traffic::Handover if client.is_multiple_of(2) => (usual, Returns::Instead),
+            Traffic::Handover => (2.0 * usual, Returns::Nothing),
             Traffic::Dry if at < DRY.1 => (usual, Returns::Half),
             Traffic::Steady | Traffic::Dry | Traffic::Silent => (usual, Returns::Gradually),
         }
