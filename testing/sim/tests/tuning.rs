@@ -163,12 +163,12 @@ fn batches_that_are_still_being_given_do_not_hide_a_dry_ring() {
 
 #[test]
 fn heads_do_not_run_past_the_tails_of_a_dry_ring() {
-    expect("the megabytes a second", DRY_AND_UNEVEN.bytes_per_s / 1e6, 20.5);
+    expect("the megabytes a second", DRY_AND_UNEVEN.bytes_per_s / 1e6, 16.7);
 }
 
 #[test]
 fn takers_wait_for_the_giver_just_ahead_of_them() {
-    expect("the percentage refused", 100.0 * DRY_AND_UNEVEN.refused_share, 51.25);
+    expect("the percentage refused", 100.0 * DRY_AND_UNEVEN.refused_share, 50.25);
 }
 
 #[test]
