@@ -11,7 +11,7 @@ use crate::timing::RENEWAL;
 
 /// The share of the pool that the whole fleet keeps in reserve while it is idle, so that a step in
 /// the load finds pages at hand.
-pub const IDLE_SHARE_OF_POOL: f64 = 0.015;
+pub const IDLE_SHARE_OF_POOL: f64 = 0.0125;
 
 /// The idle fleet's reserves as a share of the free pages, which is the tighter bound in a pool
 /// that is nearly full. With a larger share, a lone idle client would empty the ring, give its
@@ -23,7 +23,7 @@ pub const IDLE_SHARE_OF_FREE: f64 = 0.5;
 pub const IDLE_BATCHES_MAX: usize = 8;
 
 /// What the fleet keeps on top of that for its recent demand, at most, as a multiple of its budget.
-pub const BUSY_MULTIPLE: f64 = 2.0;
+pub const BUSY_MULTIPLE: f64 = 2.4;
 
 /// The low watermark as a share of the high watermark. It is what workers live on while a refill
 /// is under way.
