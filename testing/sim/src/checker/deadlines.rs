@@ -60,10 +60,15 @@ impl Checker {
             }
         };
         let watched_since = self.processes.borrow().iter().map(|at| at.troubled_until()).min()?;
-        let setbacks = self.setbacks.iter().rev().take_while(|&&at| at >= stopped_at).count();
-        let extra = ms(1_000) * setbacks.saturating_sub(SETBACKS_FREE) as u32;
+        let extra = self.setback_time(stopped_at);
         let at = stopped_at.max(watched_since) + env.scenario.geometry.lease + RECLAIM + extra;
         Some(Due { at, promise: "late_reclaim" })
+    }
+
+    /// How much longer than [`RECLAIM`] a recovery may take, given the reclaimers struck `since`.
+    pub(super) fn setback_time(&self, since: Time) -> Duration {
+        let setbacks = self.setbacks.iter().rev().take_while(|&&at| at >= since).count();
+        ms(1_000) * setbacks.saturating_sub(SETBACKS_FREE) as u32
     }
 
     /// The pages that were due before `time`.

@@ -276,7 +276,8 @@ impl ParcelLog {
             let Some(watched_since) = world.ask(|checker| checker.watched_since(world)) else {
                 continue;
             };
-            let due = job.left_at.max(watched_since) + job.keep + RECLAIM;
+            let since = job.left_at.max(watched_since);
+            let due = since + job.keep + RECLAIM + world.ask(|checker| checker.setback_time(since));
             if world.now() > due && world.ask(|checker| checker.is_sealed(page)) {
                 let left_at = job.left_at.as_secs_f64();
                 let what = format!("page {page} of server {server} is still in job {number}");
