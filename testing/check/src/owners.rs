@@ -11,6 +11,8 @@ use crate::{Lease, PageId};
 const HELD: u16 = 1 << 15;
 /// Ticks wrap at this count.
 const TICKS: u16 = 1 << 15;
+/// The bit of an entry which says that the page may really be an earlier holder's.
+const DOUBTED: u32 = 1 << 31;
 /// The bit of a lease's word which says that its client has been told of its loss.
 const LOST: u64 = 1 << 63;
 const TICKS_PER_S: f64 = 32.0;
@@ -107,6 +109,9 @@ impl<'a> Owners<'a> {
         if old as u16 & HELD != 0 {
             return Before::Held(last);
         }
+        if old & DOUBTED != 0 {
+            return Before::Free(0);
+        }
         // A tick from just after the claimer read its clock is not 17 minutes old.
         let age = tick.wrapping_sub((old >> 16) as u16) % TICKS;
         let age = if age < TICKS - TICKS / 8 { age } else { 0 };
@@ -117,13 +122,22 @@ impl<'a> Owners<'a> {
         }
     }
 
+    /// Records that `holder` was frozen between its grab and its claim, perhaps past its lease. The
+    /// claim may then have replaced the true holder's, so its release does not prove the page free.
+    pub fn doubt(&self, page: PageId, holder: Holder) {
+        let ours = u32::from(holder.entry);
+        _ = self.entry(page).map(|it| it.compare_exchange(ours, ours | DOUBTED, AcqRel, Relaxed));
+    }
+
     /// Records that `holder` is about to return `page`, unless another has claimed it since.
     #[inline]
     pub fn release(&self, page: PageId, holder: Holder, tick: u16) {
         if let Some(entry) = self.entry(page) {
             let free = u32::from(tick) << 16 | u32::from(holder.entry & !HELD);
-            let ours_or_free =
-                |old| (old as u16 == holder.entry || old as u16 & HELD == 0).then_some(free);
+            let ours_or_free = |old: u32| match old as u16 {
+                low if low == holder.entry => Some(free | old & DOUBTED),
+                low => (low & HELD == 0).then_some(free),
+            };
             let _ = entry.fetch_update(AcqRel, Relaxed, ours_or_free);
         }
     }

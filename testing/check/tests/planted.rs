@@ -235,6 +235,26 @@ fn the_table_tells_who_had_a_page_or_since_when_nobody() {
     assert_eq!(owners.lease(a), A);
 }
 
+/// A freezes between its grab and its claim. When it wakes, its pages are B's.
+#[test]
+fn a_frozen_clients_late_claim_and_release_prove_no_absence() {
+    let leases: Vec<_> = (0..Owners::LEASE_WORDS).map(|_| AtomicU64::new(0)).collect();
+    let entries: Vec<_> = (0..8).map(|_| AtomicU32::new(0)).collect();
+    let owners = Owners::new(&leases, &entries, 8);
+    let (a, b) = (owners.enrol(A).unwrap(), owners.enrol(B).unwrap());
+    let (kept, returned) = (PAGE, PageId { index: 6, ..PAGE });
+    for page in [kept, returned] {
+        owners.claim(page, b, 0);
+        assert_eq!(owners.claim(page, a, 0), Before::Held(b));
+        owners.doubt(page, a);
+        owners.release(page, a, 100);
+    }
+    owners.release(returned, b, 200);
+    assert_eq!(owners.claim(returned, b, 900), Before::Free(700));
+    // B died with this page, so the page was not free from tick 100 on.
+    assert_eq!(owners.claim(kept, b, 900), Before::Free(0));
+}
+
 #[test]
 fn an_eviction_excuses_only_the_victims_own_late_returns() {
     let evicted = || {

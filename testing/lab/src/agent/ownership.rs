@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use keelring_check::{Before, Holder, Lease, Owners, PageId, Seen, Span};
+use keelring_check::{Before, Holder, Lease, Owners, PageId, Seen, Span, terms};
 
 use super::notes::Notes;
 use super::{Allocator, Assignment};
@@ -98,6 +98,9 @@ impl<'a> OwnershipTracker<'a> {
             tenant.age_max = tenant.age_max.max(Some(age));
         }
         let span = Span::new(asked, assignment.clock.now());
+        if span.seconds() > terms::PAUSE && !surprises.is_empty() {
+            self.doubt::<A>(pages);
+        }
         let absence = |age| Span::new(Owners::returned_at(age, asked).min(asked), asked);
         for tenant in self.tenants.iter_mut().flatten().chain(&mut served) {
             let Some(age) = tenant.age_max.take() else { continue };
@@ -152,6 +155,16 @@ impl<'a> OwnershipTracker<'a> {
             }
         }
         notes.held_change -= pages.len() as i64;
+    }
+
+    #[cold]
+    fn doubt<A: Allocator>(&self, pages: &[A::Page]) {
+        let holders = self.registry.holders.lock().expect("enrolling does not panic");
+        for page in pages {
+            if let Some(&holder) = holders.get(&self.registry.lease::<A>(page)) {
+                self.registry.owners.doubt(A::id(page), holder);
+            }
+        }
     }
 
     fn prefetch<A: Allocator>(&self, pages: &[A::Page]) {
