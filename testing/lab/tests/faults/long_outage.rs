@@ -34,6 +34,7 @@ fn every_holder_keeps_its_pages_and_their_contents() {
         }
         std::thread::sleep(SECOND / 2);
     }
+    let _priority = Promoted::new();
     cluster.node(0).unwrap().resume();
 
     let back = Instant::now();

@@ -50,6 +50,7 @@ impl Scene {
     /// The other client takes every page that is left and gives it back, again and again, until it
     /// has passed the claimed slots twice. The claims must still be there.
     fn others_pass_the_claims(&self) {
+        let _priority = Promoted::new();
         let (claims, laps) = (self.remote_state.claims(), self.remote_state.laps());
         let is_aimed_at = |(_, slot): &(u32, Slot)| slot.is_filling() == (self.role == Role::Giver);
         assert!(claims.iter().any(is_aimed_at), "the failpoint missed: {claims:?}");
