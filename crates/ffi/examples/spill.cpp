@@ -151,7 +151,7 @@ int main(int argc, char** argv) try {
 
     client.flush(patience);
     keelring_stats stats = client.stats();
-    require(stats.held == 0 && stats.returned == stats.grabbed, "every page is back in the ring");
+    require(stats.held == 0 && stats.returned + stats.reused == stats.grabbed, "every page is back");
     require(client.stats(0).reachable, "the first server is reachable");
     std::printf("borrowed and returned %zu pages\n", size_t(stats.grabbed));
 

@@ -251,7 +251,8 @@ impl Client {
     /// # let client = keelring::Client::connect(&pool, options)?;
     /// let page = client.grab()?;
     /// client.return_confirmed([page], std::time::Duration::from_secs(30))?;
-    /// assert_eq!(client.stats().returned, 1);
+    /// let stats = client.stats();
+    /// assert_eq!(stats.returned + stats.reused, 1);
     /// # Ok::<(), keelring::Error>(())
     /// ```
     pub fn return_confirmed(

@@ -19,6 +19,7 @@ pub struct Stats {
     /// Pages that workers returned, and that are in the ring.
     pub returned: u64,
     /// Pages that workers returned, and that went straight to the reserve. `Policy::reuse` says when they do.
+    /// Such a page never counts as `returned`, even if a flush later brings it to the ring.
     pub reused: u64,
     /// Pages in the reserve now.
     pub reserved: u64,

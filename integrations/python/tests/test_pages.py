@@ -105,7 +105,7 @@ def test_a_grab_beyond_the_pool_takes_nothing(client, count):
 
 def test_each_way_of_returning_pages(client):
     client.grab(3).return_confirmed()
-    assert client.stats()["returned"] == 3
+    assert client.stats()["returned"] + client.stats()["reused"] == 3
     with client.grab(4) as pages:
         pass
     pages.close()

@@ -19,7 +19,8 @@ fn a_returned_handle_stays_dead_when_its_page_is_grabbed_again() {
     let second = client.grab(1)[0];
     assert_eq!((second.server, second.index), (first.server, first.index));
     client.assert_refused(&[second], first, KEELRING_BAD_HANDLE);
-    assert_eq!((client.flushed().returned, fixture.audit(0).held), (1, 1));
+    let stats = client.flushed();
+    assert_eq!((stats.returned + stats.reused, fixture.audit(0).held), (1, 1));
 }
 
 #[test]

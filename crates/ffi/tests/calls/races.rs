@@ -26,7 +26,8 @@ fn of_racing_returns_exactly_one_succeeds() {
     });
     // A page is left if all were refused on account of a batch that then failed.
     let left = pages.iter().filter(|&&page| keelring_return(page) == KEELRING_OK).count();
-    assert_eq!((won + left, client.flushed().returned), (40_000, 40_000));
+    let stats = client.flushed();
+    assert_eq!((won + left, stats.returned + stats.reused), (40_000, 40_000));
     drop(client);
     fixture.assert_all_free();
 }

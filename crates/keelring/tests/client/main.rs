@@ -180,7 +180,7 @@ fn threads_churn_and_a_flush_covers_all_of_them() {
     });
     client.flush(TIMEOUT).unwrap();
     let stats = client.stats();
-    assert_eq!((stats.returned, stats.outbox, stats.held), (stats.grabbed, 0, 0));
+    assert_eq!((stats.returned + stats.reused, stats.outbox, stats.held), (stats.grabbed, 0, 0));
     client.close().unwrap();
     fixture.assert_all_free();
 }
@@ -292,7 +292,8 @@ fn a_page_may_be_dropped_while_its_thread_exits() {
     };
     std::thread::scope(|scope| scope.spawn(work).join().unwrap());
     client.flush(TIMEOUT).unwrap();
-    assert_eq!(client.stats().returned, 2);
+    let stats = client.stats();
+    assert_eq!(stats.returned + stats.reused, 2);
 }
 
 #[test]
