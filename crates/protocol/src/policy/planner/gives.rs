@@ -11,7 +11,32 @@ impl Planner {
         let servers = self.sources().count().max(1);
         let large = (marks.high / servers).max(marks.batch);
         let (tick_at, mut has_returns) = (self.tick.1, false);
-        for Source { stock, work, .. } in self.sources.iter_mut().flatten() {
+        let (x, phase) = (crate::tuning::x(), self.phase);
+        let renewal = crate::timing::RENEWAL;
+        for source in self.sources.iter_mut().flatten() {
+            let is_deep = source.ring.spare_batches() > source.taken_by_others_in(renewal / 2);
+            let Source { stock, work, .. } = source;
+            let is_bulk = stock.outbox >= 2 * large && is_deep && !stock.is_flushing;
+            let turn =
+                stock.outbox_since.next_tick(if x == 1 { renewal / 2 } else { renewal }, phase);
+            let turn = turn.min(stock.outbox_since + linger);
+            if x > 0 && is_bulk && now < turn {
+                outlook.review_at = outlook.review_at.min(turn);
+                (work.gives, has_returns) = (false, true);
+                continue;
+            }
+            if x > 0
+                && is_deep
+                && !is_tick
+                && !stock.is_flushing
+                && !work.gives
+                && stock.outbox >= large
+                && now < turn
+            {
+                outlook.review_at = outlook.review_at.min(turn);
+                has_returns = true;
+                continue;
+            }
             let due_at = stock.outbox_since + linger;
             let joins_tick = is_tick && (due_at <= tick_at || stock.outbox >= marks.batch);
             let is_due = stock.is_flushing || stock.outbox >= large || now >= due_at || joins_tick;
