@@ -33,6 +33,8 @@ pub(super) struct Watermarks {
     /// the fleet is very large. A fleet that made those refills would spend its processors on round
     /// trips. So an outpaced client reuses its own returns, and ticks only to renew its leases.
     pub is_outpaced: bool,
+    /// The time in which every client of the fleet gets one turn to give a large outbox.
+    pub turn_period: Duration,
     /// The first back-off at a dry ring.
     pub backoff: Duration,
     /// Whether the budget is zero, because no ring has a batch to spare.
@@ -88,6 +90,7 @@ impl Watermarks {
             batch,
             tick,
             is_outpaced,
+            turn_period: (2 * visit_period(clients)).min(RENEWAL),
             backoff: first_backoff(clients),
             is_dry: free == 0.0,
         }

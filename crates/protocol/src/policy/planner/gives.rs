@@ -1,6 +1,7 @@
 //! When returned pages go to the rings.
 
 use super::{Outlook, Planner, Review};
+use crate::layout::MOVES_MAX;
 use crate::policy::source::Source;
 
 impl Planner {
@@ -11,37 +12,24 @@ impl Planner {
         let servers = self.sources().count().max(1);
         let large = (marks.high / servers).max(marks.batch);
         let (tick_at, mut has_returns) = (self.tick.1, false);
-        let (x, phase) = (crate::tuning::x(), self.phase);
-        let renewal = crate::timing::RENEWAL;
         for source in self.sources.iter_mut().flatten() {
-            let is_deep = source.ring.spare_batches() > source.taken_by_others_in(renewal / 2);
-            let Source { stock, work, .. } = source;
-            let is_bulk = stock.outbox >= 2 * large && is_deep && !stock.is_flushing;
-            let turn =
-                stock.outbox_since.next_tick(if x == 1 { renewal / 2 } else { renewal }, phase);
-            let turn = turn.min(stock.outbox_since + linger);
-            if x > 0 && is_bulk && now < turn {
-                outlook.review_at = outlook.review_at.min(turn);
-                (work.gives, has_returns) = (false, true);
-                continue;
+            let Source { ring, stock, .. } = *source;
+            // A stage of a job ends on many clients at once. If they all gave at once, their gives
+            // would hold up the takes of the next stage. So each waits for its turn, unless the
+            // ring needs the pages sooner, or they are too many to be given in good time after that.
+            let is_large = stock.outbox >= large;
+            let takes_turns = is_large
+                && stock.outbox <= 2 * MOVES_MAX * ring.batch()
+                && ring.spare_batches() > source.taken_by_others_in(marks.turn_period / 2);
+            let mut due_at = stock.outbox_since + linger;
+            if takes_turns {
+                due_at = due_at.min(stock.outbox_since.next_tick(marks.turn_period, self.phase));
             }
-            if x > 0
-                && is_deep
-                && !is_tick
-                && !stock.is_flushing
-                && !work.gives
-                && stock.outbox >= large
-                && now < turn
-            {
-                outlook.review_at = outlook.review_at.min(turn);
-                has_returns = true;
-                continue;
-            }
-            let due_at = stock.outbox_since + linger;
             let joins_tick = is_tick && (due_at <= tick_at || stock.outbox >= marks.batch);
-            let is_due = stock.is_flushing || stock.outbox >= large || now >= due_at || joins_tick;
-            work.gives = stock.outbox > 0 && (work.gives || is_due);
-            if stock.outbox > 0 && !work.gives {
+            let is_due =
+                stock.is_flushing || now >= due_at || !takes_turns && (is_large || joins_tick);
+            source.work.gives = stock.outbox > 0 && (source.work.gives || is_due);
+            if stock.outbox > 0 && !source.work.gives {
                 outlook.review_at = outlook.review_at.min(due_at);
             }
             has_returns |= stock.outbox > 0;
