@@ -1,6 +1,6 @@
 # Every return goes through the ring, unless the user asks for reuse
 
-**Status:** adopted. The figures are from the cache of `4dfc82a`.
+**Status:** adopted, except for [clients that the ring cannot keep up with](48-a-nearly-full-pool-on-a-full-machine.md). The figures are from the cache of `4dfc82a`.
 
 ## The problem
 

@@ -4,7 +4,8 @@
 [13](13-refuse-early-in-a-shortage.md), [14](14-refill-at-each-renewal.md), [27](27-one-planner-for-all-servers.md),
 [28](28-a-large-fleet-takes-turns.md), [29](29-keep-pages-where-they-will-be-used.md) and [31](31-fewer-larger-transactions.md).
 
-The runs on this page are at a quarter of full size. At full size, this policy [collapses in a nearly full pool](48-a-nearly-full-pool-on-a-full-machine.md).
+The runs on this page are at a quarter of full size. At full size, this policy [collapsed in a nearly full pool](48-a-nearly-full-pool-on-a-full-machine.md) until it learned to reuse returns.
+The choices for bulk returns and for the idle share [were changed later](91-bulk-returns-take-turns.md).
 
 ## The problem
 

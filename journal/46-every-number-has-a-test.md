@@ -1,6 +1,6 @@
 # Every tuning number has a test that fails without it
 
-**Status:** adopted in `2986829` and `a0c5670`. The 21 numbers are in `crates/protocol/src/tuning.rs`.
+**Status:** adopted in `2986829` and `a0c5670`. The numbers are in `crates/protocol/src/tuning.rs`. There were 21, and are now 23.
 
 ## The problem
 
@@ -40,7 +40,17 @@ The figures are simulated, at `a0c5670` ([log](runs/tuning/removals.txt)).
 | `HOLE_AGE` | a giver that is 200 ms away | its return | arrives | does not arrive in 3 s |
 | `BARE_SCAN_AGE` | an empty pool | MB a second | 10.3 | 23.9 |
 
-`EXTRA_TRIES` is worth the least. Three numbers are trade-offs, and removing them helped in some other load while the policy was being tuned. Without `PIPELINE_DEPTH`, four times the peak at 80% held
+Two numbers came later. Their figures are from 8314090.
+
+| Number | Load | Figure | With it | Without it |
+|---|---|---|---|---|
+| [`VISIT_BATCHES_MIN`](48-a-nearly-full-pool-on-a-full-machine.md) | 640 clients, 98% held | round trips a second | 26,709 | 129,899 |
+| [`TICKETS_AHEAD_MAX`](49-tickets-drawn-ahead-hid-the-free-pages.md) | large transactions, and then a dry ring | MB a second | 13.0 | 17.9 |
+
+Once clients reused their returns, four of the dry ring's tests passed without their numbers, because hardly a page reached the ring. Those tests now
+use traffic in which some clients only return and the others only grab. `DEEP_LANE` is then worth 15.6 MB a second against 17.3, and `EXTRA_TRIES` and `TICKET_KEPT_FOR` are worth refusals of 50.0% against 51.2% and 50.5%.
+
+`EXTRA_TRIES` was worth the least. Three numbers are trade-offs, and removing them helped in some other load while the policy was being tuned. Without `PIPELINE_DEPTH`, four times the peak at 80% held
 took 13,500 round trips a second in place of 23,600. Without `DEEP_LANE`, a pool that is 98% held behind 10 ms of uneven delay refused 2.1% of grabs
 in place of 9.7%. Without `BACKOFF_MAX`, a dry pool got 6 to 11% fewer round trips.
 

@@ -1,17 +1,17 @@
-# A nearly full pool on a full machine
+# A client that the ring cannot keep up with reuses its own returns
 
-**Status:** open. Nothing from this page is shipped.
+**Status:** adopted, in `crates/protocol/src/policy/planner/reuse.rs`. It amends [decision 18](18-returns-go-through-the-ring.md).
 
 ## The problem
 
 The [one budget](41-one-budget-for-the-reserves.md) was chosen at a quarter of full size, where `scarce` misses 0.09%. At full size on 32 cores,
-`scarce` [refuses 18 to 31% of its grabs](runs/main-job-after.md). The old policy missed 0.096% through Rust, and 20% through C.
+`scarce` [refused 18 to 31% of its grabs](runs/main-job-after.md), and `wide` missed 32 to 66%.
 
-In the collapse the held share falls to 95.5%, and the reserves have 0.5%. So about 4% of the pool is free but reaches no worker.
-We believe that those pages are skipped batches, but we have not counted them. The model says that a healthy `scarce` needs 130,000 round trips a second or more,
-which fills the machine. Gives then finish late, and takers pass their slots.
+Both have the same cause. With 98% held, or with 2,560 clients, each client's part of the budget is one to four batches. The client
+must then visit a ring for every batch or two. The model counts 130,000 round trips a second for `scarce` and 180,000 for `wide`, against 42,000 for the peak.
+A round trip over TCP costs about 130 us of processor time, so the machine fills. Gives then finish late, the rings look emptier, the budget shrinks, and the clients visit more often still.
 
-## Options
+## First attempt: change the numbers
 
 Commit 186afec makes each client of a large fleet prefer one server, by rendezvous hashing. Commit b354f44 reads the policy's numbers from the variable `X`.
 Its values are, in order: affinity, the share of free pages, the busy multiple, slack in the tick, a floor for the tick, a multiple for large outboxes, divisors for the first and
@@ -36,11 +36,56 @@ Each figure is one run of `scripts/workloads scarce --via rust,c --seconds 4`, w
 | **Ticks of at least 112 ms, and everybody sweeps** | `0,1,4,1,.2,3,8,1,16,20,0,.6` | by the second: 32, 9.3, 0.085, 28 | | 103,000 |
 | **The same, with affinity** | `1,1,4,1,.2,2,8,1,16,20,0,.6` | by the second: 24, 4.4, **0.084, 0.087** | | 87,000 |
 
-Only the last two rows ever leave the collapse. They change nine numbers at once and ran once, so we do not know which change matters, and we did not ship them.
-The next step is to separate the floor for the tick from the sweeping, and to count the skipped batches.
+Only the last two rows ever leave the collapse, and they change nine numbers at once. No row helped `wide`, which stayed at 37 to 42%.
+We shipped none of them. Commit 3cb00c7 removed the variables and the affinity.
 
-With affinity and a larger budget, `stages` through C missed 0.093%, and the first second of `step` missed 0.29%. The shipped policy had 1.2% and 8.1% on another machine.
-No option helped `wide`, which stayed at 37 to 42%.
+## Second attempt: avoid the visits
+
+A client in these workloads returns about as many pages as it grabs. It was giving those pages to a ring and taking others, a few at a time. The options differ in when the client
+moves pages from its own outbox to its own reserve instead. The figures are from the model (`keelring-lab sim --model CASE --scale 16`), in thousands of round trips a second, with the share of pages that were reused.
+
+| When a client reuses | `steady` | `hot` | `scarce` | `wide` | Commit |
+|---|---|---|---|---|---|
+| Never | 42 | | 130 | 180 | |
+| Never, but it ticks less often and keeps more | | | 112 | 155 | dce3ee7, `X=0,0,0,3.5,1.2` |
+| At every refill between ticks | 30, **22%** | 29, **58%** | 37, 77% | 126, 75% | not committed |
+| If its reserve does not last until its turn to visit | 30, **16%** | 27, **77%** | 26, 90% | 57, 97% | dce3ee7, with a seventh value of 1e9 |
+| The same, unless a refill is two batches from each server | 35, 6% | 29, 4% | 22, 91% | 57, 97% | dce3ee7 |
+| **The same, with the mean of the servers' counts of clients** | 35, 0.3% | 31, 0.2% | 25, 89% | 58, 97% | 65de102 |
+
+The peak must go through the ring, because that is what the benchmark claims to measure, and because pages must really move between clients. So the third and fourth rows were out.
+In the fifth row, some clients still believed that the fleet had over 900 clients. Each server's count comes from a sample of 16 seats, and the policy used the largest of the four.
+
+Reusing only between ticks leaves short outboxes at the ticks, and a short batch costs up to seven round trips in a deep ring. That is why the third row does so little for `wide`.
+An outpaced client therefore reuses at its ticks too, and rounds up by a batch so that nothing short is left.
+
+At full size through C, on one machine in one call:
+
+| `scarce` | Misses, % | Background cores | All cores |
+|---|---|---|---|
+| Without reuse (3a819fb, `X=0`) | 23 | 14 | 32 |
+| With reuse (850f084, a2ca2be) | 0.10, 0.11 | 3.8, 3.9 | 16, 17 |
+
+The first row already has [the fix for hidden batches](49-tickets-drawn-ahead-hid-the-free-pages.md), so that fix alone does not cure `scarce`. [The run log](runs/main-job-final.md) has the final figures.
+
+## Should every client reuse when it is about to run out?
+
+Commit 850f084 added a third watermark. Below it, any client refilled from its outboxes without waiting for the rings. It was removed in ddb6f1d.
+
+| | With the third watermark | Without |
+|---|---|---|
+| First second of `step` through C, misses in % | 0.072, 0.072 | 0.073, 0.073 |
+| The model's `slow` with a delay of 250 ms, refused in % | 1.7, or 13.8 if returns also wake the client | 0.26 |
+
+It gained nothing in the step, and it did harm beside a slow server. We did not find out exactly why.
+
+## What reuse costs
+
+- In `scarce` and `wide`, 82 to 97% of the returns no longer reach a ring. The report counts them in `reused_per_s`, and not in `returns_per_s`. These two workloads
+  now show that the allocator serves its workers. They no longer show that the ring carries 25 M pages a second.
+- A confirmed return promises that the page is in the ring. So a flush now moves the reused pages that no worker has grabbed back to the outbox, along with the pages ahead of them in the reserve.
+  The simulator's checker requires that, and the planted bug `flush-forgets-reused` shows that it does.
+- In a dry pool, clients that return pages are served before clients that do not. A dry ring still gets each outbox at each tick, so nobody is shut out.
 
 ## Wrong guesses
 
@@ -48,3 +93,5 @@ No option helped `wide`, which stayed at 37 to 42%.
 - We expected affinity to save over half of the round trips. It saved 14% in the model and nothing at the real peak. A few pages of the other servers keep coming back,
   and a short batch costs up to seven round trips in a deep ring, because it must be merged first.
 - We blamed the back-off of 225 ms, which is longer than the free pages last. A shorter back-off changed little.
+- We believed that the 4% of the pool which reached no worker in the collapse were skipped batches. Much of it was [tickets drawn ahead](49-tickets-drawn-ahead-hid-the-free-pages.md).
+- One run showed the first second of `step` falling from 23% to 0.76% with more eager reuse. The next runs showed that this was noise.
