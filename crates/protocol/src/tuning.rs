@@ -106,10 +106,3 @@ pub const HOLE_AGE: Duration = Duration::from_millis(250);
 /// For how long a scan of all the lease words is reused, if the scan found no spare pages and no
 /// counter has moved since. Each refusal at an empty pool would otherwise need its own scan.
 pub const BARE_SCAN_AGE: Duration = Duration::from_millis(200);
-
-/// For an experiment: the number in the variable `X`.
-pub fn x() -> u32 {
-    static X: std::sync::LazyLock<u32> =
-        std::sync::LazyLock::new(|| std::env::var("X").map_or(0, |text| text.parse().unwrap_or(0)));
-    *X
-}

@@ -89,6 +89,8 @@ pub(crate) struct Planner {
     /// Whether no server could be asked for part of the last refill. A slow server is in the middle of a
     /// transaction at most ticks, and would otherwise be given pages but seldom asked for any.
     is_refill_owed: bool,
+    /// Whether the last refill could not wait for its tick.
+    has_refilled_early: bool,
     /// When the reserved pages are next aged.
     age_at: Instant,
     /// Since when pages have been gathering at dry rings for a grab that they do not suffice for.
@@ -112,6 +114,7 @@ impl Planner {
             refused: Default::default(),
             tick: (RENEWAL, Instant::default()),
             is_refill_owed: false,
+            has_refilled_early: false,
             age_at: Instant::default(),
             gathering_since: None,
             popped: 0,

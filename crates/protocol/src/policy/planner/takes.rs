@@ -17,17 +17,11 @@ impl Planner {
             // The client's own returns soon close a small gap, if the client reuses them.
             let gap = if marks.is_outpaced { (marks.high - marks.low) / 2 } else { 0 };
             let rounding = if is_urgent { 0 } else { gap.max(marks.batch / 2) };
-            let x = crate::tuning::x() as usize;
-            let more = if is_hungry {
-                x % 10
-            } else if is_urgent && !is_tick {
-                x / 10
-            } else {
-                0
-            };
-            let more = if marks.is_outpaced { 0 } else { more * marks.high };
-            let missing =
-                (self.goal(review) + more).min(review.allowance).saturating_sub(level + rounding);
+            // Running low twice in one tick shows that demand is far above its estimate.
+            let is_early = is_urgent && !is_tick && !marks.is_outpaced;
+            let is_surge = std::mem::replace(&mut self.has_refilled_early, is_early) && is_early;
+            let goal = self.goal(review) + if is_surge { marks.high } else { 0 };
+            let missing = goal.min(review.allowance).saturating_sub(level + rounding);
             self.is_refill_owed = self.distribute(now, missing, is_hungry) > 0;
         }
 
