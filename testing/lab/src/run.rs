@@ -58,7 +58,7 @@ pub fn run(
     let formatted = clock.now();
     let pool_file = cluster.as_ref().map(Cluster::pool_file).unwrap_or_default();
     let mut fleet = Fleet::new(program, workload, &pool_file, Clock::zero_in(0.0), None)?;
-    let relays = cluster.as_ref().map(|it| Relays::start(workload, it.pool(), it.dir()));
+    let relays = cluster.as_ref().map(|it| Relays::start(program, workload, it));
     let relays = relays.transpose()?.unwrap_or_default();
     fleet.pool_files = relays.pool_files.clone();
     let freezes = FreezeDetector::start(fleet.clock);

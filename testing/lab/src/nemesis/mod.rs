@@ -3,7 +3,7 @@
 mod hostile;
 mod limits;
 mod operator;
-mod relay;
+pub mod relay;
 
 use std::collections::HashMap;
 use std::process::Command;

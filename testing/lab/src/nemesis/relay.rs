@@ -1,26 +1,35 @@
 //! TCP relays that delay bytes, for the links that a workload slows down.
 //!
 //! The delay is on the wire, so the transport's own timeouts and handshakes meet it too.
+//!
+//! Each relay is a process of its own. The process that runs a benchmark forks and maps memory, and
+//! on full cores that can stall all of its threads for a second. A link must not stall with them.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
+use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use keelring::Pool;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use crate::Workload;
 use crate::agent::Role;
 use crate::process::{SERVER_PRIORITY, promote};
 use crate::workload::{Injection, Kind};
+use crate::{Cluster, Process, Workload};
+
+/// The subcommand of the `keelring-lab` binary that must call [`serve`].
+pub const SUBCOMMAND: &str = "bench-relay";
 
 /// The reads that may be in flight in one direction of a connection, and the size of each.
 const CHUNKS_MAX: usize = 1024;
@@ -35,15 +44,14 @@ type Delay = Arc<AtomicI64>;
 /// The relays of one run. They end when this is dropped.
 #[derive(Default)]
 pub(crate) struct Relays {
-    delays: HashMap<Link, Delay>,
+    processes: HashMap<Link, Rc<RefCell<Process>>>,
     /// The pool files that lead through the relays: one agent's, or with `None` everybody else's.
     pub(crate) pool_files: HashMap<Option<Role>, PathBuf>,
-    _stop: Option<oneshot::Sender<()>>,
 }
 
 impl Relays {
-    /// Starts a relay for each link that the workload slows, and writes pool files into `dir`.
-    pub(crate) fn start(workload: &Workload, pool: &Pool, dir: &Path) -> Result<Self> {
+    /// Starts a relay for each link that the workload slows, and writes pool files for them.
+    pub(crate) fn start(program: &Path, workload: &Workload, cluster: &Cluster) -> Result<Self> {
         let injections = workload.injections()?;
         let slow = injections.iter().filter(|injection| injection.kind == Kind::Slow);
         let mut links: Vec<Link> = slow.map(link).collect();
@@ -52,54 +60,75 @@ impl Relays {
         }
         // An agent's own relay leads to the server's relay, so the servers' relays come first.
         links.sort_by_key(|(role, _)| role.is_some());
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let (mut relays, mut pools) = (Self::default(), HashMap::from([(None, pool.clone())]));
+        let (mut relays, mut pools) =
+            (Self::default(), HashMap::from([(None, cluster.pool().clone())]));
         for (role, server) in links {
-            if relays.delays.contains_key(&(role, server)) {
+            if relays.processes.contains_key(&(role, server)) {
                 continue;
             }
-            let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0"))?;
-            let address = listener.local_addr()?.to_string();
             let common = pools[&None].clone();
-            let pool = pools.entry(role).or_insert(common);
-            let upstream = std::mem::replace(&mut pool.servers[server as usize], address);
-            let delay = relays.delays.entry((role, server)).or_default();
-            runtime.spawn(accept(listener, upstream, delay.clone()));
+            let address = &mut pools.entry(role).or_insert(common).servers[server as usize];
+            let mut command = Command::new(program);
+            command.args([SUBCOMMAND, address]).stdin(Stdio::piped()).stdout(Stdio::piped());
+            let mut process = Process::spawn(command)?;
+            let output = BufReader::new(process.child().stdout.take().expect("it is piped"));
+            *address =
+                output.lines().next().context("the relay for a slow link ended at once")??;
+            relays.processes.insert((role, server), Rc::new(process.into()));
         }
         for (number, (role, pool)) in pools.into_iter().enumerate() {
-            let path = dir.join(format!("relayed-{number}.toml"));
+            let path = cluster.dir().join(format!("relayed-{number}.toml"));
             pool.save(&path).context("cannot write a pool file for a slow link")?;
             relays.pool_files.insert(role, path);
         }
-        let (stop, stopped) = oneshot::channel();
-        std::thread::spawn(move || {
-            // A network does not wait for the clients' cores.
-            promote(rustix::thread::gettid(), SERVER_PRIORITY);
-            runtime.block_on(stopped)
-        });
-        Ok(Self { _stop: Some(stop), ..relays })
+        Ok(relays)
     }
 
     /// Adds an injection's round trip to its link, until the result is dropped.
     pub(super) fn slow_down(&self, injection: &Injection) -> Result<Slowed> {
-        let delay = self.delays.get(&link(injection));
-        let delay = delay.context("only the links to a local server can be slowed")?.clone();
+        let relay = self.processes.get(&link(injection));
+        let relay = relay.context("only the links to a local server can be slowed")?.clone();
         let micros = (injection.round_trip_s * 1e6) as i64;
-        delay.fetch_add(micros, Relaxed);
-        Ok(Slowed { delay, micros })
+        add_delay(&relay, micros).context("the relay for a slow link has ended")?;
+        Ok(Slowed { relay, micros })
     }
 }
 
 /// Makes a link quick again when it is dropped.
 pub(super) struct Slowed {
-    delay: Delay,
+    relay: Rc<RefCell<Process>>,
     micros: i64,
 }
 
 impl Drop for Slowed {
     fn drop(&mut self) {
-        self.delay.fetch_sub(self.micros, Relaxed);
+        _ = add_delay(&self.relay, -self.micros);
     }
+}
+
+fn add_delay(relay: &RefCell<Process>, micros: i64) -> std::io::Result<()> {
+    let mut relay = relay.borrow_mut();
+    writeln!(relay.child().stdin.as_mut().expect("it is piped"), "{micros}")
+}
+
+/// The body of a relay's process. It prints its address, and then adds the microseconds on each
+/// line of its input to its round trip.
+///
+/// # Errors
+///
+/// Fails if it cannot listen, or if a line is not a number.
+pub fn serve(upstream: String) -> Result<()> {
+    // A network does not wait for the clients' cores.
+    promote(rustix::thread::gettid(), SERVER_PRIORITY);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (listener, delay) = (runtime.block_on(TcpListener::bind("127.0.0.1:0"))?, Delay::default());
+    println!("{}", listener.local_addr()?);
+    let accepting = accept(listener, upstream, delay.clone());
+    std::thread::spawn(move || runtime.block_on(accepting));
+    for line in std::io::stdin().lines() {
+        delay.fetch_add(line?.parse()?, Relaxed);
+    }
+    Ok(())
 }
 
 fn link(injection: &Injection) -> Link {

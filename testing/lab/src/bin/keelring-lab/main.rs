@@ -34,6 +34,8 @@ enum Command {
     Plot(plot::Args),
     #[command(name = keelring_lab::agent::SUBCOMMAND, hide = true)]
     Agent,
+    #[command(name = keelring_lab::relay::SUBCOMMAND, hide = true)]
+    Relay { upstream: String },
     #[command(name = keelring_lab::data::sockets::SUBCOMMAND, hide = true)]
     SocketServer,
     #[command(name = keelring_lab::parcels::SUBCOMMAND, hide = true)]
@@ -63,6 +65,7 @@ fn main() -> ExitCode {
         Command::Sim(args) => sim::run(args),
         Command::Plot(args) => plot::run(args),
         Command::Agent => keelring_lab::agent::main(),
+        Command::Relay { upstream } => keelring_lab::relay::serve(upstream),
         Command::Operator(words) => run_operator_command(words),
     })
 }
