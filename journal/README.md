@@ -124,13 +124,14 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 
 | No. | Decision | Status |
 |---|---|---|
-| 10 | [Check every page, from only what clients saw](10-check-only-what-clients-saw.md) | tightened by 77 |
+| 10 | [Check every page, from only what clients saw](10-check-only-what-clients-saw.md) | tightened by 77 and 94 |
 | 11 | [Simulate the shipped code, and check it after every step](11-simulate-the-shipped-code.md) | stands |
 | 24 | [Each feared fault has a named test that proves that the fault struck](24-a-named-test-for-each-fault.md) | stands |
 | 25 | [Model-check the hand-offs between threads, with loom](25-model-check-the-hand-offs.md) | stands |
 | 33 | [Count lost pages only after every client has stopped](33-count-lost-pages-after-all-have-stopped.md) | stands |
 | 77 | [What the checkers excuse](77-what-the-checkers-excuse.md) | stands |
 | 78 | [Faults that leave a process running](78-faults-that-leave-a-process-running.md) | stands |
+| 94 | [Find the cause of every rare failure of the fault tests](94-why-the-fault-tests-failed.md) | stands |
 
 ## Benchmarks
 

@@ -64,12 +64,19 @@ With these changes, 10,000 seeds of `operations` and 4,000 of `grabs` pass. None
 The review covers the commits up to 7cbb7e0, and also 1ce8fe1 and ea7a432. The tests that need an RDMA device or its stand-in, the tests of the C handles, the
 Python test and the outsider were read and not run. The other new tests of Python and of parcels were searched only for removed lines.
 
-## A failure that is still open
+## What became of the gaps and of the open failure
 
-`an_evicted_clients_pages_wait_out_a_lease_and_then_all_come_back` failed once in six runs of the suite, at d864283. The checker reported a `late_return` of a page that was
-nobody's from 1.775 to 6.012 s. Three clients were evicted at 1.0 s, and a thread of one victim was told at 1.750 s. That thread probably let go of the page only then, so the page
-rightly waited out the lease. That reading is not proven, because the ownership table does not name a free page's last holder.
+This section was written by the author of the changes that it names, and is not part of the review. [Decision 94](../94-why-the-fault-tests-failed.md) has the details.
 
-Two changes to the checker were tried, and a reviewer rejected both as less strict. The first excused every page that became free before a victim's last notice. The second excused only the pages that
-became free within 60 ms of a notice. Both would also excuse a healthy client's page. So the test and the checker are unchanged, and the test can fail again.
-The remedy is to record which lease released a page, and to excuse only the victims' pages.
+`an_evicted_clients_pages_wait_out_a_lease_and_then_all_come_back` failed once in six runs at d864283, with a `late_return`. Two changes to the checker were tried, and a reviewer rejected both
+as less strict. The first excused every page that became free before a victim's last notice. The second excused the pages that became free within 60 ms of a notice. Both would also excuse a healthy client's page.
+
+The failure is now explained and fixed. The ownership table names a free page's last holder, and showed that the page was a victim's. Only a victim's own pages are excused (72d7161).
+
+| Gap | Now |
+|---|---|
+| A slow link | Partly closed (b7997a7). A slow link no longer restarts a recovery's deadline while some client is near. Late pages are still excused until 1 s after the slowness, because no client can see whether the slow client claimed them. |
+| The eviction test | Closed (72d7161). Each victim's recorded pages must wait out the lease. |
+| `a_slow_grab_leaves_out_the_pages_of_a_server_that_has_since_gone` | Unchanged. Only the simulator reaches a grab that has some of its pages. |
+| A late page write | Closed (a9a6f2c). Only the overwritten page is excused. |
+| A group's deadline | Mostly closed (a9a6f2c, 9bfda5e). Faults of unrelated processes no longer count. A member's or a freer's fault still counts until it ends, and not only until that process's lease expires. |
