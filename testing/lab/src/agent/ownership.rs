@@ -110,8 +110,14 @@ impl<'a> OwnershipTracker<'a> {
             }
         }
         if !assignment.partial_table {
-            forfeited.dedup();
-            notes.seen.extend(forfeited.into_iter().map(|(age, holder)| {
+            // The recorder keeps only the longest and the latest absence of each lease's pages.
+            // A note for every page would leave each thread with room for thousands.
+            forfeited.sort_unstable_by_key(|&(age, holder)| (owners.lease(holder), age));
+            let of_leases = forfeited.chunk_by(|(_, a), (_, b)| a == b);
+            let mut ends: Vec<_> =
+                of_leases.flat_map(|ages| [ages[ages.len() - 1], ages[0]]).collect();
+            ends.dedup();
+            notes.seen.extend(ends.into_iter().map(|(age, holder)| {
                 (
                     absence(age),
                     Seen::Forfeited { lease: owners.lease(holder), grab_s: span.seconds() },

@@ -19,9 +19,6 @@ use crate::calls::Calls;
 use crate::process::private_bytes;
 use crate::record::{Record, Tick};
 
-/// The room for events that a thread's notes keep between runs. It is ample for an ordinary run.
-const SEEN_KEPT: usize = 64;
-
 pub(super) struct Recorder<'a> {
     agent: &'a Agent,
     counters: &'a (dyn Fn() -> Counters + Sync),
@@ -92,9 +89,6 @@ impl<'a> Recorder<'a> {
             };
             state.digest.add(Event { client, span, seen });
         }
-        // A grab of a lost lease's pages can leave thousands of notes. If each thread kept that
-        // room, the client's memory would seem to creep.
-        notes.seen.shrink_to(SEEN_KEPT);
         if is_urgent {
             self.send(&mut state);
         }
