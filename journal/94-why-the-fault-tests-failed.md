@@ -7,7 +7,7 @@
 Four of six runs of the tests with real processes had failed, each in a different test. One failure was still unexplained. A test that
 sometimes fails either hides a defect, or teaches everybody to ignore it.
 
-So we ran the suite in loops for 95 minutes, on 32 cores and pinned to two, and kept the output and the history of every failure. Other
+So we ran the suite in loops for 90 minutes, on 32 cores and pinned to two, and kept the output and the history of every failure. Other
 work shared the machine, whose load average was between 100 and 800. No deadline, duration or seed of a test was changed.
 
     cargo test -p keelring-lab --test faults --test storm --test bench
@@ -23,8 +23,9 @@ work shared the machine, whose load average was between 100 and 800. No deadline
 | `storm`, with `late_reclaim` | 1 of about 40 | the harness | A client froze between a grab and its entry in the table. On waking it overwrote the true holder's entry, and marked the page free. The true holder crashed 29 s later. | The release of such a page proves no absence (b6366f4). |
 | `storm`, with "there was no client_cut_one_way" | 1 of about 25 | the harness | Aimed kills happened to strike both victims of the one-way cuts just before those cuts. | An aimed kill passes over such a client (625cacc). |
 | `a_slow_link_of_its_own_costs_a_client_no_lease` | 1 of about 70 | the harness | The relays ran in the test's own process. That process's threads stalled for up to 1.2 s at nice -20, while the clients' processes recorded no stall. So the links stalled too, and nothing recorded that. | Each relay is a process of its own. |
-| `a_dead_clients_ledger_is_corrupt` | 3 of 44 | the test | The damaged byte sometimes lay in a record that a checkpoint had replaced, so nothing was corrupt. An audit showed that in 17 of 400 runs. | One byte of the newest record is damaged (6d9ceaa). |
+| `a_dead_clients_ledger_is_corrupt` | 3 of about 45 | the test | The damaged byte sometimes lay in a record that a checkpoint had replaced, so nothing was corrupt. An audit showed that in 17 of 400 runs. | One byte of the newest record is damaged (6d9ceaa). |
 | `it_was_restored_from_a_snapshot` | once | the test | The test forged three renewals. After a freeze of 1 to 1.5 s, the client's own unanswered renewal is that very word. Three renewals failed only with a freeze of 1 s, and five only with 2 s. | The test forges a thousand renewals (d0350a6), and [the promises](../docs/promises.md#what-keelring-assumes) state the limit. |
+| `parcels_are_read_exactly_outlive_their_writers_and_go_with_their_group` | twice, in one overload | the harness | Starting a process took seconds, so the time was up before every kind of fault had struck. | Each kind strikes at least once. |
 | `a_giver_pauses` | 1 of about 80 | the test | The test's own thread waited for a core behind the other tests' nodes, which run at nice -20. | The thread has that priority while it is timed (c7e085b). |
 
 Three causes are inferred from evidence, and were not seen in the failing run itself.
@@ -77,5 +78,8 @@ The last two checks pass 40,000 seeds of `parcels`, and all nine planted bugs of
 - The first deadline for groups forgot that each failed reclaimer after the second adds a second. Three of 600,000 seeds showed that.
 
 ## Still open
+
+In that one overload, builds at nice -8 filled the machine beside two runs of the suite, and an operator's command took over 8 s. The eviction test and the test of hostile peers then failed too, with no violation.
+The evictions came too late to be judged, and the reclaim could not be checked. Both tests were left as they are, because a run that has checked nothing must not pass.
 
 Seed 50329498 of `parcels` reports `late_reclaim` for a seat whose client is cut off again and again, but renews often enough to keep its lease. The simulator's checker takes the page for an orphan.

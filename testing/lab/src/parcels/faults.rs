@@ -44,7 +44,7 @@ pub struct Plan {
     pub pool: PoolSpec,
     /// How many client processes run at once.
     pub clients: usize,
-    /// For how long faults strike.
+    /// For how long faults strike. Each kind strikes at least once, however long that takes.
     pub seconds: f64,
     /// Chooses the faults.
     pub seed: u64,
@@ -122,7 +122,8 @@ fn strike(
     let start = || spawn(program, pool_file.clone(), role);
     let mut fleet = (0..plan.clients).map(|_| start()).collect::<Result<Vec<_>>>()?;
     let (clock, mut paused) = (Clock::zero_in(0.0), Vec::new());
-    for kind in KINDS.into_iter().cycle().take_while(|_| clock.now() < plan.seconds) {
+    let repeats = KINDS.into_iter().cycle().take_while(|_| clock.now() < plan.seconds);
+    for kind in KINDS.into_iter().chain(repeats) {
         sleep(Duration::from_millis(random.u64(400..1_000)));
         check_interrupt()?;
         for process in &mut fleet {
