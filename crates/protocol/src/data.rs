@@ -171,11 +171,12 @@ pub struct Stall {
 }
 
 impl Stall {
-    /// A waiting transfer looks at its path at least this often.
-    pub const PERIOD: Duration = Duration::from_millis(10);
+    /// A waiting transfer looks at its path at least this often. When servers are slow, every thread
+    /// may be waiting, and more frequent looks would take the processors that the servers need.
+    pub const PERIOD: Duration = Duration::from_millis(100);
 
     /// A longer time between two looks was a pause of our own, and not the server's silence.
-    const COUNTED_MAX: Duration = Duration::from_millis(100);
+    const COUNTED_MAX: Duration = Stall::PERIOD.saturating_mul(2);
 
     /// A stall that begins now.
     pub fn new(now: Instant) -> Stall {
