@@ -48,9 +48,11 @@ Two numbers came later. Their figures are from 8314090.
 | [`TICKETS_AHEAD_MAX`](49-tickets-drawn-ahead-hid-the-free-pages.md) | large transactions, and then a dry ring | MB a second | 13.0 | 17.9 |
 
 Once clients reused their returns, four of the dry ring's tests passed without their numbers, because hardly a page reached the ring. Those tests now
-use traffic in which some clients only return and the others only grab. `DEEP_LANE` is then worth 15.6 MB a second against 17.3, and `EXTRA_TRIES` and `TICKET_KEPT_FOR` are worth refusals of 50.0% against 51.2% and 50.5%.
+use traffic in which some clients only return and the others only grab. `DEEP_LANE` is then worth 15.6 MB a second against 17.3.
+The share of refusals turned out to vary more between seeds than `EXTRA_TRIES` or `TICKET_KEPT_FOR` changes it, so their test had been passing by chance. Each now has a figure that held over three seeds.
+Without `EXTRA_TRIES`, 60 to 67 sweeps a second find a skipped batch, in place of 32 to 38. Without `TICKET_KEPT_FOR`, hot clients in a pool that is 95% held need 5% more round trips.
 
-`EXTRA_TRIES` was worth the least. Three numbers are trade-offs, and removing them helped in some other load while the policy was being tuned. Without `PIPELINE_DEPTH`, four times the peak at 80% held
+`TICKET_KEPT_FOR` is now worth the least. Three numbers are trade-offs, and removing them helped in some other load while the policy was being tuned. Without `PIPELINE_DEPTH`, four times the peak at 80% held
 took 13,500 round trips a second in place of 23,600. Without `DEEP_LANE`, a pool that is 98% held behind 10 ms of uneven delay refused 2.1% of grabs
 in place of 9.7%. Without `BACKOFF_MAX`, a dry pool got 6 to 11% fewer round trips.
 

@@ -19,6 +19,9 @@ use crate::process::Process;
 /// Long enough for a page that a closing client gave back to be grabbed again.
 const WORKER_STALL_MAX: Duration = Duration::from_secs(2);
 
+/// How often a transfer looks whether a renewal has opened the validity window again.
+const RENEWAL_POLL: Duration = Duration::from_millis(10);
+
 /// Writes `value` to the first word of a page, or reads that word if there is no value. It gives
 /// the word, or `None` if the transfer failed.
 pub(crate) async fn transfer(
@@ -52,12 +55,12 @@ pub(crate) async fn post(
     let world = &process.env;
     let (deadline, mut stall) = (process.now() + deadline, Stall::new(process.now()));
     let mut gives_up = || process.now() >= deadline || stall.is_too_long(path, process.now());
-    let nap = || world.sleep(Stall::PERIOD.min(deadline - process.now()));
+    let nap = |period: Duration| world.sleep(period.min(deadline - process.now()));
 
     let permit = loop {
         match path.admit(direction, process.now()) {
             Ok(permit) => break permit,
-            Err(Closed::Lapsed) if !gives_up() => nap().await,
+            Err(Closed::Lapsed) if !gives_up() => nap(RENEWAL_POLL).await,
             Err(_) => return None,
         }
     };
@@ -80,7 +83,7 @@ pub(crate) async fn post(
     let mut posted = pin!(connection.post_on_channel(work, revoked.clone()));
     stalls().await;
     let replies = loop {
-        match select(&mut posted, pin!(nap())).await {
+        match select(&mut posted, pin!(nap(Stall::PERIOD))).await {
             Either::Left((replies, _)) => break replies.ok()?,
             Either::Right(_) if gives_up() => {
                 // The worker drops its channel, which revokes the list.

@@ -12,13 +12,16 @@ use keelring_sim::{Figures, Model, Traffic};
 /// 640 clients on one server, which runs dry and stays oversubscribed.
 static DRY: LazyLock<Figures> = LazyLock::new(|| measure(crowd_at_a_dry_ring()));
 
-/// The same where a packet may be held up for 2 ms, so that takers often catch up with givers. The
-/// clients ask for twice what they return, so about half of the grabs must be refused.
+/// The same where a packet may be held up for 2 ms, so that takers often catch up with givers.
 static DRY_AND_UNEVEN: LazyLock<Figures> =
     LazyLock::new(|| measure(Model { jitter: Duration::from_millis(2), ..crowd_at_a_dry_ring() }));
 
 /// 80 clients in a pool of which 98% is held.
 static SCARCE: LazyLock<Figures> = LazyLock::new(|| measure(small("scarce")));
+
+/// 160 clients, of which ten have most of the load, in a pool of which 95% is held.
+static HOT: LazyLock<Figures> =
+    LazyLock::new(|| measure(Model { held_share: 0.95, ..case("hot") }.shrunk(4).scaled(16)));
 
 fn case(name: &str) -> Model {
     Model::case(name).unwrap()
@@ -136,8 +139,12 @@ fn a_silent_server_gets_no_grab_refused() {
 
 #[test]
 fn hot_clients_do_not_catch_up_with_unfinished_slots() {
-    let found = measure(Model { held_share: 0.95, ..case("hot") }.shrunk(4).scaled(16));
-    expect("the percentage refused", 100.0 * found.refused_share, 0.005);
+    expect("the percentage refused", 100.0 * HOT.refused_share, 0.005);
+}
+
+#[test]
+fn a_taker_that_was_too_early_comes_back_with_its_ticket() {
+    expect("the round trips a second", HOT.round_trips_per_s, 13_050.0);
 }
 
 #[test]
@@ -168,7 +175,7 @@ fn heads_do_not_run_past_the_tails_of_a_dry_ring() {
 
 #[test]
 fn takers_wait_for_the_giver_just_ahead_of_them() {
-    expect("the percentage refused", 100.0 * DRY_AND_UNEVEN.refused_share, 50.25);
+    expect("the sweeps a second that find a batch", DRY_AND_UNEVEN.skip_finds_per_s, 48.0);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keelring_protocol::Branch;
 use serde::Serialize;
 
 use super::Model;
@@ -54,6 +55,8 @@ pub struct Figures {
     pub trimmed_per_s: f64,
     /// The returned pages that went to their own client's reserve in a second, and not to a ring.
     pub reused_per_s: f64,
+    /// The sweeps in a second that found batches which a head had passed.
+    pub skip_finds_per_s: f64,
     /// The same figures for each second.
     pub seconds: Vec<Second>,
 }
@@ -79,6 +82,8 @@ pub struct Second {
     pub trimmed: u64,
     /// The returned pages that went to their own client's reserve.
     pub reused: u64,
+    /// The sweeps that found batches which a head had passed.
+    pub skip_finds: u64,
     /// The largest share of the pool that was in reserves.
     pub reserve_share_max: f64,
 }
@@ -136,13 +141,15 @@ impl Log {
 
     /// Takes the counts of the sample period that ends now.
     pub fn sample(&mut self, world: &World, reserved: u64) {
-        let Counts { round_trips, bytes, wake_ups, trimmed, reused, .. } = world.counts.take();
+        let Counts { round_trips, bytes, wake_ups, trimmed, reused, branches, .. } =
+            world.counts.take();
         let (scale, reserve_share) = (self.model.scale, reserved as f64 / self.model.pages());
         self.reserve_shares.push(reserve_share);
         let second = self.second(world.now() - SAMPLE_PERIOD).expect("it is being measured");
         second.round_trips += round_trips;
         second.bytes += bytes;
         second.wake_ups += wake_ups;
+        second.skip_finds += branches.get(&Branch::SkippedBatchFound).unwrap_or(&0);
         second.trimmed += trimmed * u64::from(scale);
         second.reused += reused * u64::from(scale);
         second.reserve_share_max = second.reserve_share_max.max(reserve_share);
@@ -181,6 +188,7 @@ impl Log {
             reserve_share_max: reserve_shares.iter().copied().fold(0.0, f64::max),
             trimmed_per_s: rate(|at| at.trimmed),
             reused_per_s: rate(|at| at.reused),
+            skip_finds_per_s: rate(|at| at.skip_finds),
             seconds: seconds.clone(),
         }
     }
