@@ -70,6 +70,9 @@ struct ServerSide {
     outbox: RefCell<Outbox>,
     /// Every reused page has left the reserve once so many pages have been popped from it.
     reused_until: Cell<u64>,
+    /// Whether reused pages may have been trimmed, and not have reached the ring yet. No flush ends
+    /// before they have.
+    has_trimmed_reused: Cell<bool>,
     /// When the server becomes suspect, unless its driver hears from it before then.
     answers_until: Cell<Instant>,
     /// Whether the server has ever been in the pool. Its lease id outlasts its membership.
@@ -313,7 +316,9 @@ impl Refiller {
         let (entry, mut outbox) =
             (&self.cache.servers[server], self.servers[server].outbox.borrow_mut());
         entry.outbox.set(outbox.undelivered());
-        if let Some(flush) = outbox.take_finished_flush() {
+        if !self.servers[server].has_trimmed_reused.get()
+            && let Some(flush) = outbox.take_finished_flush()
+        {
             entry.flushes.finish(flush);
             self.cache.platform().wake_workers();
         }
@@ -325,6 +330,7 @@ impl Refiller {
         self.pop(server, usize::MAX, |_| {});
         entry.released.set(entry.handed_out());
         self.servers[server].outbox.borrow_mut().abandon();
+        self.servers[server].has_trimmed_reused.set(false);
     }
 
     fn pop(&self, server: usize, mut count: usize, mut receive: impl FnMut(&[u32])) {
@@ -420,7 +426,10 @@ impl Refiller {
         if count.min(self.cache.servers[server].reserve.len()) > 0 {
             self.set_availability(server, Availability::Unknown);
         }
+        let side = &self.servers[server];
+        let has_reused = self.cache.servers[server].reserve.popped() < side.reused_until.get();
         self.pop(server, count, |pages| {
+            side.has_trimmed_reused.update(|has| has || has_reused);
             self.listener.giving(server, pages, false);
             leaving.extend_from_slice(pages);
         });
@@ -468,9 +477,12 @@ impl Refiller {
     /// Hears that the returns collected so far are in the ring, except for the last `except`.
     pub fn delivered(&self, server: usize, except: usize) {
         let count = self.servers[server].outbox.borrow_mut().deliver(except);
+        let ends_trim = except == 0 && self.servers[server].has_trimmed_reused.take();
         if count > 0 {
             self.listener.delivered(server, except);
             self.cache.counters.delivered.add(count);
+        }
+        if count > 0 || ends_trim {
             self.settle_flushes(server);
         }
     }

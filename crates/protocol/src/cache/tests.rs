@@ -61,3 +61,29 @@ fn a_client_that_knows_of_no_lender_does_not_call_the_pool_empty() {
     refiller.set_draining(0, true);
     assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Contention)));
 }
+
+#[test]
+fn a_flush_waits_for_a_reused_page_that_is_being_trimmed() {
+    let cache = Arc::new(Cache::new(Still, Arc::default()));
+    let policy = Policy::default().with_reuse(true);
+    let refiller = Refiller::new(cache, Rc::new(Still), policy, 0, 0);
+    refiller.add_server(0);
+    refiller.renewed(0, NOW);
+    let (cache, mut leaving) = (refiller.cache(), Vec::new());
+    let geometry = crate::layout::Geometry::new(1 << 20);
+    let ring = crate::RingView { geometry, depth: 1_000, drawn_ahead: 0, clients: 1, taken: 0 };
+    refiller.refill(0, &mut vec![7], &mut leaving);
+    let mut pages = Vec::new();
+    assert_eq!(Grab::new(cache, 1, 1, Duration::ZERO).poll(&mut pages), Step::Done(Ok(1)));
+    cache.give_back(pages[0]);
+    refiller.plan(0, ring, &mut leaving);
+    assert_eq!(cache.counters().reused.get(), 1);
+    refiller.trim(0, 1, &mut leaving);
+    assert_eq!(leaving, [7]);
+
+    let flush = super::Flush::new(cache, cache.lease(0), Instant::NEVER);
+    refiller.review();
+    assert!(matches!(flush.poll(), Step::Wait(_)), "page 7 is not in the ring yet");
+    refiller.delivered(0, 0);
+    assert_eq!(flush.poll(), Step::Done(Ok(())));
+}
