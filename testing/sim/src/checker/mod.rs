@@ -211,6 +211,16 @@ impl Checker {
         Ok(())
     }
 
+    /// Hears that a grab has popped these pages, and waits for more. If they were reused, they have
+    /// now been grabbed again, even if that grab fails.
+    pub fn waits_with(&mut self, client: &Rc<ClientView>, pages: &[u32]) -> Verdict {
+        for &id in pages {
+            let hands = self.pages[id as usize].hands.iter_mut();
+            hands.filter(|hand| Rc::ptr_eq(&hand.client, client)).for_each(|at| at.reused = None);
+        }
+        Ok(())
+    }
+
     /// Hears that pages have moved from a client's reserve to its outbox.
     pub fn unreserved(&mut self, client: &Rc<ClientView>, pages: &[u32]) -> Verdict {
         pages.iter().for_each(|&id| self.set_stage(client, id, Stage::Returned));

@@ -58,6 +58,7 @@ impl Client {
                 cache.platform().rival.take();
                 if matches!(step, Step::Wait(_)) && !pages.is_empty() {
                     self.world().count_fault("grab_waited_with_pages");
+                    self.servers.all().iter().for_each(|client| client.tell_of_waiting(&pages));
                 }
                 step
             };
@@ -108,6 +109,12 @@ impl Client {
             Contention | Unreachable(_) if least == 1 => Refusal::Busy,
             _ => Refusal::Other,
         }
+    }
+
+    fn tell_of_waiting(&self, pages: &[Handle]) {
+        let own = pages.iter().filter(|page| page.server() == self.world().index);
+        let indices: Vec<u32> = own.map(|page| page.index()).collect();
+        self.checker(|checker, this| checker.waits_with(this, &indices));
     }
 
     fn tell_of_pages(&self, pages: &[Handle]) {
