@@ -85,6 +85,8 @@ It gained nothing in the step, and it did harm beside a slow server. We did not 
   now show that the allocator serves its workers. They no longer show that the ring carries 25 M pages a second.
 - A confirmed return promises that the page is in the ring. So a flush now moves the reused pages that no worker has grabbed back to the outbox, along with the pages ahead of them in the reserve.
   The simulator's checker requires that, and the planted bug `flush-forgets-reused` shows that it does.
+  A reviewer found two gaps in the first version. A reused page that was being trimmed was in neither the reserve nor the outbox, and a flush now waits for such pages.
+  A reused page can also lie in another thread's grab, which then fails. A flush would have to wait for that thread, so the promise now counts that page as grabbed.
 - In a dry pool, clients that return pages are served before clients that do not. A dry ring still gets each outbox at each tick, so nobody is shut out.
 
 ## Wrong guesses

@@ -15,7 +15,7 @@ Each figure is the percentage of misses in one run of `scripts/workloads bursts 
 
 | A large outbox is given | Through C | Through Rust | Commit |
 |---|---|---|---|
-| At once | 8.8, 7.3 | 5.4 | TURN, `X=0` |
+| At once | 8.8, 7.3 | 5.4 | a308a71, `X=0` |
 | At the client's turn within 225 ms | 4.4, 3.9 | | `X=1` |
 | **At the client's turn within 450 ms** | 2.4, 1.8 | 0.91 | `X=2` |
 
@@ -23,7 +23,7 @@ The adopted rule scales the period with the fleet, so a few clients hardly wait 
 
 | What a refill adds to the high watermark | Misses | Reserves at the peak in the model, % | Commit |
 |---|---|---|---|
-| Nothing | 5.3, 2.0 | 2.7 | MORE, `X=0` |
+| Nothing | 5.3, 2.0 | 2.7 | a002e91, `X=0` |
 | Three times the watermark, if a worker is waiting | 2.0, 2.9 | | `X=3` |
 | The watermark, if the refill could not wait for its tick | 0.49, 1.3 | **3.7** | `X=11` |
 | Both | 0.78, 2.3 | | `X=13` |
@@ -33,7 +33,7 @@ The third row is best here, but a steady client also refills early now and then,
 | | Misses, three runs in turn | Reserves at the peak in the model, % |
 |---|---|---|
 | Without the rule | 4.1, 4.5, 1.4 | 2.7 |
-| **With it** (SURGE) | 0.98, 2.1, 0.85 | 2.7 |
+| **With it** (c885e81) | 0.98, 2.1, 0.85 | 2.7 |
 
 Two earlier runs with the rule missed **36% and 20%**. They were the first runs on a fresh machine, where other workloads have also done badly, and the benchmark used 25 to 27 cores in place of 19.
 We did not record how long that machine waited for its host. So we only suspect the host, and `bursts` clearly has little slack.

@@ -49,7 +49,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 08 | [No thread waits for a worker](08-no-thread-waits-for-a-worker.md) | partly superseded by 40 and 63 |
 | 13 | [Refuse early in a shortage](13-refuse-early-in-a-shortage.md) | partly superseded by 41 |
 | 14 | [Refill at each renewal, to save wake-ups](14-refill-at-each-renewal.md) | partly superseded by 41 |
-| 18 | [Every return goes through the ring, unless the user asks for reuse](18-returns-go-through-the-ring.md) | stands |
+| 18 | [Every return goes through the ring, unless the user asks for reuse](18-returns-go-through-the-ring.md) | amended by 48 |
 | 27 | [One planner decides for all of a client's servers](27-one-planner-for-all-servers.md) | partly superseded by 41 |
 | 28 | [A large fleet takes turns at a dry ring](28-a-large-fleet-takes-turns.md) | largely superseded by 41 and 43 |
 | 29 | [Keep scarce pages where they will be used](29-keep-pages-where-they-will-be-used.md) | largely superseded by 41 |
@@ -63,7 +63,11 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 45 | [Measure the policy in virtual time](45-a-model-of-the-policy.md) | stands |
 | 46 | [Every tuning number has a test that fails without it](46-every-number-has-a-test.md) | stands |
 | 47 | [Check the cache with loom, with rivals, and with planted bugs](47-checking-the-cache.md) | stands |
-| 48 | [A nearly full pool on a full machine](48-a-nearly-full-pool-on-a-full-machine.md) | open |
+| 48 | [A client that the ring cannot keep up with reuses its own returns](48-a-nearly-full-pool-on-a-full-machine.md) | stands |
+| 49 | [A client draws at most four tickets ahead](49-tickets-drawn-ahead-hid-the-free-pages.md) | stands |
+| 90 | [A refill stays owed until a server can be asked](90-a-slow-server-is-still-asked-for-pages.md) | stands |
+| 91 | [Bulk returns take turns, and a surge doubles the refill](91-bulk-returns-take-turns.md) | stands |
+| 92 | [A waiting transfer wakes ten times a second](92-a-waiting-transfer-wakes-seldom.md) | stands |
 | 76 | [Heap headroom for the background thread](76-heap-headroom-for-the-background-thread.md) | stands |
 
 ## Reading and writing pages
