@@ -26,12 +26,14 @@ work shared the machine, whose load average was between 100 and 800. No deadline
 | `a_dead_clients_ledger_is_corrupt` | 3 of about 45 | the test | The damaged byte sometimes lay in a record that a checkpoint had replaced, so nothing was corrupt. An audit showed that in 17 of 400 runs. | One byte of the newest record is damaged (6d9ceaa). |
 | `it_was_restored_from_a_snapshot` | once | the test | The test forged three renewals. After a freeze of 1 to 1.5 s, the client's own unanswered renewal is that very word. Three renewals failed only with a freeze of 1 s, and five only with 2 s. | The test forges a thousand renewals (d0350a6), and [the promises](../docs/promises.md#what-keelring-assumes) state the limit. |
 | `parcels_are_read_exactly_outlive_their_writers_and_go_with_their_group` | twice, in one overload | the harness | Starting a process took seconds, so the time was up before every kind of fault had struck. | Each kind strikes at least once. |
+| The eviction test, with `late_reclaim` | once, beside two other runs of the suite | the harness | An eviction's recorded end left out the wait for its thread to start. Two victims were told 2 s after that end. | The operation reads the run's clock when it is in force. |
 | `a_giver_pauses` | 1 of about 80 | the test | The test's own thread waited for a core behind the other tests' nodes, which run at nice -20. | The thread has that priority while it is timed (c7e085b). |
 
-Three causes are inferred from evidence, and were not seen in the failing run itself.
+Four causes are inferred from evidence, and were not seen in the failing run itself.
 
 - For `a_giver_pauses`, we timed the same step on two full cores. It took up to 1,376 ms, of which 1,098 ms were waits for a core. With the priority it took at most 195 ms.
 - For the slow link, we believe that the test's process stalls on its address space, because it forks for fifty tests at once. We did not trace that.
+- For the late eviction, the lost time was not measured. The victims' notices and the return of their pages both fit an eviction that came 2 s later.
 - For the file limit, we did not see who took the descriptor. The only other users in that process are the library's own channels and the harness's reads of `/proc`.
 
 ## Whose page was it?

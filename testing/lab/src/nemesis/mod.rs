@@ -149,7 +149,7 @@ impl Nemesis {
                 let victim = fleet.clients().find(|&(_, other)| Some(other) == role(&injection));
                 if victim.is_some() || target == Target::Server {
                     let name = victim.map(|(client, _)| client_name(client)).unwrap_or_default();
-                    let operation = Operation::start(&injection, &name, cluster);
+                    let operation = Operation::start(&injection, &name, cluster, fleet.clock);
                     let undo = Undo::FinishOperation(operation, victim);
                     self.lasting.push(Lasting { injection, undo, onset: Span::at(now) });
                 }
@@ -365,7 +365,7 @@ impl Nemesis {
                 None
             }
             Undo::FinishOperation(operation, victim) => {
-                let ordered = Span::new(onset.from, onset.from + operation.finish()?.as_secs_f64());
+                let ordered = Span::new(onset.from, operation.finish()?);
                 if let Some((client, role)) = victim.filter(|_| injection.kind == Kind::Evict) {
                     let kinds = [FaultKind::Evict(client), FaultKind::Crash(client)];
                     fleet

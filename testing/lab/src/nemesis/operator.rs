@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
+use crate::clock::Clock;
 use crate::workload::{Injection, Kind};
 use crate::{Cluster, Process};
 
@@ -17,11 +18,16 @@ const KILL_US_MAX: u64 = 20_000;
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// An operation that is under way, on a thread of its own.
-pub(super) struct Operation(JoinHandle<Result<Duration>>);
+pub(super) struct Operation(JoinHandle<Result<f64>>);
 
 impl Operation {
     /// Begins an operation. `client` is the name of the victim, if that is a client.
-    pub(super) fn start(injection: &Injection, client: &str, cluster: &Cluster) -> Operation {
+    pub(super) fn start(
+        injection: &Injection,
+        client: &str,
+        cluster: &Cluster,
+        clock: Clock,
+    ) -> Operation {
         let server = injection.server as usize;
         let (drain, geometry) = (format!("server drain {server}"), cluster.geometry());
         let add = format!(
@@ -44,12 +50,11 @@ impl Operation {
         };
         let shell = Shell { program: cluster.program().into(), pool_file: cluster.pool_file() };
         let pause = Duration::from_secs_f64(injection.for_s.unwrap_or_default());
-        let began = Instant::now();
         Operation(thread::spawn(move || {
             first.iter().try_for_each(|line| shell.kill_and_repeat(line))?;
-            let onset = began.elapsed();
+            let in_force_by = clock.now();
             thread::sleep(pause);
-            last.iter().try_for_each(|line| shell.kill_and_repeat(line)).map(|()| onset)
+            last.iter().try_for_each(|line| shell.kill_and_repeat(line)).map(|()| in_force_by)
         }))
     }
 
@@ -57,8 +62,8 @@ impl Operation {
         self.0.is_finished()
     }
 
-    /// Says how long it took to come into force. Fails if a command never succeeded.
-    pub(super) fn finish(self) -> Result<Duration> {
+    /// Gives a time by which it was in force. Fails if a command never succeeded.
+    pub(super) fn finish(self) -> Result<f64> {
         self.0.join().expect("running commands does not panic")
     }
 }
