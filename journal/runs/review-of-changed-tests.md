@@ -80,3 +80,69 @@ The failure is now explained and fixed. The ownership table names a free page's 
 | `a_slow_grab_leaves_out_the_pages_of_a_server_that_has_since_gone` | Unchanged. Only the simulator reaches a grab that has some of its pages. |
 | A late page write | Closed (a9a6f2c). Only the overwritten page is excused. |
 | A group's deadline | Mostly closed (a9a6f2c, 9bfda5e). Faults of unrelated processes no longer count. A member's or a freer's fault still counts until it ends, and not only until that process's lease expires. |
+
+## The changes after a64cfed
+
+A second reviewer, who wrote none of these changes, read every change to a fault test, a checker, the simulator's faults, a planted bug or a workload
+from a64cfed up to cf0adc2. The questions were whether the old test was really wrong, and whether the new test is as strict about the promises.
+No change was rejected. A verdict rests on reading the change, unless it names a run. [Decision 94](../94-why-the-fault-tests-failed.md) and
+[the hunt for flaky tests](flaky-tests.md) give the authors' evidence. The failure that the section above leaves open is settled by 72d7161.
+
+### Changes that excuse more than before, or replace a test that had failed
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| On RDMA, the simulator also excuses an eviction when a handshake fails in the queue of a node that lets nobody in (777c218). | Yes. It excused the same cause whenever the handshake did not fail in the queue. | Accepted, once the limit was stated. The excuse applies with the keep-alive too, and no user's document said so. [The promises](../../docs/promises.md#what-a-lease-survives) now do. This remains a real limit of RDMA nodes. Over TCP the excuse is gone, and `behind-counts` was caught. |
+| In the simulator, a pause delays the end of a silent session by its own length, and no longer starts the second again (777c218). | Yes. Both transports keep the silence that they counted before a pause. | Sound. A real session ends no later than the model's. Only one of the 13 evictions that prompted the change was traced to this cause. |
+| The planted bug `close-outruns-write` moved from `storms` to `transfers` (777c218). | `storms` had caught it by luck. | Sound, and neither suite changed. With the bug planted, 9 of the 1,500 seeds of `transfers` failed, and 2 of 10,000 seeds of `storms`. |
+| A transfer that completes after its server has lost its memory is not blamed for the page's new holder (6c96a15). | Yes. The transfer ran on the old memory, and only its reply was read late. | Sound. The start of a transfer, each landed write and each value read are judged as before. `transfer-outlives-lease`, `transfer-outside-window` and `no-wait-after-restart` were still caught. |
+| A page that a format frees is dated from the format (d209c4a). | Yes. No client can grab a page of an unformatted server. | Sound. A return to working memory is still dated from the call. `confirmed-unfinished` was still caught. |
+| The restored client's seat has gone on by 1,000 renewals, and not by three (d0350a6). | Yes. Three renewals can give the very word that the client proposed. The seat's sequence number cannot tell the two apart, because other clients' failed CASes raise it too. | Accepted. Both numbers reach the same line of `Lease::explain`. The test alone would now miss a client that believes any nearby word. That bug was planted, and the simulator's `leases` caught it. |
+| After a blank restart, an idle client may hand out its old reserve for a second before it says `LeaseLost` (d1370c1). | Yes. Promise 5 allows that second. No other client has those pages meanwhile, because a client waits out a validity window after a node starts. | Sound. The test now also checks the lease of each page, and the lease that the error names. |
+| An aimed kill passes over a client that a scheduled fault is about to strike (625cacc). | Yes. The workload could lose a kind of fault that the test requires. | Sound. The kill goes to the next client, and the assertions are the same. A kill within 0.5 s after the start of another fault of the same client no longer happens here. The simulator's storms have no such rule. |
+| The corrupt ledger is damaged in its newest record, and not at byte 100 of each segment (6d9ceaa). | Yes. Damage to a replaced record is rightly ignored. | Sound, with the same assertions. A bug that checks only the newest fragment's checksum was planted. It survived the old test, the new test, and 2,000 seeds each of `garbage`, `storms`, `delays` and `transfers`. So the change lost nothing there, but no test was found that needs an older fragment's checksum. |
+| A group's deadline gains a second for each failed reclaimer after the second (9bfda5e). | Yes. The documents already gave that time. | Sound. Together with a9a6f2c it is stricter than at a64cfed, where any fault started the deadline again. The count includes reclaimers of other seats on that server, as it does for a seat. |
+| A client that froze between a grab and its entry in the table proves no absence by its release (b6366f4). | Yes. The late entry could hide the true holder. | Sound. The excuse needs a grab that took over 2.25 s and met another holder's entry, and covers only that grab's pages. Double holds are found as before. |
+| Two tests run their own thread at nice -20 while it is timed (c7e085b). | Yes for `a_giver_pauses`, where waits for a core took 1,098 of 1,376 ms. For `long_outage` it is a precaution. | Accepted. The deadlines are the same, and the promises concern a running thread. The cause was measured in a separate run, and not in the one that failed. |
+| Each relay for a slow link is a process (7aecb7c). | Yes. The links stalled with the test's process, which added a fault that nothing recorded. | Sound. The delays and checks are the same. The reason for the stall was not traced. |
+| The simulator's final drain first confirms a restarted node (dda2e6e). | The behaviour really changed. That client is connected to one server only, so it cannot ask the others. | Sound, and the drain's limit is the same. The new suite `removals` requires clients to catch a node up without an operator. Its three planted bugs were caught. |
+| Tests count `returned + reused` in place of `returned` (7b4bf92). | The behaviour really changed, since reuse is no longer only on request. | Accepted, and the sums are exact. These tests no longer show that a flush brings every page to the ring. The simulator does, and caught `flush-forgets-reused`. |
+| An eviction's recorded end is read from the run's clock (6800043). | Yes. The old time left out the start of the operator's thread, so it could lie before the eviction. | Sound. The deadline still runs from the end of the command. |
+| Machines of a large fleet shake hands up to once a second, and a merge may declare a slow server (540a86b). | No test failed. Five handshakes a second from 640 machines load the servers. | Accepted. Beyond 100 machines the ends of an inferred cut are coarser, by up to about a second. A declared slow server excuses no eviction. |
+| A flush need not deliver a reused page that a waiting grab has picked up (9f94658). | The check was new, and stricter than the system. See the findings below. | The excuse covers only the pages that such a grab has, and the promises state it. The reviewer proposed this remedy, so this verdict is not independent. |
+
+### Changes that are as strict as before, or stricter
+
+| Change | Verdict |
+|---|---|
+| The ownership table names a free page's last holder (72d7161). | This is the remedy that the first review asked for. Only an evicted client's own pages count from its eviction, and a planted history convicts a healthy client's page with the same times. `evict-without-a-wait` was still caught. |
+| A grab notes only the longest and the latest absence of a lost lease's pages (3c96e86, 013c9da). | The recorder kept only those two already. |
+| A cut link holds for a client that starts during the cut (f7a7cb1). | The harness was wrong. The fault is now stronger, and has a test. |
+| A slow link puts recovery off only if no client is near (b7997a7). | Stricter. It closes a gap that the first review lists. |
+| The checker of parcels excuses only the overwritten page, and only the faults that concern a group (a9a6f2c). | Stricter. It closes two more of those gaps. `no-second-look`, `group-ends-early` and `stale-end` were still caught. |
+| Each kind of fault strikes the parcels at least once (2daa69f). | The run has at least the faults that it had before. |
+| A flush must also deliver reused pages (3a819fb). | Stricter. With `undo_reuse` disabled, 70 of 3,000 seeds of `storms` failed. |
+| The test of a full file system makes two more WRITEs (10b30e6). | The node was wrong, and was fixed. The test only gained a case. |
+| New tests cover a client without file descriptors, a starved node, the queue of handshakes, removed servers and an interrupted `add` (f541707, a7ec9f0, 3e94590, dda2e6e, aac1081). | Existing tests only follow new types, and one new sentence of advice. |
+| `restart-is-trusted` matches other source text (7cd9323). | It is the same bug, and was caught. |
+| The simulator and the lab were divided into layers (b79f461, 1a46aa2). | In the simulator's checker and suites, only types and names differ. The lab's moves were not read line by line. |
+| Test nodes have loopback addresses of their own, installs take a lock, and a child is listed once it has a command line (ada888b, c3147d7). | No fault, deadline or assertion changed. |
+| The workloads `soak` and `one-page` are new, and a fault can choose among the first clients (662fd95, 540a86b). | No existing workload changed. |
+| The simulator's waiting transfer wakes every 100 ms (4bfb36d). | It follows the shipped constant. |
+| The model's tests of a dry ring use traffic that cannot be reused, with new limits (8314090, 32342ea). | These are not fault tests. The old traffic with the old limits was run at 7b4bf92, and passed, so the change hides no loss. |
+| The model's test of takers counts sweeps in place of refusals (17bdd17). | This is not a fault test either. The old limit on refusals was run at 6800043, and still held. No test checks that limit now. |
+| The planner's test of reuse moved, and has other numbers (a2ca2be). | Its old numbers now take the whole outbox, by design. It checks the same rule, and two cases were added. |
+
+### Findings in the allocator
+
+The reviewer also read the code for reuse, for a node that is behind, and for a restarted node that catches up. Both findings concern the confirmed return.
+
+| Finding | How it was shown | Outcome |
+|---|---|---|
+| A flush succeeded while a reused page was being trimmed, because the page was then in neither the reserve nor the outbox. | By reading, and then by a unit test that failed. No seed had shown it. | Fixed in 655ba42, with the reviewer's own patch and test. |
+| A flush succeeded while another thread's waiting grab had a reused page. That grab could then fail. | Seed 107624 of `storms` and seed 70003032 of `pools`, at 7b4bf92. | Stated in the promises (9f94658). The page is dropped anew, and is never lost. |
+
+The simulator starts a reused page's second again when the page enters the reserve. A trial checker counted from the return, and held every refusal against that time. It passed 10,000 seeds of `storms`, and was not kept.
+
+At 6800043, 20,000 new seeds of `storms`, `pools`, `grabs` and `transfers` passed. At 7b4bf92, seed 122139 of `operations` was stuck, and it is still open. An `add` was killed twice, the second time
+just after it had zeroed the format word, and every later `add` was refused with `Unfinished`. No page was at risk.
