@@ -21,7 +21,7 @@ A pause of all four servers for 0.4 s starts the collapse every time:
 |---|---|---|
 | 10 ms | 67, 92, 100, 100, 65, 70, 74 | c885e81 |
 | | 34, 51, 52, 50, 52, 50, 47 | |
-| **100 ms** | 0.06, 44, 21, 7.5, 4.8, 1.7, 2.1 | the commit after the freeze of the policy |
+| **100 ms** | 0.06, 44, 21, 7.5, 4.8, 1.7, 2.1 | 4bfb36d |
 | | 0.06, 45, 10, 1.1, 0.13, 0.05, 0.05 | |
 
 The old code had collapsed before the pause in both runs. The new code recovers, but it needs three seconds or more, because the load leaves only a quarter of the machine for catching up.
