@@ -59,6 +59,8 @@ pub struct Refiller {
     planner: RefCell<Planner>,
     servers: [ServerSide; SERVERS_MAX],
     gathered_at: Cell<Instant>,
+    /// Whether a flush has begun since the last review.
+    has_new_flush: Cell<bool>,
     review_at: Cell<Instant>,
     /// Tells [`run`](Self::run) that `review_at` has moved closer.
     timer: Notify,
@@ -101,6 +103,7 @@ impl Refiller {
             gathered_at: Cell::new(cache.platform().now()),
             planner: RefCell::new(Planner::new(policy, phase, seed)),
             servers: Default::default(),
+            has_new_flush: Cell::new(false),
             review_at: Cell::new(Instant::NEVER),
             timer: Notify::default(),
             cache,
@@ -183,6 +186,7 @@ impl Refiller {
             asked: handed_out + cache.shortage.refused.get(),
             waiting: cache.shortage.waiters.wanted(),
             refused: cache.shortage.waiters.take_refused(),
+            has_new_flush: self.has_new_flush.take(),
             allowance: cache.allowance(),
         };
         let reuse = |server, pages| self.reuse(server, pages);
@@ -244,6 +248,7 @@ impl Refiller {
             entry.released.add(count);
             outbox.date(count, since);
             if outbox.is_new_flush(asked) {
+                self.has_new_flush.set(true);
                 self.undo_reuse(server, &mut outbox, since);
             }
             outbox.cover(asked);

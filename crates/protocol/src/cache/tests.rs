@@ -87,3 +87,19 @@ fn a_flush_waits_for_a_reused_page_that_is_being_trimmed() {
     refiller.delivered(0, 0);
     assert_eq!(flush.poll(), Step::Done(Ok(())));
 }
+
+#[test]
+fn a_refusal_from_before_a_flush_does_not_fetch_the_flushed_pages_back() {
+    for flushes in [false, true] {
+        let cache = Arc::new(Cache::new(Still, Arc::default()));
+        let refiller = Refiller::new(cache, Rc::new(Still), Policy::default(), 0, 0);
+        refiller.add_server(0);
+        refiller.renewed(0, NOW);
+        assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Contention)));
+        let cache = refiller.cache();
+        let _flush = flushes.then(|| super::Flush::new(cache, cache.lease(0), Instant::NEVER));
+        let geometry = crate::layout::Geometry::new(1 << 20);
+        let ring = crate::RingView { geometry, depth: 1, drawn_ahead: 0, clients: 1, taken: 0 };
+        assert_eq!(refiller.plan(0, ring, &mut Vec::new()).0.takes, usize::from(!flushes));
+    }
+}

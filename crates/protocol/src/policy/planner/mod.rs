@@ -24,6 +24,8 @@ pub(crate) struct Demand {
     pub waiting: usize,
     /// The largest grab that was refused since the last review.
     pub refused: usize,
+    /// Whether a worker has begun to flush since the last review.
+    pub has_new_flush: bool,
     /// How many more pages the client's limit lets workers have.
     pub allowance: usize,
 }
@@ -224,6 +226,10 @@ impl Planner {
         }
         if demand.refused > 0 {
             self.refused = (self.refused.0.max(demand.refused), now + RENEWAL / 2);
+        }
+        // A flush hands pages to other clients, so an earlier refusal must not fetch them back.
+        if demand.has_new_flush {
+            self.refused.0 = 0;
         }
         let refused = Some(self.refused.0).filter(|&pages| pages <= demand.allowance);
         demand.waiting.min(demand.allowance).max(refused.unwrap_or(0))
