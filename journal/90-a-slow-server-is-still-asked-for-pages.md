@@ -4,7 +4,7 @@
 
 ## The problem
 
-In the rehearsal for [the run on 640 machines](97-640-machines.md), one server got 100 to 150 ms of delay and lost 5% of its packets. The fleet was fine for 11 s, and then missed 2 to 6% of its grabs in every second.
+In the rehearsal for the run on 640 machines, one server got 100 to 150 ms of delay and lost 5% of its packets. The fleet was fine for 11 s, and then missed 2 to 6% of its grabs in every second.
 
 With 82% held, the pool cannot do without a quarter of its pages. Clients gave the slow server its pages back, but seldom took any, so the free pages collected there and the other rings ran dry.
 A client decides at each tick whom to ask. A slow server is in the middle of a transaction at nearly every tick, so it is [suspect](44-a-late-server-is-suspect.md) just then, and gets no quota.

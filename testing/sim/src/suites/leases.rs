@@ -20,7 +20,7 @@ use crate::world::World;
 use crate::{Outcome, fleet, lifecycle};
 
 /// The seeds after which the runs repeat, with other details.
-pub(super) const COUNT: u64 = 42;
+pub(super) const COUNT: u64 = 54;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let pool = |clients, wardens, seats| Scenario {
@@ -48,7 +48,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         }
         8 => ordeal(pool(0, 1, 24), traced, endless_troubles),
         9 => ordeal(pool(12, 1, 16), traced, troubled_bystanders),
-        10 => ordeal(pool(60, 0, 64), traced, deaths_in_two_waves),
+        // Whether the survivor needs the suspicion depends on its phase, so this one is run more often.
+        10 | 21.. => ordeal(pool(60, 0, 64), traced, deaths_in_two_waves),
         11 => ordeal(pool(0, 0, 400), traced, short_lived_fleet),
         12 => ordeal(pool(6, 1, 8), traced, slow_links),
         13 => ordeal(pool(0, 1, 12), traced, late_renewal),
