@@ -143,6 +143,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 |---|---|---|
 | 20 | [Compare with the best Redis allocator that we can build](20-compare-with-the-best-redis.md) | stands |
 | 80 | [A benchmark that sees uneven traffic](80-a-benchmark-that-sees-uneven-traffic.md) | stands |
+| 97 | [Tidewell's fleet on many machines, and the 640 machines that we could not get](97-640-machines.md) | partly done |
+| 98 | [Memory rises to its high-water marks](98-memory-rises-to-its-high-water-marks.md) | stands |
 
 ## Names and layout
 

@@ -1,6 +1,6 @@
 # The simulator's recorded runs
 
-These runs belong to [decision 11](../11-simulate-the-shipped-code.md), which lists the numbered faults. They are all of `f0d1979` or earlier commits.
+These runs belong to [decision 11](../11-simulate-the-shipped-code.md), which lists the numbered faults. The first section's runs are of `f0d1979` or earlier commits.
 
 ## The recorded run
 
@@ -37,6 +37,28 @@ virtual time. Nor had 100,000 `pools` at each, or 200 `crowds` at the first.
 
 `cargo +nightly fuzz run -s none memory` made 25,853 runs in 200 s, and `--suite garbage` 50,000 seeds,
 with no failure.
+
+## Fresh seeds after the rewrite
+
+    keelring-lab sim --suite SUITE --seeds N --first-seed 50000000 --json
+
+At ddec57f we ran 4 million seeds of `storms`, and 600,000 each of `parcels`, `operations`, `pools`, `delays`, `transfers` and `grabs`. **55 seeds failed.** A seed replays only at its own commit.
+
+| Seeds | Example | Cause | Outcome |
+|---|---|---|---|
+| 3 | parcels 50360585 | A range of an open parcel was read after a free had succeeded. The bytes were right. The group had ended on the root's server only, so the free could not find the other parts. | Every read now checks the root (e913b7f). |
+| 1 | parcels 50185065 | A stale reference met a body that was being written, and reported corruption. | The body is read again first (e913b7f). |
+| 1 | storms 51893730 | After a rollback that nobody noticed, a new client got the very lease word of a dead one, and was fenced early. | This is now a stated limit (2757d1b). |
+| 8 | parcels 50407535 | A client's own late write overwrote a parcel, on a server without the keep-alive. | That is a stated limit, which the checker now recognises (a9a6f2c). |
+| 10 | transfers 50071091 | The checker blamed a write that had landed before its server lost its memory, and whose reply was read after the format. | The checker was wrong (6c96a15). |
+| 2 | storms 52335655 | The checker dated a newly formatted page from a return to the old memory. | The checker was wrong (d209c4a). |
+| 15 | pools 50295597 | A client that was paused for just under 2 s was evicted. In the one seed of `pools` that was traced, the simulator ended a silent session later than the real transport does. | The simulator was changed (777c218). |
+| 2 | parcels 50031757 | Pages came back late, after reclaimers had failed again and again. | A group's deadline now allows for failed reclaimers (9bfda5e). We did not replay these seeds with that change. |
+| 3 | storms 53077679 | A return was late while its client's sessions kept breaking. | Open. |
+| 10 | operations 50039826 | In eight seeds an operator's command kept failing. One seed evicted the wrong client, and one had a late return. | Open. |
+
+With only the two changes to the checker applied to ddec57f, their twelve seeds pass. At 6c96a15, 600,000 further seeds each of `parcels` and `transfers` had three late reclaims of groups, and nothing else.
+At 3c96e86, 380,000 seeds of five suites had one stuck command, and three flushes that ended before a reused page was in the ring (655ba42, 9f94658).
 
 ## Cold grabs, in simulated time
 
