@@ -135,3 +135,67 @@ impl Walk {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::{IdSet, record};
+    use super::*;
+    use crate::layout::Geometry;
+
+    const OWNER: OwnerTag = OwnerTag { seat: 1, generation: 1 };
+
+    /// The fragments of a ledger with two records, oldest first. Each record has two fragments, and
+    /// each fragment begins a segment. Neither record checkpoints a bucket, so both still count.
+    fn fragments(layout: &Layout) -> Vec<Vec<u8>> {
+        let (mut fragments, mut previous) = (Vec::new(), 0);
+        for (held, page) in [(1, 6), (2, 8)] {
+            let mut set = IdSet::new(layout.geometry.pages);
+            let (bytes, _) = record::encode(&mut set, 0, 0, held, &[], &[page]);
+            let (front, back) = bytes.split_at(bytes.len() / 2);
+            for (bytes, starts_record) in [(front, true), (back, false)] {
+                let segment = Segment { index: fragments.len() as u32, owner: OWNER };
+                let fragment = Fragment { previous, generation: 1, starts_record, bytes };
+                fragments.push(fragment.encode(layout, segment, 0));
+                previous = fragment::pointer(layout, segment.index, 0);
+            }
+        }
+        fragments
+    }
+
+    /// How many records a walk from the last fragment finds, or `None` if the ledger fails a check.
+    fn count_records(layout: &Layout, fragments: Vec<Vec<u8>>) -> Option<usize> {
+        let segments = (0..).map(|index| (index, Segment { index, owner: OWNER }));
+        let mut walk = Walk {
+            next: fragment::pointer(layout, fragments.len() as u32 - 1, 0),
+            steps_left: fragments.len(),
+            contents: segments
+                .zip(fragments)
+                .map(|((index, at), bytes)| (index, (at, bytes)))
+                .collect(),
+            chain: Vec::new(),
+            later_generation: None,
+        };
+        let (buckets, mut records) = (Ledger::new(layout).buckets(), 0);
+        while walk.next != 0 {
+            walk.record(layout, buckets)?;
+            records += 1;
+        }
+        Some(records)
+    }
+
+    /// A flipped bit in a page id names another page and leaves the count of held pages right. Only
+    /// the checksum then keeps a reclaimer from freeing a page that another client holds.
+    #[test]
+    fn a_flipped_bit_is_found_in_every_fragment_and_not_only_in_the_newest() {
+        let layout = Layout::new(Geometry::new(4096), 7);
+        let sound = fragments(&layout);
+        assert_eq!(count_records(&layout, sound.clone()), Some(2));
+        for (index, fragment) in sound.iter().enumerate() {
+            for bit in 0..8 * fragment.len() {
+                let mut damaged = sound.clone();
+                damaged[index][bit / 8] ^= 1 << (bit % 8);
+                assert_eq!(count_records(&layout, damaged), None, "bit {bit} of fragment {index}");
+            }
+        }
+    }
+}
