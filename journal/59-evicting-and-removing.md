@@ -65,6 +65,27 @@ wrote 2,000 pages and 30 parcels to the removed node, and lost them all. None of
 
 Until then, the command and the promises stated the limit and its remedy, which was to delete the region file.
 
+## Adding a server, killed twice
+
+About one seed in 30,000 of the suite `operations` ended with every `server add` refused, because the format was unfinished. The first
+attempt was killed while the CAS that names the server was still in the network. The second attempt read the settings before that CAS
+landed, so it began to format the region again, and was killed too. The server was then a member, and `add` never formatted a member.
+The second format was also unsafe, because a client could join between its look at the seats and its first WRITE.
+
+| Option | What goes wrong |
+|---|---|
+| Format a member whose format is unfinished | The pool recovers, but the needless second format can still take a new client's pages. |
+| Keep a finished format that an earlier attempt has left, if the geometry is the same | A killed attempt's WRITE of zero can still land after the next attempt has looked. |
+| **Both** | Chosen. A member is formatted only if the settings name it, since a pool file may list a server that was removed. |
+
+Seed 122139 failed before the change and passes after it. `keelring-lab sim --suite operations --first-seed 81000000 --seeds 60000`
+had no failure. The two tests `a_repeated_add_*` in `crates/cli/tests/commands/changing.rs` each fail without the change.
+
+Seed 70014597 is also reported as `stuck`, for another reason, and **still fails**. Its storm arms many pauses and restarts of one node, and each
+waits for a client's step, so they are still striking after two minutes. One of them leaves a client's claim on that node's settings.
+The operator must then wait for a lease within one session, and the node never stays up for so long. The suite's limit of 120 s
+counts this time, although the faults have not healed. The limit was left as it is.
+
 ## Planted bugs
 
 `scripts/mutants` has `evict-without-a-wait`, `remove-ignores-seats`, `join-ignores-drain` and `evicted-client-rejoins`.

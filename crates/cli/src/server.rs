@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use keelring::admin::{self, Configuration, Format, Geometry};
+use keelring::admin::{self, Configuration, Format};
 use keelring::{Error, Invalid, Pool};
 
 use crate::flags::PoolFile;
@@ -97,9 +97,12 @@ pub fn run(args: Args) -> Result<()> {
 
 fn add(file: &PoolFile, address: &str, force: bool, shape: &Shape) -> Result<()> {
     let pool = file.current()?;
-    let geometry = if pool.servers.iter().any(|member| member == address) {
-        // A server that is in the pool is not formatted.
-        Geometry::new(1)
+    let geometry = if let Some(server) = pool.servers.iter().position(|member| member == address) {
+        // A server that is in the pool is formatted only if its format is unfinished.
+        match admin::geometry(&pool, server) {
+            Ok(own) => own,
+            Err(_) => shape.geometry(&pool, server, reference_geometry(&pool, &[server]))?,
+        }
     } else {
         let free = (0..).find(|server| pool.address(*server).is_none()).expect("a pool is finite");
         let mut larger = pool.clone();

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use keelring::{Busy, Client, Error, Options, Page, Pool};
 use keelring_cli::launch::free_address;
 use keelring_lab::{Cluster, Process};
-use keelring_protocol::layout::{Layout, SETTINGS_WORD, SettingsWord};
+use keelring_protocol::layout::{FORMAT_WORD, Layout, SETTINGS_WORD, SettingsWord};
 
 use crate::fixture::{
     Holder, PAGES, TIMEOUT, cluster, command, eventually, fails, json, scrape, spec, start,
@@ -266,6 +266,53 @@ fn an_add_that_was_killed_after_its_format_is_finished_although_a_client_uses_th
     tamper(cluster.pool(), 0, |work| work.cas(SETTINGS_WORD, word_after, word_before));
     assert!(succeeds(&file_before, &add).contains("Server 1"));
     pages.iter_mut().for_each(|page| eventually(|| page.write(0, b"still mine").ok()));
+}
+
+fn read_word(cluster: &Cluster, server: usize, address: u64) -> u64 {
+    let bytes = tamper(cluster.pool(), server, |work| work.read_word(address));
+    u64::from_le_bytes(bytes.try_into().unwrap())
+}
+
+/// Removes server 1 of two, and gives the command that adds it again.
+fn remove_second_server(cluster: &Cluster, file: &Path) -> String {
+    succeeds(file, "server drain 1");
+    succeeds(file, "server remove 1");
+    format!("server add {} --pages {PAGES}", cluster.pool().servers[1])
+}
+
+#[test]
+fn a_repeated_add_keeps_a_finished_format_unless_it_asks_for_another_geometry() {
+    let cluster = cluster(&spec(2));
+    let file = copy_of(&cluster.pool_file(), "operator");
+    let add = remove_second_server(&cluster, &file);
+    let word_before = read_word(&cluster, 0, SETTINGS_WORD);
+    let format_id_after = |line: &str| {
+        succeeds(&copy_of(&file, "attempt"), line);
+        // This leaves what a kill would have left: only the new server knows that it was added.
+        let word_after = read_word(&cluster, 0, SETTINGS_WORD);
+        tamper(cluster.pool(), 0, |work| work.cas(SETTINGS_WORD, word_after, word_before));
+        read_word(&cluster, 1, FORMAT_WORD)
+    };
+    let first = format_id_after(&add);
+    assert_eq!(format_id_after(&add), first, "a client could have joined during this format");
+    assert_ne!(format_id_after(&format!("{add} --lanes 3")), first);
+}
+
+#[test]
+fn a_repeated_add_formats_an_added_server_whose_format_is_unfinished() {
+    let cluster = cluster(&spec(2));
+    let file = copy_of(&cluster.pool_file(), "operator");
+    let interrupt =
+        |server| tamper(cluster.pool(), server, |work| work.write(FORMAT_WORD, &[0; 8]));
+    let add = remove_second_server(&cluster, &file);
+    succeeds(&file, &add);
+    interrupt(1);
+    assert!(succeeds(&file, &add).contains("Server 1"));
+    gets_exactly(&connect(&file, "holder"), &mut Vec::new(), 2 * PAGES);
+
+    // Only a pool file says that server 0 belongs to the pool, and a file may be out of date.
+    interrupt(0);
+    fails(&file, &format!("server add {}", cluster.pool().servers[0]), "format is unfinished");
 }
 
 #[test]

@@ -69,7 +69,8 @@ pub fn request_key_reload(pool: &Pool) -> Result<Configuration> {
 }
 
 /// Formats the memory node at `address` and adds it to the pool, under the lowest free number. A
-/// server that is in the pool already is not formatted, and lends again if it was draining.
+/// server that is in the pool already is not formatted, and lends again if it was draining. The
+/// exception is an added server whose format is unfinished, since it has no page to lose.
 ///
 /// # Errors
 ///

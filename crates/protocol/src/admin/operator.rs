@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 
 use super::remove::{Removal, remove};
 use super::{Format, format_with_settings};
-use crate::layout::ServerState;
+use crate::layout::{Geometry, ServerState};
 use crate::settings::{self, ADDRESS_LEN_MAX, Limit, Revision, SERVERS_MAX, Settings, Stored};
 use crate::{Fault, Server, Unusable};
 
@@ -229,6 +229,7 @@ impl Operator<'_> {
 
     /// Formats the memory node at `address` and adds it to the pool, under the lowest free number.
     /// A server that is in the pool already is not formatted, and lends again if it was draining.
+    /// The exception is an added server whose format is unfinished, since it has no page to lose.
     ///
     /// # Errors
     ///
@@ -236,7 +237,19 @@ impl Operator<'_> {
     pub async fn add(&self, address: &str, format: &Format) -> Result<PoolSettings, ChangeError> {
         let known = self.read().await;
         if let Some(server) = known.addresses.iter().position(|member| member == address) {
-            known.copies[&server].clone().map_err(|fault| known.blame(server, fault))?;
+            let ready = match &known.copies[&server] {
+                // A killed attempt's last WRITE can zero the format word after another attempt has
+                // named the server. A pool file's word is not enough here, as the file may be old.
+                Err(Fault::Unusable(Unusable::Unfinished))
+                    if was_added(&known.settings, server, address) =>
+                {
+                    let (node, format) =
+                        ((self.dial)(server, address), Format { force: false, ..*format });
+                    format_with_settings(&node, &format, &known.settings).await
+                }
+                copy => copy.clone().map(drop),
+            };
+            ready.map_err(|fault| known.blame(server, fault))?;
             let edit = |settings: &mut Settings, revision| {
                 settings.set_server_state(server, ServerState::Active, revision);
                 Ok(())
@@ -254,20 +267,25 @@ impl Operator<'_> {
             return Err(known.blame(server, fault.clone()));
         }
 
-        // Add 1. A crash here leaves a server that only its own copy of the settings names. It is
-        // formatted again, unless clients whose pool files list it have begun to use it.
+        // Add 1. A crash here leaves a server that only its own copy of the settings names. The next
+        // attempt keeps that format, because clients may begin to use it at any moment: their pool
+        // files may list the server, and the killed attempt's Add 2 may still be in the network.
         let (server, is_discarded) = self.choose_number(&known, address).await?;
-        let mut with_it = known.settings.clone();
-        with_it.add_server(server, address, with_it.next_revision(self.clock));
-        let format = Format { force: format.force || is_discarded, ..*format };
-        let formatted =
-            format_with_settings(&(self.dial)(server, address), &format, &with_it).await;
-        if let Err(fault) = formatted {
-            let interrupted = self.interrupted_add(&known, server, address).await;
-            with_it = interrupted
-                .filter(|_| matches!(fault, Fault::Unusable(Unusable::InUse(_))))
-                .ok_or(ChangeError::Server { server, address: address.into(), fault })?;
-        }
+        let blame = |fault| ChangeError::Server { server, address: address.into(), fault };
+        let with_it = match self.interrupted_add(&known, server, address).await.map_err(blame)? {
+            Some((settings, geometry)) if geometry == format.geometry => settings,
+            interrupted => {
+                let mut with_it = known.settings.clone();
+                with_it.add_server(server, address, with_it.next_revision(self.clock));
+                let format = Format { force: format.force || is_discarded, ..*format };
+                let node = (self.dial)(server, address);
+                match (format_with_settings(&node, &format, &with_it).await, interrupted) {
+                    // The operator has asked for another geometry, but too late.
+                    (Err(Fault::Unusable(Unusable::InUse(_))), Some((settings, _))) => settings,
+                    (formatted, _) => formatted.map(|()| with_it).map_err(blame)?,
+                }
+            }
+        };
 
         // Add 2. Clients begin to use the server when any other server names it.
         let edit = |settings: &mut Settings, _| match settings.addresses(self.file).get(server) {
@@ -282,17 +300,21 @@ impl Operator<'_> {
         self.change(known, edit).await
     }
 
-    /// The settings that an earlier attempt to add this server has left there, if it did.
+    /// The settings and the geometry with which an earlier attempt has formatted this server, if one
+    /// did. Fails if the server does not answer, since silence does not prove that none did.
     async fn interrupted_add(
         &self,
         known: &PoolSettings,
         server: usize,
         address: &str,
-    ) -> Option<Settings> {
-        let conn = (self.dial)(server, address).open().await.ok()?;
-        let mut settings = settings::load(&conn).await.ok()?.settings;
+    ) -> Result<Option<(Settings, Geometry)>, Fault> {
+        let conn = match (self.dial)(server, address).open().await {
+            Err(Fault::Unusable(_)) => return Ok(None),
+            opened => opened?,
+        };
+        let mut settings = settings::load(&conn).await?.settings;
         settings.merge(&known.settings);
-        (settings.addresses(&[]).get(server)? == address).then_some(settings)
+        Ok(was_added(&settings, server, address).then_some((settings, conn.layout.geometry)))
     }
 
     /// The number for a new server, and whether its region holds a server that the pool has given
@@ -318,8 +340,7 @@ impl Operator<'_> {
         }
         let own = async { settings::load(&(self.dial)(former, address).open().await?).await };
         let is_discarded = own.await.is_ok_and(|own| {
-            own.word.state() == ServerState::Removed
-                || own.settings.addresses(&[]).get(former).is_some_and(|added| added == address)
+            own.word.state() == ServerState::Removed || was_added(&own.settings, former, address)
         });
         Ok((free, is_discarded))
     }
@@ -367,6 +388,11 @@ impl Operator<'_> {
         let copies = join_all(members(&addresses).map(publish)).await.into_iter().collect();
         PoolSettings { settings, addresses, copies }
     }
+}
+
+/// Whether the settings themselves, without a pool file, give this server this address.
+fn was_added(settings: &Settings, server: usize, address: &str) -> bool {
+    settings.addresses(&[]).get(server).is_some_and(|added| added == address)
 }
 
 fn members(addresses: &[String]) -> impl Iterator<Item = (usize, String)> {
