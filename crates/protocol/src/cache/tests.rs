@@ -103,3 +103,24 @@ fn a_refusal_from_before_a_flush_does_not_fetch_the_flushed_pages_back() {
         assert_eq!(refiller.plan(0, ring, &mut Vec::new()).0.takes, usize::from(!flushes));
     }
 }
+
+#[test]
+fn a_worker_that_flushes_after_each_refusal_is_still_served() {
+    let cache = Arc::new(Cache::new(Still, Arc::default()));
+    let refiller = Refiller::new(cache, Rc::new(Still), Policy::default(), 0, 0);
+    refiller.add_server(0);
+    refiller.renewed(0, NOW);
+    let (cache, geometry) = (refiller.cache(), crate::layout::Geometry::new(1 << 20));
+    let ring = crate::RingView { geometry, depth: 1, drawn_ahead: 0, clients: 1, taken: 0 };
+    refiller.plan(0, ring, &mut Vec::new());
+    // The first refusal starts a shortage, in which even a grab with a deadline does not wait.
+    assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Contention)));
+    let takes_a_batch = (0..100).any(|_| {
+        let _flush = super::Flush::new(cache, cache.lease(0), Instant::NEVER);
+        let takes = refiller.plan(0, ring, &mut Vec::new()).0.takes;
+        let retry = Grab::new(cache, 1, 1, Duration::from_millis(5)).poll(&mut Vec::new());
+        assert_eq!(retry, Step::Done(Err(Refusal::Contention)));
+        takes > 0
+    });
+    assert!(takes_a_batch, "the ring has a free batch, and the client never asks for it");
+}

@@ -86,6 +86,8 @@ pub(crate) struct Planner {
     demand: Rate,
     /// The largest grab that was refused lately, and until when pages are fetched for its retry.
     refused: (usize, Instant),
+    /// The pages that had left the reserves when a flush last cancelled a refusal's demand.
+    popped_at_cancellation: Option<u64>,
     /// The period of the ticks, and the next tick.
     tick: (Duration, Instant),
     /// Whether no server could be asked for part of the last refill. A slow server is in the middle of a
@@ -114,6 +116,7 @@ impl Planner {
             sources: Vec::new(),
             demand: Rate::default(),
             refused: Default::default(),
+            popped_at_cancellation: None,
             tick: (RENEWAL, Instant::default()),
             is_refill_owed: false,
             has_refilled_early: false,
@@ -228,8 +231,13 @@ impl Planner {
             self.refused = (self.refused.0.max(demand.refused), now + RENEWAL / 2);
         }
         // A flush hands pages to other clients, so an earlier refusal must not fetch them back.
-        if demand.has_new_flush {
-            self.refused.0 = 0;
+        // But a client that has got no page since it last gave way keeps its demand. Otherwise a
+        // worker that flushes after each refusal would never be served.
+        if demand.has_new_flush && self.refused.0 > 0 {
+            let popped = self.sources().map(|source| source.stock.popped).sum();
+            if self.popped_at_cancellation.replace(popped) != Some(popped) {
+                self.refused.0 = 0;
+            }
         }
         let refused = Some(self.refused.0).filter(|&pages| pages <= demand.allowance);
         demand.waiting.min(demand.allowance).max(refused.unwrap_or(0))
