@@ -84,6 +84,8 @@ fn a_flush_waits_for_a_reused_page_that_is_being_trimmed() {
     let flush = super::Flush::new(cache, cache.lease(0), Instant::NEVER);
     refiller.review();
     assert!(matches!(flush.poll(), Step::Wait(_)), "page 7 is not in the ring yet");
+    refiller.delivered(0, 1);
+    assert!(matches!(flush.poll(), Step::Wait(_)), "the give has committed, but is not finished");
     refiller.delivered(0, 0);
     assert_eq!(flush.poll(), Step::Done(Ok(())));
 }
