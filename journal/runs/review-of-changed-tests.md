@@ -146,3 +146,39 @@ The simulator starts a reused page's second again when the page enters the reser
 
 At 6800043, 20,000 new seeds of `storms`, `pools`, `grabs` and `transfers` passed. At 7b4bf92, seed 122139 of `operations` was stuck, and it is still open. An `add` was killed twice, the second time
 just after it had zeroed the format word, and every later `add` was refused with `Unfinished`. No page was at risk.
+
+## The changes after cf0adc2
+
+A third reviewer wrote none of these changes, except where a row says so. This reviewer also judged the two remedies that the second reviewer had proposed.
+
+| Change | Verdict |
+|---|---|
+| A flush waits for reused pages that are being trimmed (655ba42). | Sound. The wait ends only when the seat has nothing left to give and every move is finished, or when the lease is lost. A waiting flush stops both pipelining and reuse, so the driver gets there. In 15,000 new seeds of `storms`, the rule held eight flushes, and each went on within two successful renewals. |
+| The test of that rule. | The usual seeds of `storms` caught none of three planted bugs: no wait, a wait that never ends, and a wait that ends at the commit. The unit test now catches all three. For the third bug, the reviewer added an assertion (be80607). |
+| The checker excuses a reused page that a waiting grab has picked up (9f94658). | Accepted as a stated limit, but **it is less strict than the original promise**, that a flush succeeds only when the pages are in the ring. The old check was right about that promise, and the promise was narrowed to fit the allocator. A running grab keeps such a page for at most 50 ms. Other clients see the same as if the page had gone through the ring and the waiting grab had taken it. `flush-forgets-reused` is still caught. |
+| A refusal from before a flush does not fetch the flushed pages back (3f343d9). | **Rejected as it stood**, because it could starve a client. See below. The same commit narrows the promise: a returner may take its own confirmed pages from the ring again, and then die with them. |
+| A worker that flushes after each refusal keeps its demand (c83dcf3). | This is the reviewer's own patch and test, so no independent verdict exists. |
+| `leases` has 54 seeds in place of 42, after `suspicion-forgotten` had survived (1f14106). | Stricter. Seeds 0 to 41 are the same runs, and the new seeds repeat the two waves of deaths. At c83dcf3 the bug is caught by seed 44. That still depends on the seed, so a change to the policy may hide the bug again. |
+| Promise 5's row says that a restarted node gives no new lease until it has caught up (1f14106). | Accepted. This narrows "the other servers keep serving", but a node with an old disk must catch up before it answers. No checker changed. |
+| A repeated `add` keeps a finished format (bea2034). | Two tests are new, and no existing test changed. This answers seed 122139 above. Its author reports that seed 70014597 of `operations` still fails for another reason, and left the limit as it was. |
+
+The excuse of 9f94658 lasts until the page is next grabbed. So the simulator does not require a later flush to deliver a page that a failed grab has dropped anew. By reading, the allocator does deliver that page.
+
+### A flush could starve its own client
+
+At a dry ring, a grab with a short deadline is refused without waiting. The refusal is then the only sign of demand, and 3f343d9 let each flush cancel that sign.
+In this trial, a worker tried a grab with a deadline of 5 ms, slept for 5 ms, and tried again. Another client then returned the pool's only free page. The node was real, and the machine was busy.
+
+| The worker | Time until it got the page, in four runs |
+|---|---|
+| Does not flush | 15, 15, 46 and 56 ms |
+| Flushes after each refusal, at 3f343d9 | 0.2, 0.8, **2.3 and 3.5 s**, against promise 4's second |
+| Flushes after each refusal, with the patch of c83dcf3 | 5, 10, 10 and 58 ms |
+
+Now a flush cancels the demand only if a page has left the reserves since the last cancellation. `a_worker_that_flushes_after_each_refusal_is_still_served` fails without that rule.
+
+### The checksum of an older fragment
+
+The gap that the second reviewer found is closed (28196ab). A unit test builds a ledger of two records in four fragments, and flips each bit in turn.
+It caught three planted bugs, which check only the newest fragment, only the two newest, or only the last fragment of each record.
+These bugs are not in `scripts/mutants.toml`, because that script runs only the simulator.
