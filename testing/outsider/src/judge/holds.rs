@@ -32,8 +32,11 @@ pub fn gather(record: &Record, leases: &Leases, verdict: &mut Verdict) -> Vec<Ho
         }
         let (end, silenced) = (leases.known_end(lease), leases.silenced(lease));
         let of = |kind| calls.iter().filter(move |call| call.kind == kind);
+        // A run of grabs that began first may get a page last, after other threads have held it.
+        let mut grabs: Vec<_> = of(Kind::Grab).collect();
+        grabs.sort_by_key(|grab| grab.answered);
         let mut returns = of(Kind::Return);
-        for &Event { asked, answered: got, .. } in of(Kind::Grab) {
+        for &Event { asked, answered: got, .. } in grabs {
             let returned = returns.next().map(|call| call.asked);
             let confirmed = of(Kind::Confirmed).find(|call| Some(call.asked) == returned);
             let is_returned = returned.is_some_and(|returned| returned < silenced);
@@ -98,4 +101,21 @@ pub fn check_overlaps(record: &Record, holds: &[Hold], leases: &mut Leases, verd
             }
         }
     }
+}
+
+#[test]
+fn threads_that_pass_a_page_on_quickly_hold_it_once() {
+    let is_double = |holds: [(Time, Time, Time); 3]| {
+        let events = holds.into_iter().flat_map(|(asked, got, left)| {
+            [Event::new(Kind::Grab, 3, asked, got), Event::new(Kind::Return, 3, left, left)]
+        });
+        let record = Record { events: events.collect(), ..Record::blank() };
+        let (mut leases, mut verdict) = (Leases::new(&record), Verdict::default());
+        let holds = gather(&record, &leases, &mut verdict);
+        check_overlaps(&record, &holds, &mut leases, &mut verdict);
+        verdict.count("double_hold") > 0
+    };
+    assert!(!is_double([(0, 30, 31), (10, 11, 12), (20, 21, 22)]));
+    assert!(is_double([(0, 21, 31), (10, 11, 12), (19, 20, 22)]));
+    assert!(is_double([(0, 30, 31), (10, 11, 22), (20, 21, 23)]));
 }
