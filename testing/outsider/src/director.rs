@@ -59,6 +59,7 @@ pub fn play(size: Size, acts: &[Act], seed: u64) -> Result<Record> {
         stalls: vec![],
         delays: vec![],
         faults: vec![],
+        restarts: vec![],
         events: vec![],
         census: vec![],
         deaths: vec![],
@@ -200,7 +201,10 @@ impl Director {
             (Victim::Warden(n), _) => fleet.wardens[n] = fleet.warden()?,
             (Victim::Link(n), _) => fleet.proxies[n].set(None),
             (Victim::Node(n), Blow::PauseNode) => fleet.nodes[n].signal(Signal::CONT)?,
-            (Victim::Node(n), Blow::KillNode) => fleet.nodes[n] = fleet.node(n)?,
+            (Victim::Node(n), Blow::KillNode) => {
+                fleet.nodes[n] = fleet.node(n)?;
+                self.record.restarts.push(wound.faults.start);
+            }
             (Victim::Node(n), blow) => {
                 let (region, copy) = (fleet.region(n), fleet.region(n).with_extension("copy"));
                 if blow == Blow::RestoreNode {

@@ -148,6 +148,8 @@ pub struct Record {
     /// When any of them could not, so that a single call may have been held up as well.
     pub delays: Vec<Span>,
     pub faults: Vec<Fault>,
+    /// The places in `faults` of the outages that ended with a new node on the old region.
+    pub restarts: Vec<usize>,
     pub events: Vec<Event>,
     /// Every id that was held at the end, or that a fresh client then drained.
     pub census: Vec<u32>,
@@ -174,8 +176,8 @@ impl Record {
     #[cfg(test)]
     pub fn blank() -> Record {
         let (shape, run) = (crate::shape::Size::Small.shape(), Span { from: 0, to: NEVER });
-        let (stalls, delays, faults, events, census, deaths) = Default::default();
-        Record { shape, run, calm: run, stalls, delays, faults, events, census, deaths }
+        let (stalls, delays, faults, restarts, events, census, deaths) = Default::default();
+        Record { shape, run, calm: run, stalls, delays, faults, restarts, events, census, deaths }
     }
 
     /// Seconds into the run.

@@ -80,7 +80,13 @@ fn check_outages(record: &Record, holds: &[Hold], verdict: &mut Verdict) {
             if call.asked < from + SECOND && !is_rejoining(call) {
                 served += usize::from(call.kind == Kind::Run);
                 let got_nothing = call.kind == Kind::Busy && call.value == 1;
-                refused += usize::from(got_nothing && !is_catching_up(call));
+                if got_nothing && !is_catching_up(call) {
+                    if is_shut_out(record, holds, call) {
+                        verdict.excuse("refusals of clients that no restarted node could admit");
+                    } else {
+                        refused += 1;
+                    }
+                }
             }
         }
         if refused > served
@@ -114,6 +120,43 @@ fn catch_ups(record: &Record, calls: &[Event]) -> HashMap<u16, Vec<Range<Time>>>
         }
     }
     spans
+}
+
+/// Whether each server was down, or was a restarted one that gives this client no new lease yet.
+///
+/// A restarted node admits nobody until it can be confirmed, by a server that is not itself waiting
+/// or by all the others. A client that still has pages there does not wait.
+fn is_shut_out(record: &Record, holds: &[Hold], call: &Event) -> bool {
+    let outages = || {
+        record.faults.iter().enumerate().filter_map(|(place, fault)| match fault.harm {
+            Harm::Outage { server } | Harm::Wiped { server } => Some((place, server, fault)),
+            _ => None,
+        })
+    };
+    let is_down = |server, from, to| {
+        outages()
+            .any(|(_, struck, fault)| struck == server && fault.began < to && from < fault.ended)
+    };
+    // Promise 5 gives a server a second after its outage.
+    let settled = call.asked - SECOND;
+    let mut endings: Vec<_> = outages().filter(|(.., fault)| fault.ended <= settled).collect();
+    endings.sort_by_key(|(.., fault)| fault.ended);
+    let mut is_waiting = [false; SERVERS];
+    for (place, server, fault) in endings {
+        is_waiting[server] |= record.restarts.contains(&place);
+        let up: Vec<_> = (0..SERVERS).filter(|&n| !is_down(n, fault.ended, fault.ended)).collect();
+        if up.len() == SERVERS || up.iter().any(|&n| !is_waiting[n]) {
+            up.iter().for_each(|&n| is_waiting[n] = false);
+        }
+    }
+    let has_pages = |server| {
+        let mut own = holds.iter().filter(|hold| hold.lease.0 == call.client);
+        own.any(|hold| {
+            record.shape.server(hold.page) == server && (hold.got..hold.freed).contains(&call.asked)
+        })
+    };
+    let mut up = (0..SERVERS).filter(|&n| !is_down(n, settled, call.asked)).peekable();
+    up.peek().is_some() && up.all(|server| is_waiting[server] && !has_pages(server))
 }
 
 /// Whether the servers within reach had more free pages than docs/operations.md says to leave for
@@ -168,6 +211,33 @@ mod tests {
         let mut verdict = Verdict::default();
         check_outages(&record, &[], &mut verdict);
         verdict.count("not_serving") > 0
+    }
+
+    #[test]
+    fn only_a_client_without_pages_waits_for_a_node_that_nobody_could_confirm() {
+        let outage = |server, began: Time, ended: Time| Fault {
+            harm: Harm::Outage { server },
+            began: began * SECOND,
+            lifting: ended * SECOND,
+            ended: ended * SECOND,
+        };
+        let call = Event::new(Kind::Busy, 3, 9 * SECOND, 9 * SECOND);
+        let is_excused = |witness_until, restarts: &[usize], holds: &[Hold]| {
+            let others = [outage(1, 1, 20), outage(2, 1, 20), outage(3, witness_until, 20)];
+            let faults = [&[outage(0, 1, 4)], &others[..]].concat();
+            is_shut_out(
+                &Record { faults, restarts: restarts.into(), ..Record::blank() },
+                holds,
+                &call,
+            )
+        };
+        let (until, freed) = (20 * SECOND, 20 * SECOND);
+        let hold =
+            Hold { page: 0, lease: (3, 1), asked: 0, got: 0, until, freed, is_returned: true };
+        assert!(is_excused(2, &[0], &[]));
+        assert!(!is_excused(6, &[0], &[]), "server 3 could confirm it");
+        assert!(!is_excused(2, &[], &[]), "it was only paused");
+        assert!(!is_excused(2, &[0], &[hold]), "a holder");
     }
 
     #[test]
