@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytemuck::{CheckedBitPattern, NoUninit};
-use keelring::{Client, Error, LeaseId, PAGE_SIZE, Page};
+use keelring::{Error, LeaseId, PAGE_SIZE};
 use rustix::process::{Signal, getpid, kill_process};
 
+use crate::api::{self, Client, Page};
 use crate::record::{self, Event, Kind, MS, PROBE, SECOND, Time, now};
 use crate::shape::Shape;
 
@@ -239,7 +240,8 @@ impl<'a> Worker<'a> {
         self.events.extend(&returns);
         self.save();
         if !confirmed {
-            return drop(pages);
+            drop(pages);
+            return self.note_returns(asked);
         }
         let answer = if fastrand::bool() {
             client.return_confirmed(pages, CONFIRM_DEADLINE)
@@ -248,6 +250,7 @@ impl<'a> Worker<'a> {
             client.flush(CONFIRM_DEADLINE)
         };
         let answered = now();
+        self.note_returns(asked);
         match answer {
             Ok(()) => self.events.extend(returns.into_iter().map(|event| Event {
                 kind: Kind::Confirmed,
@@ -256,6 +259,10 @@ impl<'a> Worker<'a> {
             })),
             Err(error) => self.note_error(&error, asked),
         }
+    }
+
+    fn note_returns(&mut self, asked: Time) {
+        api::told_by_returns().iter().for_each(|error| self.note_error(error, asked));
     }
 
     fn write(&mut self, page: &mut Page) -> bool {
@@ -286,6 +293,9 @@ impl<'a> Worker<'a> {
             if let Some(page) = gone.iter_mut().find(|page| shape.inks(shape.id(page))) {
                 self.write(page);
             }
+            let asked = now();
+            drop(gone);
+            self.note_returns(asked);
         }
     }
 

@@ -8,9 +8,10 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Result, ensure};
-use keelring::{Client, Error, Options};
+use keelring::Error;
 use rustix::process::Signal;
 
+use crate::api::Client;
 use crate::client::{self, Order};
 use crate::fleet::Fleet;
 use crate::record::{
@@ -267,7 +268,7 @@ impl Director {
                 .census
                 .extend(bytes.chunks_exact(4).map(bytemuck::pod_read_unaligned::<u32>));
         }
-        let client = Client::connect(&self.fleet.pool, Options::default())?;
+        let client = Client::open(self.fleet.directory().join("pool.toml"))?;
         self.ask_too_much(&client);
         let (mut pages, mut progress) = (vec![], now());
         loop {

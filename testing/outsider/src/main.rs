@@ -3,6 +3,9 @@
 //! Real client processes record what they send and get back while clients, wardens, nodes and
 //! links fail. The record is then held against each promise. See journal/runs/independent-check.md.
 
+#[cfg_attr(feature = "c", path = "through_c/mod.rs")]
+#[cfg_attr(not(feature = "c"), path = "through_rust.rs")]
+mod api;
 mod client;
 mod director;
 mod fleet;
@@ -56,6 +59,6 @@ fn main() -> Result<ExitCode> {
         (true, false) => ("FAIL: a planted violation was missed", ExitCode::FAILURE),
         (false, _) => ("FAIL", ExitCode::FAILURE),
     };
-    println!("{word} (seed {seed}, after {} s)", record.at(record::now()));
+    println!("{word} (through {}, seed {seed}, after {} s)", api::NAME, record.at(record::now()));
     Ok(code)
 }

@@ -58,7 +58,7 @@ impl Shape {
     }
 
     /// A page's number in the whole pool. One that does not exist gets a number past the end.
-    pub fn id(&self, page: &keelring::Page) -> u32 {
+    pub fn id(&self, page: &crate::api::Page) -> u32 {
         let exists = page.server() < SERVERS && page.index() < self.pages;
         if exists { page.server() as u32 * self.pages + page.index() } else { u32::MAX }
     }

@@ -8,8 +8,9 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use keelring::{Client, Group, Options, PAGE_SIZE, Page, ParcelRef, Pool, ReadRange, WriteRange};
+use keelring::{Options, PAGE_SIZE, ParcelRef};
 
+use crate::api::{self, Client, Group, Page, ReadRange, WriteRange};
 use crate::record::{Answer, Call, Event, PAGES, Time, now};
 
 const RUNS_HELD: usize = 16;
@@ -32,7 +33,7 @@ pub fn join(client: &Client, group: u32) -> keelring::Result<Group> {
 pub fn run(pool: &Path, id: u16) -> Result<()> {
     let directory = pool.parent().expect("the pool file is in the run's directory");
     let options = Options::default().with_name(name(id)).with_transfer_deadline(PATIENCE);
-    let client = Client::connect(&Pool::load(pool)?, options)?;
+    let client = api::connect(pool, options)?;
     Worker::new(&client, directory, id)?.note(Call::Connect, 0, 0);
     thread::scope(|scope| {
         for _ in 0..3 {

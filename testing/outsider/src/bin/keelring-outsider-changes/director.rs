@@ -12,10 +12,11 @@ use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::{Result, bail, ensure};
+use keelring::Pool;
 use keelring::admin::Geometry;
-use keelring::{Client, Pool};
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 
+use crate::api::Client;
 use crate::client::{self, Worker};
 use crate::proxy::{Cut, Proxy};
 use crate::record::{Call, Event, NEVER, Note, PAGES, Record, SECOND, Time, What, now};

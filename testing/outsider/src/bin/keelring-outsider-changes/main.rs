@@ -4,6 +4,9 @@
 //! limits, evicts, adds, drains, removes and changes the key. The record is then judged. It runs the
 //! `keelring` binary that lies beside it. See journal/runs/independent-check-of-the-client.md.
 
+#[cfg_attr(feature = "c", path = "../../through_c/mod.rs")]
+#[cfg_attr(not(feature = "c"), path = "../../through_rust.rs")]
+mod api;
 mod client;
 mod director;
 mod judge;
@@ -42,6 +45,6 @@ fn main() -> Result<ExitCode> {
     if !passed {
         println!("The record is kept in {}", directory.keep().display());
     }
-    println!("{} (seed {seed})", if passed { "PASS" } else { "FAIL" });
+    println!("{} (through {}, seed {seed})", if passed { "PASS" } else { "FAIL" }, api::NAME);
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

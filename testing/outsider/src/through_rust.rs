@@ -1,0 +1,18 @@
+//! The calls under test, as the Rust API has them. The feature `c` puts `through_c` in its place.
+#![allow(dead_code, unused_imports, reason = "each checker calls only some of this")]
+
+use std::path::Path;
+
+pub use keelring::{Client, Group, Page, ReadRange, WriteRange};
+use keelring::{Options, Pool};
+
+pub const NAME: &str = "the Rust API";
+
+pub fn connect(pool: &Path, options: Options) -> anyhow::Result<Client> {
+    Ok(Client::connect(&Pool::load(pool)?, options)?)
+}
+
+/// Dropping a page tells nothing in Rust.
+pub fn told_by_returns() -> Vec<keelring::Error> {
+    vec![]
+}
