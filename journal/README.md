@@ -161,7 +161,8 @@ These are records of runs, and the throwaway programs that made some of them.
 | [changed-tests.md](runs/changed-tests.md) | Each fault test that was replaced, and its review by somebody else |
 | [flaky-tests.md](runs/flaky-tests.md) | Tests that failed now and then, their causes, and how often each check was repeated |
 | [footprint.md](runs/footprint.md) | A client's memory and idle cost, and a run of fifteen minutes |
-| [independent-check-of-the-client.md](runs/independent-check-of-the-client.md) | The same for parcels, transfers and an operator's changes |
+| [independent-check-final.md](runs/independent-check-final.md) | The last independent check: every promise through the C library, and the full size |
+| [independent-check-of-the-client.md](runs/independent-check-of-the-client.md) | An independent check of parcels, transfers and an operator's changes |
 | [independent-check.md](runs/independent-check.md) | The runs and findings of a second checker, written from the documents alone |
 | [first-client-performance.md](runs/first-client-performance.md) | Redis, many machines, recovery and plots, before the cache was rewritten |
 | [main-job-after.md](runs/main-job-after.md) | Uneven traffic, after the cache was rewritten |
