@@ -186,3 +186,5 @@ Now a flush cancels the demand only if a page has left the reserves since the la
 The gap that the second reviewer found is closed (28196ab). A unit test builds a ledger of two records in four fragments, and flips each bit in turn.
 It caught three planted bugs, which check only the newest fragment, only the two newest, or only the last fragment of each record.
 These bugs are not in `scripts/mutants.toml`, because that script runs only the simulator.
+
+This review reaches up to 47bbfea. A later change to a fault test or a checker has not been reviewed.
