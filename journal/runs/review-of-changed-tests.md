@@ -164,7 +164,7 @@ A third reviewer wrote none of these changes, except where a row says so. This r
 | The outsider pairs a page's grabs with its returns in the order of their answers (3a68516). | Sound, and as strict. The old pairing could show an overlap that never happened. The new one flags every time at which a client had two unreturned grabs of one page. |
 | The outsider excuses a refusal when every server is down or is waiting to catch up (c78b1ea). | Accepted, since it follows promise 5's new exception. It is a little wider than that exception. It excuses a client that holds no followed page on the server, although such a client may still have a lease there. |
 | The outsider's C adapter records a lost lease that a deferred return reports (f3552e2). | Sound. The old adapter dropped a notice that the library really gave. |
-| The new trial `reuse.c` first required all flushed pages within 1 s, failed, and now requires the last 20 ms' pages in 6 of 12 kills (f3552e2). | **Not as strict.** The first version tested the original promise, and the allocator does not keep that promise when the returner takes its pages again. The author saw 9 of 12 prompt after `return_confirmed`, and 11 or 12 after `flush`. Every page must still be back within 9 s. The limit of 6 is statistical, and its control omits the whole flush, so it does not prove that a faulty flush would fail. The trial is not part of `scripts/test`, and the reviewer read it without running it. |
+| The new trial `reuse.c` first required all flushed pages within 1 s. It failed and was loosened twice, and now requires the last 20 ms' pages in 6 of 12 kills (f3552e2). | **Not as strict.** The first version tested the original promise, and the allocator does not keep that promise when the returner takes its pages again. [The author's log](independent-check-final.md) shows that 23 of 48 kills failed the first version. Under the last version, 9 of 12 were prompt after `return_confirmed`, and 11 or 12 after `flush`. Every page must still be back within 9 s. The limit of 6 is statistical, and its control omits the whole flush, so it does not prove that a faulty flush would fail. The trial is not part of `scripts/test`, and the reviewer read it without running it. |
 
 The excuse of 9f94658 lasts until the page is next grabbed. So the simulator does not require a later flush to deliver a page that a failed grab has dropped anew. By reading, the allocator does deliver that page.
 
