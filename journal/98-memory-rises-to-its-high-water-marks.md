@@ -9,7 +9,7 @@ That run had no faults, shared its machine with other work, and reported only th
 
 ## The hour
 
-    keelring-lab bench workloads/soak.toml --json                              # 662fd95, before its rebase onto later work
+    keelring-lab bench workloads/soak.toml --json                              # the library of a64cfed
     keelring-lab bench workloads/soak.toml --json --via nothing --seconds 2700 # the control, on the same machine
 
 The machine had 8 cores and nothing else to do. The fleet was 32 clients of 48 threads, which moved 2 M pages a second each way. The run had 390 kills, 240 pauses, 240 cuts,

@@ -55,7 +55,7 @@ At ddec57f we ran 4 million seeds of `storms`, and 600,000 each of `parcels`, `o
 | 15 | pools 50295597 | A client that was paused for just under 2 s was evicted. In the one seed of `pools` that was traced, the simulator ended a silent session later than the real transport does. | The simulator was changed (777c218). |
 | 2 | parcels 50031757 | Pages came back late, after reclaimers had failed again and again. | A group's deadline now allows for failed reclaimers (9bfda5e). We did not replay these seeds with that change. |
 | 3 | storms 53077679 | A return was late while its client's sessions kept breaking. | Open. |
-| 10 | operations 50039826 | In eight seeds an operator's command kept failing. One seed evicted the wrong client, and one had a late return. | Open. |
+| 10 | operations 50039826 | In eight seeds an operator's command kept failing. One seed evicted the wrong client, and one had a late return. | A repeated `server add` was fixed (bea2034). The other seeds are open. |
 
 With only the two changes to the checker applied to ddec57f, their twelve seeds pass. At 6c96a15, 600,000 further seeds each of `parcels` and `transfers` had three late reclaims of groups, and nothing else.
 At 3c96e86, 380,000 seeds of five suites had one stuck command, and three flushes that ended before a reused page was in the ring (655ba42, 9f94658).
