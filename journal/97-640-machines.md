@@ -62,7 +62,7 @@ The step and the dry pool used `step.toml` and `dry.toml` in place of `tidewell.
 | The peak, seed 1 | This run never began, because our command reached the machines after its start time. | | | | | | |
 | The peak, seed 2 | 25.50 | 0.80 | 31 | 0.176 | 0.187 | 0.56 | 38,000 |
 | The peak, seed 3 | 25.50 | 0.80 | 31 | 0.177 | 0.187 | 0.60 | 38,500 |
-PEAK4ROW
+| The peak, seed 4 | 25.50 | 0.83 | 32 | 0.186 | 0.197 | 0.67 | 39,000 |
 | An allocator that does nothing | 25.50 | 0.35 | 0.74 | 0.066 | 0.072 | 0.22 | |
 | A step from idleness, 10 s | 25.50 | 0.83 | 33 | 0.189 | 0.210 | 0.66 | 44,600 |
 | A server's process is killed, and is down for 3 s | 25.50 | 0.80 | 31 | 0.179 | 0.195 | 0.51 | 39,200 |
@@ -71,22 +71,24 @@ PEAK4ROW
 | A server gets 100 to 150 ms of delay and 5% loss, for 20 s of 40 | 25.31 | 0.93 | 5,243 | 0.97 | **6.2** | **4.2** | 53,700 |
 | A dry pool, 20 s | 16.6 | 1.09 | 45 | 35 | 100 | 37 | 52,500 |
 
-- **Returns.** At the peak, 25.1 to 25.2 M pages a second reached the ring. Clients may reuse the other returns themselves.
-- **The network.** An idle round trip took 1.8 ms in the median and 10 ms at the 99th percentile, in 6,400 probes. Under the peak, the kernel's estimate for the clients' connections had medians of 1.9 and 4.9 ms.
+- **Returns.** At the peak, 25.1 to 25.4 M pages a second reached the ring. Clients may reuse the other returns themselves.
+- **The network.** An idle round trip took 1.8 ms in the median and 10 ms at the 99th percentile, in 6,400 probes. Under the peak, the kernel's estimate for the clients' connections had medians of 1.9 to 4.9 ms.
   The tunnel's process cost a client machine 0.05 of the 1.0 cores that it used. A server used 2.0 cores, of which the tunnel had 0.55 and the memory node 0.3. All background threads together used 5 cores.
 - **The power loss.** The 64 dead clients' seats were gone 5.4 s after the loss, which is at most 1.4 s after their leases expired.
 - **The drained server** went from 43 M held pages to 9 M in 26 s.
 - **The dry pool** refused every grab for six seconds, because nobody returned a page. One second after the clients began to return pages, misses were back at 0.19%.
 
-**No run had a violation, and no checked client lost a lease.** One drain after these runs found every page of the five servers. The last run of the peak came after that drain.
+**No run had a violation, and no client lost a lease while it worked.** One drain after these runs found every page of the five servers. The last run of the peak came after that drain.
 These runs could not check `late_return`. They checked `late_reclaim` only after the power loss, and `guessed` only in the restart. Between machines, double holds are looked for in one page id of 10,000.
+
+The same machines then ran [ten million seeds of the simulator](runs/simulator.md#ten-million-seeds).
 
 ## What is open
 
 - **A slow and lossy server still causes misses.** The fleet was fine for 13 s, and then missed 1.3 to 6.2% in each of eight seconds, mostly by refusals. In the rehearsal the misses began after 11 s.
   So decision 90 has not cured this on real machines. Our guess is still that free pages collect on the slow server, but we did not record each server's free pages.
-- **When all 640 clients close at once, about 150 sessions break.** Their servers give no answer for a second, while 220 M pages come back. The merge takes those silences for cuts, and infers 116 to 206 in a run.
-  One of about 5,000 closes failed as unreachable, and the drain found its pages later.
-- **Two closing clients logged that a lease had expired**, in one case only 2.0 s after its last renewal. That was after their records had ended, so the checker did not judge it. No warden logged a reclaim at the time of the first case.
+- **When all 640 clients close at once, 150 to 180 sessions break in most runs.** Their servers give no answer for a second, while 220 M pages come back. The merge takes those silences for cuts, and infers 116 to 206 in a run.
+  One of about 5,700 closes failed as unreachable, and the drain found its pages later.
+- **Three closing clients logged that a lease had expired**, only 1.7 to 2.2 s after its last renewal. Their workers had stopped by then, so the checker did not judge it. No warden logged a reclaim at the time of the first case.
   We think that the client's own last CAS had freed the seat and its reply was lost, so that the message is wrong. We have not shown that.
 - None of these three has a simulator case or a fault test yet.

@@ -60,6 +60,21 @@ At ddec57f we ran 4 million seeds of `storms`, and 600,000 each of `parcels`, `o
 With only the two changes to the checker applied to ddec57f, their twelve seeds pass. At 6c96a15, 600,000 further seeds each of `parcels` and `transfers` had three late reclaims of groups, and nothing else.
 At 3c96e86, 380,000 seeds of five suites had one stuck command, and three flushes that ended before a reused page was in the ring (655ba42, 9f94658).
 
+## Ten million seeds
+
+At c83dcf3 we ran 10,000,000 seeds of `storms`, with 36 billion verbs, and 320,000 seeds each of six other suites. Every range began at seed 100,000,000.
+**Sixteen seeds failed, and all of them are open.** `grabs`, `transfers` and `delays` had no failure. We looked briefly at the first three traces below, and at no other.
+
+| Suite and seed | What the checker said |
+|---|---|
+| pools 100048390 | `double_hold`: a paused client was fenced 3.971 s after its last renewal, which is 29 ms early. The run had a rollback of a server's memory, but we have not shown that to be the cause. |
+| storms 107909379 | `unsound`: a late WRITE of a fenced commit hit a batch, and the audit missed two pages. The server had no keep-alive, and its memory had been rolled back eight times. |
+| storms 106731952 | `evicted`: a client lost its lease to a format that was in progress, after the server had come up blank. |
+| storms 101111886, 102349967, 108424644 | `late_return` |
+| storms 101564409; parcels 100191997, 100208826 | `late_reclaim` |
+| storms 108457847; operations 100030270 | `false_empty` |
+| operations 100019331, 100049029, 100071281, 100076730, 100145323 | `stuck`: an operator's command kept failing. This may be the case that [decision 59](../59-evicting-and-removing.md) describes. |
+
 ## Cold grabs, in simulated time
 
 A grab that finds the reserve empty should take at most four round trips. `keelring sim --cold-grabs`
