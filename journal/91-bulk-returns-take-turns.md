@@ -36,7 +36,8 @@ The third row is best here, but a steady client also refills early now and then,
 | **With it** (c885e81) | 0.98, 2.1, 0.85 | 2.7 |
 
 Two earlier runs with the rule missed **36% and 20%**. They were the first runs on a fresh machine, where other workloads have also done badly, and the benchmark used 25 to 27 cores in place of 19.
-We did not record how long that machine waited for its host. So we only suspect the host, and `bursts` clearly has little slack.
+We did not record how long that machine waited for its host. But [a later run on a quiet host](runs/main-job-final.md) missed 11% too, with reserves at 5.2%. So the host is not the whole cause.
+The bad runs all have large reserves in a pool that is nearly used up at each change of group, so the doubling may itself do harm there. That is open.
 
 ## The idle share
 

@@ -93,3 +93,12 @@ Saving a round trip first made the tail worse. A seat that always had owner tags
 it claimed ledger space on the grab's path; and the give that came along added a round trip and half a
 microsecond for each atomic. With the shipped reserve, 31 of 1,817,363 grabs were cold, and the slowest
 took 12.0 us. Before the last two changes it was 41, and only 41% of them were within 12 us.
+
+### What the two failures of safety were
+
+Both need a rollback that the node itself could not notice, and both rest on two clients of different timelines writing the very same lease word. **Neither is fixed.**
+
+- In `storms` 107909379, a client took seat 0, made one commit, and was paused. The memory went back to before it had joined. A new client then took the same seat and made the same steps, so its lease word and its sequence
+  number were those of the sleeper's unanswered renewal. The sleeper woke and resumed that seat with its own ledger. The likely remedy is for a resume after a node's restart to compare the client's id in the seat.
+- In `pools` 100048390, a failure detector had suspected a dead client's word before the rollback, and a new client then had the same seat and generation. The detector fenced that client 29 ms early.
+  The keep-alive had ended the client's session well before.
