@@ -75,6 +75,15 @@ At c83dcf3 we ran 10,000,000 seeds of `storms`, with 36 billion verbs, and 320,0
 | storms 108457847; operations 100030270 | `false_empty` |
 | operations 100019331, 100049029, 100071281, 100076730, 100145323 | `stuck`: an operator's command kept failing. This may be the case that [decision 59](../59-evicting-and-removing.md) describes. |
 
+### What the two failures of safety were
+
+Both need a rollback that the node itself could not notice, and both rest on two clients of different timelines writing the very same lease word. **Neither is fixed.**
+
+- In `storms` 107909379, a client took seat 0, made one commit, and was paused. The memory went back to before it had joined. A new client then took the same seat and made the same steps, so its lease word and its sequence
+  number were those of the sleeper's unanswered renewal. The sleeper woke and resumed that seat with its own ledger. The likely remedy is for a resume after a node's restart to compare the client's id in the seat.
+- In `pools` 100048390, a failure detector had suspected a dead client's word before the rollback, and a new client then had the same seat and generation. The detector fenced that client 29 ms early.
+  The keep-alive had ended the client's session well before.
+
 ## Cold grabs, in simulated time
 
 A grab that finds the reserve empty should take at most four round trips. `keelring sim --cold-grabs`
@@ -93,12 +102,3 @@ Saving a round trip first made the tail worse. A seat that always had owner tags
 it claimed ledger space on the grab's path; and the give that came along added a round trip and half a
 microsecond for each atomic. With the shipped reserve, 31 of 1,817,363 grabs were cold, and the slowest
 took 12.0 us. Before the last two changes it was 41, and only 41% of them were within 12 us.
-
-### What the two failures of safety were
-
-Both need a rollback that the node itself could not notice, and both rest on two clients of different timelines writing the very same lease word. **Neither is fixed.**
-
-- In `storms` 107909379, a client took seat 0, made one commit, and was paused. The memory went back to before it had joined. A new client then took the same seat and made the same steps, so its lease word and its sequence
-  number were those of the sleeper's unanswered renewal. The sleeper woke and resumed that seat with its own ledger. The likely remedy is for a resume after a node's restart to compare the client's id in the seat.
-- In `pools` 100048390, a failure detector had suspected a dead client's word before the rollback, and a new client then had the same seat and generation. The detector fenced that client 29 ms early.
-  The keep-alive had ended the client's session well before.
