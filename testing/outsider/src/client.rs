@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::Write;
+use std::mem::MaybeUninit;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::RwLock;
@@ -151,6 +152,9 @@ impl<'a> Worker<'a> {
         if id != PROBE && fastrand::u8(..16) == 0 {
             self.queued = time_queued();
         }
+        // Growing and touching its own array is the worker's time, and not the grab's.
+        self.held.reserve(count);
+        self.held.spare_capacity_mut()[..count].fill_with(MaybeUninit::zeroed);
         let (before, began) = (self.held.len(), now());
         let mut answered = began;
         while let wanted @ 1.. = before + count - self.held.len() {
