@@ -63,29 +63,36 @@ The full-size runs had an isolated 32-core virtual machine. The others shared a 
 | 12 | c83dcf3 | small, two storms, brief and planted: 4.7 M pages | clean |
 | 13 | | `changes`, seeds 1 and 4: 2.6 M calls | clean |
 | 14 | | trials, with the second rule of finding 1 | **One flush trial failed**: 3 of 12 were prompt. |
-| 15 | | trials, with the third rule | clean. Of 12 kills each, 12 and 11 were prompt after a flush, 9 after a confirmed return, and none in the control. A newcomer waited 12 ms at most. |
+| 15 | | trials, with the third rule | Clean by that rule, which is weaker. Of 12 kills each, 12 and 11 were prompt after a flush, 9 after a confirmed return, and none in the control. A newcomer waited 12 ms at most. |
 | 16 | | tenth, three times, as in run 11 but with the mended layer, and with half of the nodes frozen and not killed | clean |
 | 17 | | 1,008 clients that wake while a node is frozen, on two cores for each 16 clients | clean |
+| 18 | | **tidewell**: 2,039 M pages, 820 faults | **`hung` 120** (finding 4). Every other check counted 0, and the census was exact. |
+| 19 | | tenth, `--acts scarcity,scarcity`, on three cores at a load average of over 200 | **`evicted` 6, and `double_hold` 2,621** (finding 8) |
+| 20 | | the same, with the change of finding 4 | **aborted** (finding 8) |
+| 21 | | the same, on all cores | clean |
 
 ## The findings
 
 1. **A returner could die with pages that it had confirmed, and it still can.** The promise said that confirmed pages are free whatever becomes of the returner.
    They did reach the ring, but the returner's own refill took them back, at times before the call had returned. After a kill they came back only with the reclaim, about 4 s later.
-   No page was lost. Since 3f343d9 a flush cancels the demand of earlier refusals, and [the promise](../../docs/promises.md#the-two-returns) now allows the rest. **That narrows the promise.**
+   No page was lost. Since 3f343d9 a flush cancels the demand of earlier refusals, and [the promise](../../docs/promises.md#the-two-returns) now allows the rest. **That narrows the promise, and the original promise is missed.**
    The pages of the last call were affected in 3 of 36 kills before that change, and in 1 of 48 after it.
 
-   Nobody outside can tell such a page from one that a flush has left in the reserve, so the trial had to become weaker. Its first rule wanted every returned page within 1 s.
+   Nobody outside can tell such a page from one that a flush has left in the reserve, so the trial was made weaker twice, and [its reviewer](review-of-changed-tests.md) does not count it as being as strict as before. Its first rule wanted every returned page within 1 s.
    The second wanted that in half of the kills, and failed with 20,000 free pages, where most of a reserve comes from the ring. The third wants every page within 9 s in every kill,
    and the pages of the last 20 ms within 1 s in half of the kills.
 2. **Promise 5 had an exception that its row did not state.** In the storm, the only servers that were up had restarted, and nobody could confirm them. Clients without a lease were refused, as designed.
    The row now says so. Since c78b1ea the judge excuses exactly those refusals, and counts them: there were 23 and 26 in the later storms.
 3. **`untold` was the layer's fault.** In C, a deferred return can be the call that reports a lost lease, and the layer threw that answer away. It now records the answer.
-4. **`hung` was the layer's fault.** For each of a woken client's 300,000 lost pages, the layer took a lock that its grabs took too, and wrote an event. It now takes no lock, and writes one event for a lease.
+4. **`hung`.** Part of it was the layer's fault. For each of a woken client's 300,000 lost pages, the layer took a lock that its grabs took too, and wrote an event. It now takes no lock, and writes one event for a lease.
    The old layer showed `hung` in all three of run 11, and the new layer in none of run 16.
 5. **`double_hold` fits a fault of the judge.** Two threads of one client seemed to overlap for under a millisecond. The judge paired grabs with returns in the order in which their runs began.
    With reuse, a run that began first can get a page last, and that pairing then invents such an overlap. Since 3a68516 the judge uses the order of the answers, which still shows every overlap that the record can prove.
-   The record of run 8 was not kept, so this cause is an inference.
+   Run 18 had 43 pages that were got out of order in that way, and no overlap. The record of run 8 was not kept, so this cause is an inference.
 6. **A control could not always be staged.** Between the node's start and the freeze, the warden could tell the node of its removal, and `server confirm` then rightly refused. The trial now freezes the others first.
 7. **`guessed` is open.** In run 8, two grabs gave a page of a server whose node had been killed 1.01 s and 1.86 s before they began. The promise allows 1 s.
    The first client had been stopped for 4.1 s, and woke 0.1 s after the kill. We do not know whether the second had been stopped. The faulty layer of finding 4 was overloading the woken clients at that time, but an overload should not open a validity window.
-   Neither page was seen to have a second holder, although only one page in 1,024 is followed. Runs 9, 11, 16 and 17 tried to provoke this with about 1,800 wakings, and none did.
+   Neither page was seen to have a second holder, although only one page in 1,024 is followed. Runs 9, 11, 16 and 17 tried to provoke this with about 1,800 wakings, and none did. Nor did it recur in run 18.
+8. **Runs 19 and 20 starved the harness.** They were attempts to provoke `hung`, with 3,100 threads on three shared cores. In run 19 the harness fell 2 s behind its script, and each of the five evictions that were printed
+   struck a client behind the harness's own proxy. The judge counts such a client's pages as held twice. A starved proxy is a cut link that the judge does not know of, but we did not prove that this was the cause.
+   In run 20 the harness started a node before the killed one had let go of its port.
