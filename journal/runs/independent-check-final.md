@@ -3,7 +3,8 @@
 Somebody who had read the documents and the public API, and none of the allocator's code, checked the promises through the C library.
 The last fix to the product was **c83dcf3**, and the check was repeated there.
 
-**At c83dcf3 the small runs were clean.** An earlier run at full size failed, and two of its grabs are still unexplained (finding 7). The check also made one promise narrower (finding 1).
+**At c83dcf3 the small runs were clean, but no run at full size was.** In both full-size runs of that code, no page was held twice, corrupted, lost, late or guessed, and no client was evicted.
+Both failed on slow grabs, and one also on refusals (finding 4). Two grabs of an earlier run are unexplained (finding 7). The check also made one promise narrower (finding 1).
 
     scripts/outsider --via c tidewell                      # 640 clients x 48 threads; a quiet 32-core machine
     scripts/outsider --via c small
@@ -45,7 +46,7 @@ Three trials have a control that leaves out what the promise depends on, and eac
 
 ## Every run
 
-The full-size runs had an isolated 32-core virtual machine. The others shared a busy one. The commit is that of the product.
+The full-size runs each had a 32-core virtual machine to themselves. The others shared a busy one. The commit is that of the product.
 
 | # | Commit | Run | Result |
 |---|---|---|---|
@@ -70,6 +71,7 @@ The full-size runs had an isolated 32-core virtual machine. The others shared a 
 | 19 | | tenth, `--acts scarcity,scarcity`, on three cores at a load average of over 200 | **`evicted` 6, and `double_hold` 2,621** (finding 8) |
 | 20 | | the same, with the change of finding 4 | **aborted** (finding 8) |
 | 21 | | the same, on all cores | clean |
+| 22 | | **tidewell**, with that change: 2,022 M pages, 820 faults. The host withheld 1,051 core-seconds. | **`hung` 13, `not_serving` 15** (finding 4). Every other check counted 0, and the census was exact. |
 
 ## The findings
 
@@ -84,15 +86,21 @@ The full-size runs had an isolated 32-core virtual machine. The others shared a 
 2. **Promise 5 had an exception that its row did not state.** In the storm, the only servers that were up had restarted, and nobody could confirm them. Clients without a lease were refused, as designed.
    The row now says so. Since c78b1ea the judge excuses exactly those refusals, and counts them: there were 23 and 26 in the later storms.
 3. **`untold` was the layer's fault.** In C, a deferred return can be the call that reports a lost lease, and the layer threw that answer away. It now records the answer.
-4. **`hung`.** Part of it was the layer's fault. For each of a woken client's 300,000 lost pages, the layer took a lock that its grabs took too, and wrote an event. It now takes no lock, and writes one event for a lease.
+4. **`hung` is open.** Part of it was the layer's fault. For each of a woken client's 300,000 lost pages, the layer took a lock that its grabs took too, and wrote an event. It now takes no lock, and writes one event for a lease.
    The old layer showed `hung` in all three of run 11, and the new layer in none of run 16.
+
+   Run 18 still had 120 grabs that were too slow, by up to 1,082 ms in the five that were printed. Those five came while holdings grew, and the workers grew their own arrays of handles inside the timed call.
+   The promises do not bind that time, so the workers now grow and touch their arrays first. Run 22 then had 13, in 13 different clients, by up to 854 ms.
+   But its machine was short of processors: it moved 14 M pages a second before the faults, where runs 8 and 18 moved 25.5 M, and their hosts withheld only 6 and 29 core-seconds.
+   The judge cannot see a core that the host withholds. That may explain the 13, and also `not_serving`, whose five printed cases were clients behind the proxy. We did not show it.
+   **The next step is to run `tidewell` on a quiet machine, through C and through Rust.** Runs 18 and 22 had printouts added, and no other change.
 5. **`double_hold` fits a fault of the judge.** Two threads of one client seemed to overlap for under a millisecond. The judge paired grabs with returns in the order in which their runs began.
    With reuse, a run that began first can get a page last, and that pairing then invents such an overlap. Since 3a68516 the judge uses the order of the answers, which still shows every overlap that the record can prove.
    Run 18 had 43 pages that were got out of order in that way, and no overlap. The record of run 8 was not kept, so this cause is an inference.
 6. **A control could not always be staged.** Between the node's start and the freeze, the warden could tell the node of its removal, and `server confirm` then rightly refused. The trial now freezes the others first.
 7. **`guessed` is open.** In run 8, two grabs gave a page of a server whose node had been killed 1.01 s and 1.86 s before they began. The promise allows 1 s.
    The first client had been stopped for 4.1 s, and woke 0.1 s after the kill. We do not know whether the second had been stopped. The faulty layer of finding 4 was overloading the woken clients at that time, but an overload should not open a validity window.
-   Neither page was seen to have a second holder, although only one page in 1,024 is followed. Runs 9, 11, 16 and 17 tried to provoke this with about 1,800 wakings, and none did. Nor did it recur in run 18.
+   Neither page was seen to have a second holder, although only one page in 1,024 is followed. Runs 9, 11, 16 and 17 tried to provoke this with about 1,800 wakings, and none did. Nor did it recur in runs 18 and 22.
 8. **Runs 19 and 20 starved the harness.** They were attempts to provoke `hung`, with 3,100 threads on three shared cores. In run 19 the harness fell 2 s behind its script, and each of the five evictions that were printed
    struck a client behind the harness's own proxy. The judge counts such a client's pages as held twice. A starved proxy is a cut link that the judge does not know of, but we did not prove that this was the cause.
    In run 20 the harness started a node before the killed one had let go of its port.
