@@ -63,11 +63,11 @@ At 3c96e86, 380,000 seeds of five suites had one stuck command, and three flushe
 ## Ten million seeds
 
 At c83dcf3 we ran 10,000,000 seeds of `storms`, with 36 billion verbs, and 320,000 seeds each of six other suites. Every range began at seed 100,000,000.
-**Sixteen seeds failed, and all of them are open.** `grabs`, `transfers` and `delays` had no failure. We looked briefly at the first three traces below, and at no other.
+**Sixteen seeds failed, and all of them are open.** `grabs`, `transfers` and `delays` had no failure. We read the first two traces below, looked briefly at the third, and read no other.
 
 | Suite and seed | What the checker said |
 |---|---|
-| pools 100048390 | `double_hold`: a paused client was fenced 3.971 s after its last renewal, which is 29 ms early. The run had a rollback of a server's memory, but we have not shown that to be the cause. |
+| pools 100048390 | `double_hold`: a paused client was fenced 3.971 s after its last renewal, which is 29 ms early. |
 | storms 107909379 | `unsound`: a late WRITE of a fenced commit hit a batch, and the audit missed two pages. The server had no keep-alive, and its memory had been rolled back eight times. |
 | storms 106731952 | `evicted`: a client lost its lease to a format that was in progress, after the server had come up blank. |
 | storms 101111886, 102349967, 108424644 | `late_return` |
