@@ -187,4 +187,20 @@ The gap that the second reviewer found is closed (28196ab). A unit test builds a
 It caught three planted bugs, which check only the newest fragment, only the two newest, or only the last fragment of each record.
 These bugs are not in `scripts/mutants.toml`, because that script runs only the simulator.
 
-This review reaches up to 47bbfea. A later change to a fault test or a checker has not been reviewed.
+The third review reaches up to 47bbfea.
+
+## Three changes, read by a fourth reviewer
+
+A fourth reviewer wrote none of these changes. This reviewer read them, and did not build or run them.
+
+| Change | Was there a reason? | Verdict |
+|---|---|---|
+| After `hung` failures, the outsider's workers grow and touch their own arrays before the timed grab (2b1c366). | Yes. The old test counted the growth of the caller's array as the grab's time, and [the promises](../../docs/promises.md) already said that a deadline does not bind the kernel or `malloc`. | Sound, and as strict about the promises. The limit, the seeds and the judge are the same, and all of the library's own work is still timed. A grab into an array that must grow is no longer timed. The change does not show that this growth caused the failures. The next full-size run still had 13, so [`hung` stays open](independent-check-final.md). |
+| The load generator notes only two absences of a lost lease's pages (013c9da). | Yes. Its own notes made the client's memory seem to creep. The old check of the promises was not wrong. | Sound, and as strict. The second review has a verdict on this change, and this reviewer agrees. Each grab keeps the longest and the latest absence for each lease, and the recorder kept no others. Double holds and wrong pages are noted as before. |
+| A worker that flushes after each refusal keeps its demand (c83dcf3). | Yes. The third review showed the starvation, but wrote this patch and so could not judge it. | Accepted, and no broken promise was found. While no page leaves the reserves, only one flush cancels the demand, and a waiting grab's demand is never cancelled. The patch changes only how many pages are fetched, and not who holds a page or when a flush ends. The kept demand may fetch flushed pages back, as the promises state. One gap remains, which is described below. |
+
+The rule of c83dcf3 counts every page that leaves the reserves, including pages that are trimmed or that go to another thread. Suppose that the rings are dry, that small grabs are being served,
+and that a flush follows each refusal of a larger grab which does not wait. Then each flush can still cancel the larger grab's demand, and that grab may be refused again and again.
+The refusals are explicit, and promise 4 concerns a single page. This case was found by reading, and was not reproduced. The new unit test does not cover it.
+
+Up to dc5e9a5, 2b1c366 is the only change to code after 47bbfea. A later change to a fault test or a checker has not been reviewed.
