@@ -18,16 +18,16 @@ impl Planner {
             // would hold up the takes of the next stage. So each waits for its turn, unless the
             // ring needs the pages sooner, or they are too many to be given in good time after that.
             let is_large = stock.outbox >= large;
-            let takes_turns = is_large
+            let waits_for_turn = is_large
                 && stock.outbox <= 2 * MOVES_MAX * ring.batch()
                 && ring.spare_batches() > source.taken_by_others_in(marks.turn_period / 2);
             let mut due_at = stock.outbox_since + linger;
-            if takes_turns {
+            if waits_for_turn {
                 due_at = due_at.min(stock.outbox_since.next_tick(marks.turn_period, self.phase));
             }
             let joins_tick = is_tick && (due_at <= tick_at || stock.outbox >= marks.batch);
             let is_due =
-                stock.is_flushing || now >= due_at || !takes_turns && (is_large || joins_tick);
+                stock.is_flushing || now >= due_at || !waits_for_turn && (is_large || joins_tick);
             source.work.gives = stock.outbox > 0 && (source.work.gives || is_due);
             if stock.outbox > 0 && !source.work.gives {
                 outlook.review_at = outlook.review_at.min(due_at);

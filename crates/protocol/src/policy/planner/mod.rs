@@ -164,6 +164,11 @@ impl Planner {
         self.sources.iter().flatten()
     }
 
+    /// The pages that have ever left the reserves.
+    fn pages_popped(&self) -> u64 {
+        self.sources().map(|source| source.stock.popped).sum()
+    }
+
     /// The next tick, if the server may leave the last step of a transaction until then, and draw
     /// its tickets for then.
     pub fn pipeline_until(&self, source: &Source) -> Option<Instant> {
@@ -234,7 +239,7 @@ impl Planner {
         // But a client that has got no page since it last gave way keeps its demand. Otherwise a
         // worker that flushes after each refusal would never be served.
         if demand.has_new_flush && self.refused.0 > 0 {
-            let popped = self.sources().map(|source| source.stock.popped).sum();
+            let popped = self.pages_popped();
             if self.popped_at_cancellation.replace(popped) != Some(popped) {
                 self.refused.0 = 0;
             }

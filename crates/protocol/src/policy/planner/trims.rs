@@ -46,7 +46,7 @@ impl Planner {
         reserved: usize,
     ) -> bool {
         let has_unused = self.sources().any(|source| source.unused() > 0);
-        let popped = self.sources().map(|source| source.stock.popped).sum();
+        let popped = self.pages_popped();
         // The time counts even while another client has all the pages. Otherwise several such
         // clients would keep the pages for their whole time each, one after another.
         let is_served = wanted <= reserved
