@@ -52,6 +52,6 @@ peaked at 3.5 times. Restating from the first record on avoids that.
 
 ## Later: two passes for the id set
 
-With 640 clients on one machine, the writer's copy of the ledger took a quarter of the background thread's time. Each id was appended to one of 1,024 buckets, and nearly every append missed the processor's cache.
+With 640 clients on one machine, the writer's copy of the ledger took a quarter of the background thread's time. Each id was appended to one of 1,024 buckets, and we believed that most appends missed the processor's cache.
 An id now goes to one of 32 groups first, and to its bucket when that group is next checkpointed (8a54c9f). The set still takes 24% of the thread's time in a profile of the peak, and
 the background threads' 4.7 to 5.3 cores overlap the earlier 5.1 to 5.9. We did not time this change alone, so we claim no gain for it.

@@ -8,7 +8,7 @@ The [one budget](41-one-budget-for-the-reserves.md) was chosen at a quarter of f
 `scarce` [refused 18 to 31% of its grabs](runs/main-job-after.md), and `wide` missed 32 to 66%.
 
 Both have the same cause. With 98% held, or with 2,560 clients, each client's part of the budget is one to four batches. The client
-must then visit a ring for every batch or two. The model counts 130,000 round trips a second for `scarce` and 180,000 for `wide`, against 42,000 for the peak.
+must then visit a ring for every batch or two. The model counts 130,000 round trips a second for `scarce`. Real runs made 180,000 for `wide`, against 42,000 for the peak.
 A round trip over TCP costs about 130 us of processor time, so the machine fills. Gives then finish late, the rings look emptier, the budget shrinks, and the clients visit more often still.
 
 ## First attempt: change the numbers
@@ -46,7 +46,7 @@ moves pages from its own outbox to its own reserve instead. The figures are from
 
 | When a client reuses | `steady` | `hot` | `scarce` | `wide` | Commit |
 |---|---|---|---|---|---|
-| Never | 42 | | 130 | 180 | |
+| Never | 42, in a real run | | 130 | 180, in a real run | |
 | Never, but it ticks less often and keeps more | | | 112 | 155 | dce3ee7, `X=0,0,0,3.5,1.2` |
 | At every refill between ticks | 30, **22%** | 29, **58%** | 37, 77% | 126, 75% | not committed |
 | If its reserve does not last until its turn to visit | 30, **16%** | 27, **77%** | 26, 90% | 57, 97% | dce3ee7, with a seventh value of 1e9 |

@@ -30,6 +30,7 @@ A transaction of more than four batches now spends a round trip on its draws, wh
 At the peak, the fleet's tickets still hide about 3% of the pool. Clients stop drawing ahead long before a ring runs dry.
 
 The same log showed that a seat freed its spare ledger segments one or two at a time for 20 s after a burst, with a round trip for each. It now frees them in a few larger steps (ff067bc).
+We did not time that change alone, and no test fails without it.
 
 ## Wrong guesses
 

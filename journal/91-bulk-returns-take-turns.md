@@ -39,6 +39,8 @@ Two earlier runs with the rule missed **36% and 20%**. They were the first runs 
 We did not record how long that machine waited for its host. But [a later run on a quiet host](runs/main-job-final.md) missed 11% too, with reserves at 5.2%. So the host is not the whole cause.
 The bad runs all have large reserves in a pool that is nearly used up at each change of group, so the doubling may itself do harm there. That is open.
 
+`cargo test -p keelring-protocol planner::tests` has a test for each of the two rules, and each fails without its rule. The tests show what the rules do, and only the benchmark shows their worth.
+
 ## The idle share
 
 | Idle share of the pool, and busy multiple | Reserves in `stages`, % | Reused at the peak, % | Commit |

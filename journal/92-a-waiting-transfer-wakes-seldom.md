@@ -27,6 +27,8 @@ A pause of all four servers for 0.4 s starts the collapse every time:
 The old code had collapsed before the pause in both runs. The new code recovers, but it needs three seconds or more, because the load leaves only a quarter of the machine for catching up.
 A reply still wakes its thread at once. The price is that a transfer can learn of a silent server or a closing client 100 ms later.
 
+No test fails with the old period. Only the command above shows the difference.
+
 We did not build a way for the background thread to wake the waiting transfers. It would need no timer at all, but it would add a descriptor to each wait.
 
 ## Wrong guesses
