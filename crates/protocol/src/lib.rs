@@ -39,11 +39,13 @@
 //! | [`parcels`] | groups, and the pages that are sealed into them |
 //! | `data`    | when the contents of pages may be read and written |
 //! | `driver`    | one client's whole life on one server |
+//! | `background` | the one constructor of a client, [`Background::new`] |
 //! | [`admin`] | format, snapshot, audit and repair |
 
 #![forbid(unsafe_code)]
 
 pub mod admin;
+mod background;
 pub mod cache;
 mod connection;
 mod data;
@@ -62,9 +64,10 @@ pub mod settings;
 pub mod timing;
 pub mod tuning;
 
+pub use background::{Background, ClientConfig, UndrivenServer};
 pub use connection::{Connection, Server};
 pub use data::{Closed, DataPath, Permit, Stall};
-pub use driver::{AddressListener, Driver, Membership, SessionListener, run_warden};
+pub use driver::{AddressListener, SessionListener, run_warden};
 pub use event::{Branch, Event, Grounds};
 pub use fault::{Fault, Unusable};
 pub use policy::{Policy, RingView};

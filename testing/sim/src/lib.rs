@@ -1,7 +1,7 @@
 //! Virtual time and a hostile fabric around the protocol that ships.
 //!
 //! A run has a memory server or several, a few clients and wardens, and their workers, on one
-//! thread. The clients are the real [`Driver`](keelring_protocol::Driver); only its runtime, its
+//! thread. The clients are the real [`Background`](keelring_protocol::Background); only its runtime, its
 //! fabric and its wake-ups are simulated. Every choice comes from one seed, so a failure can be
 //! replayed and read.
 //!

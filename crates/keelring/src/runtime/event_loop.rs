@@ -36,7 +36,7 @@ impl OsRuntime {
 }
 
 /// Waits until the lease clock shows `deadline`.
-pub(super) async fn sleep_until(deadline: Instant) {
+async fn sleep_until(deadline: Instant) {
     while clock::now() < deadline {
         tokio::time::sleep(deadline - clock::now()).await;
     }

@@ -1,11 +1,10 @@
 //! Follows a change of the pool's key.
 
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use keelring_protocol::Membership;
+use keelring_protocol::Background;
 use keelring_verbs::Dialer;
 use tokio::sync::oneshot;
 
@@ -21,11 +20,11 @@ const RELOAD_GAP: Duration = Duration::from_millis(500);
 /// thread then maps no memory, which the background thread must never do.
 const STACK_LEN: usize = 384 << 10;
 
-/// Reloads the keys whenever the membership calls for that. A file system can hang, so the file is
+/// Reloads the keys whenever the protocol calls for that. A file system can hang, so the file is
 /// read on another thread. That thread is short-lived, since a machine may run very many clients.
-pub(super) async fn follow(shared: Arc<Shared>, membership: Rc<Membership>) {
+pub(super) async fn follow(shared: Arc<Shared>, background: Background) {
     while shared.pool.load().has_key_file() {
-        membership.keys_wanted().await;
+        background.keys_wanted().await;
         let (pool, (running, ended)) = (shared.pool.load_full(), oneshot::channel::<()>());
         let thread = std::thread::Builder::new().name("keelring-keys".into()).stack_size(STACK_LEN);
         let started = thread.spawn(move || {

@@ -18,14 +18,12 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use futures_util::future::{Either, join_all, select};
-use keelring_protocol::cache::Refiller;
 use keelring_protocol::layout::ClientId;
-use keelring_protocol::parcels::Parcels;
-use keelring_protocol::{Driver, Membership};
+use keelring_protocol::{Background, ClientConfig};
 use tokio::task::spawn_local;
 
 pub(crate) use event_loop::{OsRuntime, server};
-use event_loop::{machine, random, sleep_until};
+use event_loop::{machine, random};
 use headroom::Headroom;
 pub(crate) use keys::reload as reload_keys;
 use listener::{RefillHook, ServerListener};
@@ -60,55 +58,44 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     let wake_ups = shared.cache.platform().background.listen();
     let wake_ups = wake_ups.map_err(Error::io("listen to an eventfd"))?;
     let hook = RefillHook { shared: shared.clone(), hook: options.on_refill.clone() };
-    let (phase, seed) = (random(), random());
-    let refiller =
-        Refiller::new(shared.cache.clone(), Rc::new(hook.clone()), options.policy, phase, seed);
-    let refiller = Rc::new(refiller);
-
-    let (id, file, observer) =
-        (ClientId(random()), shared.pool.load().servers.clone(), shared.clone());
-    let on_addresses = Box::new(move |addresses: &[String]| observer.set_addresses(addresses));
-    let parcels = Rc::new(Parcels::new(refiller.clone(), machine(0, phase, Arc::default())));
-    let context = Rc::new(Context { parcels: parcels.clone(), members: RefCell::default() });
-    let membership =
-        Membership::new(options.name.clone(), id, file, refiller.clone(), parcels, on_addresses);
-    let membership = Rc::new(membership);
-    spawn_local(keys::follow(shared.clone(), membership.clone()));
+    let (phase, observer) = (random(), shared.clone());
+    let background = Background::new(ClientConfig {
+        name: options.name.clone(),
+        id: ClientId(random()),
+        addresses: shared.pool.load().servers.clone(),
+        policy: options.policy,
+        cache: shared.cache.clone(),
+        runtime: machine(0, phase, Arc::default()),
+        on_pages: Rc::new(hook.clone()),
+        on_addresses: Box::new(move |addresses| observer.set_addresses(addresses)),
+    });
+    let parcels = background.parcels().clone();
+    let context = Rc::new(Context { parcels, members: RefCell::default() });
+    spawn_local(keys::follow(shared.clone(), background.clone()));
 
     // The latest driver for each server number.
     let drivers = Rc::new(RefCell::new(BTreeMap::new()));
-    spawn_local({
-        let (shared, refiller, drivers) = (shared.clone(), refiller.clone(), drivers.clone());
-        async move {
-            loop {
-                while let Some((number, address)) = membership.take_undriven() {
-                    let counters = shared.servers[number].clone();
-                    let listener = Rc::new(ServerListener::new(hook.clone(), number));
-                    let driver = Driver {
-                        server: server(&shared.pool.load(), number, &options, phase, counters),
-                        address,
-                        membership: membership.clone(),
-                        refiller: refiller.clone(),
-                        listener: listener.clone(),
-                    };
-                    let task = spawn_local(async move { driver.run().await });
-                    drivers.borrow_mut().insert(number, (task, listener));
-                }
-                membership.undriven().await;
-            }
+    spawn_local(background.clone().start_drivers({
+        let (shared, drivers) = (shared.clone(), drivers.clone());
+        move |undriven| {
+            let number = undriven.number();
+            let counters = shared.servers[number].clone();
+            let server = server(&shared.pool.load(), number, &options, phase, counters);
+            let listener = Rc::new(ServerListener::new(hook.clone(), number));
+            let task = spawn_local(undriven.drive(server, listener.clone()));
+            drivers.borrow_mut().insert(number, (task, listener));
         }
-    });
+    }));
 
-    let timers = refiller.clone();
-    spawn_local(async move { timers.run(sleep_until).await });
+    spawn_local(background.clone().run_timers());
     while !shared.cache.is_closing()
         && let Ok(mut ready) = wake_ups.readable().await
     {
         ready.clear_ready();
         shared.calls.start(&context);
-        refiller.review();
+        background.review();
     }
-    refiller.review();
+    background.review();
 
     let closings = drivers.take().into_iter().map(async |(number, (driver, listener))| {
         let ending = match select(driver, pin!(patience(&shared.servers[number]))).await {

@@ -21,7 +21,7 @@ pub type AddressListener = Box<dyn Fn(&[String])>;
 ///
 /// The client's runtime starts a [`Driver`](super::Driver) for each server that
 /// [`take_undriven`](Self::take_undriven) names. A driver ends by itself when its server is removed.
-pub struct Membership {
+pub(crate) struct Membership {
     pub(super) name: String,
     pub(super) id: ClientId,
     file: Vec<String>,

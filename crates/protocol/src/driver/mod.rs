@@ -19,7 +19,8 @@ use keelring_verbs::ConnectError;
 
 use catch_up::CatchUp;
 pub use listener::SessionListener;
-pub use membership::{AddressListener, Membership};
+pub use membership::AddressListener;
+pub(crate) use membership::Membership;
 use serve::Service;
 pub use warden::run_warden;
 use watch::Watch;
@@ -32,7 +33,7 @@ use crate::timing::{MISPLACED_LEASES, RECONNECT, SCAN_PERIOD, VALIDITY_WINDOW};
 use crate::{Branch, Connection, Fault, Server, Unusable};
 
 /// A client's dealings with one server.
-pub struct Driver {
+pub(crate) struct Driver {
     /// The server.
     pub server: Server,
     /// The address under which the membership lists it.

@@ -72,7 +72,7 @@ impl std::fmt::Debug for Parcels {
 /// The calls of the client's runtime.
 impl Parcels {
     /// For the client that has this refiller.
-    pub fn new(refiller: Rc<Refiller>, runtime: Rc<dyn Runtime>) -> Parcels {
+    pub(crate) fn new(refiller: Rc<Refiller>, runtime: Rc<dyn Runtime>) -> Parcels {
         let (servers, members, settings) = Default::default();
         Parcels { refiller, runtime, servers, members, settings }
     }

@@ -10,9 +10,9 @@ use std::ops::Deref;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
-use keelring_protocol::cache::{self, Cache, Flush, Handle, Refiller};
+use keelring_protocol::cache::{self, Cache, Flush, Handle};
 use keelring_protocol::parcels::Parcels;
-use keelring_protocol::{DataPath, Driver, Instant, Membership, Policy, Runtime};
+use keelring_protocol::{Background, ClientConfig, DataPath, Instant, Policy};
 
 use listener::Sessions;
 
@@ -66,13 +66,20 @@ impl Client {
         let first = worlds[0].new_process("client");
         #[expect(clippy::arc_with_non_send_sync, reason = "the shipped cache is shared by an Arc")]
         let cache = Arc::new(Cache::new(Simulated::new(first.clone()), Arc::default()));
-        let (servers, seed) = (Rc::<Servers>::default(), first.random(u64::MAX));
-        let refiller = Refiller::new(cache.clone(), servers.clone(), policy, first.phase(), seed);
-        let refiller = Rc::new(refiller);
+        let servers = Rc::<Servers>::default();
+        let background = Background::new(ClientConfig {
+            name: first.name().into(),
+            id: first.id(),
+            addresses: operator::pool_file(worlds),
+            policy,
+            cache: cache.clone(),
+            runtime: first.clone(),
+            on_pages: servers.clone(),
+            on_addresses: Box::new(|_| {}),
+        });
 
-        let (timers, runtime) = (refiller.clone(), first.clone());
-        first.spawn(async move { timers.run(|until| runtime.sleep_until(until)).await });
-        let (woken, shared, world) = (refiller.clone(), cache.clone(), first.env.clone());
+        first.spawn(background.clone().run_timers());
+        let (woken, shared, world) = (background.clone(), cache.clone(), first.env.clone());
         first.spawn(async move {
             loop {
                 shared.platform().background_woken().await;
@@ -83,38 +90,22 @@ impl Client {
             }
         });
 
-        let parcels = Rc::new(Parcels::new(refiller.clone(), first.clone()));
+        let parcels = background.parcels();
         let others = worlds[1..].iter().map(|world| world.new_facet(&first));
         let facets = std::iter::once(first.clone()).chain(others);
         let clients: Vec<_> = facets
             .zip(worlds)
-            .map(|(process, world)| Client::new(world, process, &cache, &parcels, &servers))
+            .map(|(process, world)| Client::new(world, process, &cache, parcels, &servers))
             .collect();
-        let membership = Rc::new(Membership::new(
-            first.name().into(),
-            first.id(),
-            operator::pool_file(worlds),
-            refiller.clone(),
-            parcels,
-            Box::new(|_| {}),
-        ));
         let all = clients.clone();
-        let start_drivers = move |membership: &Rc<Membership>| {
-            while let Some((server, address)) = membership.take_undriven() {
-                match all.iter().find(|client| client.world().index == server) {
-                    Some(client) => client.start_driver(address, membership, &refiller),
-                    // This client is to keep to the servers that it was given.
-                    None => refiller.set_draining(server, true),
-                }
-            }
-        };
-        start_drivers(&membership);
-        first.spawn(async move {
-            loop {
-                membership.undriven().await;
-                start_drivers(&membership);
-            }
-        });
+        first.spawn(background.start_drivers(move |undriven| {
+            let Some(client) = all.iter().find(|at| at.world().index == undriven.number()) else {
+                // This client is to keep to the servers that it was given.
+                return undriven.decline();
+            };
+            let server = fabric::server(&client.world, &client.process);
+            client.process.start(undriven.drive(server, Rc::new(Sessions(client.clone()))));
+        }));
         trace!(first.env, first, "{policy:?}");
         clients
     }
@@ -138,22 +129,6 @@ impl Client {
         servers.facets.borrow_mut().push(Rc::downgrade(&client));
         world.add_client(&client.view);
         client
-    }
-
-    fn start_driver(
-        self: &Rc<Self>,
-        address: String,
-        membership: &Rc<Membership>,
-        refiller: &Rc<Refiller>,
-    ) {
-        let driver = Driver {
-            server: fabric::server(&self.world, &self.process),
-            address,
-            membership: membership.clone(),
-            refiller: refiller.clone(),
-            listener: Rc::new(Sessions(self.clone())),
-        };
-        self.process.start(async move { driver.run().await });
     }
 
     pub fn world(&self) -> &Rc<World> {
