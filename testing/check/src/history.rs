@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Traffic;
+
 /// One process. A restarted client has a new id.
 pub type ClientId = u32;
 
@@ -268,6 +270,9 @@ impl Fault {
 pub struct History {
     /// What clients saw. Each client's events are in the order in which it logged them.
     pub events: Vec<Event>,
+    /// A summary of their grabs and returns.
+    #[serde(default)]
+    pub traffic: Vec<Traffic>,
     /// What was done to them.
     pub faults: Vec<Fault>,
     /// The pages that the final drain did not find and no live client held, if there was a drain.

@@ -30,13 +30,15 @@ pub enum Violation {
     FalseEmpty,
     /// A returned page was not grabbable in time.
     LateReturn,
+    /// A client kept asking for one page and got none, while others returned plenty.
+    Starved,
     /// An unreachable server's page was handed out or used.
     Guessed,
 }
 
 impl Violation {
-    /// All ten, in the order of the promises.
-    pub const ALL: [Self; 10] = [
+    /// All, in the order of the promises.
+    pub const ALL: [Self; 11] = [
         Self::DoubleHold,
         Self::Corrupt,
         Self::Lost,
@@ -46,6 +48,7 @@ impl Violation {
         Self::Hung,
         Self::FalseEmpty,
         Self::LateReturn,
+        Self::Starved,
         Self::Guessed,
     ];
 }
@@ -115,7 +118,8 @@ impl Default for Verdict {
 impl Verdict {
     /// Whether no promise was seen to be broken.
     pub fn is_clean(&self) -> bool {
-        self.violations.values().flatten().all(|&count| count == 0)
+        let binds = |kind| kind != Violation::Starved || crate::is_strict();
+        self.violations.iter().all(|(&kind, count)| !binds(kind) || count.unwrap_or(0) == 0)
     }
 
     /// Notes that this violation would have been seen.

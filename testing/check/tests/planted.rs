@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use keelring_check::Violation::*;
 use keelring_check::{
-    Before, Event, Fault, FaultKind, History, Lease, Owners, PageId, Seen, Span, Violation, check,
+    Before, Event, Fault, FaultKind, History, Lease, Owners, PageId, Seen, Span, Traffic,
+    Violation, check,
 };
 
 const A: Lease = Lease { client: 0, server: 0, id: 1 };
@@ -50,6 +51,32 @@ impl Timeline {
         self
     }
 
+    /// The client makes such calls in each tenth of a second from `from` to `to`.
+    fn calls(mut self, client: u32, from: f64, to: f64, call: impl Fn(&mut Traffic, Span)) -> Self {
+        for tenth in (from * 10.0).round() as u32..(to * 10.0).round() as u32 {
+            let mut traffic = Traffic { client, ..Traffic::default() };
+            call(&mut traffic, Span::new(0.01, 0.09).shifted(f64::from(tenth) / 10.0));
+            self.0.traffic.push(traffic);
+        }
+        self
+    }
+
+    fn asks(self, client: u32, from: f64, to: f64) -> Self {
+        self.calls(client, from, to, |traffic, call| traffic.refuse(call, true))
+    }
+
+    fn gets(self, client: u32, from: f64, to: f64) -> Self {
+        self.calls(client, from, to, Traffic::serve)
+    }
+
+    /// The client returns so many pages of server 0, just after `moment`.
+    fn returns(self, client: u32, moment: f64, pages: u32) -> Self {
+        self.calls(client, moment, moment + 0.1, |traffic, call| {
+            (0..pages).for_each(|_| traffic.count_return(0));
+            traffic.give_back(call);
+        })
+    }
+
     fn with(mut self, change: impl FnOnce(&mut History)) -> Self {
         change(&mut self.0);
         self
@@ -60,7 +87,8 @@ impl Timeline {
         let verdict = check(&self.0);
         let found = verdict.violations.iter().filter(|(_, count)| count.unwrap_or(0) > 0);
         assert_eq!(found.map(|(kind, _)| *kind).collect::<Vec<_>>(), expected, "{verdict:#?}");
-        assert_eq!(verdict.is_clean(), expected.is_empty());
+        let is_waived = expected == [Starved] && !keelring_check::is_strict();
+        assert_eq!(verdict.is_clean(), expected.is_empty() || is_waived);
     }
 }
 
@@ -414,4 +442,50 @@ fn a_slow_link_excuses_an_eviction_only_beyond_what_a_lease_survives() {
     slow(100).fault(11.0, 12.5, pause).shows(&[Evicted]);
     slow(450).fault(11.0, 11.5, pause).shows(&[]);
     slow(100).fault(11.0, 12.5, pause).fault(10.5, 11.5, FaultKind::Outage(0)).shows(&[]);
+}
+
+#[test]
+fn a_client_starves_in_a_second_if_it_has_at_most_one_rival() {
+    let hungry = |to| timeline().asks(0, 1.0, to).gets(1, 0.0, 9.0);
+    hungry(2.1).returns(1, 1.2, 512).shows(&[Starved]);
+    hungry(2.0).returns(1, 1.2, 512).shows(&[]);
+    hungry(2.1).returns(1, 1.2, 511).shows(&[]);
+    hungry(2.1).returns(1, 1.6, 512).shows(&[]);
+    hungry(2.1).returns(0, 1.2, 512).shows(&[]);
+    hungry(9.0).returns(1, 6.0, 512).shows(&[Starved]);
+    hungry(2.1).returns(1, 1.2, 512).gets(0, 1.9, 2.0).shows(&[]);
+    hungry(1.5).asks(0, 1.8, 2.4).returns(1, 1.2, 512).shows(&[]);
+    hungry(2.1).returns(1, 1.2, 768).asks(2, 1.0, 1.5).shows(&[Starved]);
+    hungry(2.1).returns(1, 1.2, 9_999).asks(2, 1.0, 1.5).asks(3, 1.0, 1.5).shows(&[]);
+    // These grabs need several pages, or the client is at its limit.
+    let greedy = timeline().calls(0, 1.0, 9.0, |traffic, call| traffic.refuse(call, false));
+    greedy.returns(1, 1.2, 9_999).shows(&[]);
+}
+
+#[test]
+fn a_client_starves_in_five_seconds_among_any_number_of_rivals() {
+    let crowd = |to| {
+        let rival = |timeline: Timeline, id| timeline.asks(id, 0.0, 9.0).gets(id, 4.0, 4.1);
+        (2..641).fold(timeline().asks(0, 1.0, to), rival)
+    };
+    crowd(6.1).returns(1, 3.0, 640 * 256).shows(&[Starved]);
+    crowd(6.0).returns(1, 3.0, 640 * 256).shows(&[]);
+    crowd(6.1).returns(1, 3.0, 640 * 256 - 1).shows(&[]);
+    crowd(6.1).returns(1, 3.6, 640 * 256).shows(&[]);
+}
+
+#[test]
+fn only_a_fault_between_the_returner_and_the_hungry_client_excuses_starvation() {
+    let starved =
+        |kind| timeline().asks(0, 1.0, 2.1).returns(1, 1.2, 512).suspected(1.5, 1.6, kind);
+    use FaultKind::{Blind, Crash, Cut, Freeze, Outage, Pause};
+    for kind in [Pause(0), Pause(1), Cut(0, 0), Cut(1, 0), Outage(0), Freeze, Blind] {
+        starved(kind).shows(&[]);
+    }
+    for kind in [Pause(2), Cut(0, 1), Cut(2, 0), Outage(1), Crash(2)] {
+        starved(kind).shows(&[Starved]);
+    }
+    // A client that has crashed may have been asking, and not have said so.
+    starved(Crash(2)).suspected(3.0, 3.0, Crash(3)).shows(&[]);
+    starved(Pause(2)).with(|history| history.clock_error = 0.3).shows(&[]);
 }

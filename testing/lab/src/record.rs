@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use keelring_check::{ClientId, History, Span};
+use keelring_check::{ClientId, History, Span, Traffic};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::Calls;
@@ -28,6 +28,7 @@ pub struct Record {
 impl Record {
     pub(crate) fn add(&mut self, other: Self) {
         self.history.events.extend(other.history.events);
+        self.history.traffic.extend(other.history.traffic);
         self.history.faults.extend(other.history.faults);
         self.history.missing = other.history.missing.or(self.history.missing);
         self.marks.extend(other.marks);
@@ -47,7 +48,12 @@ impl Record {
             .faults
             .iter_mut()
             .flat_map(|fault| std::iter::once(&mut fault.possible).chain(&mut fault.certain));
-        for span in events.chain(faults).chain(self.marks.iter_mut().map(|mark| &mut mark.span)) {
+        let traffic = self.history.traffic.iter_mut().flat_map(Traffic::spans_mut).flatten();
+        for span in events
+            .chain(faults)
+            .chain(traffic)
+            .chain(self.marks.iter_mut().map(|mark| &mut mark.span))
+        {
             *span = span.shifted(offset);
         }
     }

@@ -34,6 +34,9 @@ pub struct Report {
     pub returns_per_s: f64,
     /// Workers' pages that refilled their own client's reserve, and so did not go through the ring.
     pub reused_per_s: f64,
+    /// The share of the workers' returned pages that went through the ring, if they returned any.
+    #[serde(default)]
+    pub ring_share: Option<f64>,
     /// The time of every grab call, refused ones included.
     pub grab_us: Percentiles,
     /// The time of each thread's first grab after it woke, if there was any.
@@ -231,6 +234,8 @@ impl Report {
             grabs_per_s: all.pages as f64 / seconds,
             reused_per_s: used.reused as f64 / seconds,
             returns_per_s: used.returned as f64 / seconds,
+            ring_share: (used.returned + used.reused > 0)
+                .then(|| used.returned as f64 / (used.returned + used.reused) as f64),
             grab_us: (&grabs).into(),
             wake_grab_us: times(Timed::WakeGrab),
             first_grab_us: times(Timed::FirstGrab),

@@ -58,6 +58,9 @@ impl Report {
                 count(self.reused_per_s)
             ),
         )?;
+        if let Some(share) = self.ring_share {
+            row(f, "", format_args!("{} of the returns went through the ring", percent(share)))?;
+        }
         row(f, "grab time", self.grab_us)?;
         for (name, times) in [
             ("after waking", self.wake_grab_us),
@@ -71,6 +74,8 @@ impl Report {
             [self.miss_share, self.miss_share_worst_client, self.miss_share_worst_second]
                 .map(percent);
         row(f, "misses", format_args!("{all}; worst client {client}, worst second {second}"))?;
+        let [all, second] = [self.refused_share, self.refused_share_worst_second].map(percent);
+        let refusals = format!("{all}; worst second {second}");
         let [scheduled, slow, refused, dropped] = ["scheduled", "slow", "refused", "dropped"]
             .map(|outcome| count(self.calls[outcome] as f64));
         let cold = count(self.cold_grabs as f64);
@@ -81,6 +86,7 @@ impl Report {
                 "of {scheduled} calls: {slow} slow, {refused} refused, {dropped} dropped; {cold} cold"
             ),
         )?;
+        row(f, "refused", refusals)?;
         if !self.workload.load.flat_out {
             row(f, "load late by", self.late_us)?;
             let [all, client, second] =

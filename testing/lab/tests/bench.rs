@@ -101,16 +101,21 @@ fn eventually<T>(mut look: impl FnMut() -> Option<T>) -> T {
 fn a_run_reports_its_load_and_says_what_it_could_not_check() {
     let (report, is_clean) = Fixture::new("").report("small.toml --seconds 2 --seed 7");
     assert!(is_clean, "{}", report["findings"]);
-    assert_checked(&report, "double_hold corrupt lost evicted wrong_page hung");
+    assert_checked(&report, "double_hold corrupt lost evicted wrong_page hung starved");
     for unmeasured in ["/violations/late_reclaim", "/violations/guessed", "/reclaim_s_max"] {
         assert_eq!(report.pointer(unmeasured), Some(&Value::Null));
     }
     let shape =
         ["clients", "threads_per_client", "pages", "seconds", "faults"].map(|key| &report[key]);
     assert_eq!(json!(shape), json!([4, 2, 40_000, 2, {}]));
-    for measured in
-        ["/grabs_per_s", "/returns_per_s", "/grab_us/p9999", "/atomics_per_page", "/held_share_min"]
-    {
+    for measured in [
+        "/grabs_per_s",
+        "/ring_share",
+        "/returns_per_s",
+        "/grab_us/p9999",
+        "/atomics_per_page",
+        "/held_share_min",
+    ] {
         assert!(report.pointer(measured).unwrap().as_f64().unwrap() > 0.0, "{measured}");
     }
 }
@@ -352,7 +357,8 @@ fn the_records_of_two_machines_are_checked_as_one() {
     fixture.drain(&cluster);
     let (report, is_clean) = fixture.report("merge 0.gz 1.gz drain.gz");
     assert!(is_clean, "{}", report["findings"]);
-    assert_checked(&report, "double_hold corrupt lost evicted");
+    assert_checked(&report, "double_hold corrupt lost evicted starved");
+    assert!(report["ring_share"].as_f64() > Some(0.0));
     assert!((1e-9..1.0).contains(&report["clock_error_s"].as_f64().unwrap()));
 
     let slow = "fault = [{ kind = 'slow', servers = [1], at_s = 1, for_s = 1 }]";

@@ -27,6 +27,7 @@ use std::io::{Write, stdin};
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use keelring::{Client, Error, Pool, Warden};
@@ -219,6 +220,20 @@ impl<A: Allocator> Site<'_, A> {
         let result = call(self.allocator);
         let span = Span::new(began, self.agent.clock().now());
         result.map(|value| (span, value)).inspect_err(|error| self.refused(notes, span, error))
+    }
+
+    /// Grabs from one page to `count`, in a call that is not timed for the report.
+    fn grab_up_to(
+        self,
+        count: usize,
+        deadline: Duration,
+        into: &mut Vec<A::Page>,
+        notes: &mut Notes,
+    ) -> keelring::Result<Span> {
+        let began = self.agent.clock().now();
+        let result = self.call(notes, |allocator| allocator.grab_up_to(count, deadline, into));
+        let call = Span::new(began, self.agent.clock().now());
+        result.map(|_| call).inspect_err(|error| notes.refuse_grab(call, 1, error))
     }
 
     /// Notes what a failed call says about the promises.

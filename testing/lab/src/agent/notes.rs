@@ -1,6 +1,7 @@
 //! What one thread has seen since it last reported to the recorder.
 
-use keelring_check::{Seen, Span};
+use keelring::{Busy, Error};
+use keelring_check::{Seen, Span, Traffic};
 
 use crate::calls::Calls;
 use crate::service::Timed;
@@ -21,6 +22,16 @@ pub(super) struct Notes {
     pub(super) late_s: Option<f64>,
     pub(super) held_change: i64,
     pub(super) seen: Vec<(Span, Seen)>,
+    pub(super) traffic: Traffic,
     /// A time in which the thread had noted a return, and lacked a core to make it.
     pub(super) stall: Option<Span>,
+}
+
+impl Notes {
+    /// Notes the refusal of a grab that needed `least` pages.
+    pub(super) fn refuse_grab(&mut self, call: Span, least: usize, error: &Error) {
+        let lacks_pages =
+            matches!(error, Error::Empty | Error::Busy(Busy::Contention | Busy::Unreachable(_)));
+        self.traffic.refuse(call, least == 1 && lacks_pages);
+    }
 }

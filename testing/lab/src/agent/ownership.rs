@@ -98,6 +98,9 @@ impl<'a> OwnershipTracker<'a> {
             tenant.age_max = tenant.age_max.max(Some(age));
         }
         let span = Span::new(asked, assignment.clock.now());
+        if !pages.is_empty() {
+            notes.traffic.serve(span);
+        }
         if span.seconds() > terms::PAUSE && !surprises.is_empty() {
             self.doubt::<A>(pages);
         }

@@ -84,13 +84,12 @@ fn hunger<A: Allocator>(
     // The part of the dry interval that has not been reported. It ends with the last refusal.
     let mut dry_interval: Option<Span> = None;
     while goes_on() {
-        let result = site
-            .call(&mut notes, |allocator| allocator.grab_up_to(GRAB_PAGES, DEADLINE, &mut pages));
+        let result = site.grab_up_to(GRAB_PAGES, DEADLINE, &mut pages, &mut notes);
         let now = clock.now();
         dry_interval =
             dry_interval.filter(|dry_interval| now - dry_interval.to < REFUSAL_GAP_S_MAX);
         match result {
-            Ok((call, _)) => {
+            Ok(call) => {
                 ownership.claim::<A>(&pages, call.from, &mut notes);
                 // A page that was returned a moment ago shows that we keep up. Any other shows a stock.
                 let is_old = |(span, seen): &(Span, Seen)| {

@@ -3,12 +3,12 @@
 //! A thread keeps its [`Notes`] to itself during a run of grabs, and hands them over afterwards.
 //! So the timed calls share nothing, and a process needs one histogram, not one for each thread.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::mem::take;
 use std::sync::{Mutex, MutexGuard};
 
 use hdrhistogram::Histogram;
-use keelring_check::{Event, Fault, FaultKind, Lease, Seen, Span};
+use keelring_check::{Event, Fault, FaultKind, Lease, Seen, Span, Traffic};
 
 use super::histogram::{empty, histogram};
 use super::meter::Meter;
@@ -18,6 +18,7 @@ use super::{Agent, Counters, Message};
 use crate::calls::Calls;
 use crate::process::private_bytes;
 use crate::record::{Record, Tick};
+use crate::service::SLICE_S;
 
 pub(super) struct Recorder<'a> {
     agent: &'a Agent,
@@ -36,6 +37,8 @@ struct State {
     meter: Meter,
     metered_at: f64,
     digest: Digest,
+    /// The traffic that has not been sent, by the slice of time in which it was handed in.
+    traffic: BTreeMap<u64, Traffic>,
     /// Leases that have been reported as lost or as taken from.
     reported: HashSet<Lease>,
     unsent: Record,
@@ -53,6 +56,7 @@ impl<'a> Recorder<'a> {
             meter: Meter::default(),
             metered_at: agent.assignment.born,
             digest: Digest::default(),
+            traffic: BTreeMap::new(),
             reported: HashSet::new(),
             unsent: Record::default(),
         };
@@ -63,11 +67,16 @@ impl<'a> Recorder<'a> {
     pub(super) fn add(&self, notes: &mut Notes) {
         let client = self.agent.assignment.client;
         let mut state = self.lock();
-        let time = self.measured_time(self.agent.clock().now());
+        let now = self.agent.clock().now();
+        let time = self.measured_time(now);
         let second = time.map(|time| time as u32);
         if second != state.second {
             self.close_second(&mut state);
             state.second = second;
+        }
+        if !notes.traffic.is_empty() {
+            let slice = state.traffic.entry((now / SLICE_S) as u64);
+            slice.or_insert(Traffic { client, ..Traffic::default() }).absorb(&mut notes.traffic);
         }
         state.service.add(notes, time);
         state.calls.add(take(&mut notes.calls));
@@ -167,6 +176,7 @@ impl<'a> Recorder<'a> {
         let mut record = take(&mut state.unsent);
         record.history.faults.append(&mut state.digest.stalls);
         record.history.events = state.digest.take();
+        record.history.traffic = take(&mut state.traffic).into_values().collect();
         record.service = state.service.take(self.agent.assignment.client);
         self.agent.send(&Message::Seen(Box::new(record)));
     }

@@ -99,10 +99,8 @@ impl<'a, A: Allocator> Worker<'a, A> {
         let mut progressed = self.clock.now();
         while self.held.len() < wanted {
             let count = (wanted - self.held.len()).min(self.workload.load.run.max(256) as usize);
-            match self.site.call(&mut self.notes, |allocator| {
-                allocator.grab_up_to(count, GRAB_TIMEOUT, &mut self.moving)
-            }) {
-                Ok((call, _)) => {
+            match self.site.grab_up_to(count, GRAB_TIMEOUT, &mut self.moving, &mut self.notes) {
+                Ok(call) => {
                     progressed = call.to;
                     self.keep(call.from);
                 }
@@ -285,6 +283,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
                 let is_wrong = got != if result.is_ok() { size } else { 0 };
                 self.missed(
                     Span::new(Clock::seconds(before), Clock::seconds(after)),
+                    size,
                     result,
                     is_wrong,
                 );
@@ -295,7 +294,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
     }
 
     #[cold]
-    fn missed(&mut self, call: Span, result: keelring::Result<()>, is_wrong: bool) {
+    fn missed(&mut self, call: Span, size: usize, result: keelring::Result<()>, is_wrong: bool) {
         match result {
             Ok(()) => self.notes.calls.slow += 1,
             Err(error) => {
@@ -303,6 +302,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
                 self.notes.calls.empty += u64::from(matches!(error, Error::Empty));
                 self.notes.is_hungry |=
                     matches!(error, Error::Empty | Error::Busy(Busy::Contention | Busy::TooFew));
+                self.notes.refuse_grab(call, size, &error);
                 self.site.refused(&mut self.notes, call, &error);
             }
         }
@@ -381,7 +381,9 @@ impl<'a, A: Allocator> Worker<'a, A> {
             handed_over.append(&mut self.moving);
             self.moving.extend(handed_over.drain(..left));
         }
-        self.return_moving(is_confirmed);
+        self.moving.iter().for_each(|page| self.notes.traffic.count_return(A::id(page).server));
+        let call = self.return_moving(is_confirmed);
+        self.notes.traffic.give_back(call);
     }
 
     fn handed_over(&self) -> MutexGuard<'a, Vec<A::Page>> {
@@ -393,7 +395,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
         self.return_moving(is_confirmed);
     }
 
-    fn return_moving(&mut self, is_confirmed: bool) {
+    fn return_moving(&mut self, is_confirmed: bool) -> Span {
         let released = self.clock.now();
         self.ownership.release::<A>(&self.moving, released, &mut self.notes);
         // The table now says that the pages are on their way, which is false for as long as we stall.
@@ -408,6 +410,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
             self.site.note_losses(&mut self.notes, Span::new(released, self.clock.now()));
         }
         self.note_stall(released, called);
+        Span::new(called, self.clock.now())
     }
 
     fn sleep_until(&mut self, moment: f64) {
