@@ -41,6 +41,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 53 | [An idle client renews every 450 ms, and the keep-alive is acknowledged sooner](53-an-idle-client-renews-every-450-ms.md) | stands |
 | 54 | [A lease is renewed beside long work, and a slow reclaimer gives way](54-renew-beside-long-work.md) | stands |
 | 95 | [A node that is behind says so, and a client keeps its place in the queue](95-a-node-that-is-behind-says-so.md) | stands |
+| 100 | [The fast grab's "closed" is a state, and never a time](100-a-closed-window-is-a-state.md) | stands |
 
 ## The client's cache and its refill policy
 

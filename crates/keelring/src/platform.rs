@@ -31,10 +31,6 @@ impl Platform for Os {
         self.cycles.cycles()
     }
 
-    fn cycles_at(&self, instant: Instant) -> u64 {
-        self.cycles.cycles_at(instant)
-    }
-
     #[inline]
     fn thread_hint(&self) -> usize {
         thread_hint()

@@ -284,6 +284,9 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         if self.got > 0 {
             self.cache.counters.put_back.add(self.got);
             (0..self.got).for_each(|_| self.cache.give_back(sink.remove_last()));
+            // These pages may have been free for long. A sweep that begins later finds them.
+            let now = self.cache.platform().now();
+            bits(self.sources).for_each(|at| self.cache.servers[at].note_put_back(now));
             (self.got, self.sources, self.put_back_at) = (0, 0, Instant::NEVER);
         }
     }

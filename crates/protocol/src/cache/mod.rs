@@ -17,6 +17,7 @@
 //!   memory grow, and it does so before workers need the room.
 
 mod counters;
+mod cycles;
 mod flush;
 mod flushes;
 mod grab;

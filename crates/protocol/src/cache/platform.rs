@@ -14,11 +14,6 @@ pub trait Platform {
         self.now().0
     }
 
-    /// A value that [`cycles`](Self::cycles) reaches at `instant`, or sooner.
-    fn cycles_at(&self, instant: Instant) -> u64 {
-        instant.0
-    }
-
     /// A number that tends to differ between threads, and to stay the same for one thread.
     fn thread_hint(&self) -> usize;
 

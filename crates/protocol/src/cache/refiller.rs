@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use futures_util::future::select;
 
+use super::cycles::CycleRate;
 use super::handle::{Handle, SERVERS_MAX};
 use super::outbox::Outbox;
 use super::platform::Platform;
@@ -58,6 +59,7 @@ pub struct Refiller {
     listener: Rc<dyn PageListener>,
     planner: RefCell<Planner>,
     servers: [ServerSide; SERVERS_MAX],
+    cycle_rate: CycleRate,
     gathered_at: Cell<Instant>,
     /// Whether a flush has begun since the last review.
     has_new_flush: Cell<bool>,
@@ -100,6 +102,7 @@ impl Refiller {
         seed: u64,
     ) -> Refiller {
         Refiller {
+            cycle_rate: CycleRate::new(cache.platform()),
             gathered_at: Cell::new(cache.platform().now()),
             planner: RefCell::new(Planner::new(policy, phase, seed)),
             servers: Default::default(),
@@ -368,10 +371,10 @@ impl Refiller {
         let entry = &self.cache.servers[server];
         let until = entry.valid_until().min(posts_at + tuning::OVERDUE_AFTER);
         self.servers[server].answers_until.set(until);
-        entry.set_answers_until(self.cache.platform().cycles_at(until));
-        // `close` may have run in between, and its zero must stand.
+        entry.answering.set(self.cycle_rate.cycles_at(self.cache.platform(), until));
+        // `close` may have run in between, and the window must stay closed.
         if self.cache.is_closing() {
-            entry.set_answers_until(0);
+            entry.answering.set(None);
         }
     }
 

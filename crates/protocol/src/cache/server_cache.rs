@@ -1,9 +1,10 @@
 //! One server's part of the cache.
 
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use super::counters::Counter;
+use super::cycles::CycleWindow;
 use super::flushes::Flushes;
 use super::lease_state::LeaseState;
 use super::reserve::Reserve;
@@ -28,14 +29,16 @@ pub enum Availability {
 #[derive(Default)]
 #[repr(C, align(128))]
 pub(super) struct ServerCache {
-    /// The platform's cycles at which the server becomes suspect, unless it answers before then.
-    /// That is never later than `valid_until`.
-    answers_until: AtomicU64,
+    /// Open until the server becomes suspect, unless it answers before then. That is never later
+    /// than `valid_until`.
+    pub answering: CycleWindow,
     /// The end of the validity window. No page of this server is handed out from then on.
     valid_until: AtomicU64,
     pub lease: LeaseState,
     pub reserve: Reserve,
     availability: AtomicU64,
+    /// When a grab last put pages back. A finding from before then says nothing of those pages.
+    put_back_at: AtomicU64,
     /// Whether the server is in the pool and is not being drained.
     pub lends: AtomicBool,
     pub flushes: Flushes,
@@ -51,13 +54,7 @@ impl ServerCache {
     /// Whether the server has answered as soon as it should have.
     #[inline]
     pub fn is_answering(&self, cycles: u64) -> bool {
-        // The range is closed on both sides, so a counter that jumps either way fails the test.
-        self.answers_until.load(Relaxed).wrapping_sub(cycles).wrapping_sub(1) < u32::MAX.into()
-    }
-
-    pub fn set_answers_until(&self, cycles: u64) {
-        // Closing stores a zero here after its flag, and the background thread reads that flag next.
-        self.answers_until.store(cycles, SeqCst);
+        self.answering.is_open(cycles)
     }
 
     #[inline]
@@ -86,10 +83,16 @@ impl ServerCache {
     pub fn availability(&self) -> Availability {
         let word = self.availability.load(Acquire);
         match word & 3 {
+            _ if word >> 2 < self.put_back_at.load(Acquire) => Availability::Unknown,
             1 => Availability::Empty(Instant(word >> 2)),
             2 => Availability::Corrupt(Instant(word >> 2)),
             _ => Availability::Unknown,
         }
+    }
+
+    /// Voids the findings of all sweeps that have begun by `now`, finished or not.
+    pub fn note_put_back(&self, now: Instant) {
+        self.put_back_at.fetch_max(now.0 + 1, Release);
     }
 
     pub fn set_availability(&self, availability: Availability) {

@@ -181,7 +181,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// Ends all grabs, and tells the background thread to give everything back.
     pub fn close(&self) {
         self.is_closing.store(true, SeqCst);
-        self.servers.iter().for_each(|server| server.set_answers_until(0));
+        self.servers.iter().for_each(|server| server.answering.set(None));
         self.platform.wake_background();
         self.platform.wake_workers();
     }
