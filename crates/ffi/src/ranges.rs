@@ -108,8 +108,8 @@ pub unsafe extern "C" fn keelring_write_ranges(
 }
 
 /// Memory that has been registered for transfers.
-pub struct Registration {
-    _registration: keelring::Registration,
+pub struct BufferRegistration {
+    _registration: keelring::RegisteredMemory,
 }
 
 /// Registers memory for the transfers of all clients. Over RDMA, any part of it is then read and
@@ -120,13 +120,13 @@ pub struct Registration {
 pub unsafe extern "C" fn keelring_register_buffer(
     buffer: *mut c_void,
     len: usize,
-    registration: *mut *mut Registration,
+    registration: *mut *mut BufferRegistration,
 ) -> Status {
     // SAFETY: the header's rules for pointers, and for this call.
     call(|| unsafe {
         let out = args::not_null(registration, "registration")?;
-        let made = keelring::Registration::new(args::array(buffer.cast(), len, "buffer")?)?;
-        out.write(Box::into_raw(Box::new(Registration { _registration: made })));
+        let made = keelring::RegisteredMemory::new(args::array(buffer.cast(), len, "buffer")?)?;
+        out.write(Box::into_raw(Box::new(BufferRegistration { _registration: made })));
         Ok(())
     })
 }
@@ -134,7 +134,9 @@ pub unsafe extern "C" fn keelring_register_buffer(
 /// Ends a registration and frees it. Call this when no transfer uses the memory any more, and
 /// before the memory is freed.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn keelring_unregister_buffer(registration: *mut Registration) -> Status {
+pub unsafe extern "C" fn keelring_unregister_buffer(
+    registration: *mut BufferRegistration,
+) -> Status {
     call(|| {
         // SAFETY: the header's rules for pointers.
         drop(unsafe { Box::from_raw(args::not_null(registration, "registration")?.as_ptr()) });

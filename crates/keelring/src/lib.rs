@@ -88,7 +88,7 @@ pub use parcels::{Group, Parcel, ParcelWriter};
 pub use pool::{Pool, Transport};
 pub use server_set::ServerSet;
 pub use stats::{ServerStats, Stats};
-pub use transfer::{Buffer, ReadRange, Registration, Transfer, WriteRange};
+pub use transfer::{Buffer, ReadRange, RegisteredMemory, Transfer, WriteRange};
 pub use warden::Warden;
 
 /// Parts of the client that Keelring's other crates reuse. They are not for users.

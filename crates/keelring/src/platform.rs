@@ -6,14 +6,14 @@ use keelring_protocol::cache::{Cache, Platform, Refusal, Step};
 
 use crate::LeaseId;
 use crate::clock::{self, CycleCounter};
-use crate::registry::Registration;
+use crate::registry::ClientNumber;
 use crate::sync::{EventCount, EventFd};
 
 /// One client's clocks and wake-ups.
 #[derive(Debug)]
 pub(crate) struct Os {
     pub cycles: CycleCounter,
-    pub registration: Registration,
+    pub registration: ClientNumber,
     /// Wakes the background thread.
     pub background: EventFd,
     /// Wakes the workers that wait for the background thread.

@@ -51,17 +51,17 @@ pub(crate) fn return_set(lease: LeaseId) -> Option<&'static ReturnSet> {
     RETURN_SETS[set % LeaseId::CLIENTS_MAX].1.get().map(|set| &**set)
 }
 
-/// A client's number. Dropping the registration frees the number.
+/// A client's number. Dropping this frees the number.
 #[derive(Debug)]
-pub(crate) struct Registration {
+pub(crate) struct ClientNumber {
     pub number: usize,
     /// The serial number just before that of this client's first lease.
     serial_before: u32,
 }
 
-impl Registration {
+impl ClientNumber {
     /// Takes a free number, and gives the return set that goes with it.
-    pub fn new() -> Result<(Registration, Arc<ReturnSet>)> {
+    pub fn new() -> Result<(ClientNumber, Arc<ReturnSet>)> {
         // Numbers are used in turn, so that each number's serial numbers last longest.
         static NEXT: AtomicUsize = AtomicUsize::new(0);
         let take = |flag: &AtomicBool| !flag.swap(true, Acquire);
@@ -74,7 +74,7 @@ impl Registration {
         let set = sets.find(|&set| take(&RETURN_SETS[set].0)).expect("the search is endless");
         ENTRIES[number].return_set.store(set, Relaxed);
         let registration =
-            Registration { number, serial_before: ENTRIES[number].serial.load(Relaxed) };
+            ClientNumber { number, serial_before: ENTRIES[number].serial.load(Relaxed) };
         Ok((registration, RETURN_SETS[set].1.get_or_init(Arc::default).clone()))
     }
 
@@ -99,7 +99,7 @@ impl Registration {
     }
 }
 
-impl Drop for Registration {
+impl Drop for ClientNumber {
     fn drop(&mut self) {
         let entry = &ENTRIES[self.number];
         self.end_leases();

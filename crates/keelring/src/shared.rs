@@ -11,7 +11,7 @@ use keelring_protocol::{Fault, Unusable};
 use crate::calls::Calls;
 use crate::io::Io;
 use crate::platform::{self, Os};
-use crate::registry::Registration;
+use crate::registry::ClientNumber;
 use crate::stats::ServerCounters;
 use crate::sync::EventFd;
 use crate::{
@@ -39,7 +39,7 @@ impl Shared {
     /// Makes a client's state, and gives it a number in this process.
     pub fn register(pool: &Pool, options: &Options) -> Result<Arc<Shared>> {
         let background = EventFd::new().map_err(Error::io("make an eventfd"))?;
-        let (registration, returns) = Registration::new()?;
+        let (registration, returns) = ClientNumber::new()?;
         let (cycles, workers) = Default::default();
         let os = Os { cycles, registration, background, workers };
         let cache = Arc::new(Cache::new(os, returns));

@@ -16,7 +16,7 @@ use crate::channel::Channel;
 use crate::connection::Connection;
 use crate::lag::LagMonitor;
 use crate::machine::Machine;
-use crate::nic::Nic;
+use crate::nic::EmulatedNic;
 use crate::peer::Peer;
 use crate::worker::Worker;
 use crate::{Admitted, Config, Error, Listener, Origin, Region};
@@ -51,7 +51,7 @@ impl Acceptor {
             keep_alive: config.keep_alive,
         };
         let ordinary = config.threads.max(1);
-        let nic = Nic::new(config.latency, config.atomics_per_s);
+        let nic = EmulatedNic::new(config.latency, config.atomics_per_s);
         let barrier = ExecutionBarrier::new(2 * ordinary);
         let lag = LagMonitor::new(ordinary + 1, now());
         let machine = Arc::new(Machine { region, nic, barrier, lag });

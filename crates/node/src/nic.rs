@@ -4,14 +4,14 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-pub(crate) struct Nic {
+pub(crate) struct EmulatedNic {
     latency_ns: u64,
     atomics_per_s: u64,
     /// When the atomic unit will have worked off its queue. Idle time earns no credit.
     free_at: AtomicU64,
 }
 
-impl Nic {
+impl EmulatedNic {
     pub(crate) fn new(latency: Duration, atomics_per_s: u64) -> Self {
         let latency_ns = latency.as_nanos().try_into().unwrap_or(u64::MAX);
         Self { latency_ns, atomics_per_s, free_at: AtomicU64::new(0) }
@@ -37,7 +37,7 @@ mod tests {
 
     #[test]
     fn atomics_queue_and_other_verbs_do_not() {
-        let nic = Nic::new(Duration::from_micros(3), 2_000_000);
+        let nic = EmulatedNic::new(Duration::from_micros(3), 2_000_000);
         assert_eq!(nic.due(1_000, 4), 1_000 + 2_000 + 3_000);
         assert_eq!(nic.due(1_000, 1), 1_000 + 2_500 + 3_000);
         assert_eq!(nic.due(1_000, 0), 1_000 + 3_000);
@@ -45,7 +45,7 @@ mod tests {
 
     #[test]
     fn idle_time_earns_no_credit() {
-        let nic = Nic::new(Duration::ZERO, 1_000);
+        let nic = EmulatedNic::new(Duration::ZERO, 1_000);
         assert_eq!(nic.due(60_000_000_000, 1_000), 61_000_000_000);
     }
 }

@@ -1,9 +1,9 @@
 //! Local memory that a device may use directly, so that a transfer copies nothing.
 //!
-//! A [`Registration`] declares a range of this process's memory to be long-lived. A transport that
+//! A [`DeclaredRange`] declares a range of this process's memory to be long-lived. A transport that
 //! needs registered memory asks [`local_key`] about each extent that it is given. The first use of
 //! a range in a protection domain registers the whole range there, and that lasts until the
-//! `Registration` is dropped. The transport copies other memory through buffers of its own.
+//! `DeclaredRange` is dropped. The transport copies other memory through buffers of its own.
 
 use std::collections::BTreeMap;
 use std::ptr::NonNull;
@@ -26,18 +26,18 @@ struct DomainKey {
 
 /// Declares a range of memory to the transports until it is dropped.
 #[derive(Debug)]
-pub struct Registration {
+pub struct DeclaredRange {
     start: usize,
 }
 
-impl Registration {
+impl DeclaredRange {
     /// Declares `bytes`. It gives `None` if they are empty, or overlap a range that is declared.
     ///
     /// # Safety
     ///
     /// The memory must stay mapped and writable until the registration is dropped, and no transfer
     /// may be using the memory then.
-    pub unsafe fn new(bytes: NonNull<[u8]>) -> Option<Registration> {
+    pub unsafe fn new(bytes: NonNull<[u8]>) -> Option<DeclaredRange> {
         let (start, len) = (bytes.cast::<u8>().as_ptr().expose_provenance(), bytes.len());
         let end = start.checked_add(len).filter(|_| len > 0)?;
         let mut ranges = RANGES.write().unwrap_or_else(PoisonError::into_inner);
@@ -45,11 +45,11 @@ impl Registration {
             return None;
         }
         ranges.insert(start, Arc::new(Range { len, keys: Mutex::default() }));
-        Some(Registration { start })
+        Some(DeclaredRange { start })
     }
 }
 
-impl Drop for Registration {
+impl Drop for DeclaredRange {
     fn drop(&mut self) {
         let range = RANGES.write().unwrap_or_else(PoisonError::into_inner).remove(&self.start);
         // Deregistering is slow, so it happens after the lock is released.
@@ -57,7 +57,7 @@ impl Drop for Registration {
     }
 }
 
-/// The key by which a device knows `len` bytes at `local`, if a [`Registration`] covers them.
+/// The key by which a device knows `len` bytes at `local`, if a [`DeclaredRange`] covers them.
 ///
 /// `domain` is a number that the transport never uses for two protection domains. `register` is
 /// called once for each range and domain, with the whole range. It gives the local key and a value
@@ -92,7 +92,8 @@ mod tests {
         let (mut bytes, device) = ([0u8; 64], Arc::new(()));
         let (whole, first) = (NonNull::from(&mut bytes[8..40]), bytes.as_ptr());
         // SAFETY: `bytes` outlives the registrations, and nothing transfers.
-        let (registration, again) = unsafe { (Registration::new(whole), Registration::new(whole)) };
+        let (registration, again) =
+            unsafe { (DeclaredRange::new(whole), DeclaredRange::new(whole)) };
         assert!(registration.is_some() && again.is_none());
         let key = |offset, len, domain| {
             local_key(first.wrapping_add(offset), len, domain, |range| {

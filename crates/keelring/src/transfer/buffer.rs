@@ -23,7 +23,7 @@ use crate::{Error, Invalid, Result};
 /// ```
 pub struct Buffer {
     /// This comes first, so that the device lets go of the memory before it is unmapped.
-    _registration: Option<Registration>,
+    _registration: Option<RegisteredMemory>,
     map: MmapMut,
 }
 
@@ -36,7 +36,7 @@ impl Buffer {
     pub fn new(len: usize) -> Result<Buffer> {
         let mut map = MmapMut::map_anon(len).map_err(Error::io("map a buffer"))?;
         // SAFETY: the map outlives the registration, and a transfer borrows or owns the buffer.
-        let registration = unsafe { Registration::new(NonNull::from(&mut map[..])) };
+        let registration = unsafe { RegisteredMemory::new(NonNull::from(&mut map[..])) };
         Ok(Buffer { _registration: registration.ok(), map })
     }
 }
@@ -76,11 +76,11 @@ impl fmt::Debug for Buffer {
 /// Makes memory that the program already has, such as an engine's buffer pool, as good for
 /// transfers as a [`Buffer`], until this is dropped.
 #[derive(Debug)]
-pub struct Registration {
-    _declared: memory::Registration,
+pub struct RegisteredMemory {
+    _declared: memory::DeclaredRange,
 }
 
-impl Registration {
+impl RegisteredMemory {
     /// Registers `bytes`.
     ///
     /// # Errors
@@ -91,9 +91,9 @@ impl Registration {
     ///
     /// The memory must stay mapped and writable until the registration is dropped, and no transfer
     /// may be using the memory then.
-    pub unsafe fn new(bytes: NonNull<[u8]>) -> Result<Registration> {
+    pub unsafe fn new(bytes: NonNull<[u8]>) -> Result<RegisteredMemory> {
         // SAFETY: the caller's promise.
-        let declared = unsafe { memory::Registration::new(bytes) };
-        Ok(Registration { _declared: declared.ok_or(Invalid::Registration)? })
+        let declared = unsafe { memory::DeclaredRange::new(bytes) };
+        Ok(RegisteredMemory { _declared: declared.ok_or(Invalid::Registration)? })
     }
 }

@@ -11,7 +11,7 @@ mod range;
 mod submitted;
 
 pub(crate) use blocking::run;
-pub use buffer::{Buffer, Registration};
+pub use buffer::{Buffer, RegisteredMemory};
 pub(crate) use plan::Plan;
 pub use range::{ReadRange, WriteRange};
 pub use submitted::Transfer;

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use keelring_verbs::channel::CHANNELS_MAX;
 use keelring_verbs::handshake::{self, Purpose, Verdict};
-use keelring_verbs::ibverbs::wire::{Kind, Message, receive};
+use keelring_verbs::ibverbs::wire::{Message, MessageKind, receive};
 use keelring_verbs::ibverbs::{self, QueuePair};
 use keelring_verbs::keep_alive::{SessionDeadline, SessionTable, now};
 use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, ServerHello};
@@ -36,9 +36,9 @@ use crate::{Admitted, Credential, Error, Listener};
 const ROUND: Duration = Duration::from_millis(25);
 
 /// The fields drop in an order that first takes the region away from all queue pairs at once.
-pub(super) struct Acceptor {
+pub(super) struct RdmaAcceptor {
     responder: Responder,
-    sessions: RefCell<SessionTable<Rc<Session>>>,
+    sessions: RefCell<SessionTable<Rc<RdmaClient>>>,
     /// No session that has not been ended falls due before this time.
     clear_until: Cell<u64>,
     connector: Connector,
@@ -47,7 +47,7 @@ pub(super) struct Acceptor {
     started: Instant,
 }
 
-struct Session {
+struct RdmaClient {
     deadline: SessionDeadline,
     credential: Credential,
     /// By the client's numbers for them. A queue pair that is still being made is `None`.
@@ -59,7 +59,7 @@ struct Session {
     answers: mpsc::UnboundedSender<Message>,
 }
 
-impl Acceptor {
+impl RdmaAcceptor {
     pub fn new(responder: Responder, keep_alive: bool) -> Result<Self, Error> {
         let server_hello = ServerHello {
             region_len: responder.region.len(),
@@ -129,7 +129,7 @@ impl Acceptor {
     }
 
     /// Ends a session, and gives the time by which its queue pairs will count as overdue.
-    fn end(&self, session: &Session) -> u64 {
+    fn end(&self, session: &RdmaClient) -> u64 {
         if let Some(due) = session.revoked_by.get() {
             return due;
         }
@@ -154,7 +154,7 @@ impl Acceptor {
         }
         let token = KeepAliveToken(now());
         let (answers, answers_to_send) = mpsc::unbounded_channel();
-        let session = Rc::new(Session {
+        let session = Rc::new(RdmaClient {
             deadline: SessionDeadline::new(token, self.server_hello.keep_alive),
             credential,
             pairs: RefCell::default(),
@@ -190,7 +190,7 @@ impl Acceptor {
     async fn converse(
         self: &Rc<Self>,
         stream: &mut TcpStream,
-        session: &Rc<Session>,
+        session: &Rc<RdmaClient>,
         mut answers: mpsc::UnboundedReceiver<Message>,
     ) -> io::Result<Infallible> {
         let peer = stream.peer_addr()?;
@@ -201,12 +201,16 @@ impl Acceptor {
                 let request: Message = receive(&mut reader).await?;
                 let number = request.number.get();
                 match request.kind {
-                    Kind::Ping => self.pong(session, KeepAliveToken(request.value.get())).await,
-                    Kind::Open if !session.pairs.borrow().contains_key(&number) => {
+                    MessageKind::Ping => {
+                        self.pong(session, KeepAliveToken(request.value.get())).await
+                    }
+                    MessageKind::Open if !session.pairs.borrow().contains_key(&number) => {
                         session.pairs.borrow_mut().insert(number, None);
                         spawn_local(self.clone().open_pair(session.clone(), request, peer));
                     }
-                    Kind::Revoke | Kind::Close => self.close_pair(session, request).await?,
+                    MessageKind::Revoke | MessageKind::Close => {
+                        self.close_pair(session, request).await?
+                    }
                     _ => return Err(io::ErrorKind::InvalidData.into()),
                 }
             }
@@ -224,7 +228,7 @@ impl Acceptor {
     }
 
     /// The answer vouches that no overdue session can execute a verb any more.
-    async fn pong(&self, session: &Session, ack: KeepAliveToken) {
+    async fn pong(&self, session: &RdmaClient, ack: KeepAliveToken) {
         let heard = now();
         session.deadline.ack(ack, heard);
         // After a pause of this process, the ping may be here before the next round is.
@@ -232,10 +236,15 @@ impl Acceptor {
             self.end_overdue();
         }
         self.revoker.until_clear(heard).await;
-        _ = session.answers.send(Message::new(Kind::Pong, 0, heard));
+        _ = session.answers.send(Message::new(MessageKind::Pong, 0, heard));
     }
 
-    async fn open_pair(self: Rc<Self>, session: Rc<Session>, request: Message, peer: SocketAddr) {
+    async fn open_pair(
+        self: Rc<Self>,
+        session: Rc<RdmaClient>,
+        request: Message,
+        peer: SocketAddr,
+    ) {
         let (number, is_wanted) = (request.number.get(), || session.revoked_by.get().is_none());
         let outcome = if session.pairs.borrow().len() > 1 + CHANNELS_MAX {
             let source = Errno::MFILE.into();
@@ -250,34 +259,34 @@ impl Acceptor {
             Some(Ok(pair)) => {
                 let endpoint = pair.endpoint();
                 session.pairs.borrow_mut().insert(number, Some(pair));
-                Message { endpoint, ..Message::new(Kind::Opened, number, 0) }
+                Message { endpoint, ..Message::new(MessageKind::Opened, number, 0) }
             }
             Some(Err(error)) => {
                 log::warn!("cannot connect a queue pair for {peer}: {error}");
                 session.pairs.borrow_mut().remove(&number);
-                Message::new(Kind::Refused, number, error_number(&error) as u64)
+                Message::new(MessageKind::Refused, number, error_number(&error) as u64)
             }
         };
         _ = session.answers.send(answer);
     }
 
-    async fn close_pair(&self, session: &Session, request: Message) -> io::Result<()> {
+    async fn close_pair(&self, session: &RdmaClient, request: Message) -> io::Result<()> {
         let number = request.number.get();
         let pair = session.pairs.borrow_mut().remove(&number).flatten();
         let pair = pair.ok_or(io::ErrorKind::InvalidData)?;
         // A client that waits for the answer holds back all of its verbs, so it goes first.
         let deadline = session.deadline.deadline();
-        let due = if request.kind == Kind::Revoke { deadline.min(now()) } else { deadline };
+        let due = if request.kind == MessageKind::Revoke { deadline.min(now()) } else { deadline };
         self.revoker.revoke(pair, due);
-        if request.kind == Kind::Revoke {
+        if request.kind == MessageKind::Revoke {
             self.revoker.until_clear(due).await;
-            _ = session.answers.send(Message::new(Kind::Revoked, number, 0));
+            _ = session.answers.send(Message::new(MessageKind::Revoked, number, 0));
         }
         Ok(())
     }
 }
 
-/// How [`Kind::Refused`] names an error.
+/// How [`MessageKind::Refused`] names an error.
 fn error_number(error: &ibverbs::Error) -> i32 {
     match error {
         ibverbs::Error::MixedLinks => 0,

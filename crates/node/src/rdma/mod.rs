@@ -17,7 +17,7 @@ use tokio::task::LocalSet;
 use tokio::time::sleep;
 
 use crate::{Config, Error, Listener, Node, Region};
-use acceptor::Acceptor;
+use acceptor::RdmaAcceptor;
 use responder::Responder;
 
 /// How often the node tries to reopen a device that has failed.
@@ -43,7 +43,7 @@ impl Node {
             if !device.on_demand {
                 region.populate(&config.region_path)?;
             }
-            let mut server = Server { config, device, address, region };
+            let mut server = RdmaNode { config, device, address, region };
             let (acceptor, listener) = server.open(nic)?;
             server.config.listen = listener.address();
             Ok((listener.address(), server.region.origin(), server.run(acceptor, listener)))
@@ -52,23 +52,23 @@ impl Node {
 }
 
 /// What outlives a reset of the device.
-struct Server {
+struct RdmaNode {
     config: Config,
     device: RdmaDevice,
     address: IpAddr,
     region: Rc<Region>,
 }
 
-impl Server {
+impl RdmaNode {
     /// Pinning a large region takes a while. Until that is done, clients are refused and not kept
     /// waiting.
-    fn open(&self, nic: Arc<Nic>) -> Result<(Acceptor, Listener), Error> {
+    fn open(&self, nic: Arc<Nic>) -> Result<(RdmaAcceptor, Listener), Error> {
         let responder = Responder::new(nic, self.region.clone(), self.device.on_demand)?;
-        let acceptor = Acceptor::new(responder, self.config.keep_alive)?;
+        let acceptor = RdmaAcceptor::new(responder, self.config.keep_alive)?;
         Ok((acceptor, Listener::open(self.config.listen, self.config.keyring.clone())?))
     }
 
-    async fn run(self, mut acceptor: Acceptor, mut listener: Listener) {
+    async fn run(self, mut acceptor: RdmaAcceptor, mut listener: Listener) {
         loop {
             // Dropping the set ends every session, and takes the region away from the device.
             let why = LocalSet::new().run_until(acceptor.serve(listener)).await;
@@ -77,7 +77,7 @@ impl Server {
         }
     }
 
-    async fn reopen(&self) -> (Acceptor, Listener) {
+    async fn reopen(&self) -> (RdmaAcceptor, Listener) {
         let mut last_complaint = String::new();
         loop {
             sleep(REOPEN_PERIOD).await;

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use keelring_verbs::ibverbs::wire::{Offer, SCRATCH_COUNTER_START, SCRATCH_LEN};
-use keelring_verbs::ibverbs::{Access, Nic, Registration};
+use keelring_verbs::ibverbs::{Access, MemoryRegion, Nic};
 use memmap2::MmapRaw;
 use rustix::fs::{MemfdFlags, memfd_create};
 
@@ -17,7 +17,7 @@ use crate::{Error, Region};
 pub(super) struct Responder {
     pub nic: Arc<Nic>,
     pub offer: Offer,
-    _registrations: [Registration; 2],
+    _registrations: [MemoryRegion; 2],
     pub region: Rc<Region>,
     _scratch: (File, MmapRaw),
 }
@@ -28,7 +28,7 @@ impl Responder {
         let register = |start: *mut u8, len: usize, access| {
             let start = NonNull::new(start).expect("mapped memory is not at address zero");
             // SAFETY: both outlive their registrations, and this process does not look into them.
-            unsafe { Registration::new(&nic, NonNull::slice_from_raw_parts(start, len), access) }
+            unsafe { MemoryRegion::new(&nic, NonNull::slice_from_raw_parts(start, len), access) }
         };
         let access = if on_demand { Access::RemoteOnDemand } else { Access::Remote };
         let registrations = [

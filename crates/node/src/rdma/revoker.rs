@@ -25,20 +25,20 @@ const QUARANTINED_MAX: usize = 8192;
 type Key = (u64, u64);
 
 pub(super) struct Revoker {
-    shared: Arc<Shared>,
+    shared: Arc<RevokerCore>,
     threads: Vec<JoinHandle<()>>,
 }
 
 #[derive(Default)]
-struct Shared {
+struct RevokerCore {
     /// No thread calls the driver while it holds this lock.
-    state: Mutex<State>,
+    state: Mutex<Backlog>,
     has_work: Condvar,
     has_failed: Notify,
 }
 
 #[derive(Default)]
-struct State {
+struct Backlog {
     serial: u64,
     /// The queue pairs that no thread has taken yet, by when they must have been revoked.
     waiting: BTreeMap<Key, QueuePair>,
@@ -51,7 +51,7 @@ struct State {
     is_stopping: bool,
 }
 
-impl State {
+impl Backlog {
     fn key(&mut self, time: u64) -> Key {
         self.serial += 1;
         (time, self.serial)
@@ -123,8 +123,8 @@ impl Drop for Revoker {
     }
 }
 
-impl Shared {
-    fn lock(&self) -> MutexGuard<'_, State> {
+impl RevokerCore {
+    fn lock(&self) -> MutexGuard<'_, Backlog> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 

@@ -16,7 +16,7 @@ use keelring_verbs::channel::{Class, Direction};
 use keelring_verbs::conformance::channels::{open, transfer};
 use keelring_verbs::conformance::{Fixture, KEY, REGION_LEN, connect, load, run, work_list_of};
 use keelring_verbs::ibverbs::RdmaFabric;
-use keelring_verbs::memory::Registration;
+use keelring_verbs::memory::DeclaredRange;
 use keelring_verbs::tcp::TcpFabric;
 use keelring_verbs::{ConnectError, Fabric, Key, RdmaDevice};
 use tempfile::TempDir;
@@ -95,7 +95,8 @@ fn registered_and_other_memory_hold_the_same_bytes() {
     let fixture = RdmaFixture::start(false);
     let mut bytes = vec![0; 3 * LEN];
     // SAFETY: the registration drops before the bytes do, and after the transfers.
-    let _registration = unsafe { Registration::new(NonNull::from(&mut bytes[..2 * LEN])) }.unwrap();
+    let _registration =
+        unsafe { DeclaredRange::new(NonNull::from(&mut bytes[..2 * LEN])) }.unwrap();
     bytes[..LEN].iter_mut().zip(0..).for_each(|(byte, at)| *byte = (at % 251) as u8);
     run(async {
         let session = connect(&fixture).await;

@@ -10,7 +10,7 @@ use keelring_verbs::channel::{ChannelError, Class, Direction, Extent, LIST_BYTES
 use keelring_verbs::conformance::channels::{open, put, transfer};
 use keelring_verbs::conformance::{Fixture, KEY, connect, load, run, store};
 use keelring_verbs::ibverbs::RdmaFabric;
-use keelring_verbs::memory::Registration;
+use keelring_verbs::memory::DeclaredRange;
 use keelring_verbs::{ConnectError, Fabric, KEEP_ALIVE, RdmaDevice, Session, WorkList};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::task::spawn_blocking;
@@ -221,7 +221,7 @@ fn writer() {
             let bytes = vec![1; LIST_BYTES_MAX].leak();
             let extent = Extent { address: 0, local: bytes.as_mut_ptr(), len: bytes.len() };
             // SAFETY: the bytes are never freed.
-            let _registration = unsafe { Registration::new(bytes.into()) };
+            let _registration = unsafe { DeclaredRange::new(bytes.into()) };
             for round in 0.. {
                 // SAFETY: as above, and nothing changes them.
                 unsafe { channel.post(Direction::Write, &[extent]) };

@@ -14,26 +14,26 @@ use super::error::Error;
 use super::nic::Nic;
 use super::node_stream::{NodeHandle, RemotePair};
 use super::send_queue::{RETRIES, SendQueue};
-use super::transfers::{DEPTH, Transfers};
-use super::wire::{Traffic, Window};
+use super::transfers::{DEPTH, TransferLists};
+use super::wire::{RemoteMemory, Traffic};
 use crate::channel::{Channel, ChannelError, Class, Direction, Extent, Progress, Readiness};
 
 /// What a channel needs from its session.
 #[derive(Clone, Debug)]
-pub(super) struct Opener {
+pub(super) struct RdmaOpener {
     pub nic: Arc<Nic>,
     pub node: Arc<NodeHandle>,
     /// The node's memory that the channels reach, and its size.
-    pub window: Window,
+    pub window: RemoteMemory,
     pub window_len: u64,
     pub unclaimed: Arc<Unclaimed>,
 }
 
 /// A connection that another thread is making. That thread makes `is_done` readable at the end.
 #[derive(Debug)]
-struct Attempt {
+struct PendingConnection {
     class: Class,
-    outcome: mpsc::Receiver<Result<Connection, Error>>,
+    outcome: mpsc::Receiver<Result<ChannelConnection, Error>>,
     is_done: Arc<OwnedFd>,
 }
 
@@ -41,17 +41,17 @@ struct Attempt {
 /// over, and with it a place in the node's queue. If every impatient caller went to the back of
 /// that queue, a busy node would make queue pairs only for callers that had left.
 #[derive(Debug, Default)]
-pub(super) struct Unclaimed(Mutex<Vec<Attempt>>);
+pub(super) struct Unclaimed(Mutex<Vec<PendingConnection>>);
 
 impl Unclaimed {
-    fn claim(&self, class: Class) -> Option<Attempt> {
+    fn claim(&self, class: Class) -> Option<PendingConnection> {
         let mut attempts = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let oldest = attempts.iter().position(|attempt| attempt.class == class)?;
         Some(attempts.remove(oldest))
     }
 
     /// The session's thread may call this, so it does not wait for the lock.
-    fn leave(&self, attempt: Attempt) {
+    fn leave(&self, attempt: PendingConnection) {
         match self.0.try_lock() {
             Ok(mut attempts) => attempts.push(attempt),
             Err(_) => driver_thread::discard(attempt),
@@ -71,14 +71,14 @@ impl Drop for Unclaimed {
 
 /// Both ends of a channel's connection.
 #[derive(Debug)]
-pub(super) struct Connection {
+pub(super) struct ChannelConnection {
     pub queue: SendQueue,
     pub remote: RemotePair,
 }
 
-impl Opener {
+impl RdmaOpener {
     /// Makes a connection, and blocks until that is done.
-    pub fn connect(&self, class: Class, retries: u8) -> Result<Connection, Error> {
+    pub fn connect(&self, class: Class, retries: u8) -> Result<ChannelConnection, Error> {
         // The bulk ring holds what a port of 200 Gb/s moves in three round trips. With it, all
         // channels to four servers stay within the usual limit of 8 MiB on locked memory.
         let ring_len = match class {
@@ -88,7 +88,7 @@ impl Opener {
         let mut queue = SendQueue::new(&self.nic, Traffic::Data, DEPTH, ring_len)?;
         let (remote, theirs) = self.node.open_pair(queue.pair.endpoint())?;
         queue.pair.connect(&theirs, retries)?;
-        Ok(Connection { queue, remote })
+        Ok(ChannelConnection { queue, remote })
     }
 
     /// Gives a channel at once, and connects it on another thread.
@@ -97,10 +97,10 @@ impl Opener {
             return Err(session_ended());
         }
         let attempt = self.unclaimed.claim(class).map_or_else(|| self.attempt(class), Ok)?;
-        Ok(self.channel(State::Connecting(attempt)))
+        Ok(self.channel(ChannelState::Connecting(attempt)))
     }
 
-    fn attempt(&self, class: Class) -> Result<Attempt, ChannelError> {
+    fn attempt(&self, class: Class) -> Result<PendingConnection, ChannelError> {
         let is_done = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
         let is_done = Arc::new(is_done.map_err(|error| ChannelError::Resources(error.into()))?);
         let (sender, outcome) = mpsc::sync_channel(1);
@@ -110,19 +110,19 @@ impl Opener {
             _ = rustix::io::write(&signal, &1u64.to_ne_bytes());
         })
         .map_err(ChannelError::Resources)?;
-        Ok(Attempt { class, outcome, is_done })
+        Ok(PendingConnection { class, outcome, is_done })
     }
 
     /// Gives a channel that is connected, and blocks until it is.
     pub fn open_now(&self, class: Class) -> Result<Box<dyn Channel>, Error> {
-        Ok(self.channel(State::Connected(Box::new(self.connect(class, RETRIES)?))))
+        Ok(self.channel(ChannelState::Connected(Box::new(self.connect(class, RETRIES)?))))
     }
 
-    fn channel(&self, state: State) -> Box<dyn Channel> {
+    fn channel(&self, state: ChannelState) -> Box<dyn Channel> {
         Box::new(RdmaChannel {
             opener: self.clone(),
             state,
-            transfers: Transfers::default(),
+            transfers: TransferLists::default(),
             unreported: Progress::default(),
             failure: None,
         })
@@ -131,18 +131,18 @@ impl Opener {
 
 #[derive(Debug)]
 struct RdmaChannel {
-    opener: Opener,
-    state: State,
-    transfers: Transfers,
+    opener: RdmaOpener,
+    state: ChannelState,
+    transfers: TransferLists,
     /// What has happened since the last poll, and what has gone wrong.
     unreported: Progress,
     failure: Option<ChannelError>,
 }
 
 #[derive(Debug)]
-enum State {
-    Connecting(Attempt),
-    Connected(Box<Connection>),
+enum ChannelState {
+    Connecting(PendingConnection),
+    Connected(Box<ChannelConnection>),
     Dropped,
 }
 
@@ -159,15 +159,15 @@ impl RdmaChannel {
         if gate.has_ended() {
             return Err(session_ended());
         }
-        if let State::Connecting(Attempt { outcome, .. }) = &self.state {
+        if let ChannelState::Connecting(PendingConnection { outcome, .. }) = &self.state {
             self.state = match outcome.try_recv() {
-                Ok(connection) => State::Connected(Box::new(connection?)),
+                Ok(connection) => ChannelState::Connected(Box::new(connection?)),
                 Err(TryRecvError::Empty) => return Ok(()),
                 Err(error) => return Err(ChannelError::Broken(error.to_string())),
             };
             self.unreported.moved = true;
         }
-        let State::Connected(connection) = &mut self.state else { return Ok(()) };
+        let ChannelState::Connected(connection) = &mut self.state else { return Ok(()) };
         if self.transfers.outstanding().is_some() {
             // SAFETY: the callers of `post` keep their lists valid, and this is our only queue.
             let (pieces, lists) = unsafe { self.transfers.collect(&mut connection.queue) }?;
@@ -209,7 +209,7 @@ impl Channel for RdmaChannel {
     }
 
     fn arm(&mut self) -> Option<Readiness<'_>> {
-        if let State::Connected(connection) = &self.state
+        if let ChannelState::Connected(connection) = &self.state
             && let Err(error) = connection.queue.completions().arm()
         {
             self.failure.get_or_insert(error.into());
@@ -217,9 +217,9 @@ impl Channel for RdmaChannel {
         self.advance();
         let fd = match &self.state {
             _ if self.failure.is_some() || self.unreported.moved => return None,
-            State::Connecting(attempt) => attempt.is_done.as_fd(),
-            State::Connected(connection) => connection.queue.completions().as_fd(),
-            State::Dropped => return None,
+            ChannelState::Connecting(attempt) => attempt.is_done.as_fd(),
+            ChannelState::Connected(connection) => connection.queue.completions().as_fd(),
+            ChannelState::Dropped => return None,
         };
         Some(Readiness { fd, or_writable: false })
     }
@@ -231,14 +231,15 @@ impl Channel for RdmaChannel {
 
 impl Drop for RdmaChannel {
     fn drop(&mut self) {
-        let Connection { queue, mut remote } = match mem::replace(&mut self.state, State::Dropped) {
-            State::Connected(connection) => *connection,
-            State::Connecting(attempt) if self.failure.is_none() => {
-                return self.opener.unclaimed.leave(attempt);
-            }
-            State::Connecting(attempt) => return driver_thread::discard(attempt),
-            State::Dropped => return,
-        };
+        let ChannelConnection { queue, mut remote } =
+            match mem::replace(&mut self.state, ChannelState::Dropped) {
+                ChannelState::Connected(connection) => *connection,
+                ChannelState::Connecting(attempt) if self.failure.is_none() => {
+                    return self.opener.unclaimed.leave(attempt);
+                }
+                ChannelState::Connecting(attempt) => return driver_thread::discard(attempt),
+                ChannelState::Dropped => return,
+            };
         remote.may_be_writing = self.transfers.outstanding() == Some(Direction::Write);
         drop(remote);
         // The device lets go of the caller's memory only when the queue pair has been destroyed.

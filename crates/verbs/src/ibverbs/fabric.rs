@@ -7,17 +7,17 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::channel::Opener;
+use super::channel::RdmaOpener;
 use super::driver_thread;
 use super::error::Error;
 use super::nic::{DeviceList, Nic};
 use super::node_stream::{NodeStream, endpoint_in};
-use super::pipeline::DEPTH;
 use super::requester::{BUFFER_LEN, Requester};
 use super::send_queue::{RETRIES, SendQueue};
 use super::session::RdmaSession;
 use super::spare_channels::{ClassesUsed, SpareChannels};
 use super::wire::{Offer, Traffic, receive};
+use super::work_lists::DEPTH;
 use crate::handshake::Purpose;
 use crate::{
     ConnectError, Dialer, Fabric, Keyring, Pending, RdmaDevice, SILENCE_MAX, Session, WorkList,
@@ -69,7 +69,7 @@ impl RdmaFabric {
 
         let (node, socket) = NodeStream::new(stream, server_hello.keep_alive, token);
         let (_, answer) = node.handle.request_pair(queue.pair.endpoint());
-        let opener = Opener {
+        let opener = RdmaOpener {
             nic: queue.completions().nic.clone(),
             node: node.handle.clone(),
             window: offer.region,

@@ -18,9 +18,9 @@
 mod address;
 mod completion;
 mod error;
+mod memory_region;
 mod nic;
 mod queue_pair;
-mod registration;
 pub mod wire;
 
 // The client's end.
@@ -29,18 +29,18 @@ mod driver_thread;
 mod fabric;
 mod gate;
 mod node_stream;
-mod pipeline;
 mod preflight;
 mod requester;
 mod send_queue;
 mod session;
 mod spare_channels;
 mod transfers;
+mod work_lists;
 
 pub use completion::CompletionQueue;
 pub use error::Error;
 pub use fabric::RdmaFabric;
+pub use memory_region::{Access, MemoryRegion};
 pub use nic::Nic;
 pub use preflight::Preflight;
 pub use queue_pair::QueuePair;
-pub use registration::{Access, Registration};

@@ -36,13 +36,13 @@ pub struct Nic {
     pub(super) domain: NonNull<sys::ibv_pd>,
     /// Differs for each protection domain that this process ever has.
     pub(super) domain_id: u64,
-    pub(super) context: Context,
+    pub(super) context: DeviceContext,
     pub(super) settings: RdmaDevice,
     /// How many READs and atomics one queue pair may have outstanding.
     pub(super) reads_max: u8,
     name: String,
     address: LocalAddress,
-    port: Mutex<Option<(Instant, Port)>>,
+    port: Mutex<Option<(Instant, ActivePort)>>,
 }
 
 // SAFETY: libibverbs lets any threads use a context and a protection domain at once.
@@ -52,7 +52,7 @@ unsafe impl Sync for Nic {}
 
 /// What a connection needs to know about a port that is up.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Port {
+pub(super) struct ActivePort {
     pub gid: Gid,
     pub lid: u16,
     /// An `ibv_mtu`.
@@ -96,7 +96,8 @@ impl Nic {
     ) -> Result<Self, Error> {
         static DOMAINS: AtomicU64 = AtomicU64::new(0);
         // SAFETY: the caller holds the list that the device is from.
-        let context = Context(object("open the device", unsafe { sys::ibv_open_device(device) })?);
+        let context =
+            DeviceContext(object("open the device", unsafe { sys::ibv_open_device(device) })?);
         // SAFETY: the context is open, and the attributes are plain numbers.
         let limits = unsafe {
             let mut limits: sys::ibv_device_attr = zeroed();
@@ -165,7 +166,7 @@ impl Nic {
     }
 
     /// The port's present attributes, if it is up.
-    pub(super) fn port(&self) -> Result<Port, Error> {
+    pub(super) fn port(&self) -> Result<ActivePort, Error> {
         let mut known = self.port.lock().unwrap_or_else(PoisonError::into_inner);
         match *known {
             Some((asked, port)) if asked.elapsed() < PORT_AGE_MAX => Ok(port),
@@ -173,7 +174,7 @@ impl Nic {
         }
     }
 
-    fn query_port(&self) -> Result<Port, Error> {
+    fn query_port(&self) -> Result<ActivePort, Error> {
         let number = self.settings.port;
         // SAFETY: the context is open, and the attributes are plain numbers.
         let port = unsafe {
@@ -193,7 +194,7 @@ impl Nic {
         // An `ibv_mtu` of 1 stands for 256 bytes, and each step doubles that.
         let mtu_max = self.settings.mtu.map_or(u32::MAX, |bytes| bytes.max(256).ilog2() - 7);
         let is_ethernet = port.link_layer == LINK_LAYER_ETHERNET;
-        Ok(Port {
+        Ok(ActivePort {
             gid: self.gid()?,
             lid: port.lid,
             mtu: port.active_mtu.min(mtu_max) as u8,
@@ -230,7 +231,7 @@ impl AsFd for Nic {
 impl fmt::Display for Nic {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "port {} of {}", self.settings.port, self.name)?;
-        let Ok(Port { gid, lid, mtu, is_ethernet, .. }) = self.port() else { return Ok(()) };
+        let Ok(ActivePort { gid, lid, mtu, is_ethernet, .. }) = self.port() else { return Ok(()) };
         let (address, mtu) = (Ipv6Addr::from(gid.bytes).to_canonical(), 128 << mtu);
         match is_ethernet {
             true => write!(out, " (RoCE, GID {} = {address}, MTU {mtu})", gid.index),
@@ -252,9 +253,9 @@ impl Drop for Nic {
     }
 }
 
-pub(super) struct Context(NonNull<sys::ibv_context>);
+pub(super) struct DeviceContext(NonNull<sys::ibv_context>);
 
-impl Context {
+impl DeviceContext {
     pub fn as_ptr(&self) -> *mut sys::ibv_context {
         self.0.as_ptr()
     }
@@ -265,7 +266,7 @@ impl Context {
     }
 }
 
-impl Drop for Context {
+impl Drop for DeviceContext {
     fn drop(&mut self) {
         // SAFETY: the context is open, and nothing refers to it any more.
         destroyed("close the device", unsafe { sys::ibv_close_device(self.as_ptr()) });

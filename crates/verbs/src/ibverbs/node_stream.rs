@@ -18,20 +18,20 @@ use zerocopy::IntoBytes;
 
 use super::error::Error;
 use super::gate::Gate;
-use super::wire::{Endpoint, Kind, Message, receive};
+use super::wire::{Endpoint, Message, MessageKind, receive};
 use crate::KeptSocket;
 use crate::{KeepAliveToken, keep_alive};
 
 const PING_PERIOD: Duration = Duration::from_millis(100);
 
 /// A message for the node, and where the answer to an `Open` should go.
-type Request = (Message, Option<oneshot::Sender<Message>>);
+type Question = (Message, Option<oneshot::Sender<Message>>);
 
 /// Lets any thread ask the node for queue pairs.
 #[derive(Debug)]
 pub(super) struct NodeHandle {
     pub gate: Gate,
-    requests: mpsc::UnboundedSender<Request>,
+    requests: mpsc::UnboundedSender<Question>,
     pairs_opened: AtomicU32,
 }
 
@@ -41,7 +41,7 @@ impl NodeHandle {
     pub fn request_pair(&self, ours: Endpoint) -> (u32, oneshot::Receiver<Message>) {
         let number = self.pairs_opened.fetch_add(1, Relaxed);
         let (sender, answer) = oneshot::channel();
-        let message = Message { endpoint: ours, ..Message::new(Kind::Open, number, 0) };
+        let message = Message { endpoint: ours, ..Message::new(MessageKind::Open, number, 0) };
         _ = self.requests.send((message, Some(sender)));
         (number, answer)
     }
@@ -54,7 +54,7 @@ impl NodeHandle {
         Ok((RemotePair { node: self.clone(), number, may_be_writing: false }, theirs))
     }
 
-    fn send(&self, kind: Kind, number: u32, value: u64) {
+    fn send(&self, kind: MessageKind, number: u32, value: u64) {
         // If the session has ended, the node revokes all of its queue pairs anyway.
         _ = self.requests.send((Message::new(kind, number, value), None));
     }
@@ -65,7 +65,7 @@ pub(super) fn endpoint_in(answer: Option<Message>) -> Result<Endpoint, Error> {
     let answer = answer.ok_or_else(|| Error::Connection("the memory node hung up".into()))?;
     let code = answer.value.get() as i32;
     let why = match answer.kind {
-        Kind::Opened => return Ok(answer.endpoint),
+        MessageKind::Opened => return Ok(answer.endpoint),
         _ if code == 0 => return Err(Error::MixedLinks),
         _ if code == Errno::TIMEDOUT.raw_os_error() => {
             "it finds no way to this machine's RDMA address; check `device` and `gid_index` in the \
@@ -93,7 +93,7 @@ impl Drop for RemotePair {
             self.node.gate.begin_revocation();
         }
         self.node.send(
-            if self.may_be_writing { Kind::Revoke } else { Kind::Close },
+            if self.may_be_writing { MessageKind::Revoke } else { MessageKind::Close },
             self.number,
             0,
         );
@@ -119,7 +119,7 @@ pub(super) struct NodeStream {
 /// The stream, and the requests that are to be written to it.
 pub(super) struct Socket {
     stream: KeptSocket,
-    requests: mpsc::UnboundedReceiver<Request>,
+    requests: mpsc::UnboundedReceiver<Question>,
 }
 
 impl NodeStream {
@@ -177,7 +177,7 @@ impl NodeStream {
         while self.keep_alive || self.is_waiting.get() {
             let next = Instant::now() + PING_PERIOD;
             self.pinged_at.set(Some(keep_alive::now()));
-            self.handle.send(Kind::Ping, 0, self.ack.get().0);
+            self.handle.send(MessageKind::Ping, 0, self.ack.get().0);
             self.ponged.notified().await;
             _ = timeout_at(next, self.ack_is_due.notified()).await;
         }
@@ -187,7 +187,7 @@ impl NodeStream {
     async fn write(
         &self,
         mut writer: WriteHalf<'_>,
-        requests: &mut mpsc::UnboundedReceiver<Request>,
+        requests: &mut mpsc::UnboundedReceiver<Question>,
     ) -> io::Result<Infallible> {
         loop {
             let (message, answer) = requests.recv().await.expect("we hold a sender ourselves");
@@ -202,7 +202,7 @@ impl NodeStream {
         loop {
             let message: Message = receive(&mut reader).await?;
             match message.kind {
-                Kind::Pong => {
+                MessageKind::Pong => {
                     gate.vouch(self.pinged_at.take().ok_or_else(unasked)?);
                     self.token.set(KeepAliveToken(message.value.get()));
                     // Such a session is harmless, and must outlast the node's queue.
@@ -211,11 +211,11 @@ impl NodeStream {
                     }
                     self.ponged.notify_one();
                 }
-                Kind::Opened | Kind::Refused => {
+                MessageKind::Opened | MessageKind::Refused => {
                     let asker = self.opening.borrow_mut().remove(&message.number.get());
                     _ = asker.ok_or_else(unasked)?.send(message);
                 }
-                Kind::Revoked if gate.is_revoking() => gate.finish_revocation(),
+                MessageKind::Revoked if gate.is_revoking() => gate.finish_revocation(),
                 _ => return Err(unasked()),
             }
             on_answer();

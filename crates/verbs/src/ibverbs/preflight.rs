@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::{try_join, try_join_all};
 
-use super::channel::{Connection, Opener};
+use super::channel::{ChannelConnection, RdmaOpener};
 use super::driver_thread;
 use super::error::Error;
 use super::fabric::RdmaFabric;
@@ -78,7 +78,7 @@ impl RdmaFabric {
         drop(others);
 
         let session = open_on_scratch(self).await?;
-        let opener = Opener { window: session.offer.scratch, ..session.opener.clone() };
+        let opener = RdmaOpener { window: session.offer.scratch, ..session.opener.clone() };
         let (device, revoked) = driver_thread::run(move || {
             (opener.nic.to_string(), write_after_revocation(&opener, area))
         })
@@ -190,15 +190,15 @@ struct RevokedWrite {
 
 /// Has the node revoke a queue pair, and then sends a WRITE to that queue pair just once. The time
 /// until the WRITE fails is the device's real timeout.
-fn write_after_revocation(opener: &Opener, area: u64) -> Result<RevokedWrite, Error> {
-    let Connection { mut queue, mut remote } = opener.connect(Class::Small, 0)?;
+fn write_after_revocation(opener: &RdmaOpener, area: u64) -> Result<RevokedWrite, Error> {
+    let ChannelConnection { mut queue, mut remote } = opener.connect(Class::Small, 0)?;
     remote.may_be_writing = true;
     drop(remote);
     let revoke = time_until(SILENCE_MAX, || !opener.node.gate.is_revoking())
         .ok_or_else(|| Error::Connection("the memory node did not revoke a queue pair".into()))?;
 
     let write = Verb { address: area, op: Op::Write { len: 8 }, fenced: false };
-    let (local, key) = (queue.buffer.memory.as_mut_ptr(), queue.buffer.registration.local_key());
+    let (local, key) = (queue.buffer.memory.as_mut_ptr(), queue.buffer.region.local_key());
     // SAFETY: the memory is the queue's own buffer, which nothing else uses.
     unsafe { queue.add(write, opener.window, local, key) };
     queue.post()?;

@@ -8,8 +8,8 @@ use rdma_mummy_sys::{self as sys, ibv_qp_attr_mask as Mask, ibv_qp_state as Stat
 
 use super::completion::CompletionQueue;
 use super::error::{Error, destroyed, object, status};
-use super::nic::Port;
-use super::registration::REMOTE_ACCESS;
+use super::memory_region::REMOTE_ACCESS;
+use super::nic::ActivePort;
 use super::wire::{Endpoint, Traffic};
 use crate::RdmaDevice;
 
@@ -22,7 +22,7 @@ pub struct QueuePair {
     pub(super) pair: NonNull<sys::ibv_qp>,
     pub(super) completions: Arc<CompletionQueue>,
     pub(super) inline_max: u32,
-    port: Port,
+    port: ActivePort,
     endpoint: Endpoint,
 }
 
@@ -189,7 +189,7 @@ fn attributes(state: State::Type) -> sys::ibv_qp_attr {
 }
 
 /// The address vector that leads from `port` to `peer`.
-fn path(settings: &RdmaDevice, port: &Port, peer: &Endpoint) -> sys::ibv_ah_attr {
+fn path(settings: &RdmaDevice, port: &ActivePort, peer: &Endpoint) -> sys::ibv_ah_attr {
     let of_traffic = |control: u8, data: Option<u8>| match peer.traffic {
         Traffic::Control => control,
         Traffic::Data => data.unwrap_or(control),
@@ -218,7 +218,7 @@ mod tests {
     use super::super::address::Gid;
     use super::*;
 
-    const INFINIBAND: Port = Port {
+    const INFINIBAND: ActivePort = ActivePort {
         gid: Gid { bytes: [0; 16], index: 0, is_roce_v2: false },
         lid: 1,
         mtu: 5,
@@ -245,7 +245,7 @@ mod tests {
     #[test]
     fn a_global_route_is_used_if_either_end_needs_one() {
         for (ours, theirs) in [(false, false), (true, false), (false, true)] {
-            let port = Port { needs_global_route: ours, ..INFINIBAND };
+            let port = ActivePort { needs_global_route: ours, ..INFINIBAND };
             let peer = Endpoint { needs_global_route: theirs, ..Endpoint::new_zeroed() };
             assert_eq!(path(&RdmaDevice::default(), &port, &peer).is_global != 0, ours || theirs);
         }

@@ -5,9 +5,9 @@ use std::slice;
 use tokio::sync::oneshot;
 
 use super::error::Error;
-use super::pipeline::{DEPTH, PIECE_LEN_MAX, Pipeline};
 use super::send_queue::SendQueue;
-use super::wire::Window;
+use super::wire::RemoteMemory;
+use super::work_lists::{DEPTH, PIECE_LEN_MAX, WorkLists};
 use crate::{Replies, WorkList};
 
 /// The size of the bounce buffer that a [`Requester`]'s send queue must have.
@@ -16,43 +16,43 @@ pub(super) const BUFFER_LEN: usize = DEPTH * PIECE_LEN_MAX;
 pub(super) struct Requester {
     pub queue: SendQueue,
     /// Where the verbs go.
-    pub window: Window,
+    pub window: RemoteMemory,
     /// How many pieces have completed in all.
     pub progress: usize,
-    pipeline: Pipeline,
+    lists: WorkLists,
 }
 
 impl Requester {
     /// Takes over a connected send queue of [`DEPTH`] verbs and [`BUFFER_LEN`] bytes.
-    pub fn new(queue: SendQueue, window: Window) -> Self {
+    pub fn new(queue: SendQueue, window: RemoteMemory) -> Self {
         assert_eq!(queue.buffer.memory.len(), BUFFER_LEN);
-        Self { queue, window, progress: 0, pipeline: Pipeline::default() }
+        Self { queue, window, progress: 0, lists: WorkLists::default() }
     }
 
     /// Queues a work list for the next [`post`](Self::post).
     pub fn push(&mut self, work: &WorkList) -> oneshot::Receiver<Replies> {
-        self.pipeline.push(work)
+        self.lists.push(work)
     }
 
     /// Whether every work list has finished.
     pub fn is_idle(&self) -> bool {
-        self.pipeline.is_idle()
+        self.lists.is_idle()
     }
 
     /// Whether some pieces have not been handed to the device yet.
     pub fn has_backlog(&self) -> bool {
-        self.pipeline.has_backlog()
+        self.lists.has_backlog()
     }
 
     /// Hands the device as many pieces as there are buffers for.
     pub fn post(&mut self) -> Result<(), Error> {
-        let local_key = self.queue.buffer.registration.local_key();
-        while let Some((piece, number)) = self.pipeline.next() {
+        let local_key = self.queue.buffer.region.local_key();
+        while let Some((piece, number)) = self.lists.next() {
             let buffer = self.buffer(number);
-            // SAFETY: the pipeline gives out a buffer only when its last piece has completed, and
+            // SAFETY: `lists` gives out a buffer only when its last piece has completed, and
             // leaves the buffer alone until this piece has.
             unsafe {
-                self.pipeline.fill(piece, slice::from_raw_parts_mut(buffer, PIECE_LEN_MAX));
+                self.lists.fill(piece, slice::from_raw_parts_mut(buffer, PIECE_LEN_MAX));
                 self.queue.add(piece, self.window, buffer, local_key);
             }
         }
@@ -62,9 +62,9 @@ impl Requester {
     /// Retires the pieces that have completed. After an error the others are in doubt.
     pub fn collect(&mut self) -> Result<(), Error> {
         for _ in 0..self.queue.collect()? {
-            let buffer = self.buffer(self.pipeline.oldest());
+            let buffer = self.buffer(self.lists.oldest());
             // SAFETY: the device is done with this buffer.
-            self.pipeline.complete(unsafe { slice::from_raw_parts(buffer, PIECE_LEN_MAX) })?;
+            self.lists.complete(unsafe { slice::from_raw_parts(buffer, PIECE_LEN_MAX) })?;
             self.progress += 1;
         }
         Ok(())

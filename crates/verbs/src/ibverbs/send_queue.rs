@@ -8,10 +8,10 @@ use rdma_mummy_sys::{self as sys, ibv_send_flags as Flags, ibv_wr_opcode as Opco
 
 use super::completion::CompletionQueue;
 use super::error::{Error, status};
+use super::memory_region::BounceBuffer;
 use super::nic::Nic;
 use super::queue_pair::QueuePair;
-use super::registration::BounceBuffer;
-use super::wire::{Traffic, Window};
+use super::wire::{RemoteMemory, Traffic};
 use crate::{Op, Verb};
 
 /// With the default timeout, seven tries take 0.94 s on a device that does as it is asked.
@@ -55,7 +55,7 @@ impl SendQueue {
     ///
     /// `local` has room for the verb's bytes and is registered under `local_key`. It stays so, and
     /// is left alone, until the verb has been [collected](Self::collect) or the queue pair is gone.
-    pub unsafe fn add(&mut self, verb: Verb, window: Window, local: *mut u8, local_key: u32) {
+    pub unsafe fn add(&mut self, verb: Verb, window: RemoteMemory, local: *mut u8, local_key: u32) {
         let (remote_addr, rkey) = (window.address.get() + verb.address, window.key.get());
         let transfer = sys::wr_t { rdma: sys::rdma_t { remote_addr, rkey } };
         let atomic = |compare_add, swap| sys::wr_t {

@@ -17,14 +17,14 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::channel::Opener;
+use super::channel::RdmaOpener;
 use super::completion::SPIN;
 use super::driver_thread;
 use super::error::Error;
 use super::node_stream::{NodeStream, Socket};
 use super::requester::Requester;
 use super::spare_channels::SpareChannels;
-use super::wire::{Offer, Window};
+use super::wire::{Offer, RemoteMemory};
 use crate::channel::ChannelOpener;
 use crate::tcp::wire::check;
 use crate::{
@@ -39,22 +39,22 @@ const TICK: Duration = Duration::from_millis(100);
 
 pub(super) struct RdmaSession {
     pub offer: Offer,
-    pub opener: Opener,
+    pub opener: RdmaOpener,
     /// `None` until the session has been let in.
     pub channels: Option<Arc<SpareChannels>>,
     pub server_hello: ServerHello,
-    shared: Rc<Shared>,
+    shared: Rc<SessionCore>,
     task: AbortHandle,
 }
 
-struct Shared {
+struct SessionCore {
     node: NodeStream,
-    state: RefCell<State>,
+    state: RefCell<SessionState>,
     /// Tells the session's task that verbs are outstanding for which nobody polls.
     unattended: Notify,
 }
 
-enum State {
+enum SessionState {
     Connecting,
     Connected(Box<Requester>),
     Ended(InDoubt),
@@ -66,10 +66,10 @@ impl RdmaSession {
         (node, socket): (NodeStream, Socket),
         server_hello: ServerHello,
         offer: Offer,
-        opener: Opener,
+        opener: RdmaOpener,
     ) -> Self {
-        let state = RefCell::new(State::Connecting);
-        let shared = Rc::new(Shared { node, state, unattended: Notify::new() });
+        let state = RefCell::new(SessionState::Connecting);
+        let shared = Rc::new(SessionCore { node, state, unattended: Notify::new() });
         let driven = shared.clone();
         let task = spawn_local(async move {
             let Err(why) = tokio::select! {
@@ -89,14 +89,16 @@ impl RdmaSession {
     /// Gives the session its connection.
     pub fn attach(&self, requester: Requester) {
         match &mut *self.shared.state.borrow_mut() {
-            state @ State::Connecting => *state = State::Connected(Box::new(requester)),
+            state @ SessionState::Connecting => {
+                *state = SessionState::Connected(Box::new(requester))
+            }
             _ => driver_thread::discard(requester.queue),
         }
     }
 
     /// Chooses the memory that later verbs go to.
-    pub fn aim(&self, window: Window) {
-        if let State::Connected(requester) = &mut *self.shared.state.borrow_mut() {
+    pub fn aim(&self, window: RemoteMemory) {
+        if let SessionState::Connected(requester) = &mut *self.shared.state.borrow_mut() {
             requester.window = window;
         }
     }
@@ -115,18 +117,18 @@ impl RdmaSession {
     }
 }
 
-impl Shared {
+impl SessionCore {
     /// Runs `action` on the connection, unless the session has ended.
     fn with<T>(
         &self,
         action: impl FnOnce(&mut Requester) -> Result<T, Error>,
     ) -> Result<T, InDoubt> {
         match &mut *self.state.borrow_mut() {
-            State::Connected(requester) => {
+            SessionState::Connected(requester) => {
                 action(requester).map_err(|why| InDoubt(why.to_string()))
             }
-            State::Connecting => Err(InDoubt("the session is not connected yet".into())),
-            State::Ended(why) => Err(why.clone()),
+            SessionState::Connecting => Err(InDoubt("the session is not connected yet".into())),
+            SessionState::Ended(why) => Err(why.clone()),
         }
     }
 
@@ -223,8 +225,9 @@ impl Shared {
     fn end(&self, why: InDoubt) {
         self.node.end();
         let mut state = self.state.borrow_mut();
-        if !matches!(*state, State::Ended(_))
-            && let State::Connected(requester) = mem::replace(&mut *state, State::Ended(why))
+        if !matches!(*state, SessionState::Ended(_))
+            && let SessionState::Connected(requester) =
+                mem::replace(&mut *state, SessionState::Ended(why))
         {
             driver_thread::discard(requester.queue);
         }

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use super::channel::Opener;
+use super::channel::RdmaOpener;
 use super::error::Error;
 use crate::channel::{Channel, ChannelError, ChannelOpener, Class};
 
@@ -15,7 +15,7 @@ pub(super) struct ClassesUsed([AtomicBool; 2]);
 /// Hands out a session's spare channels, and opens others when those have run out.
 #[derive(Debug)]
 pub(super) struct SpareChannels {
-    opener: Opener,
+    opener: RdmaOpener,
     used: Arc<ClassesUsed>,
     /// By class. The session's thread does not touch these once it has shared them.
     spares: Mutex<[Vec<Box<dyn Channel>>; 2]>,
@@ -25,7 +25,7 @@ pub(super) struct SpareChannels {
 impl SpareChannels {
     /// Starts to open one channel of each class that the client has used before. After a node's
     /// restart, the whole fleet then gets its queue pairs while it is waiting to resume anyway.
-    pub fn as_used_before(opener: Opener, used: Arc<ClassesUsed>) -> Self {
+    pub fn as_used_before(opener: RdmaOpener, used: Arc<ClassesUsed>) -> Self {
         let spares = Class::ALL.map(|class| {
             let was_used = used.0[class as usize].load(Relaxed);
             was_used.then(|| opener.open(class)).into_iter().flatten().collect()
@@ -36,7 +36,7 @@ impl SpareChannels {
 
     /// Opens all the channels that a client will ask for, and blocks until they are connected. That
     /// is for a node without the keep-alive, whose process need not run once a session has begun.
-    pub fn all(opener: Opener) -> Result<Self, Error> {
+    pub fn all(opener: RdmaOpener) -> Result<Self, Error> {
         let suggested = [2, 1];
         let [small, bulk] = Class::ALL.map(|class| {
             (0..suggested[class as usize]).map(|_| opener.open_now(class)).collect::<Result<_, _>>()

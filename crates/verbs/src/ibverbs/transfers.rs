@@ -9,10 +9,10 @@ use std::ptr;
 use std::sync::Arc;
 
 use super::error::Error;
+use super::memory_region::{Access, MemoryRegion};
 use super::nic::Nic;
-use super::registration::{Access, Registration};
 use super::send_queue::SendQueue;
-use super::wire::Window;
+use super::wire::RemoteMemory;
 use crate::channel::{Direction, Extent, LIST_EXTENTS_MAX};
 use crate::{Op, Verb, memory};
 
@@ -35,7 +35,7 @@ struct Piece {
 
 /// A channel's unfinished lists.
 #[derive(Debug, Default)]
-pub(super) struct Transfers {
+pub(super) struct TransferLists {
     waiting: VecDeque<Piece>,
     posted: VecDeque<Piece>,
     /// Where the ring's oldest byte is, and how many bytes the posted pieces have in the ring.
@@ -43,7 +43,7 @@ pub(super) struct Transfers {
     ring_used: usize,
 }
 
-impl Transfers {
+impl TransferLists {
     /// Queues a list. Extents that continue each other, both here and at the node, become one.
     pub fn push(&mut self, nic: &Arc<Nic>, direction: Direction, list: &[Extent]) {
         // A list usually lies within one registered buffer, so that one look-up serves all of it.
@@ -80,9 +80,13 @@ impl Transfers {
     ///
     /// The lists' memory is valid, as [`Channel::post`](crate::channel::Channel::post) requires,
     /// and `queue` is the same in every call.
-    pub unsafe fn post(&mut self, queue: &mut SendQueue, window: Window) -> Result<(), Error> {
+    pub unsafe fn post(
+        &mut self,
+        queue: &mut SendQueue,
+        window: RemoteMemory,
+    ) -> Result<(), Error> {
         let (ring, ring_len) = (queue.buffer.memory.as_mut_ptr(), queue.buffer.memory.len());
-        let (ring_key, mut unsignalled_bytes) = (queue.buffer.registration.local_key(), 0);
+        let (ring_key, mut unsignalled_bytes) = (queue.buffer.region.local_key(), 0);
         while let Some((piece, ring_at)) = self.next_piece(ring_len) {
             let Extent { address, mut local, len } = piece.extent;
             if piece.local_key.is_none() {
@@ -192,7 +196,7 @@ fn in_ring(len: usize) -> usize {
 fn local_key(nic: &Arc<Nic>, local: *const u8, len: usize) -> Option<u32> {
     memory::local_key(local, len, nic.domain_id, |buffer| {
         // SAFETY: whoever declared the buffer keeps it mapped until this registration is dropped.
-        let registration = unsafe { Registration::new(nic, buffer, Access::Local) };
+        let registration = unsafe { MemoryRegion::new(nic, buffer, Access::Local) };
         let registration = registration
             .inspect_err(|error| log::warn!("a buffer's transfers will be copied: {error}"))
             .ok()?;

@@ -29,9 +29,9 @@ pub const SCRATCH_COUNTER_START: u64 = 0x0102_0304_0506_0708;
 #[repr(C)]
 pub struct Offer {
     /// The region.
-    pub region: Window,
+    pub region: RemoteMemory,
     /// Memory outside the region, on which clients try out the devices. It begins with a counter.
-    pub scratch: Window,
+    pub scratch: RemoteMemory,
     /// The size of the pages behind the region, in bytes.
     pub page_len: U64,
 }
@@ -39,7 +39,7 @@ pub struct Offer {
 /// How verbs name a node's registered memory.
 #[derive(Clone, Copy, Debug, FromZeros, IntoBytes, Immutable)]
 #[repr(C)]
-pub struct Window {
+pub struct RemoteMemory {
     pub(super) address: U64,
     pub(super) key: U32,
 }
@@ -74,7 +74,7 @@ pub struct Endpoint {
 /// What a [`Message`] asks or answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromZeros, IntoBytes, Immutable)]
 #[repr(u8)]
-pub enum Kind {
+pub enum MessageKind {
     /// The value is the newest token that the client acknowledges.
     Ping = 0,
     /// The value is a new token.
@@ -93,12 +93,12 @@ pub enum Kind {
     Close = 7,
 }
 
-/// A request or an answer. Its [`Kind`] says what the other fields mean.
+/// A request or an answer. Its [`MessageKind`] says what the other fields mean.
 #[derive(Clone, Copy, Debug, FromZeros, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct Message {
     /// What is asked or answered.
-    pub kind: Kind,
+    pub kind: MessageKind,
     /// The client's name for a queue pair.
     pub number: U32,
     /// A token or an error number.
@@ -109,7 +109,7 @@ pub struct Message {
 
 impl Message {
     /// A message without an endpoint.
-    pub fn new(kind: Kind, number: u32, value: u64) -> Self {
+    pub fn new(kind: MessageKind, number: u32, value: u64) -> Self {
         Self { kind, number: number.into(), value: value.into(), endpoint: Endpoint::new_zeroed() }
     }
 }

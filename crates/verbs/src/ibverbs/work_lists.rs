@@ -28,7 +28,7 @@ static NO_REPLY: LazyLock<[u8; 8]> = LazyLock::new(|| RandomState::new().hash_on
 
 /// A session's unfinished work lists.
 #[derive(Default)]
-pub(super) struct Pipeline {
+pub(super) struct WorkLists {
     lists: VecDeque<Unfinished>,
     /// The pieces that have not completed. The first `posted` of them are on the wire.
     pieces: VecDeque<Verb>,
@@ -45,8 +45,8 @@ struct Unfinished {
     done: oneshot::Sender<Replies>,
 }
 
-impl Pipeline {
-    /// Queues a work list. Its replies arrive on the result, which fails if the pipeline is
+impl WorkLists {
+    /// Queues a work list. Its replies arrive on the result, which fails if this is
     /// dropped.
     pub fn push(&mut self, work: &WorkList) -> oneshot::Receiver<Replies> {
         let before = self.pieces.len();
@@ -95,7 +95,7 @@ impl Pipeline {
         }
     }
 
-    /// Retires the oldest piece, given what is in its buffer. After an error, drop the pipeline.
+    /// Retires the oldest piece, given what is in its buffer. After an error, drop this.
     pub fn complete(&mut self, buffer: &[u8]) -> Result<(), Error> {
         let (piece, work) = (self.pieces.pop_front().zip(self.lists.front_mut()))
             .expect("only posted pieces complete");
@@ -157,23 +157,23 @@ mod tests {
 
     #[test]
     fn a_completion_that_brought_no_reply_is_an_error() {
-        let (mut pipeline, mut work, mut buffer) = (Pipeline::default(), WorkList::new(), [7; 8]);
+        let (mut lists, mut work, mut buffer) = (WorkLists::default(), WorkList::new(), [7; 8]);
         work.cas(0, 1, 2);
-        let mut replies = pipeline.push(&work);
-        let (piece, _) = pipeline.next().unwrap();
-        pipeline.fill(piece, &mut buffer);
-        assert!(pipeline.complete(&buffer).is_err() && replies.try_recv().is_err());
+        let mut replies = lists.push(&work);
+        let (piece, _) = lists.next().unwrap();
+        lists.fill(piece, &mut buffer);
+        assert!(lists.complete(&buffer).is_err() && replies.try_recv().is_err());
     }
 
     #[test]
     fn a_buffer_is_reused_only_after_its_piece_completed() {
-        let mut pipeline = Pipeline::default();
+        let mut lists = WorkLists::default();
         let mut work = WorkList::new();
         work.read(0, (DEPTH + 1) * PIECE_LEN_MAX);
-        let _replies = pipeline.push(&work);
-        let buffers = std::iter::from_fn(|| pipeline.next()).map(|(_, buffer)| buffer);
+        let _replies = lists.push(&work);
+        let buffers = std::iter::from_fn(|| lists.next()).map(|(_, buffer)| buffer);
         assert!(buffers.eq(0..DEPTH));
-        pipeline.complete(&[0; PIECE_LEN_MAX]).unwrap();
-        assert_eq!(pipeline.next().map(|(_, buffer)| buffer), Some(0));
+        lists.complete(&[0; PIECE_LEN_MAX]).unwrap();
+        assert_eq!(lists.next().map(|(_, buffer)| buffer), Some(0));
     }
 }

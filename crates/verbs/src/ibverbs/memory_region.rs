@@ -10,7 +10,7 @@ use rustix::process::{Resource, getrlimit};
 
 use super::error::{Error, destroyed, failed, object};
 use super::nic::Nic;
-use super::wire::Window;
+use super::wire::RemoteMemory;
 
 /// What peers may do. Relaxed ordering is left out, since it lets one WRITE overtake another.
 pub(super) const REMOTE_ACCESS: u32 = Flags::IBV_ACCESS_REMOTE_READ.0
@@ -30,15 +30,15 @@ pub enum Access {
 
 /// A memory region, which is deregistered when this is dropped.
 #[derive(Debug)]
-pub struct Registration {
+pub struct MemoryRegion {
     region: NonNull<sys::ibv_mr>,
     _nic: Arc<Nic>,
 }
 
 // SAFETY: a memory region never changes, and any thread may deregister it.
-unsafe impl Send for Registration {}
+unsafe impl Send for MemoryRegion {}
 
-impl Registration {
+impl MemoryRegion {
     /// Lets the device touch `memory`.
     ///
     /// # Errors
@@ -81,9 +81,9 @@ impl Registration {
     }
 
     /// How peers name this memory.
-    pub fn window(&self) -> Window {
+    pub fn window(&self) -> RemoteMemory {
         let region = self.region();
-        Window { address: (region.addr as u64).into(), key: region.rkey.into() }
+        RemoteMemory { address: (region.addr as u64).into(), key: region.rkey.into() }
     }
 
     pub(super) fn local_key(&self) -> u32 {
@@ -96,7 +96,7 @@ impl Registration {
     }
 }
 
-impl Drop for Registration {
+impl Drop for MemoryRegion {
     fn drop(&mut self) {
         // SAFETY: the region is live, and is not used again.
         destroyed("deregister memory", unsafe { sys::ibv_dereg_mr(self.region.as_ptr()) });
@@ -109,7 +109,7 @@ impl Drop for Registration {
 /// a device that failed to let go of it could not write into the program's data.
 #[derive(Debug)]
 pub(super) struct BounceBuffer {
-    pub registration: Registration,
+    pub region: MemoryRegion,
     pub memory: MmapRaw,
 }
 
@@ -118,7 +118,7 @@ impl BounceBuffer {
         let memory = MmapOptions::new().len(len).map_anon().map_err(failed("map a buffer"))?;
         let bytes = NonNull::from(&memory[..]);
         // SAFETY: the registration drops first, and the memory is reached only by raw pointers.
-        let registration = unsafe { Registration::new(nic, bytes, Access::Local) }?;
-        Ok(Self { registration, memory: memory.into() })
+        let region = unsafe { MemoryRegion::new(nic, bytes, Access::Local) }?;
+        Ok(Self { region, memory: memory.into() })
     }
 }
