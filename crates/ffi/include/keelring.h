@@ -71,6 +71,9 @@ typedef enum keelring_status {
   KEELRING_CORRUPT = 20,
 } keelring_status;
 
+// Memory that has been registered for transfers.
+typedef struct keelring_registration keelring_registration;
+
 // A connection to a pool, for all the threads of a process. It has one background thread, which
 // does not survive a fork(). In the child, every call on the client or its pages fails with
 // KEELRING_FORKED and leaves the parent unharmed. The child may connect a client of its own.
@@ -90,9 +93,6 @@ typedef struct keelring_parcel_writer keelring_parcel_writer;
 // Holds submitted transfers until their completions are collected. Any threads may share a queue,
 // and it may serve any clients.
 typedef struct keelring_queue keelring_queue;
-
-// Memory that has been registered for transfers.
-typedef struct keelring_registration keelring_registration;
 
 // How a client behaves. Start from keelring_default_options().
 typedef struct keelring_options {

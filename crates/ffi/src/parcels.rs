@@ -3,7 +3,7 @@
 use std::ffi::{c_char, c_void};
 use std::time::Duration;
 
-use keelring::{Error, Invalid, PAGE_SIZE};
+use keelring::{Error, Invalid, LeaseId, PAGE_SIZE};
 
 use crate::handle::{self, Handle};
 use crate::status::{Result, Status, call};
@@ -180,6 +180,15 @@ pub unsafe extern "C" fn keelring_seal_pages(
             return Err(Error::from(Invalid::ParcelKey { len: key_len }).into());
         } else if len.div_ceil(PAGE_SIZE as u64) != count as u64 {
             return Err(Error::from(Invalid::ParcelLength { len, pages: count }).into());
+        }
+        let is_foreign = |page: &&Handle| !group.0.can_seal(LeaseId::from_raw(page.lease));
+        if let Some(page) = handles.as_ref().iter().find(is_foreign) {
+            // A handle that is nobody's, or whose lease has ended, has a code of its own.
+            handle::vet(None, &[*page])?;
+            return Err(Status::KEELRING_BAD_HANDLE.because(format_args!(
+                "page {}:{} is another client's; seal it in a group that its client has joined",
+                page.server, page.index
+            )));
         }
         let pages = handle::redeem_all(None, handles.as_ref())?.collect();
         reference.write(group.0.seal(key, pages, len)?.into());

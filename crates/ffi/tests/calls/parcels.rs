@@ -6,7 +6,7 @@ use std::ptr::{null, null_mut};
 use keelring_ffi::Status::*;
 use keelring_ffi::*;
 
-use crate::api::{C, ok, pool_of};
+use crate::api::{C, ok, pool_of, read, write};
 
 unsafe extern "C" fn collect(
     to: *mut c_void,
@@ -77,4 +77,40 @@ fn parcels_are_sealed_in_three_ways_and_read_by_another_client() {
     }
     drop(reader);
     fixture.assert_all_free();
+}
+
+/// Every call that takes several handles, with one of another client last.
+#[test]
+fn a_call_with_another_clients_handle_changes_nothing() {
+    let fixture = pool_of(1, 1_000);
+    let (ours, theirs) = (C::connect(&fixture), C::connect(&fixture));
+    let pages = [ours.grab(1)[0], theirs.grab(1)[0]];
+    pages.iter().for_each(|&page| ok(write(page, 1)));
+    let (mut group, mut queue, mut sealed) = (null_mut(), null_mut(), ParcelRef::default());
+    let mut bytes = [2u8; 2 * KEELRING_PAGE_SIZE];
+    let (buffer, handles, wait) = (bytes.as_mut_ptr().cast(), pages.as_ptr(), 1_000_000);
+    let ranges = pages.map(|page| Range { page, offset: 0, buffer, len: 8 });
+    unsafe {
+        ok(keelring_join_group(ours.0, c"job".as_ptr(), 0, &mut group));
+        ok(keelring_queue_open(&mut queue));
+        let statuses = [
+            keelring_seal_pages(group, null(), 0, handles, 2, 8_192, &mut sealed),
+            keelring_return_confirmed(ours.0, wait, handles, 2),
+            keelring_write_pages(ours.0, handles, 2, buffer),
+            keelring_read_pages(ours.0, handles, 2, buffer),
+            keelring_write_ranges(ours.0, wait, ranges.as_ptr(), 2),
+            keelring_read_ranges(ours.0, wait, ranges.as_ptr(), 2),
+            keelring_submit_write(ours.0, queue, wait, ranges.as_ptr(), 2, null_mut()),
+            keelring_submit_read(ours.0, queue, wait, ranges.as_ptr(), 2, null_mut()),
+        ];
+        assert_eq!(statuses, [KEELRING_BAD_HANDLE; _]);
+
+        // A range that is bad only in its bounds refuses the whole write too.
+        let ranges = [ranges[0], Range { offset: 4_090, ..ranges[0] }];
+        assert_eq!(keelring_write_ranges(ours.0, wait, ranges.as_ptr(), 2), KEELRING_INVALID);
+        ok(keelring_queue_close(queue));
+        ok(keelring_leave_group(group));
+    }
+    assert_eq!((pages.map(read), bytes), ([Ok(1); 2], [2; _]));
+    pages.into_iter().for_each(|page| ok(keelring_return(page)));
 }

@@ -116,6 +116,12 @@ impl Group {
         self.seal(key, pages, bytes.len() as u64)
     }
 
+    /// Whether the pages of a lease belong to this group's client, as far as that client knows. Only
+    /// such pages can be [sealed](Self::seal).
+    pub fn can_seal(&self, lease: crate::LeaseId) -> bool {
+        self.client().get().is_ok_and(|shared| shared.holds(lease))
+    }
+
     /// Seals the first `len` bytes of pages that the caller has written. No byte is copied. From
     /// now on the group holds the pages, and they outlive this process.
     ///
