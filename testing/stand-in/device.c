@@ -103,9 +103,36 @@ static struct shared_device *map_file(uint16_t lid, int flags)
     return shared == MAP_FAILED ? NULL : shared;
 }
 
+struct errand {
+    void *(*function)(void *);
+    void *argument;
+};
+
+static void *run_errand(void *argument)
+{
+    struct errand *errand = argument;
+    return close_range(0, ~0u, CLOSE_RANGE_UNSHARE) ? NULL : errand->function(errand->argument);
+}
+
+void *despite_file_limit(void *(*function)(void *), void *argument)
+{
+    errno = 0;
+    void *result = function(argument);
+    struct errand errand = {function, argument};
+    pthread_t thread;
+    if (!result && errno == EMFILE && !pthread_create(&thread, NULL, run_errand, &errand))
+        pthread_join(thread, &result);
+    return result;
+}
+
+static void *map_peer(void *lid)
+{
+    return map_file(*(uint16_t *)lid, 0);
+}
+
 struct shared_device *map_device(uint16_t lid)
 {
-    return map_file(lid, 0);
+    return despite_file_limit(map_peer, &lid);
 }
 
 void unmap_device(struct shared_device *shared)

@@ -222,20 +222,29 @@ static struct mapping *map(int fd, const struct stat *file)
     return mappings = mapping;
 }
 
-bool open_window(struct window *window, const struct registration *registration)
+static void *map_registration(void *argument)
 {
+    const struct registration *registration = argument;
     int fd = open_descriptor_of(registration->pid, registration->fd);
+    if (fd < 0)
+        return NULL;
     struct stat file;
     struct mapping *mapping = NULL;
-    if (fd >= 0 && !fstat(fd, &file) && file.st_ino == registration->inode) {
+    if (!fstat(fd, &file) && file.st_ino == registration->inode) {
         pthread_mutex_lock(&mappings_lock);
-        if ((mapping = map(fd, &file))) {
+        if ((mapping = map(fd, &file)))
             mapping->users++;
-            *window = (struct window){registration->key, mapping->start + registration->offset, mapping};
-        }
         pthread_mutex_unlock(&mappings_lock);
     }
     close(fd);
+    return mapping;
+}
+
+bool open_window(struct window *window, const struct registration *registration)
+{
+    struct mapping *mapping = despite_file_limit(map_registration, (void *)registration);
+    if (mapping)
+        *window = (struct window){registration->key, mapping->start + registration->offset, mapping};
     return mapping;
 }
 

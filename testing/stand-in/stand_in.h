@@ -128,6 +128,9 @@ int power_on(struct device *device);
 // The LID of the device with this GID, or zero if no neighbour answers for the GID.
 uint16_t resolve(const union ibv_gid *gid);
 // Maps another device. Returns NULL if that device has been closed.
+// A NIC needs no descriptor to reach its peer, but we do. So if `function` returns NULL for lack of
+// one, this calls it again on a thread that has an empty table of descriptors.
+void *despite_file_limit(void *(*function)(void *), void *argument);
 struct shared_device *map_device(uint16_t lid);
 void unmap_device(struct shared_device *shared);
 // Whether a test has asked for the next packet to be lost.

@@ -9,6 +9,7 @@ mod api;
 mod fixture;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use api::*;
 use fixture::{Fixture, TIMEOUT};
@@ -21,6 +22,7 @@ fn a_child_is_refused_and_its_parent_is_unharmed() {
     let fixture = pool_of(2, 10_000);
     in_rust(&fixture);
     in_c(&fixture);
+    while_another_thread_registers();
     fixture.assert_all_free();
 }
 
@@ -107,4 +109,22 @@ fn in_c(fixture: &Fixture) {
     });
     assert_eq!((read(page), client.flushed().held), (Ok(7), 1));
     client.grab(1);
+}
+
+/// The list of registered buffers is the whole process's, so no lock on it may be held at a fork.
+fn while_another_thread_registers() {
+    let cycle =
+        |bytes: &mut [u8]| drop(unsafe { keelring::RegisteredMemory::new(bytes.into()) }.unwrap());
+    let (is_done, mut childs) = (AtomicBool::new(false), [0; 64]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Relaxed) {
+                cycle(&mut [0; 64]);
+            }
+        });
+        let forks = || (0..200).for_each(|_| in_child(|| cycle(&mut childs)));
+        let outcome = catch_unwind(AssertUnwindSafe(forks));
+        is_done.store(true, Relaxed);
+        outcome.unwrap();
+    });
 }

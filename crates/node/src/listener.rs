@@ -5,7 +5,7 @@
 //! enter. Until that packet comes, the connection waits in a table in which a flood displaces its
 //! own connections first. Together the two tables hold at most a quarter of the node's files.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashSet;
 use std::io;
 use std::net::SocketAddr;
@@ -43,6 +43,7 @@ pub struct Listener {
     credentials: Credentials,
     proven: mpsc::UnboundedReceiver<(TcpStream, SocketAddr, Proof)>,
     acceptor: AbortHandle,
+    has_refused: Rc<Cell<bool>>,
 }
 
 /// A client that has proved a key, and is waiting for [`keelring_verbs::handshake::answer`].
@@ -84,9 +85,15 @@ impl Listener {
             known: RefCell::default(),
             proven: sender,
         });
-        let acceptor = spawn_local(handshakes.accept(listener)).abort_handle();
+        let has_refused = Rc::new(Cell::new(false));
+        let acceptor = spawn_local(handshakes.accept(listener, has_refused.clone())).abort_handle();
         let credentials = Credentials::new(keyring.clone());
-        Ok(Self { address, keyring, credentials, proven, acceptor })
+        Ok(Self { address, keyring, credentials, proven, acceptor, has_refused })
+    }
+
+    /// A flag that is set each time that no connection can be accepted, as when files have run out.
+    pub fn refusals(&self) -> Rc<Cell<bool>> {
+        self.has_refused.clone()
     }
 
     /// The address on which the listener listens.
@@ -143,12 +150,13 @@ struct Handshakes {
 }
 
 impl Handshakes {
-    async fn accept(self: Rc<Self>, listener: TcpListener) {
+    async fn accept(self: Rc<Self>, listener: TcpListener, has_refused: Rc<Cell<bool>>) {
         for serial in 0.. {
             let (stream, peer) = match listener.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) => {
                     log::warn!("cannot accept a connection: {error}");
+                    has_refused.set(true);
                     sleep(Duration::from_millis(100)).await;
                     continue;
                 }

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use keelring_verbs::channel::CHANNELS_MAX;
 use keelring_verbs::handshake::{self, Purpose, Verdict};
-use keelring_verbs::ibverbs::wire::{Message, MessageKind, receive};
+use keelring_verbs::ibverbs::wire::{BEHIND_PERIOD, Message, MessageKind, receive};
 use keelring_verbs::ibverbs::{self, QueuePair};
 use keelring_verbs::keep_alive::{SessionDeadline, SessionTable, now};
 use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, ServerHello};
@@ -27,6 +27,7 @@ use tokio::task::spawn_local;
 use tokio::time::sleep;
 use zerocopy::IntoBytes;
 
+use super::admission::KeptOut;
 use super::connector::Connector;
 use super::responder::Responder;
 use super::revoker::Revoker;
@@ -41,6 +42,7 @@ pub(super) struct RdmaAcceptor {
     sessions: RefCell<SessionTable<Rc<RdmaClient>>>,
     /// No session that has not been ended falls due before this time.
     clear_until: Cell<u64>,
+    kept_out: KeptOut,
     connector: Connector,
     revoker: Revoker,
     server_hello: ServerHello,
@@ -70,6 +72,7 @@ impl RdmaAcceptor {
         Ok(Self {
             sessions: RefCell::new(SessionTable::new(keep_alive)),
             clear_until: Cell::new(0),
+            kept_out: KeptOut::default(),
             connector: Connector::new(&responder.nic)?,
             revoker: Revoker::start()?,
             responder,
@@ -80,7 +83,7 @@ impl RdmaAcceptor {
 
     /// Serves until the device fails, and says how it failed.
     pub async fn serve(self, mut listener: Listener) -> String {
-        let acceptor = Rc::new(self);
+        let (acceptor, refusals) = (Rc::new(self), listener.refusals());
         let accept = async {
             loop {
                 let client = listener.next(&acceptor.responder.region).await;
@@ -90,6 +93,7 @@ impl RdmaAcceptor {
         tokio::select! {
             never = accept => never,
             never = acceptor.do_rounds() => match never {},
+            never = acceptor.say_when_behind(&refusals) => match never {},
             outcome = acceptor.until_reset() => match outcome {
                 Ok(()) => format!("{} has been reset", acceptor.responder.nic.name()),
                 Err(error) => format!("cannot watch the device: {error}"),
@@ -114,6 +118,18 @@ impl RdmaAcceptor {
             // The device does not tell us when it writes, so we assume that it always does.
             self.responder.region.note_change();
             sleep(ROUND).await;
+        }
+    }
+
+    async fn say_when_behind(&self, refusals: &Cell<bool>) -> Infallible {
+        loop {
+            sleep(BEHIND_PERIOD).await;
+            if self.kept_out.take() | refusals.take() {
+                self.sessions.borrow_mut().retain(|session| {
+                    _ = session.answers.send(Message::new(MessageKind::Behind, 0, 0));
+                    true
+                });
+            }
         }
     }
 
@@ -172,7 +188,7 @@ impl RdmaAcceptor {
         let replaced_due = replaced.iter().map(|earlier| self.end(earlier)).max();
         let converse = async {
             if let Some(due) = replaced_due {
-                self.revoker.until_clear(due).await;
+                self.kept_out.during(self.revoker.until_clear(due)).await;
             }
             let server_hello = ServerHello { uptime: self.started.elapsed(), ..self.server_hello };
             handshake::answer(&mut stream, Verdict::Welcome(server_hello, token)).await?;
@@ -209,8 +225,9 @@ impl RdmaAcceptor {
                         spawn_local(self.clone().open_pair(session.clone(), request, peer));
                     }
                     MessageKind::Revoke | MessageKind::Close => {
-                        self.close_pair(session, request).await?
+                        self.close_pair(session, request)?
                     }
+                    MessageKind::Echo => _ = session.answers.send(request),
                     _ => return Err(io::ErrorKind::InvalidData.into()),
                 }
             }
@@ -250,7 +267,7 @@ impl RdmaAcceptor {
             let source = Errno::MFILE.into();
             Some(Err(ibverbs::Error::Call { action: "give one session more queue pairs", source }))
         } else {
-            self.connector.connect(request.endpoint, is_wanted).await
+            self.connector.connect(request.endpoint, is_wanted, &self.kept_out).await
         };
         let answer = match outcome {
             None => return,
@@ -270,18 +287,21 @@ impl RdmaAcceptor {
         _ = session.answers.send(answer);
     }
 
-    async fn close_pair(&self, session: &RdmaClient, request: Message) -> io::Result<()> {
+    fn close_pair(&self, session: &RdmaClient, request: Message) -> io::Result<()> {
         let number = request.number.get();
         let pair = session.pairs.borrow_mut().remove(&number).flatten();
         let pair = pair.ok_or(io::ErrorKind::InvalidData)?;
-        // A client that waits for the answer holds back all of its verbs, so it goes first.
-        let deadline = session.deadline.deadline();
-        let due = if request.kind == MessageKind::Revoke { deadline.min(now()) } else { deadline };
-        self.revoker.revoke(pair, due);
-        if request.kind == MessageKind::Revoke {
-            self.revoker.until_clear(due).await;
-            _ = session.answers.send(Message::new(MessageKind::Revoked, number, 0));
+        // Other clients rely on this revocation only once the session could have fallen due.
+        let due = session.deadline.deadline();
+        if request.kind == MessageKind::Close {
+            self.revoker.revoke(pair, due);
+            return Ok(());
         }
+        let (revoked, answers) =
+            (self.revoker.revoke_for_client(pair, due), session.answers.clone());
+        spawn_local(async move {
+            revoked.await.map(|()| answers.send(Message::new(MessageKind::Revoked, number, 0)))
+        });
         Ok(())
     }
 }

@@ -10,6 +10,8 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use super::admission::KeptOut;
+
 /// How many queue pairs are made at once. That keeps a device's firmware busy, and yet a
 /// revocation waits behind only these few calls, however many clients are in the queue.
 const TURNS: usize = 8;
@@ -42,19 +44,23 @@ impl Connector {
         &self,
         client: Endpoint,
         is_wanted: impl Fn() -> bool,
+        kept_out: &KeptOut,
     ) -> Option<Result<QueuePair, Error>> {
         let is_first = client.traffic == Traffic::Control;
         let place = if is_first { None } else { Some(self.channel_places.acquire().await) };
-        let turn = self.turns.acquire().await;
+        // Only a session's first queue pair stands between a client and its lease.
+        let unreported = KeptOut::default();
+        let kept_out = if is_first { kept_out } else { &unreported };
+        let turn = kept_out.during(self.turns.acquire()).await;
         if !is_wanted() {
             return None;
         }
         let completions = self.completions.clone();
-        let mut pair =
-            match call(move || QueuePair::for_responses(&completions, client.traffic)).await {
-                Ok(pair) => pair,
-                Err(error) => return Some(Err(error)),
-            };
+        let create = call(move || QueuePair::for_responses(&completions, client.traffic));
+        let mut pair = match kept_out.during(create).await.inspect_err(|_| kept_out.note()) {
+            Ok(pair) => pair,
+            Err(error) => return Some(Err(error)),
+        };
         let mut connecting = pin!(call(move || pair.start_receiving(&client).map(|()| pair)));
         let prompt = timeout(RESOLUTION_MAX, &mut connecting).await;
         drop((turn, place));

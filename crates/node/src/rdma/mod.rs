@@ -2,6 +2,7 @@
 //! region, connects queue pairs and revokes them, but posts no work and polls no completions.
 
 mod acceptor;
+mod admission;
 mod connector;
 mod responder;
 mod revoker;

@@ -1,15 +1,17 @@
-//! Revokes queue pairs on threads of its own, those that are due first before the others.
+//! Revokes queue pairs on threads of its own. Those that are nearly due go first, since every ping
+//! would wait for them. Next are those that one client waits for, and the others go last.
 //!
 //! A revoked queue pair is destroyed only after a quarantine. Until then the device cannot give its
 //! number to a new queue pair, which packets that are still in the network could reach.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use keelring_verbs::ibverbs::{Error, QueuePair};
+use keelring_verbs::keep_alive::now;
 use tokio::sync::{Notify, oneshot};
 
 /// As many as a device's firmware works on at once.
@@ -20,6 +22,9 @@ const QUARANTINE: Duration = Duration::from_secs(30);
 
 /// Clients that reconnect in a loop must not use up the device's queue pairs.
 const QUARANTINED_MAX: usize = 8192;
+
+/// A revocation is nearly due this many nanoseconds ahead.
+const NEARLY_DUE_NS: u64 = 100_000_000;
 
 /// A time on the node's clock, and a serial number that makes it unique.
 type Key = (u64, u64);
@@ -42,8 +47,10 @@ struct Backlog {
     serial: u64,
     /// The queue pairs that no thread has taken yet, by when they must have been revoked.
     waiting: BTreeMap<Key, QueuePair>,
-    /// The keys of those, and of the ones that are being revoked.
-    unrevoked: BTreeSet<Key>,
+    /// The keys of those that a client waits for, oldest first. Some may have been taken already.
+    awaited: VecDeque<Key>,
+    /// The waiting ones and the ones that are being revoked, each with who waits for it.
+    unrevoked: BTreeMap<Key, Option<oneshot::Sender<()>>>,
     /// Who is waiting until everything that is due by some time has been revoked.
     watchers: BTreeMap<Key, oneshot::Sender<()>>,
     quarantined: VecDeque<(Instant, QueuePair)>,
@@ -58,7 +65,19 @@ impl Backlog {
     }
 
     fn is_clear(&self, time: u64) -> bool {
-        self.unrevoked.first().is_none_or(|(due, _)| *due > time)
+        self.unrevoked.first_key_value().is_none_or(|((due, _), _)| *due > time)
+    }
+
+    fn take_next(&mut self) -> Option<(Key, QueuePair)> {
+        let ((due, _), _) = self.waiting.first_key_value()?;
+        if *due > now() + NEARLY_DUE_NS {
+            while let Some(key) = self.awaited.pop_front() {
+                if let Some(awaited) = self.waiting.remove_entry(&key) {
+                    return Some(awaited);
+                }
+            }
+        }
+        self.waiting.pop_first()
     }
 
     fn wake_watchers(&mut self) {
@@ -82,10 +101,22 @@ impl Revoker {
     /// Revokes a queue pair as soon as possible. The node promises nothing that rests on this
     /// revocation before the time `due`.
     pub fn revoke(&self, pair: QueuePair, due: u64) {
+        self.add(pair, due, None);
+    }
+
+    /// The same for a queue pair that its client waits for. The result is ready once it is revoked.
+    pub fn revoke_for_client(&self, pair: QueuePair, due: u64) -> oneshot::Receiver<()> {
+        let (client, revoked) = oneshot::channel();
+        self.add(pair, due, Some(client));
+        revoked
+    }
+
+    fn add(&self, pair: QueuePair, due: u64, client: Option<oneshot::Sender<()>>) {
         let mut state = self.shared.lock();
         let key = state.key(due);
         state.waiting.insert(key, pair);
-        state.unrevoked.insert(key);
+        state.awaited.extend(client.is_some().then_some(key));
+        state.unrevoked.insert(key, client);
         self.shared.has_work.notify_one();
     }
 
@@ -133,7 +164,7 @@ impl RevokerCore {
             let mut state = self.lock();
             let oldest_age = state.quarantined.front().map(|(since, _)| since.elapsed());
             let is_hurried = state.is_stopping || state.quarantined.len() > QUARANTINED_MAX;
-            if let Some((key, pair)) = state.waiting.pop_first() {
+            if let Some((key, pair)) = state.take_next() {
                 drop(state);
                 self.revoke_now(key, pair);
             } else if oldest_age.is_some_and(|age| is_hurried || age >= QUARANTINE) {
@@ -156,7 +187,7 @@ impl RevokerCore {
         state.quarantined.push_back((Instant::now(), pair));
         match outcome {
             Ok(()) => {
-                state.unrevoked.remove(&key);
+                _ = state.unrevoked.remove(&key).flatten().map(|client| client.send(()));
                 state.wake_watchers();
             }
             Err(error) => {

@@ -3,6 +3,7 @@
 
 mod cable;
 mod process;
+mod shortages;
 mod stand_in;
 mod stopped;
 
@@ -88,25 +89,30 @@ fn an_unsuitable_client_is_told_the_remedy() {
     }
 }
 
-/// Registered memory is moved in place, and the bytes beside it through the bounce buffer.
+/// Registered memory is moved in place once it is pinned. Before that it goes through the bounce
+/// buffer, as the bytes beside it always do.
 #[test]
 fn registered_and_other_memory_hold_the_same_bytes() {
     const LEN: usize = 300_001;
-    let fixture = RdmaFixture::start(false);
+    let fixture = RdmaFixture::start(true);
     let mut bytes = vec![0; 3 * LEN];
     // SAFETY: the registration drops before the bytes do, and after the transfers.
     let _registration =
         unsafe { DeclaredRange::new(NonNull::from(&mut bytes[..2 * LEN])) }.unwrap();
-    bytes[..LEN].iter_mut().zip(0..).for_each(|(byte, at)| *byte = (at % 251) as u8);
     run(async {
         let session = connect(&fixture).await;
         let mut channel = open(&*session, Class::Bulk);
-        let directions = [Direction::Write, Direction::Read, Direction::Read];
-        for (direction, part) in directions.into_iter().zip(bytes.chunks_mut(LEN)) {
-            channel = transfer(channel, direction, 5, part).await.unwrap();
+        for round in 0..5 {
+            bytes[..LEN].iter_mut().zip(round..).for_each(|(byte, at)| *byte = (at % 251) as u8);
+            let directions = [Direction::Write, Direction::Read, Direction::Read];
+            for (direction, part) in directions.into_iter().zip(bytes.chunks_mut(LEN)) {
+                channel = transfer(channel, direction, 5, part).await.unwrap();
+            }
+            assert!(bytes.chunks(LEN).all(|part| *part == bytes[..LEN]));
+            load(&*session, 0).await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
         }
     });
-    assert!(bytes.chunks(LEN).all(|part| *part == bytes[..LEN]));
 }
 
 #[test]

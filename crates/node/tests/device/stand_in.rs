@@ -6,12 +6,12 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join, join_all};
-use keelring_verbs::channel::{ChannelError, Class, Direction, Extent, LIST_BYTES_MAX};
+use keelring_verbs::channel::{Channel, ChannelError, Class, Direction, Extent, LIST_BYTES_MAX};
 use keelring_verbs::conformance::channels::{open, put, transfer};
 use keelring_verbs::conformance::{Fixture, KEY, connect, load, run, store};
 use keelring_verbs::ibverbs::RdmaFabric;
 use keelring_verbs::memory::DeclaredRange;
-use keelring_verbs::{ConnectError, Fabric, KEEP_ALIVE, RdmaDevice, Session, WorkList};
+use keelring_verbs::{ConnectError, Fabric, KEEP_ALIVE, RdmaDevice, Session, VOUCHED, WorkList};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -175,6 +175,69 @@ fn one_retransmission_fails_nothing() {
         put(channel, 8, 3).await.unwrap();
         assert!(began.elapsed() > 2 * Duration::from_millis(536), "a packet was not lost");
         assert_eq!(load(&*session, 8).await, Ok(3));
+    });
+}
+
+/// Posts a WRITE of one word whose packet is lost, and gives up on it.
+fn abandon_a_write(mut channel: Box<dyn Channel>, word: &mut [u8; 8]) {
+    lose_our_next_packet();
+    let extent = Extent { address: 0, local: word.as_mut_ptr(), len: 8 };
+    // SAFETY: the word outlives the channel.
+    unsafe { channel.post(Direction::Write, &[extent]) };
+    assert_eq!(channel.poll().unwrap().completed, 0);
+}
+
+/// There is one bulk channel, and no node to replace it. The retransmission must not land on top of
+/// the later WRITE.
+#[test]
+fn with_the_node_stopped_an_abandoned_write_costs_neither_the_session_nor_the_channel() {
+    let (node, mut word) = (NodeProcess::start(false), [0xee; 8]);
+    // SAFETY: the declaration drops before the word does, and after the transfers.
+    let _declared = unsafe { DeclaredRange::new((&mut word[..]).into()) };
+    run(async {
+        let session = node.fabric().connect().await.unwrap();
+        node.process.stop();
+        for round in 1..=2 {
+            let channel = transfer(open(&*session, Class::Bulk), Direction::Read, 8, &mut word);
+            let channel = channel.await.unwrap();
+            sleep(5 * PAUSE).await;
+            abandon_a_write(channel, &mut word);
+            session.post(store(0, round)).await.unwrap();
+            sleep(60 * PAUSE).await;
+            assert_eq!(load(&*session, 0).await, Ok(round));
+        }
+    });
+}
+
+/// The node needs 400 ms to revoke a queue pair. A ping that waited for that would close the gate.
+#[test]
+fn one_clients_revocation_holds_back_no_other_client() {
+    let node =
+        NodeProcess::with(&[("NODE_KEEP_ALIVE", "true"), ("STAND_IN_FIRMWARE_US", "400000")]);
+    run(async {
+        let fabrics = [node.fabric(), node.fabric()];
+        let (one, other) = join(fabrics[0].connect(), fabrics[1].connect()).await;
+        let (one, other) = (one.unwrap(), other.unwrap());
+        let mut slowest = Duration::ZERO;
+        let revoke = async {
+            let channel = put(open(&*one, Class::Small), 0, 1).await.unwrap();
+            abandon_a_write(channel, &mut [0; 8]);
+            one.post(store(0, 2)).await.unwrap();
+            sleep(VOUCHED).await;
+        };
+        let watch = async {
+            let mut seen = (other.token(), Instant::now());
+            loop {
+                [&one, &other].iter().for_each(|session| session.ack(session.token()));
+                slowest = slowest.max(seen.1.elapsed());
+                if other.token() != seen.0 {
+                    seen = (other.token(), Instant::now());
+                }
+                sleep(PAUSE).await;
+            }
+        };
+        tokio::select! { () = revoke => {}, () = watch => {} }
+        assert!(slowest < Duration::from_millis(380), "no ping was answered for {slowest:?}");
     });
 }
 

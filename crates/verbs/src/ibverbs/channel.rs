@@ -1,137 +1,97 @@
 //! A channel: a connection of its own, which the calling thread posts to and polls.
 
-use std::os::fd::{AsFd, OwnedFd};
-use std::sync::mpsc::{self, TryRecvError};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::TryRecvError;
 use std::time::Duration;
 use std::{io, mem};
 
-use rustix::event::{EventfdFlags, eventfd};
+use futures_util::future::join_all;
 
 use super::completion::SPIN;
-use super::driver_thread;
 use super::error::Error;
-use super::nic::Nic;
-use super::node_stream::{NodeHandle, RemotePair};
-use super::send_queue::{RETRIES, SendQueue};
-use super::transfers::{DEPTH, TransferLists};
-use super::wire::{RemoteMemory, Traffic};
-use crate::channel::{Channel, ChannelError, Class, Direction, Extent, Progress, Readiness};
+use super::opener::{ChannelConnection, PendingConnection, RdmaOpener};
+use super::send_queue::RETRIES;
+use super::transfers::TransferLists;
+use crate::channel::{
+    Channel, ChannelError, ChannelOpener, Class, Direction, Extent, Progress, Readiness,
+};
 
-/// What a channel needs from its session.
-#[derive(Clone, Debug)]
-pub(super) struct RdmaOpener {
-    pub nic: Arc<Nic>,
-    pub node: Arc<NodeHandle>,
-    /// The node's memory that the channels reach, and its size.
-    pub window: RemoteMemory,
-    pub window_len: u64,
-    pub unclaimed: Arc<Unclaimed>,
-}
-
-/// A connection that another thread is making. That thread makes `is_done` readable at the end.
-#[derive(Debug)]
-struct PendingConnection {
-    class: Class,
-    outcome: mpsc::Receiver<Result<ChannelConnection, Error>>,
-    is_done: Arc<OwnedFd>,
-}
-
-/// The attempts whose channels were dropped too early. The next channel takes such an attempt
-/// over, and with it a place in the node's queue. If every impatient caller went to the back of
-/// that queue, a busy node would make queue pairs only for callers that had left.
+/// Which classes of channel a client has used, in any of its sessions with a node.
 #[derive(Debug, Default)]
-pub(super) struct Unclaimed(Mutex<Vec<PendingConnection>>);
+pub(super) struct ClassesUsed([AtomicBool; 2]);
 
-impl Unclaimed {
-    fn claim(&self, class: Class) -> Option<PendingConnection> {
-        let mut attempts = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let oldest = attempts.iter().position(|attempt| attempt.class == class)?;
-        Some(attempts.remove(oldest))
-    }
-
-    /// The session's thread may call this, so it does not wait for the lock.
-    fn leave(&self, attempt: PendingConnection) {
-        match self.0.try_lock() {
-            Ok(mut attempts) => attempts.push(attempt),
-            Err(_) => driver_thread::discard(attempt),
-        }
-    }
-}
-
-impl Drop for Unclaimed {
-    fn drop(&mut self) {
-        let attempts = mem::take(self.0.get_mut().unwrap_or_else(PoisonError::into_inner));
-        // Their connections may have been made meanwhile.
-        if !attempts.is_empty() {
-            driver_thread::discard(attempts);
-        }
-    }
-}
-
-/// Both ends of a channel's connection.
+/// Opens a session's channels.
 #[derive(Debug)]
-pub(super) struct ChannelConnection {
-    pub queue: SendQueue,
-    pub remote: RemotePair,
+pub(super) struct RdmaChannels {
+    pub opener: RdmaOpener,
+    pub used: Arc<ClassesUsed>,
 }
 
-impl RdmaOpener {
-    /// Makes a connection, and blocks until that is done.
-    pub fn connect(&self, class: Class, retries: u8) -> Result<ChannelConnection, Error> {
-        // The bulk ring holds what a port of 200 Gb/s moves in three round trips. With it, all
-        // channels to four servers stay within the usual limit of 8 MiB on locked memory.
-        let ring_len = match class {
-            Class::Small => 64 << 10,
-            Class::Bulk => 256 << 10,
-        };
-        let mut queue = SendQueue::new(&self.nic, Traffic::Data, DEPTH, ring_len)?;
-        let (remote, theirs) = self.node.open_pair(queue.pair.endpoint())?;
-        queue.pair.connect(&theirs, retries)?;
-        Ok(ChannelConnection { queue, remote })
+impl RdmaChannels {
+    /// Connects channels ahead of need, since that takes the node's CPU.
+    ///
+    /// With the keep-alive, this only starts on one of each class that the client has used before.
+    /// After a node's restart, the fleet then gets its queue pairs while it waits to resume anyway.
+    /// Without the keep-alive the node need not run later, so this waits for all of the channels.
+    /// A lease does not need them, so a client that is short of files or memory goes on with fewer.
+    pub async fn prepare(&self) -> Result<(), Error> {
+        let opener = &self.opener;
+        for class in Class::ALL {
+            if !opener.keep_alive {
+                let all = (0..self.suggested(class)).map(|_| opener.connect(class, RETRIES));
+                for outcome in join_all(all).await {
+                    match outcome {
+                        Ok(connection) => opener.spares(class).connected.push(connection),
+                        Err(error) if error.is_shortage() => log::warn!("{error}"),
+                        Err(error) => return Err(error),
+                    }
+                }
+            } else if self.used.0[class as usize].load(Relaxed)
+                && let Ok(pending) = opener.begin(class)
+            {
+                opener.spares(class).pending.push(pending);
+            }
+        }
+        Ok(())
     }
+}
 
-    /// Gives a channel at once, and connects it on another thread.
-    pub fn open(&self, class: Class) -> Result<Box<dyn Channel>, ChannelError> {
-        if self.node.gate.has_ended() {
+impl ChannelOpener for RdmaChannels {
+    fn open(&self, class: Class) -> Result<Box<dyn Channel>, ChannelError> {
+        if self.opener.node.gate.has_ended() {
             return Err(session_ended());
         }
-        let attempt = self.unclaimed.claim(class).map_or_else(|| self.attempt(class), Ok)?;
-        Ok(self.channel(ChannelState::Connecting(attempt)))
-    }
-
-    fn attempt(&self, class: Class) -> Result<PendingConnection, ChannelError> {
-        let is_done = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
-        let is_done = Arc::new(is_done.map_err(|error| ChannelError::Resources(error.into()))?);
-        let (sender, outcome) = mpsc::sync_channel(1);
-        let (opener, signal) = (self.clone(), is_done.clone());
-        driver_thread::spawn(move || {
-            _ = sender.send(opener.connect(class, RETRIES));
-            _ = rustix::io::write(&signal, &1u64.to_ne_bytes());
-        })
-        .map_err(ChannelError::Resources)?;
-        Ok(PendingConnection { class, outcome, is_done })
-    }
-
-    /// Gives a channel that is connected, and blocks until it is.
-    pub fn open_now(&self, class: Class) -> Result<Box<dyn Channel>, Error> {
-        Ok(self.channel(ChannelState::Connected(Box::new(self.connect(class, RETRIES)?))))
-    }
-
-    fn channel(&self, state: ChannelState) -> Box<dyn Channel> {
-        Box::new(RdmaChannel {
-            opener: self.clone(),
+        self.used.0[class as usize].store(true, Relaxed);
+        let spares = self.opener.spares(class);
+        let state = match spares.connected.pop() {
+            Some(connection) => ChannelState::Connected(Box::new(connection)),
+            None => ChannelState::Connecting(
+                spares.pending.pop().map_or_else(|| self.opener.begin(class), Ok)?,
+            ),
+        };
+        Ok(Box::new(RdmaChannel {
+            opener: self.opener.clone(),
+            class,
             state,
             transfers: TransferLists::default(),
             unreported: Progress::default(),
             failure: None,
-        })
+        }))
+    }
+
+    /// Every queue pair takes room in the node's NIC, so these are far fewer than threads.
+    fn suggested(&self, class: Class) -> usize {
+        (if self.opener.keep_alive { [4, 2] } else { [2, 1] })[class as usize]
     }
 }
 
 #[derive(Debug)]
 struct RdmaChannel {
     opener: RdmaOpener,
+    class: Class,
     state: ChannelState,
     transfers: TransferLists,
     /// What has happened since the last poll, and what has gone wrong.
@@ -159,12 +119,22 @@ impl RdmaChannel {
         if gate.has_ended() {
             return Err(session_ended());
         }
-        if let ChannelState::Connecting(PendingConnection { outcome, .. }) = &self.state {
-            self.state = match outcome.try_recv() {
-                Ok(connection) => ChannelState::Connected(Box::new(connection?)),
-                Err(TryRecvError::Empty) => return Ok(()),
-                Err(error) => return Err(ChannelError::Broken(error.to_string())),
+        if let ChannelState::Connecting(pending) = &self.state {
+            let spares = self.opener.spares(self.class);
+            let (connection, is_spare) = match pending.outcome.try_recv() {
+                Ok(connection) => (connection?, false),
+                // A connection that has drained meanwhile serves as well.
+                Err(TryRecvError::Empty) => match spares.connected.pop() {
+                    Some(spare) => (spare, true),
+                    None => return Ok(()),
+                },
+                Err(TryRecvError::Disconnected) => return Err(session_ended()),
             };
+            let before =
+                mem::replace(&mut self.state, ChannelState::Connected(Box::new(connection)));
+            if is_spare && let ChannelState::Connecting(pending) = before {
+                spares.pending.push(pending);
+            }
             self.unreported.moved = true;
         }
         let ChannelState::Connected(connection) = &mut self.state else { return Ok(()) };
@@ -193,7 +163,11 @@ impl Channel for RdmaChannel {
             self.failure = Some(ChannelError::Broken("an extent lies outside the region".into()));
             return;
         }
-        self.transfers.push(&self.opener.nic, direction, list);
+        // A WRITE from the caller's own memory cannot outlast its channel, so only the node could
+        // settle it. Without the keep-alive the node may not be running, so WRITEs are copied.
+        let is_in_place = direction == Direction::Read || self.opener.keep_alive;
+        let buffers = Some(&self.opener.domain.buffers).filter(|_| is_in_place);
+        self.transfers.push(direction, list, |local, len| buffers?.key(local, len));
         self.advance();
     }
 
@@ -231,21 +205,32 @@ impl Channel for RdmaChannel {
 
 impl Drop for RdmaChannel {
     fn drop(&mut self) {
-        let ChannelConnection { queue, mut remote } =
-            match mem::replace(&mut self.state, ChannelState::Dropped) {
-                ChannelState::Connected(connection) => *connection,
-                ChannelState::Connecting(attempt) if self.failure.is_none() => {
-                    return self.opener.unclaimed.leave(attempt);
+        let (opener, transfers) = (&self.opener, &self.transfers);
+        let is_sound = self.failure.is_none() && !opener.node.gate.has_ended();
+        let connection = match mem::replace(&mut self.state, ChannelState::Dropped) {
+            ChannelState::Connected(connection) => *connection,
+            ChannelState::Connecting(pending) if is_sound => {
+                return opener.spares(self.class).pending.push(pending);
+            }
+            _ => return,
+        };
+        let writes = transfers.outstanding() == Some(Direction::Write);
+        match transfers.outstanding_in_ring() {
+            // The caller gave up at the gate. Nothing is wrong with the connection.
+            Some(0) if is_sound && transfers.has_backlog() => {
+                opener.spares(self.class).connected.push(connection);
+            }
+            Some(0) => {}
+            Some(verbs) if is_sound => opener.drain(self.class, connection, verbs, writes),
+            in_ring => {
+                if writes {
+                    opener.revoke(connection.remote);
                 }
-                ChannelState::Connecting(attempt) => return driver_thread::discard(attempt),
-                ChannelState::Dropped => return,
-            };
-        remote.may_be_writing = self.transfers.outstanding() == Some(Direction::Write);
-        drop(remote);
-        // The device lets go of the caller's memory only when the queue pair has been destroyed.
-        match self.transfers.outstanding() {
-            Some(_) => drop(queue),
-            None => driver_thread::discard(queue),
+                // Until its queue pair is destroyed, a device repeats WRITEs and uses their memory.
+                if writes || in_ring.is_none() {
+                    drop(connection.queue.into_inner());
+                }
+            }
         }
     }
 }
@@ -256,9 +241,9 @@ fn session_ended() -> ChannelError {
 
 impl From<Error> for ChannelError {
     fn from(error: Error) -> Self {
-        match error {
-            Error::LockedMemory { .. } => Self::Resources(io::Error::other(error)),
-            _ => Self::Broken(error.to_string()),
+        match error.is_shortage() {
+            true => Self::Resources(io::Error::other(error)),
+            false => Self::Broken(error.to_string()),
         }
     }
 }

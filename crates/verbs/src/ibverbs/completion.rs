@@ -16,12 +16,11 @@ use super::nic::Nic;
 /// microseconds, and an interrupt and a wake-up take several times that.
 pub(super) const SPIN: Duration = Duration::from_micros(20);
 
-/// A completion queue with its own completion channel.
+/// A completion queue, and the completion channel that announces its completions.
 #[derive(Debug)]
 pub struct CompletionQueue {
     pub(super) queue: NonNull<sys::ibv_cq>,
-    channel: EventChannel,
-    pub(super) nic: Arc<Nic>,
+    pub(super) channel: Arc<EventChannel>,
 }
 
 // SAFETY: libibverbs lets any threads use a completion queue and its channel at once.
@@ -36,17 +35,18 @@ impl CompletionQueue {
     ///
     /// The device refused.
     pub fn new(nic: &Arc<Nic>, capacity: usize) -> Result<Arc<Self>, Error> {
-        let context = nic.context.as_ptr();
-        // SAFETY: the context is open.
-        let channel = unsafe { sys::ibv_create_comp_channel(context) };
-        let channel = EventChannel(object("create a completion channel", channel)?);
-        rustix::io::ioctl_fionbio(&channel, true).map_err(failed("watch a completion channel"))?;
+        Self::on(EventChannel::new(nic)?, capacity)
+    }
+
+    /// Creates a queue on a channel that no other queue is using.
+    pub(super) fn on(channel: Arc<EventChannel>, capacity: usize) -> Result<Arc<Self>, Error> {
+        let context = channel.nic.context.as_ptr();
         // SAFETY: the context and the channel are open.
         let queue = unsafe {
-            sys::ibv_create_cq(context, capacity as i32, ptr::null_mut(), channel.0.as_ptr(), 0)
+            sys::ibv_create_cq(context, capacity as i32, ptr::null_mut(), channel.raw.as_ptr(), 0)
         };
         let queue = object("create a completion queue", queue)?;
-        Ok(Arc::new(Self { queue, channel, nic: nic.clone() }))
+        Ok(Arc::new(Self { queue, channel }))
     }
 
     /// Takes the oldest completion without waiting, and gives its request's id. An error means
@@ -74,7 +74,7 @@ impl CompletionQueue {
         // SAFETY: the channel does not block, and its events name our one live queue. Each event is
         // acknowledged at once, or destroying the queue would hang.
         unsafe {
-            while sys::ibv_get_cq_event(self.channel.0.as_ptr(), &mut queue, &mut context) == 0 {
+            while sys::ibv_get_cq_event(self.channel.raw.as_ptr(), &mut queue, &mut context) == 0 {
                 sys::ibv_ack_cq_events(queue, 1);
             }
             status("arm a completion queue", sys::ibv_req_notify_cq(self.queue.as_ptr(), 0))
@@ -97,20 +97,39 @@ impl Drop for CompletionQueue {
     }
 }
 
+/// A completion channel, which is a descriptor.
 #[derive(Debug)]
-struct EventChannel(NonNull<sys::ibv_comp_channel>);
+pub(super) struct EventChannel {
+    raw: NonNull<sys::ibv_comp_channel>,
+    pub nic: Arc<Nic>,
+}
+
+// SAFETY: libibverbs lets any threads use a completion channel at once.
+unsafe impl Send for EventChannel {}
+// SAFETY: as above.
+unsafe impl Sync for EventChannel {}
+
+impl EventChannel {
+    pub fn new(nic: &Arc<Nic>) -> Result<Arc<Self>, Error> {
+        // SAFETY: the context is open.
+        let raw = unsafe { sys::ibv_create_comp_channel(nic.context.as_ptr()) };
+        let channel = Self { raw: object("create a completion channel", raw)?, nic: nic.clone() };
+        rustix::io::ioctl_fionbio(&channel, true).map_err(failed("watch a completion channel"))?;
+        Ok(Arc::new(channel))
+    }
+}
 
 impl AsFd for EventChannel {
     fn as_fd(&self) -> BorrowedFd<'_> {
         // SAFETY: the channel keeps its descriptor open.
-        unsafe { BorrowedFd::borrow_raw((*self.0.as_ptr()).fd) }
+        unsafe { BorrowedFd::borrow_raw((*self.raw.as_ptr()).fd) }
     }
 }
 
 impl Drop for EventChannel {
     fn drop(&mut self) {
         // SAFETY: the channel is live, and is not used again.
-        let code = unsafe { sys::ibv_destroy_comp_channel(self.0.as_ptr()) };
+        let code = unsafe { sys::ibv_destroy_comp_channel(self.raw.as_ptr()) };
         destroyed("destroy a completion channel", code);
     }
 }

@@ -4,6 +4,8 @@ use std::ffi::c_int;
 use std::io;
 use std::ptr::NonNull;
 
+use rustix::io::Errno;
+
 use crate::ConnectError;
 
 /// Why RDMA cannot be used here.
@@ -82,6 +84,19 @@ pub enum Error {
     /// A verb failed, or the memory node refused a queue pair. This may pass.
     #[error("{0}")]
     Connection(String),
+}
+
+impl Error {
+    /// Whether this machine lacks a descriptor or memory, which says nothing about the node.
+    pub(super) fn is_shortage(&self) -> bool {
+        match self {
+            Error::Call { source, .. } => matches!(
+                Errno::from_io_error(source),
+                Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM)
+            ),
+            other => matches!(other, Error::LockedMemory { .. }),
+        }
+    }
 }
 
 /// The error of a call that was to perform `action`.

@@ -7,17 +7,17 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::channel::RdmaOpener;
-use super::driver_thread;
+use super::channel::{ClassesUsed, RdmaChannels};
+use super::domain::Domain;
+use super::driver_thread::{DriverOwned, DriverThread};
 use super::error::Error;
 use super::nic::{DeviceList, Nic};
 use super::node_stream::{NodeStream, endpoint_in};
-use super::requester::{BUFFER_LEN, Requester};
+use super::opener::RdmaOpener;
+use super::requester::Requester;
 use super::send_queue::{RETRIES, SendQueue};
 use super::session::RdmaSession;
-use super::spare_channels::{ClassesUsed, SpareChannels};
-use super::wire::{Offer, Traffic, receive};
-use super::work_lists::DEPTH;
+use super::wire::{Offer, receive};
 use crate::handshake::Purpose;
 use crate::{
     ConnectError, Dialer, Fabric, Keyring, Pending, RdmaDevice, SILENCE_MAX, Session, WorkList,
@@ -29,13 +29,13 @@ use crate::{
 const QUEUE_PERIODS_MAX: u32 = 10;
 
 /// The way to one memory node over RDMA. It must be used inside a [`tokio::task::LocalSet`]. It
-/// has a thread only while it is calling the driver.
+/// has one thread while it is calling the driver, and one while it is pinning the user's buffers.
 #[derive(Debug)]
 pub struct RdmaFabric {
     dialer: Dialer,
     device: RdmaDevice,
-    /// Kept between sessions, and with it the registrations of the user's buffers.
-    nic: RefCell<Option<Arc<Nic>>>,
+    driver: DriverThread,
+    domain: RefCell<Option<Arc<DriverOwned<Domain>>>>,
     has_found_device: Cell<bool>,
     classes_used: Arc<ClassesUsed>,
 }
@@ -47,7 +47,8 @@ impl RdmaFabric {
         Self {
             dialer,
             device,
-            nic: RefCell::default(),
+            driver: DriverThread::new(),
+            domain: RefCell::default(),
             has_found_device: false.into(),
             classes_used: Arc::default(),
         }
@@ -58,40 +59,37 @@ impl RdmaFabric {
         // for a moment while its driver is reloaded.
         if !self.has_found_device.get() {
             let device = self.device.clone();
-            driver_thread::run(move || DeviceList::with(&device).map(drop)).await?;
+            self.driver.run(move || DeviceList::with(&device).map(drop)).await?;
             self.has_found_device.set(true);
         }
         let crate::Dialed { mut stream, server_hello, token, .. } =
             self.dialer.dial(Purpose::Rdma, self.dialer.next_session()).await?;
         let hello_at = Instant::now();
         let offer: Offer = patiently(receive(&mut *stream)).await??;
-        let mut queue = self.send_queue(stream.local_addr()?.ip()).await?;
+        let (domain, mut queue) = self.send_queue(stream.local_addr()?.ip()).await?;
 
         let (node, socket) = NodeStream::new(stream, server_hello.keep_alive, token);
         let (_, answer) = node.handle.request_pair(queue.pair.endpoint());
         let opener = RdmaOpener {
-            nic: queue.completions().nic.clone(),
+            domain,
+            driver: self.driver.clone(),
             node: node.handle.clone(),
             window: offer.region,
             window_len: server_hello.region_len,
-            unclaimed: Arc::default(),
+            keep_alive: server_hello.keep_alive,
+            spares: Arc::default(),
         };
         let mut session = RdmaSession::start((node, socket), server_hello, offer, opener);
         let theirs =
             wait_in_queue(&session, answer).await.and_then(|answer| endpoint_in(answer.ok()));
-        let connect = move || -> Result<SendQueue, Error> {
-            queue.pair.connect(&theirs?, RETRIES).map(|()| queue)
-        };
-        session.attach(Requester::new(driver_thread::run(connect).await?, offer.scratch));
+        let connect =
+            move || -> Result<_, Error> { queue.pair.connect(&theirs?, RETRIES).map(|()| queue) };
+        session.attach(Requester::new(self.driver.run(connect).await?, offer.scratch));
         probe(&session).await?;
         session.aim(offer.region);
-        let opener = session.opener.clone();
-        let channels = match server_hello.keep_alive {
-            true => SpareChannels::as_used_before(opener, self.classes_used.clone()),
-            false => {
-                wait_in_queue(&session, driver_thread::run(|| SpareChannels::all(opener))).await??
-            }
-        };
+        let channels =
+            RdmaChannels { opener: session.opener.clone(), used: self.classes_used.clone() };
+        wait_in_queue(&session, channels.prepare()).await??;
         session.finish_waiting();
         session.channels = Some(Arc::new(channels));
         // The session begins only now, and the node has been up for the wait in its queue too.
@@ -100,15 +98,25 @@ impl RdmaFabric {
     }
 
     /// A fresh send queue on the device for this local address.
-    async fn send_queue(&self, address: IpAddr) -> Result<SendQueue, Error> {
-        let (known, device) = (self.nic.take(), self.device.clone());
-        let queue = driver_thread::run(move || {
-            let create = |nic| SendQueue::new(&nic, Traffic::Control, DEPTH, BUFFER_LEN);
+    async fn send_queue(
+        &self,
+        address: IpAddr,
+    ) -> Result<(Arc<DriverOwned<Domain>>, DriverOwned<SendQueue>), Error> {
+        let known = self.domain.borrow().clone().filter(|domain| domain.nic.address() == address);
+        let (device, driver) = (self.device.clone(), self.driver.clone());
+        let create = move || {
+            let with_queue = |domain: Arc<DriverOwned<Domain>>| {
+                domain.session_queue().map(|queue| (domain, driver.own(queue)))
+            };
             // A device that has been reset refuses everything, and works again once it is reopened.
-            let known = known.filter(|nic| nic.address() == address && !nic.has_failed());
-            known.map_or_else(|| Nic::open(&device, address), Ok).and_then(create)
-        });
-        queue.await.inspect(|queue| _ = self.nic.replace(Some(queue.completions().nic.clone())))
+            // Until a new one works we keep the old one, since its descriptors may be all we get.
+            match known.filter(|domain| !domain.nic.has_failed()).map(with_queue) {
+                Some(Ok(created)) => Ok(created),
+                _ => with_queue(Arc::new(driver.own(Domain::new(Nic::open(&device, address)?)))),
+            }
+        };
+        let created = self.driver.run(create).await;
+        created.inspect(|(domain, _)| _ = self.domain.replace(Some(domain.clone())))
     }
 }
 

@@ -22,8 +22,8 @@ use crate::keep_alive::now;
 pub(super) struct Gate {
     /// On the clock of [`now`], which counts suspended time.
     vouched_until: AtomicU64,
-    /// How many channels were dropped with WRITEs outstanding, and are not yet revoked at the node.
-    revocations: AtomicUsize,
+    /// How many channels were dropped with WRITEs outstanding, which may still land.
+    holds: AtomicUsize,
     has_ended: AtomicBool,
 }
 
@@ -31,13 +31,13 @@ impl Gate {
     pub fn new(keep_alive: bool) -> Self {
         Self {
             vouched_until: AtomicU64::new(if keep_alive { 0 } else { u64::MAX }),
-            revocations: AtomicUsize::new(0),
+            holds: AtomicUsize::new(0),
             has_ended: AtomicBool::new(false),
         }
     }
 
     pub fn is_open(&self) -> bool {
-        now() < self.vouched_until.load(SeqCst) && !self.is_revoking() && !self.has_ended()
+        now() < self.vouched_until.load(SeqCst) && self.holds.load(SeqCst) == 0 && !self.has_ended()
     }
 
     /// Takes in the answer to a ping that was sent at `pinged_at`.
@@ -45,16 +45,13 @@ impl Gate {
         self.vouched_until.fetch_max(pinged_at + VOUCHED.as_nanos() as u64, SeqCst);
     }
 
-    pub fn begin_revocation(&self) {
-        self.revocations.fetch_add(1, SeqCst);
+    /// Closes the gate until [`release`](Self::release). A session that ends never releases it.
+    pub fn hold(&self) {
+        self.holds.fetch_add(1, SeqCst);
     }
 
-    pub fn finish_revocation(&self) {
-        self.revocations.fetch_sub(1, SeqCst);
-    }
-
-    pub fn is_revoking(&self) -> bool {
-        self.revocations.load(SeqCst) > 0
+    pub fn release(&self) {
+        self.holds.fetch_sub(1, SeqCst);
     }
 
     pub fn end(&self) {

@@ -3,6 +3,8 @@
 use std::io::ErrorKind;
 use std::ptr::NonNull;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use memmap2::{MmapOptions, MmapRaw};
 use rdma_mummy_sys::{self as sys, ibv_access_flags as Flags};
@@ -37,6 +39,8 @@ pub struct MemoryRegion {
 
 // SAFETY: a memory region never changes, and any thread may deregister it.
 unsafe impl Send for MemoryRegion {}
+// SAFETY: as above.
+unsafe impl Sync for MemoryRegion {}
 
 impl MemoryRegion {
     /// Lets the device touch `memory`.
@@ -111,14 +115,23 @@ impl Drop for MemoryRegion {
 pub(super) struct BounceBuffer {
     pub region: MemoryRegion,
     pub memory: MmapRaw,
+    total: Arc<AtomicUsize>,
 }
 
 impl BounceBuffer {
-    pub fn new(nic: &Arc<Nic>, len: usize) -> Result<Self, Error> {
+    /// The buffer's bytes are counted in `total` for as long as it lasts.
+    pub fn new(nic: &Arc<Nic>, len: usize, total: Arc<AtomicUsize>) -> Result<Arc<Self>, Error> {
         let memory = MmapOptions::new().len(len).map_anon().map_err(failed("map a buffer"))?;
         let bytes = NonNull::from(&memory[..]);
         // SAFETY: the registration drops first, and the memory is reached only by raw pointers.
         let region = unsafe { MemoryRegion::new(nic, bytes, Access::Local) }?;
-        Ok(Self { region, memory: memory.into() })
+        total.fetch_add(len, Relaxed);
+        Ok(Arc::new(Self { region, memory: memory.into(), total }))
+    }
+}
+
+impl Drop for BounceBuffer {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.memory.len(), Relaxed);
     }
 }

@@ -25,15 +25,16 @@ pub mod wire;
 
 // The client's end.
 mod channel;
+mod domain;
 mod driver_thread;
 mod fabric;
 mod gate;
 mod node_stream;
+mod opener;
 mod preflight;
 mod requester;
 mod send_queue;
 mod session;
-mod spare_channels;
 mod transfers;
 mod work_lists;
 

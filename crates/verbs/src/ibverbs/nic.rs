@@ -5,8 +5,6 @@ use std::mem::{MaybeUninit, zeroed};
 use std::net::{IpAddr, Ipv6Addr};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::ptr::NonNull;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 use std::{fmt, io, slice};
@@ -34,8 +32,6 @@ const PORT_AGE_MAX: Duration = Duration::from_millis(100);
 /// Its descriptor becomes readable when the device has something to [report](Self::has_failed).
 pub struct Nic {
     pub(super) domain: NonNull<sys::ibv_pd>,
-    /// Differs for each protection domain that this process ever has.
-    pub(super) domain_id: u64,
     pub(super) context: DeviceContext,
     pub(super) settings: RdmaDevice,
     /// How many READs and atomics one queue pair may have outstanding.
@@ -94,7 +90,6 @@ impl Nic {
         settings: &RdmaDevice,
         address: LocalAddress,
     ) -> Result<Self, Error> {
-        static DOMAINS: AtomicU64 = AtomicU64::new(0);
         // SAFETY: the caller holds the list that the device is from.
         let context =
             DeviceContext(object("open the device", unsafe { sys::ibv_open_device(device) })?);
@@ -116,7 +111,6 @@ impl Nic {
         let domain = unsafe { sys::ibv_alloc_pd(context.as_ptr()) };
         Ok(Self {
             domain: object("allocate a protection domain", domain)?,
-            domain_id: DOMAINS.fetch_add(1, Relaxed),
             context,
             settings: settings.clone(),
             reads_max: u8::try_from(reads_max).unwrap_or(u8::MAX),

@@ -9,6 +9,9 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
 use rustix::io::Errno;
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -18,40 +21,67 @@ use zerocopy::IntoBytes;
 
 use super::error::Error;
 use super::gate::Gate;
-use super::wire::{Endpoint, Message, MessageKind, receive};
+use super::wire::{BEHIND_PERIOD, Endpoint, Message, MessageKind, receive};
 use crate::KeptSocket;
 use crate::{KeepAliveToken, keep_alive};
 
 const PING_PERIOD: Duration = Duration::from_millis(100);
 
-/// A message for the node, and where the answer to an `Open` should go.
+/// The node counts as behind for this long after it has said so.
+const BEHIND_FOR: Duration = BEHIND_PERIOD.saturating_mul(5);
+
+/// A message for the node, and where the answer should go.
 type Question = (Message, Option<oneshot::Sender<Message>>);
 
-/// Lets any thread ask the node for queue pairs.
+/// Lets any thread ask the node for queue pairs, and hand tasks to the session's thread.
 #[derive(Debug)]
 pub(super) struct NodeHandle {
     pub gate: Gate,
     requests: mpsc::UnboundedSender<Question>,
-    pairs_opened: AtomicU32,
+    tasks: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
+    /// The next number for a queue pair or an echo.
+    numbers: AtomicU32,
 }
 
 impl NodeHandle {
     /// Asks the node to connect a queue pair to ours, which lasts until the session ends. Gives
     /// the queue pair's number within the session, and the node's answer.
     pub fn request_pair(&self, ours: Endpoint) -> (u32, oneshot::Receiver<Message>) {
-        let number = self.pairs_opened.fetch_add(1, Relaxed);
-        let (sender, answer) = oneshot::channel();
-        let message = Message { endpoint: ours, ..Message::new(MessageKind::Open, number, 0) };
-        _ = self.requests.send((message, Some(sender)));
-        (number, answer)
+        let number = self.numbers.fetch_add(1, Relaxed);
+        (number, self.ask(Message { endpoint: ours, ..Message::new(MessageKind::Open, number, 0) }))
     }
 
-    /// Asks for a queue pair that lasts until the result is dropped, and blocks until the node has
-    /// answered. Gives the node's endpoint too.
-    pub fn open_pair(self: &Arc<Self>, ours: Endpoint) -> Result<(RemotePair, Endpoint), Error> {
+    /// Asks for a queue pair that lasts until the result is dropped. Gives the node's endpoint too.
+    pub async fn open_pair(
+        self: &Arc<Self>,
+        ours: Endpoint,
+    ) -> Result<(RemotePair, Endpoint), Error> {
         let (number, answer) = self.request_pair(ours);
-        let theirs = endpoint_in(answer.blocking_recv().ok())?;
-        Ok((RemotePair { node: self.clone(), number, may_be_writing: false }, theirs))
+        let theirs = endpoint_in(answer.await.ok())?;
+        Ok((RemotePair { node: self.clone(), number: Some(number) }, theirs))
+    }
+
+    /// Waits until the node's process shows that it is running.
+    pub async fn until_running(&self) {
+        self.confirm(MessageKind::Echo, self.numbers.fetch_add(1, Relaxed)).await;
+    }
+
+    /// Runs a task on the session's thread. The end of the session drops the task.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        _ = self.tasks.send(Box::pin(task));
+    }
+
+    /// Waits for an answer, and for ever if the session ends first.
+    async fn confirm(&self, kind: MessageKind, number: u32) {
+        if self.ask(Message::new(kind, number, 0)).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    fn ask(&self, message: Message) -> oneshot::Receiver<Message> {
+        let (sender, answer) = oneshot::channel();
+        _ = self.requests.send((message, Some(sender)));
+        answer
     }
 
     fn send(&self, kind: MessageKind, number: u32, value: u64) {
@@ -77,26 +107,27 @@ pub(super) fn endpoint_in(answer: Option<Message>) -> Result<Endpoint, Error> {
     Err(Error::Connection(format!("the memory node cannot connect a queue pair: {why}")))
 }
 
-/// The node's end of one connection. Dropping this tells the node to revoke that end.
+/// The node's end of one connection. Dropping this tells the node to close that end in due course.
 #[derive(Debug)]
 pub(super) struct RemotePair {
     node: Arc<NodeHandle>,
-    number: u32,
-    /// Whether a WRITE may still be on its way. If so, the drop closes the session's gate until the
-    /// node has confirmed the revocation.
-    pub may_be_writing: bool,
+    /// `None` once the node has been asked to revoke the queue pair.
+    number: Option<u32>,
+}
+
+impl RemotePair {
+    /// Waits until the node's end executes nothing more.
+    pub async fn revoke(mut self) {
+        let number = self.number.take().expect("only this takes the number");
+        self.node.confirm(MessageKind::Revoke, number).await;
+    }
 }
 
 impl Drop for RemotePair {
     fn drop(&mut self) {
-        if self.may_be_writing {
-            self.node.gate.begin_revocation();
+        if let Some(number) = self.number {
+            self.node.send(MessageKind::Close, number, 0);
         }
-        self.node.send(
-            if self.may_be_writing { MessageKind::Revoke } else { MessageKind::Close },
-            self.number,
-            0,
-        );
     }
 }
 
@@ -113,20 +144,24 @@ pub(super) struct NodeStream {
     /// When the ping that has not been answered yet was sent, on the clock of [`keep_alive::now`].
     pinged_at: Cell<Option<u64>>,
     ponged: Notify,
-    opening: RefCell<HashMap<u32, oneshot::Sender<Message>>>,
+    said_behind_at: Cell<Option<Instant>>,
+    /// Who waits for the answer with each number.
+    askers: RefCell<HashMap<u32, oneshot::Sender<Message>>>,
 }
 
-/// The stream, and the requests that are to be written to it.
+/// The stream, the requests that are to be written to it, and the tasks that are to be started.
 pub(super) struct Socket {
     stream: KeptSocket,
     requests: mpsc::UnboundedReceiver<Question>,
+    tasks: mpsc::UnboundedReceiver<BoxFuture<'static, ()>>,
 }
 
 impl NodeStream {
     pub fn new(stream: KeptSocket, keep_alive: bool, token: KeepAliveToken) -> (Self, Socket) {
         let (sender, requests) = mpsc::unbounded_channel();
-        let handle =
-            NodeHandle { gate: Gate::new(keep_alive), requests: sender, pairs_opened: 0.into() };
+        let (spawner, tasks) = mpsc::unbounded_channel();
+        let gate = Gate::new(keep_alive);
+        let handle = NodeHandle { gate, requests: sender, tasks: spawner, numbers: 0.into() };
         let node = Self {
             handle: Arc::new(handle),
             token: Cell::new(token),
@@ -137,9 +172,10 @@ impl NodeStream {
             hurried_at: Cell::new(None),
             pinged_at: Cell::new(None),
             ponged: Notify::new(),
-            opening: RefCell::default(),
+            said_behind_at: Cell::new(None),
+            askers: RefCell::default(),
         };
-        (node, Socket { stream, requests })
+        (node, Socket { stream, requests, tasks })
     }
 
     /// Talks to the node until the stream fails. `on_answer` is called whenever the gate may have
@@ -147,10 +183,16 @@ impl NodeStream {
     pub async fn run(&self, mut socket: Socket, on_answer: impl Fn()) -> io::Result<Infallible> {
         let (reader, writer) = socket.stream.split();
         tokio::select! {
-            failure = self.read(reader, on_answer) => failure,
+            failure = self.read(reader, &on_answer) => failure,
             failure = self.write(writer, &mut socket.requests) => failure,
             never = self.ping() => Ok(never),
+            never = run_tasks(&mut socket.tasks, &on_answer) => Ok(never),
         }
+    }
+
+    /// Whether the node has just said that it is keeping clients out.
+    pub fn is_behind(&self) -> bool {
+        self.said_behind_at.get().is_some_and(|at| at.elapsed() < BEHIND_FOR)
     }
 
     /// Sends the ack at once, unless another went at once a moment ago. Then the next ping takes
@@ -168,7 +210,7 @@ impl NodeStream {
     /// Closes the gate for good, and fails those who wait for an answer.
     pub fn end(&self) {
         self.handle.gate.end();
-        self.opening.take();
+        self.askers.take();
     }
 
     /// Without the keep-alive, the pings stop once the session has been let in. The node need not
@@ -191,7 +233,7 @@ impl NodeStream {
     ) -> io::Result<Infallible> {
         loop {
             let (message, answer) = requests.recv().await.expect("we hold a sender ourselves");
-            self.opening.borrow_mut().extend(answer.map(|answer| (message.number.get(), answer)));
+            self.askers.borrow_mut().extend(answer.map(|answer| (message.number.get(), answer)));
             writer.write_all(message.as_bytes()).await?;
         }
     }
@@ -211,14 +253,30 @@ impl NodeStream {
                     }
                     self.ponged.notify_one();
                 }
-                MessageKind::Opened | MessageKind::Refused => {
-                    let asker = self.opening.borrow_mut().remove(&message.number.get());
+                MessageKind::Opened
+                | MessageKind::Refused
+                | MessageKind::Revoked
+                | MessageKind::Echo => {
+                    let asker = self.askers.borrow_mut().remove(&message.number.get());
                     _ = asker.ok_or_else(unasked)?.send(message);
                 }
-                MessageKind::Revoked if gate.is_revoking() => gate.finish_revocation(),
+                MessageKind::Behind => self.said_behind_at.set(Some(Instant::now())),
                 _ => return Err(unasked()),
             }
             on_answer();
+        }
+    }
+}
+
+async fn run_tasks(
+    tasks: &mut mpsc::UnboundedReceiver<BoxFuture<'static, ()>>,
+    on_end: impl Fn(),
+) -> Infallible {
+    let mut running = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            task = tasks.recv() => running.push(task.expect("the node's handle holds a sender")),
+            Some(()) = running.next() => on_end(),
         }
     }
 }

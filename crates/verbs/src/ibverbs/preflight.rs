@@ -6,14 +6,14 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::{try_join, try_join_all};
 
-use super::channel::{ChannelConnection, RdmaOpener};
-use super::driver_thread;
 use super::error::Error;
 use super::fabric::RdmaFabric;
+use super::opener::ChannelConnection;
+use super::send_queue::SendQueue;
 use super::session::RdmaSession;
-use super::wire::SCRATCH_LEN;
+use super::wire::{RemoteMemory, SCRATCH_LEN};
 use crate::channel::Class;
-use crate::{ConnectError, Op, Replies, SILENCE_MAX, Session, Verb, WorkList};
+use crate::{ConnectError, Op, Replies, SILENCE_MAX, Session, Verb, WorkList, patiently};
 
 const PAGE_LEN: usize = 4096;
 
@@ -78,12 +78,15 @@ impl RdmaFabric {
         drop(others);
 
         let session = open_on_scratch(self).await?;
-        let opener = RdmaOpener { window: session.offer.scratch, ..session.opener.clone() };
-        let (device, revoked) = driver_thread::run(move || {
-            (opener.nic.to_string(), write_after_revocation(&opener, area))
-        })
-        .await;
-        let RevokedWrite { revoke, timeout, has_landed } = revoked?;
+        let (opener, scratch) = (&session.opener, session.offer.scratch);
+        let ChannelConnection { mut queue, remote } =
+            patiently(opener.connect(Class::Small, 0)).await??;
+        let began = Instant::now();
+        patiently(remote.revoke()).await?;
+        let (revoke, domain) = (began.elapsed(), opener.domain.clone());
+        let write = move || (domain.nic.to_string(), write_once(&mut queue, scratch, area));
+        let (device, written) = opener.driver.run(write).await;
+        let (timeout, has_landed) = written?;
         Ok(Preflight {
             device,
             page_len: session.offer.page_len.get(),
@@ -182,32 +185,24 @@ async fn count_reordered_writes(
     try_join(write, read).await.map(|((), reordered)| reordered)
 }
 
-struct RevokedWrite {
-    revoke: Duration,
-    timeout: Option<Duration>,
-    has_landed: bool,
-}
-
-/// Has the node revoke a queue pair, and then sends a WRITE to that queue pair just once. The time
-/// until the WRITE fails is the device's real timeout.
-fn write_after_revocation(opener: &RdmaOpener, area: u64) -> Result<RevokedWrite, Error> {
-    let ChannelConnection { mut queue, mut remote } = opener.connect(Class::Small, 0)?;
-    remote.may_be_writing = true;
-    drop(remote);
-    let revoke = time_until(SILENCE_MAX, || !opener.node.gate.is_revoking())
-        .ok_or_else(|| Error::Connection("the memory node did not revoke a queue pair".into()))?;
-
+/// Sends a WRITE just once, to a queue pair that the node has revoked. Gives the time until the
+/// WRITE fails, which is the device's real timeout, and whether the WRITE landed.
+fn write_once(
+    queue: &mut SendQueue,
+    scratch: RemoteMemory,
+    area: u64,
+) -> Result<(Option<Duration>, bool), Error> {
     let write = Verb { address: area, op: Op::Write { len: 8 }, fenced: false };
     let (local, key) = (queue.buffer.memory.as_mut_ptr(), queue.buffer.region.local_key());
     // SAFETY: the memory is the queue's own buffer, which nothing else uses.
-    unsafe { queue.add(write, opener.window, local, key) };
+    unsafe { queue.add(write, scratch, local, key) };
     queue.post()?;
     let mut completed = Ok(0);
     let timeout = time_until(5 * SILENCE_MAX, || {
         completed = queue.collect();
         !matches!(completed, Ok(0))
     });
-    Ok(RevokedWrite { revoke, timeout, has_landed: matches!(completed, Ok(1..)) })
+    Ok((timeout, matches!(completed, Ok(1..))))
 }
 
 fn time_until(limit: Duration, mut has_happened: impl FnMut() -> bool) -> Option<Duration> {

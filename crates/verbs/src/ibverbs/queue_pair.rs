@@ -120,7 +120,7 @@ impl QueuePair {
         depth: usize,
         inline_max: u32,
     ) -> Result<Self, Error> {
-        let (nic, queue) = (&completions.nic, completions.queue.as_ptr());
+        let (nic, queue) = (&completions.channel.nic, completions.queue.as_ptr());
         let port = nic.port()?;
         // SAFETY: the attributes are plain numbers and pointers.
         let mut wanted: sys::ibv_qp_init_attr = unsafe { zeroed() };
@@ -172,7 +172,7 @@ impl QueuePair {
     }
 
     fn settings(&self) -> &RdmaDevice {
-        &self.completions.nic.settings
+        &self.completions.channel.nic.settings
     }
 }
 

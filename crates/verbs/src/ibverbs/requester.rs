@@ -4,6 +4,7 @@ use std::slice;
 
 use tokio::sync::oneshot;
 
+use super::driver_thread::DriverOwned;
 use super::error::Error;
 use super::send_queue::SendQueue;
 use super::wire::RemoteMemory;
@@ -14,7 +15,7 @@ use crate::{Replies, WorkList};
 pub(super) const BUFFER_LEN: usize = DEPTH * PIECE_LEN_MAX;
 
 pub(super) struct Requester {
-    pub queue: SendQueue,
+    pub queue: DriverOwned<SendQueue>,
     /// Where the verbs go.
     pub window: RemoteMemory,
     /// How many pieces have completed in all.
@@ -24,7 +25,7 @@ pub(super) struct Requester {
 
 impl Requester {
     /// Takes over a connected send queue of [`DEPTH`] verbs and [`BUFFER_LEN`] bytes.
-    pub fn new(queue: SendQueue, window: RemoteMemory) -> Self {
+    pub fn new(queue: DriverOwned<SendQueue>, window: RemoteMemory) -> Self {
         assert_eq!(queue.buffer.memory.len(), BUFFER_LEN);
         Self { queue, window, progress: 0, lists: WorkLists::default() }
     }

@@ -6,10 +6,9 @@ use std::{fmt, ptr};
 
 use rdma_mummy_sys::{self as sys, ibv_send_flags as Flags, ibv_wr_opcode as Opcode};
 
-use super::completion::CompletionQueue;
+use super::completion::{CompletionQueue, EventChannel};
 use super::error::{Error, status};
 use super::memory_region::BounceBuffer;
-use super::nic::Nic;
 use super::queue_pair::QueuePair;
 use super::wire::{RemoteMemory, Traffic};
 use crate::{Op, Verb};
@@ -22,7 +21,7 @@ pub(super) const RETRIES: u8 = 6;
 /// The fields drop in the order that is safe: the queue pair stops before its buffer goes.
 pub(super) struct SendQueue {
     pub pair: QueuePair,
-    pub buffer: BounceBuffer,
+    pub buffer: Arc<BounceBuffer>,
     /// The list that is being built, and each request's local memory.
     requests: Vec<(sys::ibv_send_wr, sys::ibv_sge)>,
     /// How many requests have been added since the last one that will have a completion.
@@ -35,13 +34,12 @@ unsafe impl Send for SendQueue {}
 impl SendQueue {
     /// Creates a queue for `depth` outstanding verbs. Its queue pair is not yet connected.
     pub fn new(
-        nic: &Arc<Nic>,
+        events: Arc<EventChannel>,
+        buffer: Arc<BounceBuffer>,
         traffic: Traffic,
         depth: usize,
-        buffer_len: usize,
     ) -> Result<Self, Error> {
-        let buffer = BounceBuffer::new(nic, buffer_len)?;
-        let pair = QueuePair::for_requests(&CompletionQueue::new(nic, depth)?, traffic, depth)?;
+        let pair = QueuePair::for_requests(&CompletionQueue::on(events, depth)?, traffic, depth)?;
         Ok(Self { pair, buffer, requests: Vec::with_capacity(depth), unsignalled: 0 })
     }
 

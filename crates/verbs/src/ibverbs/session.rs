@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Poll;
@@ -17,13 +17,13 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::channel::RdmaOpener;
-use super::completion::SPIN;
-use super::driver_thread;
+use super::channel::RdmaChannels;
+use super::completion::{EventChannel, SPIN};
+use super::driver_thread::{DriverOwned, DriverThread};
 use super::error::Error;
 use super::node_stream::{NodeStream, Socket};
+use super::opener::RdmaOpener;
 use super::requester::Requester;
-use super::spare_channels::SpareChannels;
 use super::wire::{Offer, RemoteMemory};
 use crate::channel::ChannelOpener;
 use crate::tcp::wire::check;
@@ -41,7 +41,7 @@ pub(super) struct RdmaSession {
     pub offer: Offer,
     pub opener: RdmaOpener,
     /// `None` until the session has been let in.
-    pub channels: Option<Arc<SpareChannels>>,
+    pub channels: Option<Arc<RdmaChannels>>,
     pub server_hello: ServerHello,
     shared: Rc<SessionCore>,
     task: AbortHandle,
@@ -70,11 +70,11 @@ impl RdmaSession {
     ) -> Self {
         let state = RefCell::new(SessionState::Connecting);
         let shared = Rc::new(SessionCore { node, state, unattended: Notify::new() });
-        let driven = shared.clone();
+        let (driven, driver) = (shared.clone(), opener.driver.clone());
         let task = spawn_local(async move {
             let Err(why) = tokio::select! {
                 why = driven.node.run(socket, || driven.resume()) => why.map_err(hung_up),
-                why = driven.await_completions() => why,
+                why = driven.await_completions(&driver) => why,
             };
             driven.end(why);
         });
@@ -88,11 +88,8 @@ impl RdmaSession {
 
     /// Gives the session its connection.
     pub fn attach(&self, requester: Requester) {
-        match &mut *self.shared.state.borrow_mut() {
-            state @ SessionState::Connecting => {
-                *state = SessionState::Connected(Box::new(requester))
-            }
-            _ => driver_thread::discard(requester.queue),
+        if let state @ SessionState::Connecting = &mut *self.shared.state.borrow_mut() {
+            *state = SessionState::Connected(Box::new(requester));
         }
     }
 
@@ -185,9 +182,13 @@ impl SessionCore {
     }
 
     /// Sleeps on the completion queue whenever verbs are outstanding for which nobody polls.
-    async fn await_completions(&self) -> Result<Infallible, InDoubt> {
+    async fn await_completions(&self, driver: &DriverThread) -> Result<Infallible, InDoubt> {
         self.unattended.notified().await;
-        let events = self.with(|requester| Ok(watch(requester)))?.map_err(hung_up)?;
+        let events = self.with(|requester| Ok(requester.queue.completions().channel.clone()))?;
+        let events = WatchedEvents(driver.own(events));
+        // SAFETY: the channel keeps its descriptor open, and the same, until it is dropped.
+        let events = unsafe { AsyncFd::register_with_interest(events, Interest::READABLE) };
+        let events = events.map_err(|error| hung_up(error.into()))?;
         loop {
             self.await_idle(&events).await?;
             self.unattended.notified().await;
@@ -197,7 +198,7 @@ impl SessionCore {
     /// Devices round their retry timers up, some by a lot, and verbs that wait at the gate have no
     /// timer at all. So silence is timed here. Counting ticks leaves out the time in which this
     /// process stood still.
-    async fn await_idle(&self, events: &AsyncFd<OwnedFd>) -> Result<(), InDoubt> {
+    async fn await_idle(&self, events: &AsyncFd<WatchedEvents>) -> Result<(), InDoubt> {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut silence, mut seen) = (Duration::ZERO, None);
@@ -225,20 +226,19 @@ impl SessionCore {
     fn end(&self, why: InDoubt) {
         self.node.end();
         let mut state = self.state.borrow_mut();
-        if !matches!(*state, SessionState::Ended(_))
-            && let SessionState::Connected(requester) =
-                mem::replace(&mut *state, SessionState::Ended(why))
-        {
-            driver_thread::discard(requester.queue);
+        if !matches!(*state, SessionState::Ended(_)) {
+            *state = SessionState::Ended(why);
         }
     }
 }
 
-/// A copy of the completion queue's descriptor, so that the queue can be destroyed elsewhere.
-fn watch(requester: &Requester) -> io::Result<AsyncFd<OwnedFd>> {
-    let copy = requester.queue.completions().as_fd().try_clone_to_owned()?;
-    // SAFETY: an `OwnedFd` stays open, and the same, until it is dropped.
-    Ok(unsafe { AsyncFd::register_with_interest(copy, Interest::READABLE) }?)
+/// The descriptor on which the session's task sleeps.
+struct WatchedEvents(DriverOwned<Arc<EventChannel>>);
+
+impl AsRawFd for WatchedEvents {
+    fn as_raw_fd(&self) -> RawFd {
+        self.0.as_fd().as_raw_fd()
+    }
 }
 
 /// Lets the thread's other tasks run. Unlike Tokio's `yield_now`, this makes no system call.
@@ -276,6 +276,10 @@ impl Session for RdmaSession {
 
     fn channels(&self) -> Option<Arc<dyn ChannelOpener>> {
         Some(self.channels.clone()?)
+    }
+
+    fn is_node_behind(&self) -> bool {
+        self.shared.node.is_behind()
     }
 
     fn token(&self) -> KeepAliveToken {

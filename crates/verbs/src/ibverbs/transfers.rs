@@ -6,15 +6,12 @@
 
 use std::collections::VecDeque;
 use std::ptr;
-use std::sync::Arc;
 
 use super::error::Error;
-use super::memory_region::{Access, MemoryRegion};
-use super::nic::Nic;
 use super::send_queue::SendQueue;
 use super::wire::RemoteMemory;
 use crate::channel::{Direction, Extent, LIST_EXTENTS_MAX};
-use crate::{Op, Verb, memory};
+use crate::{Op, Verb};
 
 /// The most verbs that a channel has on the wire.
 pub(super) const DEPTH: usize = LIST_EXTENTS_MAX;
@@ -45,13 +42,19 @@ pub(super) struct TransferLists {
 
 impl TransferLists {
     /// Queues a list. Extents that continue each other, both here and at the node, become one.
-    pub fn push(&mut self, nic: &Arc<Nic>, direction: Direction, list: &[Extent]) {
+    /// `key_of` gives the local key of bytes that the device may use in place.
+    pub fn push(
+        &mut self,
+        direction: Direction,
+        list: &[Extent],
+        key_of: impl Fn(*const u8, usize) -> Option<u32>,
+    ) {
         // A list usually lies within one registered buffer, so that one look-up serves all of it.
         let first = list.iter().map(|extent| extent.local).min().expect("a list is not empty");
         let end = list.iter().fold(0, |end, extent| end.max(extent.local.addr() + extent.len));
-        let common_key = local_key(nic, first, end - first.addr());
+        let common_key = key_of(first, end - first.addr());
         for &extent in list {
-            let own_key = || local_key(nic, extent.local, extent.len);
+            let own_key = || key_of(extent.local, extent.len);
             let local_key = if list.len() > 1 { common_key.or_else(own_key) } else { common_key };
             match self.waiting.back_mut() {
                 Some(last) if last.is_continued_by(&extent, local_key) => {
@@ -72,6 +75,11 @@ impl TransferLists {
     /// The direction of the verbs that the device has and has not completed, if there are any.
     pub fn outstanding(&self) -> Option<Direction> {
         self.posted.front().map(|piece| piece.direction)
+    }
+
+    /// How many verbs are outstanding, if all of them use only the ring.
+    pub fn outstanding_in_ring(&self) -> Option<usize> {
+        self.posted.iter().all(|piece| piece.local_key.is_none()).then_some(self.posted.len())
     }
 
     /// Hands the device as many pieces as the send queue and the ring have room for.
@@ -190,16 +198,4 @@ impl Piece {
 /// Each piece has whole cache lines of the ring, so a single word is never cut in two.
 fn in_ring(len: usize) -> usize {
     len.next_multiple_of(64)
-}
-
-/// The key of the user's buffer that holds these bytes. The first use of a buffer registers it.
-fn local_key(nic: &Arc<Nic>, local: *const u8, len: usize) -> Option<u32> {
-    memory::local_key(local, len, nic.domain_id, |buffer| {
-        // SAFETY: whoever declared the buffer keeps it mapped until this registration is dropped.
-        let registration = unsafe { MemoryRegion::new(nic, buffer, Access::Local) };
-        let registration = registration
-            .inspect_err(|error| log::warn!("a buffer's transfers will be copied: {error}"))
-            .ok()?;
-        Some((registration.local_key(), Box::new(registration) as _))
-    })
 }

@@ -1,6 +1,6 @@
 //! What a session's TCP stream carries after the handshake.
 //!
-//! The node begins with an [`Offer`]. After that, both ends send [`Message`]s, and the node only
+//! The node begins with an [`Offer`]. After that, both ends send [`Message`]s, and the node mostly
 //! answers. Answers of different kinds, or about different queue pairs, may come in any order.
 //!
 //! | The client sends | The node answers | after it has |
@@ -9,10 +9,13 @@
 //! | `Open` | `Opened` or `Refused` | connected a queue pair to the client's, or failed to |
 //! | `Revoke` | `Revoked` | made sure that the queue pair executes nothing more |
 //! | `Close` | nothing | |
+//! | `Echo` | `Echo` | |
+//! | nothing | `Behind` | kept some new session out |
 //!
 //! Either end finishes the session by closing the stream.
 
 use std::io;
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt};
 use zerocopy::little_endian::{U16, U32, U64};
@@ -23,6 +26,9 @@ pub const SCRATCH_LEN: usize = 256 << 10;
 
 /// What the first word of the scratch memory starts as. Its bytes differ, so that a swap shows.
 pub const SCRATCH_COUNTER_START: u64 = 0x0102_0304_0506_0708;
+
+/// How often a node repeats [`MessageKind::Behind`].
+pub const BEHIND_PERIOD: Duration = Duration::from_millis(100);
 
 /// What a node offers to a new session.
 #[derive(Clone, Copy, Debug, FromZeros, IntoBytes, Immutable)]
@@ -91,6 +97,10 @@ pub enum MessageKind {
     Revoked = 6,
     /// The client has dropped the queue pair with no WRITE outstanding.
     Close = 7,
+    /// The answer has the same number, and shows that the node's process is running.
+    Echo = 8,
+    /// The node is keeping clients out. It says so every [`BEHIND_PERIOD`] while that lasts.
+    Behind = 9,
 }
 
 /// A request or an answer. Its [`MessageKind`] says what the other fields mean.
