@@ -79,6 +79,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 63 | [The caller moves its own bytes](63-the-caller-moves-its-own-bytes.md) | stands |
 | 64 | [A failed write revokes its channel, and the session goes on](64-a-failed-write-revokes-its-channel.md) | stands |
 | 65 | [A stream writes behind and reads ahead](65-a-stream-writes-behind-and-reads-ahead.md) | stands |
+| 130 | [One word for the free channels, and no destructor on an I/O thread](130-one-word-for-the-free-channels.md) | stands |
 
 ## Sharing pages between clients
 

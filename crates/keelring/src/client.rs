@@ -11,7 +11,7 @@ use std::time::Duration;
 use keelring_protocol::Unusable;
 use keelring_protocol::cache::{Cache, Flush, Grab, Refusal, SERVERS_MAX, Sink};
 
-use crate::io::CHANNELS_MAX;
+use crate::io::{CHANNELS_MAX, is_io_thread};
 use crate::platform::{Os, block_on};
 use crate::shared::Shared;
 use crate::sinks::{SliceSink, VecSink};
@@ -30,6 +30,8 @@ pub struct Client {
     shared: Arc<Shared>,
     deadline: Duration,
     thread: Option<JoinHandle<Result<()>>>,
+    /// Whether an I/O thread has handed the client to the disposer.
+    is_disposed: bool,
 }
 
 impl Client {
@@ -72,7 +74,14 @@ impl Client {
         }
         let shared = Shared::register(pool, &options)?;
         let (number, cache, deadline) = (shared.number(), shared.cache.clone(), options.deadline);
-        let mut client = Client { number, cache, shared: shared.clone(), deadline, thread: None };
+        let mut client = Client {
+            number,
+            cache,
+            shared: shared.clone(),
+            deadline,
+            thread: None,
+            is_disposed: false,
+        };
         fork::opened(number)?;
         client.thread = Some(runtime::start(shared.clone(), options)?);
         let events = &shared.cache.platform().workers;
@@ -356,6 +365,13 @@ impl Drop for Client {
         if self.is_inherited() {
             // The thread is the parent's, so it can be neither joined nor detached.
             return std::mem::forget(self.thread.take());
+        }
+        if is_io_thread() && !self.is_disposed {
+            // A waker has dropped its task. Closing waits for writes that this thread must finish.
+            let (cache, shared, thread) =
+                (self.cache.clone(), self.shared.clone(), self.thread.take());
+            let heir = Client { cache, shared, thread, is_disposed: true, ..*self };
+            return self.shared.io.disposer.dispose(Box::new(heir));
         }
         if let Err(error) = self.stop() {
             log::warn!("closing the client: {error:#}");

@@ -5,6 +5,7 @@
 //! with the first submitted transfer and ends when it has been idle for a moment, so an idle client
 //! has no thread but its background thread.
 
+use std::cell::Cell;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
@@ -23,7 +24,16 @@ use crate::clock;
 use crate::lock::lock;
 
 /// Starting a thread takes about as long as one transfer, so a short wait is enough to spread that.
-const IDLE_MAX: Duration = Duration::from_millis(200);
+pub(super) const IDLE_MAX: Duration = Duration::from_millis(200);
+
+thread_local! {
+    static IS_IO_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the caller is an I/O thread, which must never block.
+pub(crate) fn is_io_thread() -> bool {
+    IS_IO_THREAD.get()
+}
 
 /// Small jobs leave together in one list, so one channel carries them all. A node serves each
 /// channel on one thread, and that thread is the limit for bulk writes to memory that is still cold.
@@ -91,7 +101,7 @@ impl IoThread {
         inbox.signal();
         let handle = inbox.running.as_mut().and_then(|running| running.handle.take());
         drop(inbox);
-        // An abandoned transfer may own the client, which is then dropped on this very thread.
+        // If the machine refuses the disposer a thread, a client may be dropped on this very thread.
         if let Some(handle) = handle.filter(|at| at.thread().id() != thread::current().id()) {
             _ = handle.join();
         }
@@ -174,7 +184,8 @@ fn start(this: Arc<IoThread>) -> std::io::Result<Running> {
     let eventfd = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
     let (ours, server) = (eventfd.clone(), this.route.server);
     let body = move || {
-        // A waker or a destructor of the user's may panic here. That fails the jobs under way.
+        IS_IO_THREAD.set(true);
+        // A waker of the user's may panic here. That fails the jobs under way.
         let run = std::panic::AssertUnwindSafe(|| this.run(&ours));
         while std::panic::catch_unwind(std::panic::AssertUnwindSafe(&*run)).is_err() {}
     };

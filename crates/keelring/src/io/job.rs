@@ -15,6 +15,8 @@ pub(crate) struct Job {
     /// The extent, if any, that runs only after all those before it. It begins a list.
     pub fence: Option<usize>,
     pub deadline: Instant,
+    /// Whether the job waits for a silent server until its deadline.
+    pub is_patient: bool,
 }
 
 /// Why a job failed.

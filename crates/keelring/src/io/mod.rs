@@ -8,6 +8,7 @@
 //! that, so its jobs go to an [I/O thread](io_thread), which exists only while it has work.
 
 mod counters;
+mod disposer;
 mod io_thread;
 mod job;
 mod pipeline;
@@ -15,6 +16,12 @@ mod pool;
 mod route;
 mod share;
 mod sleep;
+mod slots;
+
+/// The model-checking tests compile `slots` against another version of this.
+mod sync {
+    pub use std::sync::atomic::AtomicU64;
+}
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -25,7 +32,9 @@ use keelring_verbs::channel::{Class, Direction};
 
 use counters::Counters;
 pub use counters::TransferStats;
+use disposer::Disposer;
 use io_thread::IoThread;
+pub(crate) use io_thread::is_io_thread;
 pub(crate) use job::{Failure, Job};
 use pipeline::{Pipeline, Waiting};
 use pool::ChannelPool;
@@ -47,6 +56,7 @@ pub(crate) struct Io {
     pub deadline: Duration,
     /// For reads and for writes.
     counters: [Counters; 2],
+    pub disposer: Arc<Disposer>,
 }
 
 struct ServerIo {
@@ -69,6 +79,7 @@ impl Io {
             channels: options.channels,
             deadline: options.transfer_deadline,
             counters: Default::default(),
+            disposer: Arc::default(),
         }
     }
 

@@ -12,6 +12,7 @@ use keelring_protocol::{DataPath, Instant};
 use keelring_verbs::channel::{Channel, Class};
 use rustix::thread::futex;
 
+use super::slots::{Slots, WaitQueue};
 use crate::lock::lock;
 
 /// How long a slot is left out after its channel could not be opened.
@@ -25,19 +26,15 @@ pub(super) struct Open {
     pub has_worked: bool,
 }
 
-/// Each mask has one bit for each slot. A slot that is in none of them is borrowed.
+/// Each mask has one bit for each slot.
 pub(super) struct ChannelPool {
     pub class: Class,
     slots: Box<[Mutex<Option<Open>>]>,
-    /// Slots that anybody may borrow.
-    free: AtomicU32,
-    /// Slots that were given back for a sleeping thread. A newcomer may not take them.
-    handed_over: AtomicU32,
+    free: Slots,
     suspended: AtomicU32,
     suspended_until: AtomicU64,
     /// Slots whose channel has worked, whether or not they are borrowed.
     working: AtomicU32,
-    waiters: AtomicU32,
     /// Rises when a slot is given back. The kernel queues the waiters on it.
     turns: AtomicU32,
 }
@@ -47,12 +44,10 @@ impl ChannelPool {
         ChannelPool {
             class,
             slots: (0..slots).map(|_| Mutex::new(None)).collect(),
-            free: AtomicU32::new(u32::MAX >> (u32::BITS as usize - slots)),
-            handed_over: AtomicU32::new(0),
+            free: Slots::new(slots),
             suspended: AtomicU32::new(0),
             suspended_until: AtomicU64::new(0),
             working: AtomicU32::new(0),
-            waiters: AtomicU32::new(0),
             turns: AtomicU32::new(0),
         }
     }
@@ -61,71 +56,47 @@ impl ChannelPool {
     /// others are busy.
     pub fn try_borrow(&self, now: Instant) -> Option<Borrowed<'_>> {
         if self.suspended.load(Relaxed) != 0 && now.0 >= self.suspended_until.load(Relaxed) {
-            self.release(self.suspended.swap(0, SeqCst));
+            let suspended = self.suspended.swap(0, SeqCst);
+            let slots = (0..u32::BITS).filter(|slot| suspended >> slot & 1 == 1);
+            slots.for_each(|slot| self.free.give_back(slot, self));
         }
-        self.take(&self.free)
+        self.free.take(&[self.working.load(Relaxed)]).map(|slot| self.lend(slot))
     }
 
     /// Waits for a slot. It may give up before `limit` has passed.
     pub fn borrow(&self, limit: Duration) -> Option<Borrowed<'_>> {
-        self.waiters.fetch_add(1, SeqCst);
         let turn = self.turns.load(SeqCst);
-        let borrowed = self.take(&self.free).or_else(|| {
+        let slot = self.free.join(&[self.working.load(Relaxed)]).or_else(|| {
             let limit = limit.try_into().ok();
-            // Every error means "look again".
-            _ = futex::wait(&self.turns, futex::Flags::PRIVATE, turn, limit.as_ref());
-            self.take(&self.handed_over).or_else(|| self.take(&self.free))
+            let slept = futex::wait(&self.turns, futex::Flags::PRIVATE, turn, limit.as_ref());
+            self.free.leave(slept.is_ok(), &[self.working.load(Relaxed)])
         });
-        self.waiters.fetch_sub(1, SeqCst);
-        borrowed
+        slot.map(|slot| self.lend(slot))
     }
 
     pub fn has_waiters(&self) -> bool {
-        self.waiters.load(Relaxed) > 0
+        self.free.has_waiters()
     }
 
     /// Closes the channels that nobody has borrowed.
     pub fn close_idle(&self) {
-        let mut idle: Vec<_> = std::iter::from_fn(|| self.take(&self.free)).collect();
+        let mut idle: Vec<_> = std::iter::from_fn(|| self.try_borrow(Instant::NEVER)).collect();
         idle.iter_mut().for_each(|borrowed| borrowed.open = None);
     }
 
-    fn take(&self, from: &AtomicU32) -> Option<Borrowed<'_>> {
-        let (working, mut slot) = (self.working.load(Relaxed), 0);
-        let without_best = |mask: u32| {
-            slot = if mask & working != 0 { mask & working } else { mask }.trailing_zeros();
-            (mask != 0).then(|| mask & !(1 << slot))
-        };
-        from.fetch_update(SeqCst, SeqCst, without_best).ok()?;
-        Some(Borrowed { pool: self, slot, open: self.contents(slot).take(), is_suspended: false })
+    fn lend(&self, slot: u32) -> Borrowed<'_> {
+        Borrowed { pool: self, slot, open: self.contents(slot).take(), is_suspended: false }
     }
 
     fn contents(&self, slot: u32) -> MutexGuard<'_, Option<Open>> {
         lock(&self.slots[slot as usize])
     }
+}
 
-    fn give_back(&self, mut mask: u32) {
-        if self.has_waiters() {
-            self.handed_over.fetch_or(mask, SeqCst);
-            if self.wake(1) > 0 {
-                return;
-            }
-            // No waiter was asleep. It may be stalled, so the slot is not kept for it.
-            mask &= self.handed_over.fetch_and(!mask, SeqCst);
-        }
-        self.release(mask);
-    }
-
-    fn release(&self, mask: u32) {
-        self.free.fetch_or(mask, SeqCst);
-        if mask != 0 && self.waiters.load(SeqCst) > 0 {
-            self.wake(mask.count_ones());
-        }
-    }
-
-    fn wake(&self, count: u32) -> usize {
+impl WaitQueue for ChannelPool {
+    fn wake(&self, count: u32) -> u32 {
         self.turns.fetch_add(1, SeqCst);
-        futex::wake(&self.turns, futex::Flags::PRIVATE, count).unwrap_or(0)
+        futex::wake(&self.turns, futex::Flags::PRIVATE, count).unwrap_or(0) as u32
     }
 }
 
@@ -161,7 +132,7 @@ impl Drop for Borrowed<'_> {
         if self.is_suspended {
             pool.suspended.fetch_or(mask, SeqCst);
         } else {
-            pool.give_back(mask);
+            pool.free.give_back(self.slot, pool);
         }
     }
 }

@@ -44,7 +44,14 @@ impl Plan {
     pub fn add_extent(&mut self, lease: LeaseId, extent: Extent) {
         let known = self.jobs.iter().rposition(|job| job.lease == lease).unwrap_or_else(|| {
             let (direction, deadline) = (self.direction, self.deadline);
-            self.jobs.push(Job { lease, direction, extents: Vec::new(), fence: None, deadline });
+            self.jobs.push(Job {
+                lease,
+                direction,
+                extents: Vec::new(),
+                fence: None,
+                deadline,
+                is_patient: false,
+            });
             self.jobs.len() - 1
         });
         assert!(extent.len <= LIST_BYTES_MAX, "an extent must fit in one list");
@@ -62,6 +69,12 @@ impl Plan {
     /// plan has at most one such fence.
     pub fn fence(&mut self) {
         self.jobs.iter_mut().for_each(|job| job.fence = Some(job.extents.len()));
+    }
+
+    /// Makes the jobs that were added so far wait for a silent server until their deadline.
+    #[allow(dead_code, reason = "streams and parcels are about to use this")]
+    pub fn wait_out_silence(&mut self) {
+        self.jobs.iter_mut().for_each(|job| job.is_patient = true);
     }
 
     /// Fails unless the client holds the lease of every job.

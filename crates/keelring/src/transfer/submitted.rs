@@ -22,8 +22,8 @@ use crate::{Client, Error, Invalid, LeaseId, PAGE_SIZE, Page, Result, clock, for
 ///
 /// A transfer begins when it is submitted, and goes on whether or not it is polled. It owns a `T`,
 /// usually its pages and its buffer, and gives that back with the result. Dropping the transfer
-/// does not cancel it: the `T` is then dropped when the transfer has ended. So a page is never
-/// returned while a write to it may still land.
+/// does not cancel it: the `T` is then dropped on another thread, when the transfer has ended. So a
+/// page is never returned while a write to it may still land.
 ///
 /// ```no_run
 /// # async fn spill(client: &keelring::Client, rows: Vec<u8>) -> keelring::Result<()> {
@@ -39,7 +39,7 @@ use crate::{Client, Error, Invalid, LeaseId, PAGE_SIZE, Page, Result, clock, for
 /// ```
 #[must_use = "a transfer's result, and its pages, come only from awaiting it"]
 pub struct Transfer<T> {
-    state: Arc<State<Mutex<Option<T>>>>,
+    state: Arc<State<T>>,
     /// Why the transfer never began.
     refusal: Option<Error>,
     leases: Vec<LeaseId>,
@@ -52,7 +52,7 @@ struct State<T> {
     status: Mutex<Status>,
     ended: Condvar,
     /// Jobs point into this. It is not touched, and does not move, until they have all ended.
-    owned: T,
+    owned: Mutex<Option<T>>,
 }
 
 struct Status {
@@ -62,6 +62,8 @@ struct Status {
     summary: Option<(Direction, usize, Instant)>,
     waker: Option<Waker>,
     has_sleeper: bool,
+    /// Whether the transfer was dropped before it had ended.
+    is_abandoned: bool,
 }
 
 impl Client {
@@ -194,6 +196,7 @@ impl<T: Send + 'static> Transfer<T> {
             summary: None,
             waker: None,
             has_sleeper: false,
+            is_abandoned: false,
         };
         let state = Arc::new(State {
             shared: shared.clone(),
@@ -271,13 +274,28 @@ impl<T> Future for Transfer<T> {
     }
 }
 
+impl<T> Drop for Transfer<T> {
+    /// Sees to it that the I/O thread's reference to the state is never left with the user's values.
+    fn drop(&mut self) {
+        if fork::is_inherited(self.client) {
+            return;
+        }
+        let mut status = lock(&self.state.status);
+        status.is_abandoned = status.jobs_left > 0;
+        let owned = (!status.is_abandoned).then(|| lock(&self.state.owned).take());
+        let waker = status.waker.take();
+        drop(status);
+        drop((owned, waker));
+    }
+}
+
 impl<T> fmt::Debug for Transfer<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Transfer").field("is_finished", &self.is_finished()).finish_non_exhaustive()
     }
 }
 
-impl<T: Send + Sync> Completion for State<T> {
+impl<T: Send + 'static> Completion for State<T> {
     fn job_ended(&self, server: usize, result: Result<(), Failure>) {
         let mut status = lock(&self.status);
         status.outcome = status.outcome.and(result.map_err(|failure| (server, failure)));
@@ -290,7 +308,11 @@ impl<T: Send + Sync> Completion for State<T> {
             counters.record(status.outcome.is_ok(), len, clock::now() - began);
         }
         let (waker, has_sleeper) = (status.waker.take(), status.has_sleeper);
+        let abandoned = status.is_abandoned.then(|| lock(&self.owned).take());
         drop(status);
+        if let Some(owned) = abandoned {
+            self.shared.io.disposer.dispose(Box::new(owned));
+        }
         if has_sleeper {
             self.ended.notify_one();
         }

@@ -119,6 +119,61 @@ fn a_dropped_transfer_keeps_its_page_until_it_has_ended() {
     assert_eq!(read(&client, &eventually(|| client.grab().ok()), TIMEOUT).unwrap(), 2);
 }
 
+/// Tells of its destructor, and then blocks in it.
+struct Blocker([u8; 1], mpsc::Sender<()>, mpsc::Receiver<()>);
+
+impl AsMut<[u8]> for Blocker {
+    fn as_mut(&mut self) -> &mut [u8] {
+        &mut self.0
+    }
+}
+
+impl Drop for Blocker {
+    fn drop(&mut self) {
+        self.1.send(()).unwrap();
+        _ = self.2.recv();
+    }
+}
+
+#[test]
+fn the_destructor_of_a_dropped_transfer_holds_up_no_other() {
+    let fixture = Fixture::new(1, small(100));
+    let (relay, client) = fixture.relayed_client(None);
+    let pages: Arc<[Page]> = Arc::new([client.grab().unwrap()]);
+    let ((enters, has_entered), (_release, released)) = (mpsc::channel(), mpsc::channel());
+    relay.hold(1..2);
+    drop(client.submit_read(pages.clone(), Some(0..1), Blocker([0], enters, released), TIMEOUT));
+    relay.hold(0..0);
+    has_entered.recv().unwrap();
+    let other = client.submit_read(pages, Some(0..1), [0], TIMEOUT);
+    eventually(|| other.is_finished().then_some(()));
+}
+
+/// A task that its executor has forgotten, so that waking it drops it.
+struct Orphan {
+    _client: Client,
+}
+
+impl std::task::Wake for Orphan {
+    fn wake(self: Arc<Self>) {}
+}
+
+#[test]
+fn a_waker_that_drops_the_client_holds_up_no_transfer() {
+    let fixture = Fixture::new(1, small(100));
+    let (relay, client) = fixture.relayed_client(None);
+    let (pages, len): (Arc<[Page]>, _) = (drain(&client).into(), 100 * PAGE_SIZE);
+    let write = || client.submit_write(pages.clone(), Some(0..len), vec![1; len], TIMEOUT);
+    write().wait().0.unwrap();
+    relay.hold(1..usize::MAX);
+    let (began, stuck) = (std::time::Instant::now(), write());
+    let mut read = client.submit_read(pages.clone(), Some(0..1), [0], SHORT);
+    let waker = Arc::new(Orphan { _client: client }).into();
+    _ = std::pin::Pin::new(&mut read).poll(&mut std::task::Context::from_waker(&waker));
+    drop(waker);
+    assert!(stuck.wait().0.is_err() && began.elapsed() < TIMEOUT / 2);
+}
+
 #[test]
 fn one_transfer_s_deadline_does_not_fail_those_that_share_its_channel() {
     let fixture = Fixture::new(1, small(100));

@@ -18,9 +18,12 @@ mod lease_state;
 mod reserve;
 #[path = "../../../protocol/src/cache/return_set.rs"]
 mod return_set;
+#[path = "../../src/io/slots.rs"]
+mod slots;
 #[path = "../../../protocol/src/cache/waiters.rs"]
 mod waiters;
 
+mod channels;
 mod grabs;
 mod returns;
 mod sync;
@@ -89,6 +92,16 @@ fn the_waiters() {
 #[test]
 fn the_event_count() {
     prove!("keelring/src/sync/event_count.rs", wake_ups::no_sleeper_misses_the_news);
+}
+
+#[test]
+fn the_slots_of_a_pool_of_channels() {
+    prove!(
+        "keelring/src/io/slots.rs",
+        channels::two_givers_strand_no_slot,
+        channels::no_waiter_sleeps_beside_a_free_slot,
+        channels::a_stalled_waiter_holds_up_no_sleeper
+    );
 }
 
 /// Starts a thread of the model on something that is shared.
