@@ -43,6 +43,7 @@ impl World {
         for world in &pool {
             world.failpoints.retire();
             world.clear();
+            world.demand.borrow_mut().clear();
         }
         world.take_outcome()
     }

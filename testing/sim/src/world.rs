@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ops::Deref;
 use std::rc::{Rc, Weak};
 
-use crate::checker::{CheckedServer, ParcelLog, Verdict};
+use crate::checker::{CheckedServer, DemandLog, ParcelLog, Verdict};
 use crate::client_view::ClientView;
 use crate::environment::Environment;
 use crate::failpoints::Failpoints;
@@ -23,18 +23,21 @@ pub(crate) struct World {
     injector: Injector,
     /// The groups and parcels of the whole pool.
     pub parcels: Rc<RefCell<ParcelLog>>,
+    /// The grabs and returns of the whole pool.
+    pub demand: Rc<RefCell<DemandLog>>,
 }
 
 impl World {
     /// The worlds of a pool that has one server for each scenario.
     pub fn create(scenarios: Vec<Scenario>, traced: bool, injector: Injector) -> Vec<Rc<World>> {
-        let parcels = Rc::default();
+        let (parcels, demand) = Default::default();
         let create = |env| World {
             server: Rc::new(CheckedServer::new(env)),
             pool: RefCell::default(),
             failpoints: Failpoints::default(),
             injector,
             parcels: Rc::clone(&parcels),
+            demand: Rc::clone(&demand),
         };
         let envs = Environment::of_pool(scenarios, traced);
         let pool: Vec<_> = envs.into_iter().map(create).map(Rc::new).collect();

@@ -115,6 +115,14 @@ fn crowds_that_take_turns_break_no_promise() {
 }
 
 #[test]
+fn fleets_of_640_starve_nobody_and_recover_in_time() {
+    let report = passes("fleets");
+    for what in ["hungry_client_served", "crash"] {
+        assert!(report.faults.contains_key(what), "no fleet had {what}");
+    }
+}
+
+#[test]
 fn pools_of_several_servers_break_no_promise_on_any() {
     let report = passes("pools");
     for what in [

@@ -19,7 +19,7 @@ use crate::orders::NOTICE;
 pub(crate) const REFUSAL_LIMIT: Duration = ms(300);
 
 /// From a return, or from the end of an outage, until the page is grabbable.
-const RETURN: Duration = ms(1_000);
+pub(super) const RETURN: Duration = ms(1_000);
 
 /// From the end of a lease until its pages are back.
 pub(super) const RECLAIM: Duration = ms(5_000);
@@ -32,6 +32,8 @@ const SETBACKS_FREE: usize = 2;
 struct Due {
     at: Time,
     promise: &'static str,
+    /// Whether the page is in a reserve, where it may stay for as long as nobody goes without.
+    is_reserved: bool,
 }
 
 impl Checker {
@@ -41,7 +43,11 @@ impl Checker {
         let stopped_at = match &page.ownership {
             _ if matches!(page.holder, Some(Holder::Group(_))) => return None,
             Ownership::Ring => {
-                return Some(Due { at: served_since + RETURN, promise: "late_return" });
+                return Some(Due {
+                    at: served_since + RETURN,
+                    promise: "late_return",
+                    is_reserved: false,
+                });
             }
             Ownership::Orphaned => served_since,
             Ownership::Claimed(by) => {
@@ -54,7 +60,16 @@ impl Checker {
                             Stage::Returned | Stage::Leaving { returned: true } => "late_return",
                             Stage::Reserved | Stage::Leaving { returned: false } => "false_empty",
                         };
-                        return Some(Due { at: running_since.max(hand.since) + RETURN, promise });
+                        let is_reserved = promise == "false_empty";
+                        // Reuse does not start a returned page's second again.
+                        let reused = hand.reused.filter(|_| keelring_check::is_strict());
+                        let (since, promise) =
+                            reused.map_or((hand.since, promise), |at| (at, "late_return"));
+                        return Some(Due {
+                            at: running_since.max(since) + RETURN,
+                            promise,
+                            is_reserved,
+                        });
                     }
                 }
             }
@@ -62,7 +77,7 @@ impl Checker {
         let watched_since = self.processes.borrow().iter().map(|at| at.troubled_until()).min()?;
         let extra = self.setback_time(stopped_at);
         let at = stopped_at.max(watched_since) + env.scenario.geometry.lease + RECLAIM + extra;
-        Some(Due { at, promise: "late_reclaim" })
+        Some(Due { at, promise: "late_reclaim", is_reserved: false })
     }
 
     /// How much longer than [`RECLAIM`] a recovery may take, given the reclaimers struck `since`.
@@ -91,7 +106,7 @@ impl Checker {
             self.choked_at = env.now();
         }
         let is_stuck = |page: &Page, due: &Due| {
-            matches!(page.holder, Some(Holder::Seat(_))) && due.promise != "false_empty"
+            matches!(page.holder, Some(Holder::Seat(_))) && !due.is_reserved
         };
         match self.overdue(env, env.now()).find(|(_, page, due)| is_stuck(page, due)) {
             Some((id, page, due)) => Err((due.promise, describe(id, page, &due))),

@@ -4,11 +4,13 @@
 //! which pages each has in its hands. The other is the server's memory, which the shipped audit
 //! reads after every step that changes it.
 
+mod confirmations;
 mod deadlines;
 mod evictions;
 mod parcels;
 mod remote_state;
 mod server;
+mod starvation;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -24,6 +26,7 @@ use keelring_protocol::timing::VALIDITY_WINDOW;
 pub(crate) use deadlines::REFUSAL_LIMIT;
 pub(crate) use parcels::{Attendance, ParcelLog};
 pub(crate) use server::CheckedServer;
+pub(crate) use starvation::{Answer, DemandLog};
 
 use crate::client_view::ClientView;
 use crate::executor::{Time, ms};
@@ -121,6 +124,8 @@ pub(crate) struct Checker {
     pub overdue: bool,
     /// When the ring last had no room at all.
     choked_at: Time,
+    /// The confirmed returns that may still keep their clients from the ring.
+    confirmations: Vec<confirmations::Confirmation>,
     /// When faults struck reclaimers at work.
     setbacks: Vec<Time>,
     /// The last renewal of each seat that a client holds.
@@ -211,10 +216,10 @@ impl Checker {
         Ok(())
     }
 
-    /// Hears that a grab has popped these pages, and waits for more. If they were reused, they have
-    /// now been grabbed again, even if that grab fails.
+    /// Hears that a grab has popped these pages, and waits for more. That excuses them only while
+    /// the strict checks are off.
     pub fn waits_with(&mut self, client: &Rc<ClientView>, pages: &[u32]) -> Verdict {
-        for &id in pages {
+        for &id in pages.iter().filter(|_| !keelring_check::is_strict()) {
             let hands = self.pages[id as usize].hands.iter_mut();
             hands.filter(|hand| Rc::ptr_eq(&hand.client, client)).for_each(|at| at.reused = None);
         }

@@ -45,8 +45,13 @@ impl Checker {
             return Err((if only_missing { "lost" } else { "unsound" }, format!("{found:?}")));
         }
 
-        for (page, holder) in self.pages.iter_mut().zip(holders) {
-            page.moved(env, holder, mover);
+        for (id, holder) in holders.into_iter().enumerate() {
+            let is_claim =
+                self.pages[id].holder == Some(Holder::Ring) && holder != Some(Holder::Ring);
+            if let Some(mover) = mover.filter(|_| is_claim) {
+                self.claimed(mover, id)?;
+            }
+            self.pages[id].moved(env, holder, mover);
         }
         self.check_hands(env)
     }

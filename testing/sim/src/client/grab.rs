@@ -8,6 +8,7 @@ use keelring_protocol::Runtime;
 use keelring_protocol::cache::{self, Grab, Handle, Step};
 
 use super::{Client, limits};
+use crate::checker::{Answer, Checker};
 use crate::client_view::Refusal;
 use crate::executor::Time;
 use crate::platform::Rival;
@@ -45,6 +46,7 @@ impl Client {
     ) -> Result<Vec<Handle>, Refusal> {
         let (cache, began, mut pages) = (&*self.cache, self.process.time(), Vec::new());
         let (least, most) = count.clone().into_inner();
+        self.tell_of_asking(least);
         let outcome = loop {
             if let Some(page) = (most == 1).then(|| cache.try_grab()).flatten() {
                 pages.push(page);
@@ -82,6 +84,15 @@ impl Client {
         {
             self.world().fail("over_limit", format!("{} obeys a lifted limit", self.process));
         }
+        let answer = match outcome {
+            Ok(_) => Answer::Served,
+            Err(cache::Refusal::OverLimit | cache::Refusal::Closed | cache::Refusal::Evicted) => {
+                Answer::Barred
+            }
+            Err(_) if was_limited => Answer::Barred,
+            Err(_) => Answer::Refused,
+        };
+        self.tell_of_answer(least, answer);
         for client in self.servers.all() {
             match outcome {
                 Err(cache::Refusal::Contention | cache::Refusal::Unreachable(_)) if was_limited => {
@@ -108,6 +119,30 @@ impl Client {
             }
             Contention | Unreachable(_) if least == 1 => Refusal::Busy,
             _ => Refusal::Other,
+        }
+    }
+
+    fn tell_of_asking(&self, least: usize) {
+        if self.world().scenario.checked {
+            self.world().demand.borrow_mut().asks(&self.process, least);
+            for facet in self.servers.all() {
+                facet.checker(|checker, this| checker.starts_grab(this));
+            }
+        }
+    }
+
+    fn tell_of_answer(&self, least: usize, answer: Answer) {
+        let timely_facets = || {
+            let facets = self.servers.all().into_iter();
+            facets
+                .filter(|it| it.world().ask(Checker::is_timely))
+                .map(|it| it.view.clone())
+                .collect()
+        };
+        if self.world().scenario.checked {
+            let mut demand = self.world().demand.borrow_mut();
+            let verdict = demand.answered(&self.process, timely_facets, least, answer);
+            self.checker(|_, _| verdict);
         }
     }
 

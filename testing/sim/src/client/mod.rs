@@ -147,6 +147,9 @@ impl Client {
             self.servers.left_limit_at.set(Some(self.world().now()));
         }
         self.checker(|checker, this| checker.returned(this, pages));
+        if self.world.scenario.checked {
+            self.world.demand.borrow_mut().returned(&self.process, pages.len());
+        }
         self.give_back_under(self.lease(), pages);
     }
 
@@ -179,6 +182,10 @@ impl Client {
     pub async fn flush(&self) {
         let (began, mut returned) = (self.world().now(), Vec::new());
         self.checker(|checker, this| checker.list_returned(this, &mut returned));
+        for facet in self.servers.all() {
+            let pages = if facet.world.index == self.world.index { &returned[..] } else { &[] };
+            facet.checker(|checker, this| checker.confirms(this, pages));
+        }
         let lease = self.lease();
         let flush = Flush::new(&*self.cache, [lease], Instant::NEVER);
         match self.cache.platform().block_on(|| flush.poll()).await {

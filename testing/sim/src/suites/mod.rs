@@ -2,6 +2,7 @@
 
 mod crash_points;
 mod crowds;
+mod fleets;
 mod garbage;
 mod grabs;
 mod leases;
@@ -29,6 +30,8 @@ pub enum Suite {
     Ordeals,
     /// Random faults on up to a hundred clients that fight for too few pages.
     Crowds,
+    /// 640 clients, mostly idle: newcomers at a dry pool, crashes, outages and slow links.
+    Fleets,
     /// Random faults on several servers, among which each client's planner deals its refills.
     Pools,
     /// Clients, wardens and operators on memory that is being corrupted.
@@ -54,11 +57,12 @@ pub enum Suite {
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 14] = [
+    pub const ALL: [(&str, Suite); 15] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("ordeals", Suite::Ordeals),
         ("crowds", Suite::Crowds),
+        ("fleets", Suite::Fleets),
         ("pools", Suite::Pools),
         ("garbage", Suite::Garbage),
         ("delays", Suite::Delays),
@@ -78,6 +82,7 @@ impl Suite {
             Suite::CrashPoints => crash_points::count(),
             Suite::Ordeals => ordeals::COUNT,
             Suite::Crowds => 12,
+            Suite::Fleets => 2 * fleets::COUNT,
             Suite::Pools => 500,
             Suite::Operations => 400,
             Suite::Garbage => 2_000,
@@ -102,6 +107,7 @@ impl Suite {
             Suite::Handovers => parcels::run_crash_point(seed, traced),
             Suite::Crowds => crowds::run(seed, traced),
             Suite::Operations => operations::run(seed, traced),
+            Suite::Fleets => fleets::run(seed, traced),
             Suite::Pools => pools::run(seed, traced),
             Suite::Garbage => garbage::run(seed, traced),
             Suite::Delays => storms::run_with_delays(seed, traced),

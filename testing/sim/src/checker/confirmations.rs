@@ -1,0 +1,60 @@
+//! The rule for a confirmed return: for a second from the start of that call, its client takes
+//! nothing from the ring, unless one of its workers starts a grab after the call began.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use super::{Checker, Verdict};
+use crate::client_view::ClientView;
+use crate::executor::{Time, ms};
+use crate::process::Process;
+
+/// A second on a clock that runs fast.
+const ABSTENTION: Duration = ms(995);
+
+/// A take that was under way when the call began may still claim a batch for this long, which is a
+/// few round trips. That batch must have none of the pages that the call confirms.
+const UNDER_WAY: Duration = ms(20);
+
+/// A confirmed return, after which no worker of its client has started a grab.
+pub(super) struct Confirmation {
+    by: Rc<Process>,
+    began: Time,
+    pages: Vec<usize>,
+}
+
+impl Checker {
+    /// Hears that a confirmed return begins, which covers these pages of this server.
+    pub fn confirms(&mut self, client: &Rc<ClientView>, pages: &[usize]) -> Verdict {
+        let (by, began) = (client.process.clone(), client.env().now());
+        self.confirmations.retain(|it| began < it.began + ABSTENTION);
+        self.confirmations.push(Confirmation { by, began, pages: pages.to_vec() });
+        Ok(())
+    }
+
+    /// Hears that a worker starts a grab.
+    pub fn starts_grab(&mut self, client: &Rc<ClientView>) -> Verdict {
+        self.confirmations.retain(|it| !Rc::ptr_eq(&it.by, &client.process));
+        Ok(())
+    }
+
+    /// Hears that a process has claimed a page from the ring.
+    pub(super) fn claimed(&self, who: &Rc<Process>, page: usize) -> Verdict {
+        let (now, is_bound) = (who.env.now(), self.is_timely() && keelring_check::is_strict());
+        let troubled_until = who.troubled_until().max(who.env.node.troubled_until());
+        let is_broken = |it: &&Confirmation| {
+            let is_under_way = now <= it.began.max(troubled_until) + UNDER_WAY;
+            Rc::ptr_eq(&it.by, who)
+                && now < it.began + ABSTENTION
+                && (!is_under_way || it.pages.contains(&page))
+        };
+        match self.confirmations.iter().find(is_broken).filter(|_| is_bound) {
+            Some(it) => {
+                let whose = if it.pages.contains(&page) { "its confirmed page" } else { "page" };
+                let after = format!("{:.3?} after it began a confirmed return", now - it.began);
+                Err(("late_return", format!("{who} took {whose} {page} from the ring, {after}")))
+            }
+            None => Ok(()),
+        }
+    }
+}
