@@ -138,6 +138,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 77 | [What the checkers excuse](77-what-the-checkers-excuse.md) | stands |
 | 78 | [Faults that leave a process running](78-faults-that-leave-a-process-running.md) | stands |
 | 94 | [Find the cause of every rare failure of the fault tests](94-why-the-fault-tests-failed.md) | stands |
+| 155 | [Check for starvation, at the size of the real fleet](155-check-for-starvation.md) | stands |
+| 156 | [The confirmed return is checked strictly again](156-the-confirmed-return-is-checked-strictly.md) | stands |
 
 ## Benchmarks
 
