@@ -18,11 +18,17 @@ pub(crate) fn check(history: &History, verdict: &mut Verdict) {
                     format_args!("at {at:.3} s, to client {client}"),
                 );
             }
-            Seen::Overdue { by } if by - paused_s(history, client, span) > HANG => {
-                let finding = format_args!("at {at:.3} s client {client} was {by:.3} s overdue");
+            Seen::Overdue { by, queued } if by - paused_s(history, client, span) > HANG => {
+                let finding = format_args!(
+                    "at {at:.3} s client {client} was {by:.3} s overdue, \
+                     besides {queued:.3} s of waiting for a core"
+                );
                 verdict.found(Violation::Hung, 1, finding);
             }
-            Seen::Overdue { by } => verdict.excused.slow_grabs += u64::from(by > HANG),
+            Seen::Overdue { by, .. } if by > HANG => verdict.excused.slow_grabs += 1,
+            Seen::Overdue { by, queued } => {
+                verdict.excused.queued_grabs += u64::from(by + queued > HANG);
+            }
             Seen::Verified(_) => drop(verdict.checked(Violation::Corrupt)),
             Seen::Corrupt(page) => {
                 let finding = format_args!("at {at:.3} s client {client} read {page:?}");

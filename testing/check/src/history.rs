@@ -122,6 +122,9 @@ pub enum Seen {
     Overdue {
         /// By how many seconds, not counting any that the thread spent waiting for a core.
         by: f64,
+        /// The seconds that the thread spent waiting for a core during the grab.
+        #[serde(default)]
+        queued: f64,
     },
     /// A grab gave a page that the pool does not have, or the wrong number of pages.
     WrongPage,

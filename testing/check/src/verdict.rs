@@ -90,6 +90,9 @@ pub struct Excused {
     pub evictions: u64,
     /// Grabs that outlasted their deadline because their process did not run.
     pub slow_grabs: u64,
+    /// Grabs that outlasted their deadline because their thread was waiting for a core.
+    #[serde(default)]
+    pub queued_grabs: u64,
     /// Recorded absences of a page that had a witness, but only while the page had an excuse.
     pub late_pages: u64,
     /// Crashes whose pages came back late, with another fault to excuse all of the delay.

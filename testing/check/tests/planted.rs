@@ -178,8 +178,10 @@ fn only_a_long_pause_or_a_cut_link_may_cost_a_lease() {
 
 #[test]
 fn a_grab_hangs_only_while_its_process_runs() {
-    timeline().during(1.0, 1.1, Seen::Overdue { by: 0.09 }).shows(&[]);
-    let slow = || timeline().during(1.0, 3.0, Seen::Overdue { by: 2.0 });
+    timeline().during(1.0, 1.1, Seen::Overdue { by: 0.09, queued: 0.0 }).shows(&[]);
+    let queued = timeline().during(1.0, 3.0, Seen::Overdue { by: 0.09, queued: 1.9 });
+    assert_eq!(check(&queued.0).excused.queued_grabs, 1);
+    let slow = || timeline().during(1.0, 3.0, Seen::Overdue { by: 2.0, queued: 0.0 });
     slow().shows(&[Hung]);
     slow().fault(1.0, 2.0, FaultKind::Pause(B.client)).shows(&[Hung]);
     slow().fault(1.0, 2.95, FaultKind::Pause(B.client)).shows(&[]);
@@ -342,8 +344,11 @@ fn neither_a_stalled_worker_nor_a_slow_server_excuses_an_eviction() {
 
 #[test]
 fn only_its_own_process_standing_still_excuses_a_slow_grab() {
-    let slow =
-        |kind| timeline().during(1.0, 3.0, Seen::Overdue { by: 2.0 }).suspected(1.0, 3.0, kind);
+    let slow = |kind| {
+        timeline()
+            .during(1.0, 3.0, Seen::Overdue { by: 2.0, queued: 0.0 })
+            .suspected(1.0, 3.0, kind)
+    };
     slow(FaultKind::Stall(B.client)).shows(&[Hung]);
     slow(FaultKind::Starved(B.client)).shows(&[Hung]);
     assert_eq!(check(&slow(FaultKind::Freeze).0).excused.slow_grabs, 1);

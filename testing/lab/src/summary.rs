@@ -167,6 +167,7 @@ impl Report {
             let counts = [
                 (excused.evictions, "evictions"),
                 (excused.slow_grabs, "slow grabs"),
+                (excused.queued_grabs, "grabs that waited for a core"),
                 (excused.late_pages, "late pages"),
                 (excused.late_reclaims, "late reclaims"),
             ];

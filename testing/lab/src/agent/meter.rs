@@ -82,16 +82,6 @@ fn nanos(clock: ClockId) -> u64 {
     (time.tv_sec * 1_000_000_000 + time.tv_nsec) as u64
 }
 
-/// How long the calling thread has been ready to run but without a core, in all its life.
-pub(super) fn core_wait_s() -> f64 {
-    numbers::<2>("/proc/thread-self/schedstat")[1] as f64 / 1e9
-}
-
-/// Whether the process is out of files, so that [`core_wait_s`] says zero.
-pub(super) fn is_out_of_files() -> bool {
-    std::fs::File::open("/").is_err()
-}
-
 /// A file's first numbers, with zeroes for those that this kernel does not have.
 fn numbers<const N: usize>(path: impl AsRef<Path>) -> [u64; N] {
     let text = read_to_string(path).unwrap_or_default();

@@ -18,6 +18,7 @@ mod ownership;
 mod pace;
 mod probe;
 mod recorder;
+mod run_queue;
 mod service_log;
 mod worker;
 mod worker_pool;

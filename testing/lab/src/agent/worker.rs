@@ -13,10 +13,10 @@ use keelring::{Busy, Error};
 use keelring_check::{Lease, Seen, Span, terms};
 
 use super::contents::Contents;
-use super::meter::{core_wait_s, is_out_of_files};
 use super::notes::{Notes, STALL_S};
 use super::ownership::OwnershipTracker;
 use super::pace::{Pace, Step};
+use super::run_queue::RunQueue;
 use super::worker_pool::{self, WorkerPool};
 use super::{Allocator, Site};
 use crate::Workload;
@@ -58,8 +58,7 @@ pub(super) struct Worker<'a, A: Allocator> {
     contents: Contents<'a, A>,
     notes: Notes,
     last_loss: u64,
-    /// When [`core_wait_s`] was last read, and what it said.
-    core_wait: (f64, f64),
+    run_queue: RunQueue,
 }
 
 impl<'a, A: Allocator> Worker<'a, A> {
@@ -89,7 +88,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
             contents: Contents::new(site),
             notes: Notes::default(),
             last_loss: 0,
-            core_wait: (f64::MIN, 0.0),
+            run_queue: RunQueue::new(site.agent.clock()),
         }
     }
 
@@ -228,11 +227,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
             self.moving.spare_capacity_mut().fill_with(MaybeUninit::zeroed);
         }
         self.sleep_until(due);
-        // A long wait for a core before the run must not excuse a grab that hangs in it.
-        if due > self.core_wait.0 + 5.0 || self.clock.now() - due > terms::HANG / 4.0 {
-            self.core_wait = (due, core_wait_s());
-        }
-        let asked = self.clock.now();
+        let asked = self.run_queue.begin();
         self.notes.late_s = Some((asked - due).max(0.0));
         if self.chance(self.workload.load.fresh_thread_share) {
             self.grab_on_fresh_thread(calls, due);
@@ -245,12 +240,12 @@ impl<'a, A: Allocator> Worker<'a, A> {
 
     #[cold]
     fn grab_on_fresh_thread(&mut self, calls: usize, due: f64) {
-        let own_wait = std::mem::replace(&mut self.core_wait, (due, 0.0));
+        let own = std::mem::replace(&mut self.run_queue, RunQueue::new(self.clock));
         self.notes.grab_ns.reserve(calls);
         std::thread::scope(|scope| {
             worker_pool::spawn(self.site, scope, || self.grab(calls, due, Timed::FirstGrab));
         });
-        self.core_wait = own_wait;
+        self.run_queue = own;
     }
 
     /// The timed loop. One reading of the clock ends a call and begins the next, so each time
@@ -287,6 +282,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
                     result,
                     is_wrong,
                 );
+                self.run_queue.begin();
                 before = self.clock.nanos();
             }
         }
@@ -295,6 +291,12 @@ impl<'a, A: Allocator> Worker<'a, A> {
 
     #[cold]
     fn missed(&mut self, call: Span, size: usize, result: keelring::Result<()>, is_wrong: bool) {
+        let overdue_s = call.seconds() - self.deadline.as_secs_f64();
+        if overdue_s > terms::HANG
+            && let Some(queued) = self.run_queue.queued_during(call)
+        {
+            self.notes.seen.push((call, Seen::Overdue { by: overdue_s - queued, queued }));
+        }
         match result {
             Ok(()) => self.notes.calls.slow += 1,
             Err(error) => {
@@ -308,14 +310,6 @@ impl<'a, A: Allocator> Worker<'a, A> {
         }
         if is_wrong {
             self.notes.seen.push((call, Seen::WrongPage));
-        }
-        let overdue_s = call.seconds() - self.deadline.as_secs_f64();
-        if overdue_s > terms::HANG && !is_out_of_files() {
-            // All waiting since the last reading is put down to this call, which favours the allocator.
-            let (_, before) = std::mem::replace(&mut self.core_wait, (call.to, core_wait_s()));
-            self.notes
-                .seen
-                .push((call, Seen::Overdue { by: overdue_s - (self.core_wait.1 - before) }));
         }
     }
 
@@ -400,7 +394,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
         self.ownership.release::<A>(&self.moving, released, &mut self.notes);
         // The table now says that the pages are on their way, which is false for as long as we stall.
         let pages = self.moving.drain(..);
-        let called = self.clock.now();
+        let called = self.run_queue.begin();
         if is_confirmed {
             let _ = self
                 .site
@@ -421,7 +415,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
         let wake_at = if self.is_busy { moment.min(self.site.agent.load_begins()) } else { moment };
         match self.keeps_time {
             true => self.site.recorder.tick_until(wake_at),
-            false => self.clock.sleep_until(wake_at),
+            false => self.run_queue.sleep_until(wake_at),
         }
         if self.is_busy {
             self.compute_until(moment);
@@ -445,8 +439,8 @@ impl<'a, A: Allocator> Worker<'a, A> {
     fn note_stall(&mut self, released: f64, called: f64) {
         let now = self.clock.now();
         if now - released > STALL_S {
-            let (_, before) = std::mem::replace(&mut self.core_wait, (now, core_wait_s()));
-            let stall = stall(Span::new(released, now), called, self.core_wait.1 - before);
+            let queued = self.run_queue.queued_during(Span::new(called, now)).unwrap_or(0.0);
+            let stall = stall(Span::new(released, now), called, queued);
             self.notes.stall = Some(stall).filter(|stall| stall.seconds() > STALL_S);
         }
     }
