@@ -104,8 +104,19 @@ impl WorkList {
 
     /// Adds a WRITE.
     pub fn write(&mut self, address: u64, bytes: &[u8]) {
-        self.payload.extend_from_slice(bytes);
-        self.push(address, Op::Write { len: narrow(bytes.len()) });
+        self.write_with(address, |payload| payload.extend_from_slice(bytes));
+    }
+
+    /// Adds a WRITE of the bytes that `append` adds to the payload.
+    pub fn write_with(&mut self, address: u64, append: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.payload.len();
+        append(&mut self.payload);
+        self.push(address, Op::Write { len: narrow(self.payload[start..].len()) });
+    }
+
+    /// Makes room for WRITEs of so many more bytes.
+    pub fn reserve(&mut self, len: usize) {
+        self.payload.reserve_exact(len);
     }
 
     /// Adds a CAS. It won if the fetched word equals `expect`.

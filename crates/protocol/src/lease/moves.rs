@@ -104,6 +104,7 @@ impl Seat {
 
         // A crash before the CAS leaves bytes that nothing names, in memory that is quarantined
         // with the seat. A crash after it leaves committed moves, which our reclaimer finishes.
+        work.reserve((draft.len() + 4 * given) * 33 / 32 + 256);
         let mut rest = &self.leaving[..];
         for (slot_ref, len) in self.transaction.claims.filling.iter().zip(lens) {
             work.label("give.commit");

@@ -38,14 +38,14 @@ pub(super) struct Fragment<'a> {
 }
 
 impl<'a> Fragment<'a> {
-    pub fn encode(&self, layout: &Layout, segment: Segment, offset: usize) -> Vec<u8> {
-        let mut out = Vec::with_capacity(HEADER_LEN + self.bytes.len());
+    /// Appends the fragment to `out`.
+    pub fn encode(&self, layout: &Layout, segment: Segment, offset: usize, out: &mut Vec<u8>) {
+        let start = out.len();
         let last = u32::from(self.starts_record) << 16 | u32::from(self.generation);
-        put_ids(&mut out, &[0, self.previous, self.bytes.len() as u32, last]);
+        put_ids(out, &[0, self.previous, self.bytes.len() as u32, last]);
         out.extend_from_slice(self.bytes);
-        let sum = sum(layout, segment, offset, &out[4..]);
-        out[..4].copy_from_slice(&sum.to_le_bytes());
-        out
+        let sum = sum(layout, segment, offset, &out[start + 4..]);
+        out[start..][..4].copy_from_slice(&sum.to_le_bytes());
     }
 
     /// Reads the fragment at `offset` in a segment's contents.

@@ -4,24 +4,35 @@
 //! has moved an odd number of times. A move only appends the page to a list. Two entries for the same
 //! page cancel each other when its bucket is next read.
 //!
-//! The lists are filled like the two passes of a radix sort. An id first joins the list of its
-//! *group* of buckets, and goes to its own bucket when a bucket of that group is read. Appending to
-//! a thousand buckets directly would miss the processor's cache for nearly every id.
+//! Nearly all of a set is out of the processor's cache when it is used, so it lies in a few long
+//! lists, one pair for each *group* of buckets. Only the group that was read last is *open*, and has
+//! a list for each bucket. Buckets are read in order, so a group is opened once in a round.
 
 /// The buckets in a group.
-const GROUP_LEN: u32 = 32;
+const GROUP_LEN: usize = 32;
 
 /// The ids that were toggled an odd number of times.
 pub(crate) struct IdSet {
     /// An id's bucket is `id >> shift`, and its offset there fits in 16 bits.
     shift: u32,
-    /// For each group, the toggled ids that have not reached their buckets.
-    groups: Vec<Vec<u32>>,
-    buckets: Vec<Vec<u16>>,
-    /// How many offsets at the front of each bucket are known to have no pairs among them.
-    settled: Vec<usize>,
+    buckets: u32,
+    groups: Vec<Group>,
+    /// The open group's number, and the offsets in each of its buckets.
+    open: usize,
+    lists: [Vec<u16>; GROUP_LEN],
     /// A bit for each id of one bucket. Every bit is zero between calls.
-    scratch: Vec<u64>,
+    scratch: Box<[u64; 1 << 10]>,
+}
+
+#[derive(Clone, Default)]
+struct Group {
+    /// The toggled ids that have not reached their buckets.
+    toggled: Vec<u32>,
+    /// While the group is not open: its buckets' lists, one after another, and their lengths.
+    packed: Vec<u16>,
+    lens: [u32; GROUP_LEN],
+    /// A bit for each bucket whose list may have an offset twice.
+    unsettled: u32,
 }
 
 impl IdSet {
@@ -31,18 +42,14 @@ impl IdSet {
         // more are needed to keep offsets within 16 bits.
         let bits = pages.next_power_of_two().ilog2();
         let shift = bits.div_ceil(2).max(bits.saturating_sub(10)).min(16);
-        let buckets = pages.div_ceil(1 << shift) as usize;
-        IdSet {
-            shift,
-            groups: vec![Vec::new(); buckets.div_ceil(GROUP_LEN as usize)],
-            buckets: vec![Vec::new(); buckets],
-            settled: vec![0; buckets],
-            scratch: vec![0; (1usize << shift).div_ceil(64)],
-        }
+        let buckets = pages.div_ceil(1 << shift);
+        let groups = vec![Group::default(); (buckets as usize).div_ceil(GROUP_LEN)];
+        let scratch = Box::new([0; _]);
+        IdSet { shift, buckets, groups, open: 0, lists: Default::default(), scratch }
     }
 
     pub fn buckets(&self) -> u32 {
-        self.buckets.len() as u32
+        self.buckets
     }
 
     /// The id at an offset in a bucket, if a bucket has that offset.
@@ -52,66 +59,93 @@ impl IdSet {
 
     /// Adds those ids that are absent, and removes those that are present.
     pub fn toggle(&mut self, ids: &[u32]) {
-        for &id in ids {
-            self.groups[((id >> self.shift) / GROUP_LEN) as usize].push(id);
+        let (groups, shift) = (&mut self.groups[..], self.shift + GROUP_LEN.ilog2());
+        // The processor waits for scattered stores that miss its cache one by one. A fill lets it
+        // fetch the lines that each list is about to need together.
+        let share = ids.len() / groups.len() * 9 / 8;
+        for Group { toggled, .. } in groups.iter_mut().filter(|_| share > 8) {
+            toggled.resize(toggled.len() + share, 0);
+            toggled.truncate(toggled.len() - share);
         }
+        ids.iter().for_each(|&id| groups[(id >> shift) as usize].toggled.push(id));
     }
 
-    /// Moves the ids of this bucket's group to their buckets.
-    fn distribute_group_of(&mut self, bucket: u32) {
-        let (ids, mask) = (&mut self.groups[(bucket / GROUP_LEN) as usize], (1 << self.shift) - 1);
-        if ids.is_empty() {
-            return;
+    /// Brings a bucket's list up to date, and says which of the open group's lists it is.
+    fn open(&mut self, bucket: u32) -> usize {
+        let number = bucket as usize / GROUP_LEN;
+        if number != self.open {
+            let Group { packed, lens, .. } = &mut self.groups[self.open];
+            *lens = self.lists.each_ref().map(|list| list.len() as u32);
+            refit(packed, lens.iter().sum::<u32>() as usize);
+            self.lists.iter().for_each(|list| packed.extend_from_slice(list));
+
+            let Group { packed, lens, .. } = &self.groups[number];
+            let mut rest = &packed[..];
+            for (list, &len) in self.lists.iter_mut().zip(lens) {
+                refit(list, len as usize);
+                list.extend_from_slice(rest.split_off(..len as usize).expect("lengths add up"));
+            }
+            self.open = number;
         }
-        let len = ids.len();
-        for id in ids.drain(..) {
-            self.buckets[(id >> self.shift) as usize].push((id & mask) as u16);
+        let (Group { toggled, unsettled, .. }, shift) = (&mut self.groups[number], self.shift);
+        if !toggled.is_empty() {
+            for &id in toggled.iter() {
+                self.lists[(id >> shift) as usize % GROUP_LEN].push((id & !(!0 << shift)) as u16);
+            }
+            *unsettled = !0;
+            refit(toggled, toggled.len());
         }
-        if ids.capacity() > (4 * len).max(1024) {
-            ids.shrink_to(len);
-        }
+        bucket as usize % GROUP_LEN
     }
 
     /// Replaces a bucket's contents.
-    pub fn replace(&mut self, bucket: u32, offsets: Vec<u16>) {
-        self.distribute_group_of(bucket);
-        self.buckets[bucket as usize] = offsets;
-        self.settled[bucket as usize] = 0;
+    pub fn replace(&mut self, bucket: u32, offsets: &[u16]) {
+        let at = self.open(bucket);
+        offsets.clone_into(&mut self.lists[at]);
+        self.groups[self.open].unsettled |= 1 << at;
     }
 
     /// The offsets of a bucket's ids, in no particular order.
     pub fn offsets(&mut self, bucket: u32) -> &[u16] {
-        self.distribute_group_of(bucket);
-        let (offsets, odd) = (&mut self.buckets[bucket as usize], &mut self.scratch[..]);
-        let settled = &mut self.settled[bucket as usize];
-        if offsets.len() == *settled {
-            return offsets;
+        let at = self.open(bucket);
+        let (list, unsettled) = (&mut self.lists[at], &mut self.groups[self.open].unsettled);
+        if *unsettled & 1 << at != 0 {
+            *unsettled ^= 1 << at;
+            let kept = cancel_pairs(list, &mut self.scratch);
+            list.truncate(kept);
         }
-        for &offset in offsets.iter() {
-            odd[usize::from(offset / 64)] ^= 1 << (offset % 64);
-        }
-        // Of each offset that occurs an odd number of times, keep the first occurrence. A branch
-        // here would be mispredicted half of the time.
-        let mut kept = 0;
-        for at in 0..offsets.len() {
-            let offset = offsets[at];
-            let word = &mut odd[usize::from(offset / 64)];
-            offsets[kept] = offset;
-            kept += (*word >> (offset % 64) & 1) as usize;
-            *word &= !(1 << (offset % 64));
-        }
-        offsets.truncate(kept);
-        *settled = kept;
-        if offsets.capacity() > (4 * kept).min(kept + 4096) + 16 {
-            offsets.shrink_to((2 * kept).min(kept + 1024));
-        }
-        offsets
+        list
     }
 
     /// Appends a bucket's ids to `out`.
     pub fn list(&mut self, bucket: u32, out: &mut Vec<u32>) {
         let base = bucket << self.shift;
         out.extend(self.offsets(bucket).iter().map(|&offset| base | u32::from(offset)));
+    }
+}
+
+/// Moves one of each offset that occurs an odd number of times to the front, and counts those.
+fn cancel_pairs(offsets: &mut [u16], odd: &mut [u64; 1 << 10]) -> usize {
+    for &offset in offsets.iter() {
+        odd[usize::from(offset / 64)] ^= 1 << (offset % 64);
+    }
+    // A branch here would be mispredicted half of the time.
+    let mut kept = 0;
+    for at in 0..offsets.len() {
+        let offset = offsets[at];
+        let word = &mut odd[usize::from(offset / 64)];
+        offsets[kept] = offset;
+        kept += (*word >> (offset % 64) & 1) as usize;
+        *word &= !(1 << (offset % 64));
+    }
+    kept
+}
+
+/// Empties a list that is about to get `len` entries, and frees its memory if it has far more.
+fn refit<T>(list: &mut Vec<T>, len: usize) {
+    list.clear();
+    if list.capacity() > 4 * len + 1024 {
+        list.shrink_to(len);
     }
 }
 

@@ -61,6 +61,13 @@ pub(crate) struct Draft {
     held: usize,
 }
 
+impl Draft {
+    /// The bytes of the record, without the headers of its fragments.
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+}
+
 /// A draft whose WRITEs have been added to a work list.
 pub(crate) struct Staged {
     draft: Draft,
@@ -173,10 +180,10 @@ impl Ledger {
             let starts_record = rest.len() == draft.bytes.len();
             let (bytes, after) = rest.split_at(room.min(rest.len()));
             let fragment = Fragment { previous: log_tail, generation, starts_record, bytes };
-            let encoded = fragment.encode(layout, segment, offset);
-            work.write(layout.segment(segment.index) + offset as u64, &encoded);
+            let address = layout.segment(segment.index) + offset as u64;
+            work.write_with(address, |out| fragment.encode(layout, segment, offset, out));
             log_tail = fragment::pointer(layout, segment.index, offset);
-            (rest, end) = (after, offset + encoded.len());
+            (rest, end) = (after, offset + fragment::HEADER_LEN + bytes.len());
         }
         assert!(rest.is_empty(), "`fresh` has as many segments as `segments_for` asked for");
         Staged { draft, log_tail, fresh, offset: end.next_multiple_of(FRAGMENT_ALIGN) }

@@ -155,7 +155,7 @@ mod tests {
             for (bytes, starts_record) in [(front, true), (back, false)] {
                 let segment = Segment { index: fragments.len() as u32, owner: OWNER };
                 let fragment = Fragment { previous, generation: 1, starts_record, bytes };
-                fragments.push(fragment.encode(layout, segment, 0));
+                fragment.encode(layout, segment, 0, fragments.push_mut(Vec::new()));
                 previous = fragment::pointer(layout, segment.index, 0);
             }
         }

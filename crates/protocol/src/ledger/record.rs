@@ -46,13 +46,21 @@ pub(super) fn encode(
         let offsets = set.offsets(bucket);
         if let Some(last) = offsets.len().checked_sub(1) {
             out.extend([bucket as u16, last as u16].map(u16::to_le_bytes).as_flattened());
-            out.extend(offsets.iter().flat_map(|offset| offset.to_le_bytes()));
+            put_offsets(&mut out, offsets);
         }
         checkpointed += offsets.len();
         count += 1;
     }
     out[8..12].copy_from_slice(&count.to_le_bytes());
     (out, CheckpointRange { first: cursor, count })
+}
+
+fn put_offsets(out: &mut Vec<u8>, offsets: &[u16]) {
+    let start = out.len();
+    out.resize(start + 2 * offsets.len(), 0);
+    for (bytes, offset) in out[start..].as_chunks_mut().0.iter_mut().zip(offsets) {
+        *bytes = offset.to_le_bytes();
+    }
 }
 
 /// A record that was read back.
@@ -89,7 +97,7 @@ impl Record {
     /// Applies the record to `set`, or fails if a run names a page that does not exist.
     pub fn replay(&self, set: &mut IdSet, pages: u32) -> Option<()> {
         for step in 0..self.checkpoint_range.count {
-            set.replace((self.checkpoint_range.first + step) % set.buckets(), Vec::new());
+            set.replace((self.checkpoint_range.first + step) % set.buckets(), &[]);
         }
         let mut reader = Reader(&self.runs);
         while !reader.0.is_empty() {
@@ -98,7 +106,7 @@ impl Record {
             let bytes = reader.bytes(2 * count)?.as_chunks().0;
             let offsets: Vec<u16> = bytes.iter().map(|bytes| u16::from_le_bytes(*bytes)).collect();
             set.id(bucket, *offsets.iter().max()?).filter(|&id| id < pages)?;
-            set.replace(bucket, offsets);
+            set.replace(bucket, &offsets);
         }
         set.toggle(&self.toggles);
         Some(())
