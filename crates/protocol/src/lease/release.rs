@@ -43,19 +43,13 @@ impl Seat {
     }
 
     async fn give_pages(&mut self, conn: &Connection) -> Result<(), Fault> {
-        self.leaving.clear();
         self.arrived.clear();
         self.has_spare = true;
         let round = (MOVES_MAX + 1) * conn.layout.geometry.batch as usize;
-        let mut buckets = 0..self.ledger.buckets();
         let quarantine = conn.layout.geometry.quarantine;
         let mut quiet_at = conn.now() + with_drift(WRITE_AGE_MAX + quarantine);
         loop {
-            while self.leaving.len() < round
-                && let Some(bucket) = buckets.next()
-            {
-                self.ledger.list(bucket, &mut self.leaving);
-            }
+            self.ledger.list_next(round, &mut self.leaving);
             if self.leaving.is_empty() {
                 return self.finish(conn).await;
             }

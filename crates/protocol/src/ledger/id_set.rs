@@ -117,6 +117,14 @@ impl IdSet {
         list
     }
 
+    /// What follows in `ids`, if they begin with all the ids of a bucket. They must be distinct
+    /// members of the set.
+    pub fn strip<'a>(&mut self, bucket: u32, ids: &'a [u32]) -> Option<&'a [u32]> {
+        let (front, rest) = ids.split_at_checked(self.offsets(bucket).len())?;
+        let differs = front.iter().fold(0, |differs, id| differs | (id >> self.shift ^ bucket));
+        (differs == 0).then_some(rest)
+    }
+
     /// Appends a bucket's ids to `out`.
     pub fn list(&mut self, bucket: u32, out: &mut Vec<u32>) {
         let base = bucket << self.shift;

@@ -8,6 +8,9 @@
 //! moved. Once the checkpoints have covered every bucket, older records say nothing new, and their
 //! segments are reused. So there is no pause for compaction. A ledger stays at about 6 bytes for
 //! each page held: 2 for the page's place in a checkpoint, and 4 for one move.
+//!
+//! A seat that gives everything back does so in the order of the checkpoints. A record then lists
+//! hardly any ids: it checkpoints the buckets that it gives as empty.
 
 mod fragment;
 mod id_set;
@@ -57,6 +60,8 @@ struct Entry {
 pub(crate) struct Draft {
     bytes: Vec<u8>,
     checkpoint_range: CheckpointRange,
+    /// How many buckets at the start of that range the record gives whole.
+    emptied: u32,
     toggles: Vec<u32>,
     held: usize,
 }
@@ -123,6 +128,17 @@ impl Ledger {
         self.set.list(bucket, out);
     }
 
+    /// Replaces `out` by at least `count` of the seat's pages, or by all of them, in the order in
+    /// which giving them is cheapest.
+    pub fn list_next(&mut self, count: usize, out: &mut Vec<u32>) {
+        out.clear();
+        for bucket in (self.cursor..self.buckets()).chain(0..self.cursor) {
+            if out.len() < count {
+                self.set.list(bucket, out);
+            }
+        }
+    }
+
     /// Whether the segment has records that still count.
     pub fn lies_in(&self, segment: Segment) -> bool {
         self.chain.iter().any(|used| used.segment == segment)
@@ -145,16 +161,25 @@ impl Ledger {
         took: &[u32],
         gave: &[u32],
     ) -> Draft {
-        let toggles = [took, gave].concat();
         let held = (self.held + took.len()).saturating_sub(gave.len());
-        let budget = match toggles.len() {
+        let (mut emptied, mut rest) = (0, gave);
+        while emptied < self.buckets()
+            && let Some(after) = self.set.strip((self.cursor + emptied) % self.buckets(), rest)
+        {
+            (emptied, rest) = (emptied + 1, after);
+        }
+        let toggles = [took, rest].concat();
+        let budget = match took.len() + gave.len() {
             0 => CHECKPOINT_WHEN_COMPACTING,
-            moved if self.is_bloated(layout) => 2 * (moved + CHECKPOINT_MIN),
-            moved => moved + CHECKPOINT_MIN,
+            _ if self.is_bloated(layout) => 2 * (toggles.len() + CHECKPOINT_MIN),
+            _ => toggles.len() + CHECKPOINT_MIN,
         };
+        // The ids of the emptied buckets count as checkpointed.
+        let budget = budget.saturating_sub(gave.len() - rest.len());
+        let empty = CheckpointRange { first: self.cursor, count: emptied };
         let (bytes, checkpoint_range) =
-            record::encode(&mut self.set, self.cursor, budget, held, moves, &toggles);
-        Draft { bytes, checkpoint_range, toggles, held }
+            record::encode(&mut self.set, empty, budget, held, moves, &toggles);
+        Draft { bytes, checkpoint_range, emptied, toggles, held }
     }
 
     /// How many fresh segments a draft needs.
@@ -192,6 +217,9 @@ impl Ledger {
     /// Applies a record whose commit won, and gives back the segments that are no longer needed.
     pub fn commit(&mut self, layout: &Layout, staged: Staged) -> Vec<Used> {
         let Staged { draft, fresh, offset, .. } = staged;
+        for step in 0..draft.emptied {
+            self.set.replace((self.cursor + step) % self.buckets(), &[]);
+        }
         self.set.toggle(&draft.toggles);
         self.held = draft.held;
         let begun = self.dropped + self.chain.len() as u64;

@@ -8,9 +8,9 @@
 //! ```
 //!
 //! A *toggle* is a page that the commit took or gave. A *run* lists all the pages that the seat
-//! held in one bucket before the commit. To replay a record, replace each bucket that it
-//! checkpoints by that bucket's run. Then add each toggle that is absent, and remove each that is
-//! present.
+//! held in one bucket before the commit. A bucket whose pages the commit gives all at once may have
+//! neither a run nor toggles. To replay a record, replace each bucket that it checkpoints by that
+//! bucket's run. Then add each toggle that is absent, and remove each that is present.
 
 use super::id_set::IdSet;
 use crate::layout::{Layout, Reader, Slot, put_ids};
@@ -23,15 +23,17 @@ pub(super) struct CheckpointRange {
     pub count: u32,
 }
 
-/// Encodes a record that checkpoints whole buckets from `cursor` on, until it has `budget` ids.
+/// Encodes a record that checkpoints some buckets as `empty`, and then further buckets until it has
+/// `budget` ids.
 pub(super) fn encode(
     set: &mut IdSet,
-    cursor: u32,
+    empty: CheckpointRange,
     budget: usize,
     held_after: usize,
     moves: &[SlotRef],
     toggles: &[u32],
 ) -> (Vec<u8>, CheckpointRange) {
+    let CheckpointRange { first: cursor, mut count } = empty;
     let mut out = Vec::with_capacity(4 * toggles.len() + 3 * budget + 512);
     put_ids(&mut out, &[held_after as u32, cursor, 0, moves.len() as u32, toggles.len() as u32]);
     for slot_ref in moves {
@@ -40,7 +42,7 @@ pub(super) fn encode(
     }
     put_ids(&mut out, toggles);
 
-    let (mut count, mut checkpointed) = (0, 0);
+    let mut checkpointed = 0;
     while count < set.buckets() && checkpointed < budget {
         let bucket = (cursor + count) % set.buckets();
         let offsets = set.offsets(bucket);
