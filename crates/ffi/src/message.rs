@@ -71,6 +71,8 @@ fn encode(error: &Error) -> Option<u64> {
         Error::Busy(Busy::TooFew) => (3, 0),
         Error::Busy(Busy::Unreachable(servers)) => (4, servers.iter().map(|at| 1 << at).sum()),
         Error::LeaseLost { lease, .. } => (5, lease.to_raw()),
+        Error::Busy(Busy::OverLimit) => (6, 0),
+        Error::Evicted => (7, 0),
         _ => return None,
     };
     Some(kind << 32 | u64::from(detail))
@@ -84,6 +86,8 @@ fn decode(code: u64) -> Option<Error> {
         3 => Error::Busy(Busy::TooFew),
         4 => Error::Busy(Busy::Unreachable(servers.filter(|at| code >> at & 1 == 1).collect())),
         5 => Error::LeaseLost { server: lease.server(), lease },
+        6 => Error::Busy(Busy::OverLimit),
+        7 => Error::Evicted,
         _ => return None,
     })
 }
@@ -112,6 +116,8 @@ mod tests {
         for error in [
             Error::Empty,
             Error::Closed,
+            Error::Evicted,
+            Error::Busy(Busy::OverLimit),
             Error::Busy(Busy::Contention),
             Error::Busy(Busy::TooFew),
             Error::Busy(Busy::Unreachable([0, 31].into_iter().collect())),

@@ -14,9 +14,9 @@ use std::cell::Cell;
 use std::ffi::{CString, c_char, c_void};
 use std::ptr::{null, null_mut};
 
-use fixture::{Fixture, TIMEOUT};
+use fixture::{Fixture, TIMEOUT, eventually};
 use keelring::admin::Geometry;
-use keelring_ffi::Status::{KEELRING_EMPTY, KEELRING_OK};
+use keelring_ffi::Status::{KEELRING_EMPTY, KEELRING_OK, KEELRING_UNREACHABLE};
 use keelring_ffi::{Client, Handle, Options, Status};
 
 const TIMEOUT_US: u64 = TIMEOUT.as_micros() as u64;
@@ -144,7 +144,7 @@ fn assert_quiet(costs: &[Cost]) {
 
 #[test]
 fn new_threads_grab_return_and_are_refused_without_allocating_or_faulting() {
-    let fixture = Fixture::new(2, Geometry::new((THREADS * HELD / 2) as u32).with_seats(16));
+    let mut fixture = Fixture::new(2, Geometry::new((THREADS * HELD / 2) as u32).with_seats(16));
     let library = Library::load(&fixture);
     let mut pages = vec![Handle { serial: 1, ..Handle::default() }; THREADS * HELD];
     // The count does see the library: a thread's first message is allocated by the loader.
@@ -159,4 +159,11 @@ fn new_threads_grab_return_and_are_refused_without_allocating_or_faulting() {
     fastrand::shuffle(&mut pages);
     let returns = pages.chunks(HELD).map(|pages| cost_of(|| library.empty(pages)));
     assert_quiet(&returns.collect::<Vec<_>>());
+
+    (0..2).for_each(|server| fixture.stop(server));
+    let library = &library;
+    let grab = move || unsafe { (library.grab)(library.client, 1000, &mut Handle::default()) };
+    eventually(|| (grab() == KEELRING_UNREACHABLE).then_some(()));
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert_quiet(&[(); 6].map(|()| cost_of(|| assert_eq!(grab(), KEELRING_UNREACHABLE))));
 }

@@ -1,7 +1,7 @@
 //! What a client's handle, its pages and its background thread share.
 
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Release;
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use arc_swap::ArcSwap;
@@ -137,7 +137,8 @@ impl Shared {
 
     /// The error of the first lender that answers but cannot be used, for a reason that `matters`.
     pub fn first_unusable(&self, matters: impl Fn(&Unusable) -> bool) -> Option<Error> {
-        self.cache.lenders().find_map(|server| {
+        let is_unusable = |&server: &usize| self.servers[server].is_unusable.load(Acquire);
+        self.cache.lenders().filter(is_unusable).find_map(|server| {
             let problem = self.servers[server].problem.load_full()?;
             let is_meant = matches!(&*problem, Fault::Unusable(reason) if matters(reason));
             is_meant.then(|| self.pool.load().explain(server, (*problem).clone()))

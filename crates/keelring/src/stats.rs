@@ -1,6 +1,7 @@
 //! What a client or a warden has done.
 
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Release;
 
 use arc_swap::ArcSwapOption;
 use keelring_protocol::cache::Counter;
@@ -89,6 +90,9 @@ pub(crate) struct ServerCounters {
     pub is_tried: AtomicBool,
     /// Why the server cannot be used, while it cannot.
     pub problem: ArcSwapOption<Fault>,
+    /// Whether the problem is a [`Fault::Unusable`]. A refused grab looks here first, because a
+    /// thread's first look at `problem` allocates.
+    pub is_unusable: AtomicBool,
 }
 
 impl ServerCounters {
@@ -131,6 +135,7 @@ impl ServerCounters {
             return;
         }
         let before = self.problem.swap(problem.cloned().map(Into::into));
+        self.is_unusable.store(matches!(problem, Some(Fault::Unusable(_))), Release);
         match (before.as_deref(), problem) {
             (Some(_), None) => log::info!("server {server} is in use again"),
             (Some(Fault::Unreachable(_)), Some(Fault::Unreachable(_))) => {}

@@ -255,3 +255,46 @@ impl Ledger {
         std::mem::replace(self, Ledger::new(layout)).chain.into()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::{Geometry, OwnerTag};
+
+    /// Commits a record, replays it on a reader's copy, and gives its length.
+    fn commit(layout: &Layout, ledger: &mut Ledger, copy: &mut IdSet, moved: [&[u32]; 2]) -> usize {
+        let draft = ledger.draft(layout, &[], moved[0], moved[1]);
+        let record = record::Record::decode(layout, ledger.buckets(), &draft.bytes).unwrap();
+        record.replay(copy, layout.geometry.pages).unwrap();
+        let segment = Segment { index: 0, owner: OwnerTag { seat: 1, generation: 1 } };
+        let (len, fresh) = (draft.len(), vec![segment; ledger.segments_for(layout, &draft)]);
+        ledger.commit(layout, ledger.stage(layout, &mut WorkList::new(), draft, fresh, (0, 1)));
+        len
+    }
+
+    #[test]
+    fn giving_everything_back_in_order_lists_few_ids_and_a_reader_sees_what_is_left() {
+        let layout = Layout::new(Geometry::new(1 << 20), 7);
+        let (mut ledger, mut copy) = (Ledger::new(&layout), IdSet::new(1 << 20));
+        let mut held = fastrand::Rng::with_seed(1).choose_multiple(0..1 << 20, 100_000);
+        for took in held.chunks(3000) {
+            commit(&layout, &mut ledger, &mut copy, [took, &[]]);
+        }
+        let (mut written, mut gave) = (0, Vec::new());
+        held.sort_unstable();
+        while !held.is_empty() {
+            ledger.list_next(4000, &mut gave);
+            gave.truncate(4000);
+            written += commit(&layout, &mut ledger, &mut copy, [&[], &gave]);
+            gave.sort_unstable();
+            held.retain(|id| gave.binary_search(id).is_err());
+            for set in [&mut ledger.set, &mut copy] {
+                let mut left = Vec::new();
+                (0..set.buckets()).for_each(|bucket| set.list(bucket, &mut left));
+                left.sort_unstable();
+                assert!(left == held);
+            }
+        }
+        assert!(written < 10_000, "{written} bytes for 100,000 pages");
+    }
+}
