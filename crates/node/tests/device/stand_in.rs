@@ -209,6 +209,32 @@ fn with_the_node_stopped_an_abandoned_write_costs_neither_the_session_nor_the_ch
     });
 }
 
+/// Three packets in a row are lost, which is a silence of 1.6 s. That must not cost the lease.
+#[test]
+fn with_the_node_stopped_a_client_gets_a_new_session_after_a_silence() {
+    let node = NodeProcess::start(false);
+    run(async {
+        let fabric = node.fabric();
+        let mut session = fabric.connect().await.unwrap();
+        node.process.stop();
+        for round in 1..=2 {
+            let cut = async {
+                for wait in [270, 537, 0] {
+                    lose_our_next_packet();
+                    sleep(Duration::from_millis(wait)).await;
+                }
+            };
+            let (_, outcome) = join(cut, async { session.post(store(0, round)).await }).await;
+            assert!(outcome.is_err());
+            let successor = outlive(&*session, &fabric).await;
+            assert!(session.post(store(0, 9)).await.is_err());
+            session = successor;
+            put(open(&*session, Class::Bulk), 8, round).await.unwrap();
+            assert_eq!(join(load(&*session, 0), load(&*session, 8)).await, (Ok(round), Ok(round)));
+        }
+    });
+}
+
 /// The node needs 400 ms to revoke a queue pair. A ping that waited for that would close the gate.
 #[test]
 fn one_clients_revocation_holds_back_no_other_client() {

@@ -216,8 +216,8 @@ impl Drop for RdmaChannel {
         };
         let writes = transfers.outstanding() == Some(Direction::Write);
         match transfers.outstanding_in_ring() {
-            // The caller gave up at the gate. Nothing is wrong with the connection.
-            Some(0) if is_sound && transfers.has_backlog() => {
+            // The caller gave up at the gate, or the node may not be there to make another.
+            Some(0) if is_sound && (transfers.has_backlog() || !opener.keep_alive) => {
                 opener.spares(self.class).connected.push(connection);
             }
             Some(0) => {}

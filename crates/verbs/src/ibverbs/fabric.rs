@@ -16,7 +16,7 @@ use super::node_stream::{NodeStream, endpoint_in};
 use super::opener::RdmaOpener;
 use super::requester::Requester;
 use super::send_queue::{RETRIES, SendQueue};
-use super::session::RdmaSession;
+use super::session::{KeptConnection, RdmaSession};
 use super::wire::{Offer, receive};
 use crate::handshake::Purpose;
 use crate::{
@@ -36,6 +36,8 @@ pub struct RdmaFabric {
     device: RdmaDevice,
     driver: DriverThread,
     domain: RefCell<Option<Arc<DriverOwned<Domain>>>>,
+    /// The latest session's connection, if the node has no keep-alive.
+    kept: RefCell<Option<Rc<KeptConnection>>>,
     has_found_device: Cell<bool>,
     classes_used: Arc<ClassesUsed>,
 }
@@ -49,6 +51,7 @@ impl RdmaFabric {
             device,
             driver: DriverThread::new(),
             domain: RefCell::default(),
+            kept: RefCell::default(),
             has_found_device: false.into(),
             classes_used: Arc::default(),
         }
@@ -122,7 +125,21 @@ impl RdmaFabric {
 
 impl Fabric for RdmaFabric {
     fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
-        Box::pin(async { Ok(Rc::new(self.open().await?) as _) })
+        Box::pin(async {
+            self.kept.borrow_mut().take_if(|kept| kept.has_ended());
+            let kept = self.kept.borrow().clone();
+            let session = match kept {
+                None => self.open().await?,
+                Some(kept) => tokio::select! {
+                    biased;
+                    session = kept.next_session() => session,
+                    session = self.open() => session?,
+                },
+            };
+            let is_kept = !session.server_hello.keep_alive;
+            self.kept.replace(is_kept.then(|| Rc::new(KeptConnection::of(&session))));
+            Ok(Rc::new(session) as _)
+        })
     }
 }
 

@@ -35,6 +35,11 @@ impl Requester {
         self.lists.push(work)
     }
 
+    /// Fails every work list, and posts nothing more of them.
+    pub fn abandon(&mut self) {
+        self.lists.abandon();
+    }
+
     /// Whether every work list has finished.
     pub fn is_idle(&self) -> bool {
         self.lists.is_idle()

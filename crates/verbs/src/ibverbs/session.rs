@@ -1,6 +1,10 @@
 //! A client's session, and the one task that drives it.
+//!
+//! Without the keep-alive, the node's process may be stopped while failure detectors go on, and no
+//! new connection could be made then. So in that mode a silence ends the session but not its
+//! connection. If the device gets its verbs through after all, the connection serves a new session.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
@@ -15,7 +19,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::task::{AbortHandle, spawn_local};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::channel::RdmaChannels;
 use super::completion::{EventChannel, SPIN};
@@ -44,7 +48,59 @@ pub(super) struct RdmaSession {
     pub channels: Option<Arc<RdmaChannels>>,
     pub server_hello: ServerHello,
     shared: Rc<SessionCore>,
-    task: AbortHandle,
+    task: Rc<SessionTask>,
+    /// How many silences the connection had had when this session began. The next one ends it.
+    silences: Option<u64>,
+}
+
+/// Ends a connection when neither a session nor the fabric holds the connection any more.
+struct SessionTask(Rc<SessionCore>, AbortHandle);
+
+impl Drop for SessionTask {
+    fn drop(&mut self) {
+        self.0.end(InDoubt("the client ended the session".into()));
+        self.1.abort();
+    }
+}
+
+/// A session's connection, as its fabric keeps it for the time after a silence.
+pub(super) struct KeptConnection {
+    /// It never posts, and its drop ends nothing.
+    template: RdmaSession,
+    /// When the latest session began, and how many silences there had been by then.
+    began: (Instant, u64),
+}
+
+impl KeptConnection {
+    pub fn of(session: &RdmaSession) -> Self {
+        let began = (Instant::now(), session.silences.unwrap_or_default());
+        Self { template: session.copy(None), began }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.template.opener.node.gate.has_ended()
+    }
+
+    /// Waits until a silence has ended the session, and all of its verbs have completed since.
+    pub async fn next_session(&self) -> RdmaSession {
+        let shared = &self.template.shared;
+        let is_idle = || shared.with(|requester| Ok(requester.is_idle())) == Ok(true);
+        while !(shared.silences.get() > self.began.1
+            && is_idle()
+            && shared.node.handle.gate.is_open())
+        {
+            sleep(TICK / 10).await;
+        }
+        let mut session = self.template.copy(Some(shared.silences.get()));
+        session.server_hello.uptime += self.began.0.elapsed();
+        session
+    }
+}
+
+impl std::fmt::Debug for KeptConnection {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.debug_struct("KeptConnection").finish_non_exhaustive()
+    }
 }
 
 struct SessionCore {
@@ -52,6 +108,9 @@ struct SessionCore {
     state: RefCell<SessionState>,
     /// Tells the session's task that verbs are outstanding for which nobody polls.
     unattended: Notify,
+    /// How many silences the connection has outlived. It outlives none with the keep-alive.
+    silences: Cell<u64>,
+    keep_alive: bool,
 }
 
 enum SessionState {
@@ -69,7 +128,8 @@ impl RdmaSession {
         opener: RdmaOpener,
     ) -> Self {
         let state = RefCell::new(SessionState::Connecting);
-        let shared = Rc::new(SessionCore { node, state, unattended: Notify::new() });
+        let (unattended, silences, keep_alive) = (Notify::new(), Cell::new(0), opener.keep_alive);
+        let shared = Rc::new(SessionCore { node, state, unattended, silences, keep_alive });
         let (driven, driver) = (shared.clone(), opener.driver.clone());
         let task = spawn_local(async move {
             let Err(why) = tokio::select! {
@@ -78,7 +138,18 @@ impl RdmaSession {
             };
             driven.end(why);
         });
-        Self { offer, opener, channels: None, server_hello, shared, task: task.abort_handle() }
+        let task = Rc::new(SessionTask(shared.clone(), task.abort_handle()));
+        Self { offer, opener, channels: None, server_hello, shared, task, silences: Some(0) }
+    }
+
+    fn copy(&self, silences: Option<u64>) -> Self {
+        let (opener, channels) = (self.opener.clone(), self.channels.clone());
+        let (shared, task) = (self.shared.clone(), self.task.clone());
+        Self { opener, channels, shared, task, silences, ..*self }
+    }
+
+    fn has_connection(&self) -> bool {
+        self.silences == Some(self.shared.silences.get())
     }
 
     /// Notes that the session needs nothing more from the node's queue.
@@ -102,15 +173,18 @@ impl RdmaSession {
 
     /// Posts a work list whose addresses have been checked.
     pub fn post_checked(&self, work: &WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
-        let replies = self.shared.push(work).inspect_err(|why| self.end_because(why.clone()));
+        let replies = if self.has_connection() { self.shared.push(work) } else { Err(silent()) };
+        let replies = replies.inspect_err(|why| self.end_because(why.clone()));
         Box::pin(async move {
             self.shared.wait_for(replies?).await.inspect_err(|why| self.end_because(why.clone()))
         })
     }
 
     fn end_because(&self, why: InDoubt) {
-        self.shared.end(why);
-        self.task.abort();
+        if self.has_connection() {
+            self.shared.end(why);
+            self.task.1.abort();
+        }
     }
 }
 
@@ -168,7 +242,8 @@ impl SessionCore {
                 let advanced = self.advance();
                 match replies.try_recv() {
                     Ok(replies) => return Ok(replies),
-                    Err(TryRecvError::Closed | TryRecvError::Empty) => advanced?,
+                    Err(TryRecvError::Closed) => return advanced.and(Err(silent())),
+                    Err(TryRecvError::Empty) => advanced?,
                 }
                 if slice.elapsed() >= SPIN_SLICE {
                     break;
@@ -177,7 +252,7 @@ impl SessionCore {
             }
         }
         self.unattended.notify_one();
-        let ended = |_| self.with(|_| Ok(())).expect_err("only an ended session drops a work list");
+        let ended = |_| self.with(|_| Ok(())).err().unwrap_or_else(silent);
         replies.await.map_err(ended)
     }
 
@@ -211,8 +286,15 @@ impl SessionCore {
             } else if seen.replace(progress) != Some(progress) {
                 silence = Duration::ZERO;
                 ticks.reset();
+            } else if silence >= SILENCE_MAX && self.keep_alive {
+                return Err(silent());
             } else if silence >= SILENCE_MAX {
-                return Err(InDoubt(format!("no answer within {SILENCE_MAX:?}")));
+                self.silences.set(self.silences.get() + 1);
+                self.with(|requester| {
+                    requester.abandon();
+                    Ok(())
+                })?;
+                silence = Duration::ZERO;
             }
             tokio::select! {
                 ready = events.readable() => ready.map_err(hung_up)?.clear_ready(),
@@ -252,6 +334,10 @@ async fn yield_to_tasks() {
         Poll::Pending
     })
     .await
+}
+
+fn silent() -> InDoubt {
+    InDoubt(format!("no answer within {SILENCE_MAX:?}"))
 }
 
 fn hung_up(error: io::Error) -> InDoubt {

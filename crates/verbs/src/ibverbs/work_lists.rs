@@ -62,6 +62,15 @@ impl WorkLists {
         replies
     }
 
+    /// Fails every work list. The pieces that are on the wire must still complete.
+    pub fn abandon(&mut self) {
+        self.pieces.truncate(self.posted);
+        self.payload.clear();
+        let (done, _) = oneshot::channel();
+        self.lists = [Unfinished { pieces_left: self.posted, replies: Vec::new(), done }].into();
+        self.deliver();
+    }
+
     /// Whether every work list has finished.
     pub fn is_idle(&self) -> bool {
         self.lists.is_empty()
