@@ -57,6 +57,9 @@ pub fn run(args: Args) -> Result<()> {
 
 impl Finding {
     fn examine(&mut self, pool: &Pool, repair: bool) -> keelring::Result<&Audit> {
+        if repair {
+            admin::free_stray_claims(pool, self.server)?;
+        }
         let mut audit = admin::audit(pool, self.server)?;
         if repair && !audit.is_sound() {
             self.repaired = admin::repair(pool, self.server)?;

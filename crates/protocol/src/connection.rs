@@ -9,7 +9,8 @@ use keelring_verbs::{
 };
 
 use crate::layout::{
-    ClientInfo, FORMAT_WORD, HEADER_LEN, Header, Layout, LeaseWord, ServerState, SettingsWord,
+    ClientInfo, FORMAT_WORD, HEADER_LEN, Header, HolderWord, Layout, LeaseWord, ServerState,
+    SettingsWord,
 };
 use crate::notify::Notify;
 use crate::{Branch, Event, Fault, Instant, Runtime, Unusable};
@@ -242,7 +243,18 @@ impl Connection {
         Ok(words.into_iter().map(LeaseWord::from_word).collect())
     }
 
-    /// Reads the client infos of the first `count` seats.
+    /// Reads the holder words of the first `count` seats.
+    pub(crate) async fn read_holders(
+        &self,
+        step: &'static str,
+        count: usize,
+    ) -> Result<Vec<HolderWord>, Fault> {
+        let words = self.read_words(step, self.layout.holder(0), count as u32).await?;
+        Ok(words.into_iter().map(HolderWord).collect())
+    }
+
+    /// Reads the client infos of the first `count` seats. An info has no name and no id while it shows
+    /// another client than the seat's holder word does.
     pub(crate) async fn read_client_infos(
         &self,
         step: &'static str,
@@ -251,7 +263,12 @@ impl Connection {
         let words = (count * ClientInfo::LEN / 8) as u32;
         let words = self.read_words(step, self.layout.client_info(0), words).await?;
         let bytes: Vec<u8> = words.into_iter().flat_map(u64::to_le_bytes).collect();
-        Ok(bytes.chunks(ClientInfo::LEN).filter_map(ClientInfo::decode).collect())
+        let infos = bytes.chunks(ClientInfo::LEN).filter_map(ClientInfo::decode);
+        let checked = |(info, holder): (ClientInfo, HolderWord)| match holder.names(info.id) {
+            true => info,
+            false => ClientInfo { name: String::new(), id: Default::default(), ..info },
+        };
+        Ok(infos.zip(self.read_holders(step, count).await?).map(checked).collect())
     }
 
     /// Posts independent CASes, and says how many won.

@@ -56,6 +56,25 @@ pub const PROMPT_REPLY: Duration = ms(300);
 /// renewal. A warden reads at every tick, and so does a client when a lease is about to end.
 pub const SCAN_PERIOD: Duration = RENEWAL;
 
+/// The most that the wait before a scan counts for. In a longer wait the failure detector was not
+/// running, and the server may have been away unnoticed.
+pub(crate) const SCAN_WAIT_MAX: Duration = SCAN_PERIOD.saturating_add(TICK).saturating_add(TICK);
+
+/// When a client comes back that was kept out along with a failure detector, others are
+/// expected for this long.
+pub(crate) const ADMISSION_GAP_MAX: Duration = ms(500);
+
+/// Time in which a holder may have been unable to get in counts this many times less. That is so
+/// while the node is behind or is admitting clients, and in a session that turns out to be brief.
+pub(crate) const ADMISSION_SLOWDOWN: f64 = 16.0;
+
+/// A session that is shorter than this is brief. In a longer session, a client that is up to 150 ms
+/// away has had time to notice the server and to make the six round trips that bring it back.
+pub(crate) const BRIEF_SESSION: Duration = ms(1_000);
+
+/// A heartbeat may have wrapped since an observation that is older than this.
+pub(crate) const OBSERVATION_AGE_MAX: Duration = ms(60_000);
+
 /// How much longer than a warden a client waits before it reclaims a seat.
 pub const WARDEN_HEAD_START: Duration = TICK;
 
@@ -67,7 +86,7 @@ pub const WRITE_AGE_MAX: Duration = ms(2_000);
 pub const QUARANTINE: Duration = ms(30_000);
 
 /// Without the keep-alive, each commit that a broken session leaves unanswered quarantines memory.
-/// A seat may have this many in one quarantine. After more, it may have to wait for the end of it.
+/// A seat may have this many in one quarantine. After more, it pauses after each.
 pub const BROKEN_COMMITS_FREE: usize = 4;
 
 /// The longest that a returned page may wait for its batch to fill: just over three ticks.
@@ -105,6 +124,10 @@ const _: () = assert!(sum(&[WRITE_AGE_MAX]) < sum(&[LEASE]));
 const _: () = assert!(sum(&[RENEWAL, RENEWAL, RENEWAL_GAP_MIN, PAUSE]) < sum(&[KEEP_ALIVE]));
 // On RDMA, a reclaimer's verbs rest on a ping that the node answered after revoking that session.
 const _: () = assert!(sum(&[PROMPT_REPLY, with_drift(KEEP_ALIVE), VOUCHED]) < sum(&[LEASE]));
+// The wait for more returning clients covers the next scan.
+const _: () = assert!(sum(&[SCAN_PERIOD]) < sum(&[ADMISSION_GAP_MAX]));
+// A client that is a tick away can come back within a session that counts in full.
+const _: () = assert!(sum(&[RECONNECT]) + 6 * sum(&[TICK]) < sum(&[BRIEF_SESSION]));
 // An idle client's validity window stays open although a renewal is a tick late.
 const _: () = assert!(sum(&[RENEWAL, RENEWAL_GAP_MIN, TICK]) < sum(&[VALIDITY_WINDOW]));
 

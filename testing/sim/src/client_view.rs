@@ -31,6 +31,12 @@ impl ClientView {
         &self.process.env
     }
 
+    /// When the grab that is just ending last began to look for pages. A preempted grab may tell of
+    /// any moment since then, as it would if it had been preempted just before it returned.
+    pub fn looked_at(&self) -> Time {
+        self.env().now() - self.cache.platform().preempted_for.get()
+    }
+
     pub fn is_closing(&self) -> bool {
         self.cache.is_closing()
     }

@@ -84,11 +84,17 @@ impl Environment {
 
     /// Runs the tasks until the run is over.
     pub fn turn(&self) {
-        while !self.is_over.get() {
+        self.turn_while(|| true);
+    }
+
+    /// Runs the tasks until the run is over, or a condition ends.
+    pub fn turn_while(&self, condition: impl Fn() -> bool) {
+        let goes_on = || !self.is_over.get() && condition();
+        while goes_on() {
             let began = self.now();
-            if !(0..SPIN_STEPS).take_while(|_| !self.is_over.get()).all(|_| self.executor.step()) {
+            if !(0..SPIN_STEPS).take_while(|_| goes_on()).all(|_| self.executor.step()) {
                 self.fail("stuck", "every task waits for another".into());
-            } else if !self.is_over.get() && self.now() - began < Duration::from_millis(1) {
+            } else if goes_on() && self.now() - began < Duration::from_millis(1) {
                 self.fail("stuck", "a task spins".into());
             }
         }

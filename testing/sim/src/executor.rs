@@ -97,6 +97,9 @@ pub(crate) struct Executor {
     /// Nanoseconds, and a place in `sleepers`.
     timers: RefCell<BinaryHeap<Reverse<(u64, usize)>>>,
     sleepers: RefCell<Slab<Waker>>,
+    /// The task that has been preempted in the middle of a poll, if it was woken since.
+    woken_in_poll: Cell<Option<Waker>>,
+    is_preempting: Cell<bool>,
 }
 
 impl Executor {
@@ -152,6 +155,17 @@ impl Executor {
         true
     }
 
+    /// Lets `others` step the executor in the middle of the present poll. Only one task can be
+    /// preempted at a time, and the result says whether this one was.
+    pub fn preempt(&self, others: impl FnOnce()) -> bool {
+        if self.is_preempting.replace(true) {
+            return false;
+        }
+        others();
+        self.woken_in_poll.take().into_iter().for_each(Waker::wake);
+        self.is_preempting.replace(false)
+    }
+
     fn poll(&self, index: usize) {
         let mut tasks = self.tasks.borrow_mut();
         let Some(task) = &mut tasks.places[index] else { return };
@@ -159,7 +173,9 @@ impl Executor {
         if !dead && self.now() < task.life.frozen_until.get() {
             return self.wake_at(task.life.frozen_until.get(), waker);
         }
-        let mut future = task.future.take().expect("polls do not nest");
+        let Some(mut future) = task.future.take() else {
+            return self.woken_in_poll.set(Some(waker));
+        };
         drop(tasks);
         if dead || future.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
             self.tasks.borrow_mut().remove(index);

@@ -161,6 +161,14 @@ pub(crate) fn restart_blank(world: &World, downtime: Duration) {
     world.checker(|checker| checker.replaced(world.now(), false));
 }
 
+/// Puts an older copy in the place of the node's memory.
+pub(crate) fn restore(world: &World, copy: Vec<u8>) {
+    world.node.memory.replace(copy);
+    world.node.changed.set(true);
+    world.checker(|checker| checker.replaced(world.now(), true));
+    world.checker(|checker| checker.stepped(&world.env, None));
+}
+
 /// A real node refuses to vouch for a copy. This one is fooled, to try the clients' own defence.
 fn roll_back(world: &Rc<World>, span: Duration) {
     let (world, copy) = (world.clone(), world.node.memory.borrow().clone());
@@ -169,10 +177,7 @@ fn roll_back(world: &Rc<World>, span: Duration) {
         world.sleep(span).await;
         trace!(world, "server", "*** restarts from the copy");
         world.node.restart(world.now(), world.rng.up_to(ms(100)));
-        world.node.memory.replace(copy);
-        world.node.changed.set(true);
-        world.checker(|checker| checker.replaced(world.now(), true));
-        world.checker(|checker| checker.stepped(&world.env, None));
+        restore(&world, copy);
         // A newcomer has nothing by which to notice.
         world.executor.sleep_until(world.node.away.until()).await;
         if world.rng.percent(50) {

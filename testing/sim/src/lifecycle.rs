@@ -40,7 +40,7 @@ fn remote_state(world: &Rc<World>) -> Result<Connection, Fault> {
     at_once(Direct(world.env.clone()).server().open())
 }
 
-fn snapshot(world: &Rc<World>) -> Option<Snapshot> {
+pub(crate) fn snapshot(world: &Rc<World>) -> Option<Snapshot> {
     at_once(admin::snapshot(&remote_state(world).ok()?)).ok()
 }
 
@@ -56,6 +56,7 @@ pub(crate) fn supervise(world: &Rc<World>) {
     });
     let world = world.clone();
     world.clone().spawn(async move {
+        let mut is_in_doubt = false;
         loop {
             world.sleep(10 * GLANCE).await;
             if world.ask(Checker::is_formatted) || world.is_withdrawn() {
@@ -65,8 +66,12 @@ pub(crate) fn supervise(world: &Rc<World>) {
             if !world.scenario.keep_alive {
                 restart_blank(&world, Duration::ZERO);
             }
+            // A format whose last reply was lost may yet land, and clients may join at once. A second
+            // format with force would rightly take their pages.
+            let format = Format { force: !is_in_doubt, ..shape(&world) };
             let outcome =
-                admin::format(&fabric::server(&world, &world.new_operator()), &shape(&world)).await;
+                admin::format(&fabric::server(&world, &world.new_operator()), &format).await;
+            is_in_doubt = matches!(outcome, Err(Fault::Unreachable(_)));
             trace!(world, "operator", "formats the server: {outcome:?}");
         }
     });
@@ -126,9 +131,14 @@ async fn inspect(world: &Rc<World>) {
         close_all(world).await;
     }
 
+    // Only a verb or a pause that outlived the quarantine leaves owner tags for an operator to remove.
+    let is_excused = world.ask(|checker| checker.overdue || checker.rolled_back);
+    if is_excused {
+        _ = remote_state(world).and_then(|conn| at_once(admin::free_stray_claims(&conn)));
+    }
     let left = snapshot(world).expect("the server is formatted");
-    let leaked = left.slots_quarantined > 0 || left.segments_used > 0 || left.parcel_slots_used > 0;
-    if leaked && !world.ask(|checker| checker.overdue || checker.rolled_back) {
+    let has_parts = left.parcel_slots_used > 0 && !is_excused;
+    if left.slots_quarantined > 0 || left.segments_used > 0 || has_parts {
         world.fail("leaked", format!("every seat is free, but {left:?}"));
     }
 }

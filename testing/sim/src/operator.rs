@@ -74,9 +74,12 @@ pub(crate) async fn insist(
 ) {
     let (world, began) = (&pool[0], pool[0].now());
     loop {
+        // A command cannot succeed while a fault keeps a node away, however long that goes on.
+        let tried_at = world.now();
+        let had_a_chance = || pool.iter().all(|at| at.node.closed_until() <= tried_at);
         match run(pool, command.clone()).await {
             Ok(known) if known.copies.values().all(Result::is_ok) => return,
-            outcome if world.now() > began + ms(120_000) => {
+            outcome if world.now() > began + ms(120_000) && had_a_chance() => {
                 world.fail("stuck", format!("a command keeps failing: {outcome:?}"));
             }
             _ => {}

@@ -258,8 +258,7 @@ impl Process {
         self.life.frozen_until.get().max(link)
     }
 
-    /// Notes that a session ended with a commit unanswered. Beyond the stated number of those,
-    /// the client is excused until the quarantine ends.
+    /// Notes that a session ended with a commit unanswered.
     pub fn commit_broke(&self) {
         let (now, mut times) = (self.time(), self.broken_commits.borrow_mut());
         // The quarantine begins only once the client has resumed.
@@ -267,9 +266,12 @@ impl Process {
         let quiet_at = began + self.env.scenario.geometry.quarantine.mul_f64(1.1);
         times.retain(|&quiet_at| now < quiet_at);
         times.push(quiet_at);
-        if times.len() > BROKEN_COMMITS_FREE {
-            extend(&self.link_troubled_until, quiet_at);
-        }
+    }
+
+    /// Whether more than the stated number of its commits have broken within one quarantine.
+    pub fn has_broken_many_commits(&self) -> bool {
+        let times = self.broken_commits.borrow();
+        times.len() > BROKEN_COMMITS_FREE && times.last().is_some_and(|&at| self.env.now() < at)
     }
 }
 

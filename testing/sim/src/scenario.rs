@@ -39,6 +39,8 @@ pub(crate) struct Scenario {
     /// The percentage of transfers whose worker alone stalls just before its post. As many are
     /// delayed in the network, and as many stall just after it.
     pub worker_stalls: u64,
+    /// The percentage of a grab's looks at the cache in which its worker is preempted.
+    pub preemptions: u64,
 }
 
 impl Scenario {
@@ -72,6 +74,7 @@ impl Scenario {
             wake_period: ms(50),
             held_max: pages as usize,
             worker_stalls: 0,
+            preemptions: 0,
         }
     }
 

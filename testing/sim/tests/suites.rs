@@ -73,6 +73,19 @@ fn crash_points_break_no_promise_in_any_step() {
 }
 
 #[test]
+fn coincidences_that_take_millions_of_seeds_break_no_promise() {
+    let report = passes("coincidences");
+    assert!(report.faults.contains_key("stray_claim"), "no claim outlived its seat");
+    assert!(report.branches["ShareUsedUp"] > 0, "no client used up its share of the quarantine");
+}
+
+#[test]
+fn preemptions_inside_grabs_give_no_page_of_a_dead_server() {
+    let report = passes("preemptions");
+    assert!(report.faults["worker_preempted"] >= report.seeds);
+}
+
+#[test]
 fn ordeals_use_up_no_seats_slots_or_segments() {
     let report = passes("ordeals");
     assert!(report.faults["crash"] >= 2 * 10_000);

@@ -161,6 +161,17 @@ pub fn audit(pool: &Pool, server: usize) -> Result<Audit> {
     })
 }
 
+/// Frees the slots and ledger segments that a frozen client claimed after its seat had been freed,
+/// and says how many. That happens only without the keep-alive. Clients may be running.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](self#errors).
+pub fn free_stray_claims(pool: &Pool, server: usize) -> Result<usize> {
+    BlockingConnection::new(pool, server)?
+        .run(async |server| protocol::free_stray_claims(&server.open().await?).await)
+}
+
 /// Puts the pages of corrupt batches and corrupt ledgers back in the ring, and says how many. It
 /// refuses while any client has a seat.
 ///

@@ -4,7 +4,7 @@ use futures_util::future::join_all;
 use keelring_verbs::WorkList;
 
 use super::operator::{ChangeError, Operator, PoolSettings};
-use crate::layout::{ClientId, ClientInfo, LeaseWord, SeatState};
+use crate::layout::{ClientId, HolderWord, LeaseWord, SeatState};
 use crate::settings::Settings;
 use crate::{Connection, Fault};
 
@@ -45,21 +45,20 @@ async fn fence(conn: &Connection, client: ClientId) -> Result<(), Fault> {
     // reads the ban with its first renewal, which comes before it takes any page.
     let is_candidate = |word: LeaseWord| word.state.is_clients() && !word.may_be_new();
     let words = conn.read_lease_words("evict").await?;
-    let infos = conn.read_client_infos("evict", words.len()).await?;
-    for ((seat, mut word), info) in (0..).zip(words).zip(infos) {
-        if info.id != client {
+    let holders = conn.read_holders("evict", words.len()).await?;
+    for ((seat, mut word), holder) in (0..).zip(words).zip(holders) {
+        if !holder.names(client) {
             continue;
         }
         let address = conn.layout.lease_word(seat);
         let mut checked = None;
         while is_candidate(word) {
-            // The info is read after the word, so a CAS that finds the same generation hits the
-            // client that the info names.
+            // The holder word is read after the lease word, so a CAS that finds the same generation
+            // hits the client that the holder word names.
             if checked.replace(word.generation) != Some(word.generation) {
                 let mut work = WorkList::labelled("evict");
-                let read = work.read(conn.layout.client_info(seat), ClientInfo::LEN);
-                let info = ClientInfo::decode(conn.post(work).await?.bytes(read));
-                if info.is_none_or(|info| info.id != client) {
+                let read = work.read_word(conn.layout.holder(seat));
+                if !HolderWord(conn.post(work).await?.word(read)).names(client) {
                     break;
                 }
             }

@@ -15,3 +15,5 @@ pub use operator::{ChangeError, Operator, PoolSettings};
 pub use repair::repair;
 pub use snapshot::{GroupSnapshot, SeatSnapshot, Snapshot, snapshot};
 pub use speed::{Speed, measure};
+
+pub use crate::lease::free_stray_claims;

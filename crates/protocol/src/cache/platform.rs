@@ -14,6 +14,10 @@ pub trait Platform {
         self.now().0
     }
 
+    /// Marks a place between two shared reads of a grab. The simulator lets other threads run there.
+    #[inline(always)]
+    fn preemption_point(&self) {}
+
     /// A number that tends to differ between threads, and to stay the same for one thread.
     fn thread_hint(&self) -> usize;
 

@@ -73,6 +73,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     #[inline]
     pub fn try_grab(&self) -> Option<Handle> {
         let server = &self.servers[usize::from(self.choice().load(Relaxed)) % SERVERS_MAX];
+        self.platform.preemption_point();
         if self.unreported.load(Relaxed) != 0 || !server.is_answering(self.platform.cycles()) {
             return None;
         }
@@ -90,7 +91,11 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// server's validity window.
     #[inline]
     pub(super) fn pop(&self, server: &ServerCache, out: &mut [u32]) -> Option<(u32, usize)> {
-        let popped = server.reserve.pop(out, || server.lease.settled())?;
+        self.platform.preemption_point();
+        let popped = server.reserve.pop(out, || {
+            self.platform.preemption_point();
+            server.lease.settled().inspect(|_| self.platform.preemption_point())
+        })?;
         if popped.left % POP_MAX < popped.count {
             self.wake_if_low();
         }

@@ -1,7 +1,7 @@
-//! What a seat's holder tells operators about itself.
+//! Who holds a seat, and what that client tells operators about itself.
 //!
-//! A fenced client's WRITE may land here late, so the protocol bases no decision about pages on a
-//! client info.
+//! A fenced client's WRITE may land on a client info late, so the protocol bases no decision on one.
+//! It relies on the seat's [`HolderWord`], which only a CAS changes.
 
 use super::codec::put_name;
 use super::{NAME_LEN_MAX, Reader};
@@ -19,6 +19,23 @@ impl std::fmt::Display for ClientId {
 impl serde::Serialize for ClientId {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_str(self)
+    }
+}
+
+/// Names the client that last joined a seat: the low 48 bits of its id, and then the generation with
+/// which it joined. The generation makes the word differ for each join of the same client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HolderWord(pub u64);
+
+impl HolderWord {
+    /// The word of a client that joins with this generation.
+    pub fn new(id: ClientId, generation: u16) -> HolderWord {
+        HolderWord(id.0 << 16 | u64::from(generation))
+    }
+
+    /// Whether this client wrote the word.
+    pub fn names(self, id: ClientId) -> bool {
+        self == HolderWord::new(id, self.0 as u16)
     }
 }
 

@@ -13,6 +13,7 @@
 //! | scan starts      | how far each lane is settled, for sweeps   | CAS |
 //! | lease words      | a [`LeaseWord`] for each seat              | CAS |
 //! | sequence numbers | for each seat, how often its holders have tried a CAS | FAA |
+//! | holder words     | a [`HolderWord`] for each seat             | CAS |
 //! | client infos     | each seat's name and counts, for operators | WRITE; nothing depends on them |
 //! | slot words       | a [`Slot`] for each slot: the ring's, then the parcel table's | CAS |
 //! | owner words      | an [`OwnerTag`] or zero for each segment   | CAS |
@@ -38,7 +39,7 @@ mod words;
 
 use std::ops::Range;
 
-pub use client_info::{ClientId, ClientInfo};
+pub use client_info::{ClientId, ClientInfo, HolderWord};
 pub(crate) use codec::{Reader, checksum, put_ids};
 pub use geometry::{Geometry, PAGE_SIZE};
 pub(crate) use group_word::GROUP_NAME_LEN;
@@ -106,7 +107,7 @@ impl Layout {
         let groups = parcel_slots.div_ceil(4).min(Stamp::GROUPS_MAX);
 
         let slots = u64::from(lane_len) * u64::from(lanes);
-        let client_infos = Self::LEASE_WORDS + 2 * 8 * u64::from(seats);
+        let client_infos = Self::LEASE_WORDS + 3 * 8 * u64::from(seats);
         let slot_words = client_infos + ClientInfo::LEN as u64 * u64::from(seats);
         let owner_words = slot_words + 8 * (slots + u64::from(parcel_slots));
         let group_words = owner_words + 8 * u64::from(segments);
@@ -204,6 +205,11 @@ impl Layout {
     /// The address of a seat's sequence number.
     pub fn sequence(&self, seat: u16) -> u64 {
         self.lease_word(seat) + 8 * u64::from(self.geometry.seats)
+    }
+
+    /// The address of a seat's holder word.
+    pub fn holder(&self, seat: u16) -> u64 {
+        self.sequence(seat) + 8 * u64::from(self.geometry.seats)
     }
 
     /// The address of a seat's lease word.

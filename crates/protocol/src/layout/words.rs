@@ -6,13 +6,13 @@
 //! | field | bits | wraps after | why that does no harm |
 //! |-------|------|-------------|-----------------------|
 //! | stamp | 32 | 2,000 years of a full-size ring at peak | no giver stalls for half of that |
-//! | generation | 16 | 65,536 joins, resumes and reclaims of a seat | it is never ordered; see below |
+//! | generation | 16 | 65,536 resumes and reclaims of a seat, or about 500 joins | it is never ordered; see below |
 //! | heartbeat | 15 | 32,768 renewals and commits | a failure detector forgets old observations |
 //! | sequence number, head, tail | 64 | 290,000 years of a NIC's atomics | |
 //!
 //! A holder that comes back learns from the seat's sequence number whether the lease word could
 //! have wrapped meanwhile. If so, the holder trusts neither its lease word nor its owner tags. The
-//! one remaining danger is a verb that is late by exactly 65,536 generations, and the keep-alive
+//! one remaining danger is a verb that is late by exactly one lap of generations, and the keep-alive
 //! rules such a verb out.
 
 use std::time::Duration;
@@ -125,9 +125,25 @@ impl Slot {
         }
     }
 
+    /// Whether a giver whose ticket has this stamp may claim the slot.
+    pub fn may_be_filled_under(self, stamp: Stamp) -> bool {
+        self.state == SlotState::Empty && self.stamp.is_before(stamp)
+    }
+
     /// Whether a giver has claimed the slot.
     pub fn is_filling(self) -> bool {
         matches!(self.state, SlotState::Filling(_))
+    }
+
+    /// Whether a client may replace this word of a ring's slot by `next`. This function lists every
+    /// transition. A stamp rises when a slot is claimed for filling or closed as a hole, and only then.
+    pub fn may_become(self, next: Slot) -> bool {
+        use SlotState::*;
+        match (self.state, next.state) {
+            (Empty, Filling(_) | Empty) => self.stamp.is_before(next.stamp),
+            (Full, Taking(_)) | (Filling(_) | Taking(_), Full | Empty) => self.stamp == next.stamp,
+            _ => false,
+        }
     }
 
     /// What a claimed slot becomes if its move is committed.
@@ -218,6 +234,9 @@ impl LeaseWord {
     /// How many values the heartbeat has.
     pub const HEARTBEATS: u16 = 1 << 15;
 
+    /// The most generations that a joiner passes over.
+    pub const SKIP_MAX: u16 = 255;
+
     /// The lease word of a seat that was never used.
     pub const FORMATTED: LeaseWord = LeaseWord {
         state: SeatState::Free,
@@ -283,16 +302,18 @@ impl LeaseWord {
             && later.generation.wrapping_sub(self.generation) <= resumes
     }
 
-    /// The word with which a client joins a seat that has this word.
-    pub fn joined(self) -> LeaseWord {
+    /// The word with which a client joins a seat that has this word. It passes over `skip`
+    /// generations, which is at most [`SKIP_MAX`](Self::SKIP_MAX).
+    pub fn joined(self, skip: u16) -> LeaseWord {
         let (heartbeat, log_tail) = (LeaseWord::FORMATTED.heartbeat, 0);
-        LeaseWord { heartbeat, log_tail, ..self.next_generation(SeatState::Live) }
+        let before = LeaseWord { generation: self.generation.wrapping_add(skip), ..self };
+        LeaseWord { heartbeat, log_tail, ..before.next_generation(SeatState::Live) }
     }
 
-    /// Whether a joiner may have written this word. Its seat may then still show the client info of
-    /// the holder before, since a joiner writes its own only before its first renewal.
+    /// Whether a joiner may have written this word. Its seat may then still have the holder word of
+    /// the client before, since a joiner sets its own only before its first renewal.
     pub fn may_be_new(self) -> bool {
-        let joined = self.joined();
+        let joined = self.joined(0);
         (self.state, self.heartbeat, self.log_tail) == (joined.state, joined.heartbeat, 0)
     }
 
@@ -309,7 +330,8 @@ impl LeaseWord {
             match (self.state, next.state, next.generation.wrapping_sub(self.generation)) {
                 (from, to, 0) if from == to => !matches!(from, Free | Corrupt | Evicted),
                 (Resuming, Live, 0) | (Fenced, Reclaiming, 0) => true,
-                (Free, Live, 1) | (Live | Resuming, Resuming, 1) | (Fenced, Corrupt, 1) => true,
+                (Free, Live, rise @ 1..) => rise - 1 <= LeaseWord::SKIP_MAX,
+                (Live | Resuming, Resuming, 1) | (Fenced, Corrupt, 1) => true,
                 (from, Fenced, 1) => from.is_leased() || from == Quarantined,
                 (Live | Reclaiming, Quarantined, 1)
                 | (Live | Reclaiming | Quarantined, Free, 1) => true,

@@ -8,7 +8,8 @@ use keelring_verbs::WorkList;
 
 use super::seat::Seat;
 use super::word::Lease;
-use crate::layout::{ClientId, ClientInfo, LeaseWord, SeatState};
+use crate::layout::{ClientId, ClientInfo, HolderWord, LeaseWord, SeatState};
+use crate::timing::LEASE;
 use crate::{Branch, Connection, Fault, Unusable};
 
 /// How many seats a joiner reads at first, and by what factor that grows if none of them is free.
@@ -20,17 +21,56 @@ impl Seat {
     pub async fn join(conn: &Connection, name: &str, id: ClientId) -> Result<Seat, Fault> {
         loop {
             let (index, free) = find_free_seat(conn).await?;
-            let live = free.joined();
+            // After a rollback, the clients of the lost time and of the new time start from the same
+            // word. A random generation keeps nearly all their words and owner tags apart.
+            let skip = conn.pick(usize::from(LeaseWord::SKIP_MAX) + 1) as u16;
+            let (live, mut work) = (free.joined(skip), WorkList::labelled("join"));
+            // The holder word is read before the seat is ours. So however late our CAS of that word
+            // lands, it cannot replace a later client's.
+            let before = work.read_word(conn.layout.holder(index));
+            work.fence();
             let mut lease = Lease::seen(conn, index, free);
-            if lease.cas(conn, WorkList::labelled("join"), live).await?.is_ok() {
-                let client_info = ClientInfo { name: name.into(), id, ..ClientInfo::default() };
-                let mut work = WorkList::labelled("join");
-                work.write(conn.layout.client_info(index), &client_info.encode());
-                // This reads the settings word after the seat was taken, which a removal relies on.
-                conn.post_and_read_counters(work).await?;
-                return Ok(Seat::new(conn, lease));
+            let Ok(replies) = lease.cas(conn, work, live).await? else { continue };
+            let (before, holder) = (replies.word(before), HolderWord::new(id, live.generation));
+
+            let client_info = ClientInfo { name: name.into(), id, ..ClientInfo::default() };
+            let mut work = WorkList::labelled("join");
+            let found = work.cas(conn.layout.holder(index), before, holder.0);
+            // The sequence number rises as far as the generation, so that it still shows a wrap.
+            work.faa(conn.layout.sequence(index), skip.into());
+            work.write(conn.layout.client_info(index), &client_info.encode());
+            // This reads the settings word after the seat was taken, which a removal relies on.
+            // If the CAS loses, we or an earlier joiner froze for a lease. We then abandon the seat.
+            if conn.post_and_read_counters(work).await?.word(found) == before {
+                lease.joined_as(holder, skip);
+                let mut seat = Seat::new(conn, lease);
+                seat.introduction = client_info;
+                return Ok(seat);
             }
         }
+    }
+
+    /// Writes our name and id again, if a late WRITE of an earlier holder has replaced them. Only a
+    /// node without the keep-alive lets that happen. It is checked once in each lease.
+    pub(super) async fn restore_name(&mut self, conn: &Connection) -> Result<(), Fault> {
+        if conn.session.server_hello().keep_alive || conn.now() < self.name_checked_at + LEASE {
+            return Ok(());
+        }
+        self.name_checked_at = conn.now();
+        let address = conn.layout.client_info(self.index()) + ClientInfo::COUNTERS_LEN as u64;
+        let name = self.introduction.encode().split_off(ClientInfo::COUNTERS_LEN);
+        let until = self.lease.writable_until();
+        let restore = async {
+            let mut work = WorkList::labelled("name");
+            let read = work.read(address, name.len());
+            if conn.post(work).await?.bytes(read) != name && conn.now() <= until {
+                let mut work = WorkList::labelled("name");
+                work.write(address, &name);
+                conn.post(work).await?;
+            }
+            Ok(())
+        };
+        self.keep_during(conn, restore).await
     }
 
     /// Takes a seat under a reclaimer's short lease, to pass pages through it that no worker will

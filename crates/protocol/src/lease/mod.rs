@@ -29,5 +29,6 @@ mod transaction;
 mod word;
 
 pub(crate) use detector::{Evidence, FailureDetector, Jobs, Scan, ServiceHistory, alongside};
+pub use reclaim::free_stray_claims;
 pub(crate) use seat::Seat;
 pub(crate) use table_moves::{Claimed, Freed, parts_per_commit};

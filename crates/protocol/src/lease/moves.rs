@@ -41,7 +41,7 @@ impl Seat {
             self.finish(conn).await?;
         }
         let gives = batch_lens(self.leaving.len(), geometry.batch as usize);
-        let gives = gives.take(conn.layout.gives_max()).count();
+        let gives = gives.take(conn.layout.gives_max().min(self.quarantine.gives_max())).count();
         let request = Request {
             takes,
             skipped_batches,
@@ -57,7 +57,7 @@ impl Seat {
         conn: &Connection,
         request: Request,
     ) -> Result<bool, Fault> {
-        if self.quarantine.has_used_its_share(conn) {
+        if !self.may_commit(conn).await? {
             return Ok(false);
         }
         let request = Request { until: self.lease.writable_until(), ..request };
@@ -197,7 +197,8 @@ impl Seat {
     /// What a seat does when it has nothing to move: shortens its ledger, and makes room for the
     /// next record.
     pub async fn compact(&mut self, conn: &Connection) -> Result<(), Fault> {
-        if self.quarantine.has_used_its_share(conn) {
+        self.restore_name(conn).await?;
+        if !self.may_commit(conn).await? {
             return self.finish(conn).await;
         }
         if self.is_finished() {

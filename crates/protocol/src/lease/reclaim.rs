@@ -136,13 +136,12 @@ pub(super) async fn end_quarantine(
         return Ok(());
     }
 
-    let (slot_refs, segments) = tagged(conn, |seat| ours.contains_key(&seat)).await?;
+    let (slot_refs, segments) = tagged(conn, |_| true).await?;
     // If we were slow, a seat may have a new holder by now, whose owner tags we must not touch.
     let lease_words = conn.read_lease_words("clean").await?;
     ours.retain(|&index, lease| lease_words[usize::from(index)] == lease.word());
-    let is_ours = |owner_tag: OwnerTag| ours.contains_key(&owner_tag.seat);
-
-    conn.cas_all(&removals(&conn.layout, &slot_refs, &segments, is_ours)).await?;
+    let is_over = |tag: OwnerTag| ours.contains_key(&tag.seat) || is_stray(tag, &lease_words);
+    conn.cas_all(&removals(&conn.layout, &slot_refs, &segments, is_over)).await?;
 
     for mut lease in ours.into_values() {
         let free = lease.word().next_generation(SeatState::Free);
@@ -151,6 +150,25 @@ pub(super) async fn end_quarantine(
         }
     }
     Ok(())
+}
+
+/// Frees the slots and segments that carry the owner tag of a free seat, and says how many those
+/// were. It is safe while clients run. The end of any quarantine does the same.
+///
+/// # Errors
+///
+/// Fails if the session does.
+pub async fn free_stray_claims(conn: &Connection) -> Result<usize, Fault> {
+    let (slot_refs, segments) = tagged(conn, |_| true).await?;
+    let lease_words = conn.read_lease_words("clean").await?;
+    let is_over = |owner_tag| is_stray(owner_tag, &lease_words);
+    conn.cas_all(&removals(&conn.layout, &slot_refs, &segments, is_over)).await
+}
+
+/// Whether an owner tag is from a claim that landed after its seat's quarantine. The claimer could
+/// not renew, so it never wrote there. The lease words must have been read after the owner tag.
+fn is_stray(owner_tag: OwnerTag, lease_words: &[LeaseWord]) -> bool {
+    lease_words.get(usize::from(owner_tag.seat)).is_some_and(|at| at.state == SeatState::Free)
 }
 
 /// The slots and segments that carry the owner tags of some seats.

@@ -31,6 +31,9 @@ pub(crate) struct Seat {
     pub(super) ledger: Ledger,
     pub(super) segment_cache: SegmentCache,
     pub(super) client_info: ClientInfo,
+    /// The client info with which we joined, and when we last saw that it still has our name.
+    pub(super) introduction: ClientInfo,
+    pub(super) name_checked_at: Instant,
     pub(super) seal: Seal,
     /// Whether the seat was taken over from a holder whose WRITEs may still land.
     pub(super) is_inherited: bool,
@@ -60,6 +63,8 @@ impl Seat {
             ledger: Ledger::new(&conn.layout),
             segment_cache: SegmentCache::default(),
             client_info: ClientInfo::default(),
+            introduction: ClientInfo::default(),
+            name_checked_at: conn.now(),
             seal: Seal::None,
             yielded_at: conn.now(),
             has_spare: false,
@@ -162,8 +167,17 @@ impl Seat {
         let before = self.lease.word();
         let outcome = self.lease.cas(conn, work, to).await?;
         let replies = self.unless_lost(conn, outcome).await?;
+        if self.transaction.is_staged() {
+            self.quarantine.commit_won();
+        }
         self.follow_log_tail(conn, before);
         Ok(replies)
+    }
+
+    /// Whether the seat may risk another commit, given those that have broken lately.
+    pub(super) async fn may_commit(&mut self, conn: &Connection) -> Result<bool, Fault> {
+        let outcome = self.lease.keep_during(conn, self.quarantine.allows_commit(conn)).await?;
+        self.unless_lost(conn, outcome).await
     }
 
     /// Passes an outcome on, or gives the seat up if the lease was lost on the way.
@@ -234,7 +248,7 @@ impl Seat {
         }
         let segments = std::mem::take(&mut self.segment_cache.in_doubt);
         let quarantined = quiet_at.map(|until| (&mut self.quarantine, until));
-        self.transaction.withdraw(&conn.layout, segments, quarantined);
+        self.transaction.withdraw(conn, segments, quarantined);
     }
 
     /// Queues the CASes that free the segments which hold no record.

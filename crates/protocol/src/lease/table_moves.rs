@@ -191,7 +191,7 @@ impl Seat {
     async fn may_claim(&mut self, conn: &Connection) -> Result<bool, Fault> {
         self.finish(conn).await?;
         self.renew_or_yield(conn).await?;
-        Ok(!self.quarantine.has_used_its_share(conn) && conn.now() <= self.lease.writable_until())
+        Ok(self.may_commit(conn).await? && conn.now() <= self.lease.writable_until())
     }
 }
 

@@ -109,10 +109,11 @@ impl Transaction {
     /// memory that they aim at, and until when.
     pub fn withdraw(
         &mut self,
-        layout: &Layout,
+        conn: &Connection,
         segments_in_doubt: Vec<Segment>,
         mut quarantined: Option<(&mut Quarantine, Instant)>,
     ) {
+        let layout = &conn.layout;
         let Claims { taking, filling, unreadable, in_doubt } = std::mem::take(&mut self.claims);
         let takes = taking.into_iter().map(|(slot_ref, _)| slot_ref).chain(unreadable);
         self.due.extend(takes.map(|slot_ref| slot_ref.undo(layout)));
@@ -131,7 +132,7 @@ impl Transaction {
         let staged = self.staged.take().map(|(staged, _)| staged);
         exposed.extend(staged.iter().flat_map(|at| &at.fresh).map(|at| at.release(layout)));
         match quarantined.filter(|_| staged.is_some()) {
-            Some((quarantine, until)) => quarantine.hold_commit(exposed, until),
+            Some((quarantine, until)) => quarantine.hold_commit(exposed, until, conn.now()),
             None => self.due.extend(exposed),
         }
     }

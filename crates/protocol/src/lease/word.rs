@@ -4,6 +4,8 @@
 //! therefore also has a 64-bit *sequence number*, which an FAA raises along with every CAS of a
 //! holder. A holder that is merely out of date, for however long and for whatever reason, can only
 //! have seen lower numbers than the server has now. A lower number on the server proves a rollback.
+//! After a rollback, another client can bring the same word and number about again. So a holder that
+//! resumes also checks that the seat's holder word is still its own.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -11,7 +13,9 @@ use std::time::Duration;
 use futures_util::future::{Either, select};
 use keelring_verbs::{Replies, WorkList};
 
-use crate::layout::{FORMAT_WORD, FORMAT_WORD_POISONED, LeaseWord, OwnerTag};
+use crate::layout::{
+    FORMAT_WORD, FORMAT_WORD_POISONED, HolderWord, LeaseWord, OwnerTag, SeatState,
+};
 use crate::timing::{PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, WRITE_AGE_MAX};
 use crate::{Branch, Connection, Fault, Instant, Unusable};
 
@@ -27,6 +31,8 @@ pub(super) struct Lease {
     pub len: Duration,
     /// The node's incarnation when the word was last confirmed.
     incarnation: u64,
+    /// The holder word that we set when we joined.
+    holder: Option<HolderWord>,
     /// The word as last confirmed.
     word: LeaseWord,
     /// Words that our unanswered CASes may have put in its place.
@@ -63,12 +69,19 @@ impl Lease {
             format_id: conn.layout.format_id,
             len: conn.layout.geometry.lease,
             incarnation: conn.session.server_hello().incarnation,
+            holder: None,
             word,
             proposals: Vec::new(),
             sequence: None,
             renewed_at: conn.now(),
             confirmed_at: conn.now(),
         }
+    }
+
+    /// Notes that our join has set the holder word, and has added `skip` to the sequence number.
+    pub fn joined_as(&mut self, holder: HolderWord, skip: u16) {
+        self.holder = Some(holder);
+        self.sequence = self.sequence.map(|sequence| sequence.wrapping_add(skip.into()));
     }
 
     pub fn word(&self) -> LeaseWord {
@@ -133,6 +146,12 @@ impl Lease {
         if self.word.has_same_client(to) {
             to.heartbeat = self.word.heartbeat_after(posted_at - self.renewed_at);
         }
+        // Any new session may lead to restored memory, even under the same incarnation of the node.
+        let holder = (to.state == SeatState::Resuming).then(|| {
+            let read = work.read_word(conn.layout.holder(self.seat));
+            work.fence();
+            read
+        });
         let found = work.cas(conn.layout.lease_word(self.seat), self.word.word(), to.word());
         let sequence = work.faa(conn.layout.sequence(self.seat), 1);
         self.proposals.push(to);
@@ -140,6 +159,15 @@ impl Lease {
         let (found, sequence) = (LeaseWord::from_word(replies.word(found)), replies.word(sequence));
         // This CAS has been answered, so it is no longer among those that may have won unseen.
         self.proposals.pop();
+        // Another client had joined, and yet the seat is in a state that only we brought about.
+        if holder.is_some_and(|read| Some(HolderWord(replies.word(read))) != self.holder)
+            && matches!(
+                self.explain(found, sequence),
+                None | Some(Loss::Suspected | Loss::OwnProposal(_))
+            )
+        {
+            return Ok((replies, Err(Loss::RolledBack)));
+        }
         if let Some(loss) = self.explain(found, sequence) {
             return Ok((replies, Err(loss)));
         }

@@ -85,7 +85,8 @@ impl Record {
         let (moves, toggles) = (reader.u32()?, reader.u32()?);
         let slot_ref = |_| {
             let slot = reader.u32().filter(|&slot| slot < layout.all_slots())?;
-            Some(SlotRef { slot, word: Slot::from_word(reader.u64()?) })
+            let word = Slot::from_word(reader.u64()?);
+            word.owner_tag().map(|_| SlotRef { slot, word })
         };
         Some(Record {
             held,

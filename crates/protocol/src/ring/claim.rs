@@ -3,9 +3,9 @@
 use keelring_verbs::{Bytes, Replies, Word, WorkList};
 
 use super::SlotRef;
-use super::ticket::{PendingTicket, Ticket, TicketRequest, Tickets};
+use super::ticket::{PendingTicket, Ticket, TicketRequest, Tickets, pass_occupied_slots};
 use crate::connection::CasOp;
-use crate::layout::{OwnerTag, Slot, SlotState};
+use crate::layout::{MOVES_MAX, OwnerTag, Slot, SlotState};
 use crate::tuning::{EXTRA_TRIES, TICKET_TRIPS_MAX};
 use crate::{Branch, Connection, Fault, Instant};
 
@@ -86,6 +86,8 @@ impl Attempt {
     /// that holds no page, and is quarantined with our seat.
     fn post(&self, conn: &Connection, work: &mut WorkList) -> (Word, Option<Bytes>) {
         let (layout, SlotRef { slot, word }) = (&conn.layout, self.claim);
+        assert!(slot < layout.slots(), "slot {slot} is not in the ring");
+        assert!(self.expect.may_become(word), "{:?} cannot become {word:?}", self.expect);
         work.label(if self.is_take() { "take.claim" } else { "give.claim" });
         let found = work.cas(layout.slot(slot), self.expect.word(), word.word());
         (found, self.is_take().then(|| work.read(layout.body(slot), layout.body_len())))
@@ -142,6 +144,11 @@ impl Claims {
         request: Request,
         (at_hand, due): (&mut Tickets, &mut Vec<CasOp>),
     ) -> Result<(), Fault> {
+        assert!(self.moves().next().is_none(), "the claims of one commit are made together");
+        assert!(request.gives <= MOVES_MAX, "one commit gives {} batches", request.gives);
+        if request.gives > 0 && at_hand.found_no_room {
+            pass_occupied_slots(conn).await?;
+        }
         let take =
             |ticket| Attempt::take_at(conn, PendingTicket::new(ticket, conn.now()), owner_tag);
 
@@ -213,6 +220,9 @@ impl Claims {
                 again(false, self.filling.is_empty(), request.gives),
             );
         }
+        at_hand.found_no_room = request.gives > 0 && self.filling.is_empty();
+        assert!(self.filling.len() <= request.gives, "more slots were claimed than can be filled");
+        debug_assert!(self.moves().all(|claim| claim.word.owner_tag() == Some(owner_tag)));
         Ok(())
     }
 

@@ -3,6 +3,9 @@
 //! A ticket only says where to look. A client claims a slot by one CAS on the slot's word, which
 //! leaves the claimer's owner tag there. So nobody ever waits for a slot. Other clients pass a
 //! claimed slot now, and can finish or undo the move later.
+//!
+//! The assertions here check what this client is about to post. None depends on what it has read,
+//! because remote memory may be corrupt.
 
 mod claim;
 mod read;
@@ -27,12 +30,14 @@ pub(crate) struct SlotRef {
 impl SlotRef {
     /// The CAS that completes this claim's move, once that is committed.
     pub fn finish(self, layout: &Layout) -> CasOp {
+        assert!(self.word.owner_tag().is_some(), "{self:?} is finished, but not claimed");
         let step = if self.word.is_filling() { "give.finish" } else { "take.finish" };
         self.cas_op(layout, step, self.word.finished())
     }
 
     /// The CAS that withdraws this claim, once its move can never be committed.
     pub fn undo(self, layout: &Layout) -> CasOp {
+        assert!(self.word.owner_tag().is_some(), "{self:?} is undone, but not claimed");
         self.cas_op(layout, "undo", self.word.undone())
     }
 

@@ -177,11 +177,9 @@ impl Sweeper {
             SlotState::Empty if settled => {}
             SlotState::Empty => {
                 if aged && notes.holes.len() < NOTES_MAX {
-                    notes.holes.push(slot_ref.cas_op(
-                        &conn.layout,
-                        "sweep",
-                        Slot { stamp, ..word },
-                    ));
+                    let closed = Slot { stamp, ..word };
+                    assert!(word.may_become(closed), "{word:?} is no hole under {stamp:?}");
+                    notes.holes.push(slot_ref.cas_op(&conn.layout, "sweep", closed));
                 }
             }
             SlotState::Full if self.corrupt.contains(&slot_ref) => notes.corrupt = true,
@@ -230,6 +228,7 @@ impl Sweeper {
 
         if !notes.full.is_empty() {
             conn.took(Branch::SkippedBatchFound);
+            assert!(notes.full.iter().all(|at| at.word.state == SlotState::Full));
             // Other sweepers have the same list, so each sweeper starts at a random place in it.
             let start = conn.pick(notes.full.len());
             notes.full.rotate_left(start);

@@ -5,8 +5,13 @@
 
 use keelring_verbs::{Replies, Word, WorkList};
 
+use crate::connection::Lane;
+use crate::layout::Slot;
 use crate::tuning::{DEEP_LANE, TICKET_KEPT_FOR, TICKETS_AHEAD_MAX};
-use crate::{Branch, Connection, Instant};
+use crate::{Branch, Connection, Fault, Instant};
+
+/// The most slots of each lane that a giver reads in search of room. All lanes fit in one work list.
+const LOOK_AHEAD: u64 = 2048;
 
 /// A position in a lane.
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +42,8 @@ pub(crate) struct Tickets {
     gives: Vec<Ticket>,
     /// Tickets for taking that came too early for their givers.
     pending: Vec<PendingTicket>,
+    /// Whether every ticket of the last attempt to give led to an occupied slot.
+    pub(super) found_no_room: bool,
 }
 
 /// The draws that will top up [`Tickets`].
@@ -111,6 +118,37 @@ impl Tickets {
         self.gives.retain(|ticket| ticket.number >= conn.lanes()[ticket.lane as usize].head);
         self.gives.drain(..count.min(self.gives.len())).collect()
     }
+}
+
+/// Moves each lane's tail to the next slot that a giver can claim.
+///
+/// Skipped batches and quarantined slots can form a long run ahead of a tail. Tickets would pass
+/// that run only one slot at a time. A crash here leaves nothing, since no ticket is kept.
+pub(super) async fn pass_occupied_slots(conn: &Connection) -> Result<(), Fault> {
+    let (layout, lanes, mut work) = (&conn.layout, conn.lanes().clone(), WorkList::new());
+    let len = u64::from(layout.lane_len);
+    work.label("give.draw");
+    let mut read = |(lane, seen): (u32, &Lane)| {
+        let count = (len - seen.tail % len).min(LOOK_AHEAD);
+        work.read(layout.slot(layout.locate(lane, seen.tail).0), 8 * count as usize)
+    };
+    let reads: Vec<_> = (0..).zip(&lanes).map(&mut read).collect();
+    let replies = conn.post(work).await?;
+
+    let mut work = WorkList::labelled("give.draw");
+    for ((lane, seen), read) in (0..).zip(lanes).zip(reads) {
+        let (_, stamp) = layout.locate(lane, seen.tail);
+        let is_occupied = |word: &Slot| !word.may_be_filled_under(stamp);
+        let run = replies.words(read).map(Slot::from_word).take_while(is_occupied).count() as u64;
+        if run > 0 {
+            // If this loses, other givers are moving the tail.
+            work.cas(layout.tail(lane), seen.tail, seen.tail.saturating_add(run));
+        }
+    }
+    if !work.is_empty() {
+        conn.post_and_read_counters(work).await?;
+    }
+    Ok(())
 }
 
 /// A draw that has been added to a work list.

@@ -12,7 +12,7 @@ use keelring_protocol::layout::{Slot, SlotState};
 use super::{Checker, Ownership, Page, Stage, Verdict};
 use crate::client_view::{ClientView, Refusal};
 use crate::environment::Environment;
-use crate::executor::{Time, ms};
+use crate::executor::{Time, extend, ms};
 use crate::orders::NOTICE;
 
 /// A page that is grabbable goes to a client that asks for this long, unless another gets it.
@@ -105,6 +105,12 @@ impl Checker {
             env.count_fault("ring_choked");
             self.choked_at = env.now();
         }
+        let processes = self.processes.borrow();
+        for process in processes.iter().filter(|at| at.has_broken_many_commits()) {
+            if is_short_of_room(env) {
+                extend(&process.link_troubled_until, env.now());
+            }
+        }
         let is_stuck = |page: &Page, due: &Due| {
             matches!(page.holder, Some(Holder::Seat(_))) && !due.is_reserved
         };
@@ -120,7 +126,7 @@ impl Checker {
         match refusal {
             _ if may_think_it_withdrawn(client) => Ok(()),
             Refusal::Busy if who.is_evicted() => Ok(()),
-            Refusal::Empty => match self.overdue(env, env.now()).next() {
+            Refusal::Empty => match self.overdue(env, client.looked_at()).next() {
                 Some((id, page, due)) => {
                     Err(("false_empty", format!("for {who}; {}", describe(id, page, &due))))
                 }
@@ -167,7 +173,9 @@ fn may_think_it_withdrawn(client: &ClientView) -> bool {
     let env = client.env();
     let Some(lends_since) = env.lends_since.get() else { return false };
     let troubled_until = client.process.troubled_until().max(env.node.troubled_until());
-    let has_rejoined = client.opened_at.get().is_some_and(|at| at > lends_since);
+    // A client that was paused can open its seat on a reply from before the change.
+    let has_rejoined = client.opened_at.get().is_some_and(|at| at > lends_since)
+        && client.renewed_at.get() > lends_since;
     let could_learn_at = if has_rejoined { lends_since } else { lends_since.max(troubled_until) };
     env.now() < could_learn_at.saturating_add(NOTICE)
 }
@@ -179,6 +187,16 @@ fn is_choked(env: &Environment) -> bool {
     let slots = (0..layout.slots()).map(|slot| Slot::from_word(env.node.word(layout.slot(slot))));
     slots.clone().all(|slot| slot.state != SlotState::Empty)
         && slots.filter(|slot| slot.is_filling()).count() as u32 > layout.shallow
+}
+
+/// Whether more slots are FILLING than EMPTY, or three quarters of the segments are in use. Only then
+/// may a client wait whose commits keep breaking.
+fn is_short_of_room(env: &Environment) -> bool {
+    let (node, layout) = (&env.node, &env.node.layout);
+    let slots = (0..layout.slots()).map(|slot| Slot::from_word(node.word(layout.slot(slot))));
+    let empty = slots.clone().filter(|slot| slot.state == SlotState::Empty).count();
+    let free = (0..layout.segments).filter(|&at| node.word(layout.owner(at)) == 0).count();
+    slots.filter(|slot| slot.is_filling()).count() > empty || 4 * free < layout.segments as usize
 }
 
 fn describe(id: usize, page: &Page, due: &Due) -> String {

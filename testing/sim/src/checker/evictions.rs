@@ -56,6 +56,13 @@ impl Checker {
         {
             return Err(("double_hold", format!("{by} did not wait a lease after an eviction")));
         }
+        if new.state == SeatState::Resuming && !by.life.is_dead() {
+            // A client that resumes answers again for the takes that landed after its session broke.
+            let own = self.pages.iter_mut().filter(|page| page.holder == Some(Holder::Seat(seat)));
+            for page in own.filter(|page| matches!(page.ownership, Ownership::Orphaned)) {
+                page.ownership = Ownership::Claimed(by.clone());
+            }
+        }
         // A join does not count, since a client abandons a join whose reply was lost.
         let rejoined_at = self.rejoined_at.get_mut(&by.id());
         if old.state == SeatState::Free {

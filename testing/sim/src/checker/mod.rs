@@ -146,11 +146,15 @@ impl Checker {
     /// Whether the client's lease has yet to expire. If the server has forgotten the lease, only
     /// the client's validity window remains, on a clock that may be slow.
     fn is_live(&self, client: &ClientView) -> bool {
+        client.env().now() < self.live_until(client)
+    }
+
+    fn live_until(&self, client: &ClientView) -> Time {
         let env = client.env();
         let valid_until = VALIDITY_WINDOW + VALIDITY_WINDOW / 100;
         let lease =
             if self.is_forgotten(client) { valid_until } else { env.scenario.geometry.lease };
-        env.now() < client.renewed_at.get() + lease
+        client.renewed_at.get() + lease
     }
 
     fn set_stage(&mut self, client: &Rc<ClientView>, page: u32, stage: Stage) {
@@ -185,15 +189,16 @@ impl Checker {
     pub fn grabbed(&mut self, client: &Rc<ClientView>, pages: &[u32]) -> Verdict {
         let (who, now) = (&client.process, client.env().now());
         let outages = [&client.env().node.away, &who.requests_cut, &who.replies_cut];
-        if outages.iter().any(|outage| outage.age(now) > ms(1_000)) {
+        if outages.iter().any(|outage| outage.age(now) > ms(1_000) + (now - client.looked_at())) {
             return Err(("guessed", format!("{who} got {pages:?} over 1 s into an outage")));
         }
-        if !self.is_live(client) {
+        if client.looked_at() >= self.live_until(client) {
             return Err(("double_hold", format!("{who} got {pages:?} after its lease expired")));
         }
         for &id in pages {
             self.set_stage(client, id, Stage::Held);
-            if let Some(other_holder) = self.other_holder(who, id) {
+            if let Some(other_holder) = self.other_holder(who, id).filter(|_| self.is_live(client))
+            {
                 return Err((
                     "double_hold",
                     format!("{who} got page {id}, which {other_holder} has"),

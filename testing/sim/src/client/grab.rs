@@ -1,5 +1,6 @@
 //! A worker's grab, through the shipped cache, and what the checker is told of it.
 
+use std::cell::Cell;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -10,9 +11,12 @@ use keelring_protocol::cache::{self, Grab, Handle, Step};
 use super::{Client, limits};
 use crate::checker::{Answer, Checker};
 use crate::client_view::Refusal;
-use crate::executor::Time;
+use crate::executor::{Time, ms};
 use crate::platform::Rival;
 use crate::trace::trace;
+
+/// The longest times for which workers are preempted. The last outlasts a lease and its reclaim.
+const PREEMPTIONS: [Duration; 4] = [ms(1), ms(100), ms(1_000), ms(8_000)];
 
 impl Client {
     /// Grabs at least one page and up to `count`, or says why not. The client has one server.
@@ -47,8 +51,11 @@ impl Client {
         let (cache, began, mut pages) = (&*self.cache, self.process.time(), Vec::new());
         let (least, most) = count.clone().into_inner();
         self.tell_of_asking(least);
+        let (is_alone, stalled) =
+            (rival.is_none() && !patience.is_zero(), Cell::new(Duration::ZERO));
         let outcome = loop {
-            if let Some(page) = (most == 1).then(|| cache.try_grab()).flatten() {
+            let fast = || self.preempted(is_alone, &stalled, || cache.try_grab());
+            if let Some(page) = (most == 1).then(fast).flatten() {
                 pages.push(page);
                 break Ok(1);
             }
@@ -56,7 +63,8 @@ impl Client {
             let mut grab = Grab::new(cache, least, most, patience.mul_f64(1.01));
             let poll = || {
                 cache.platform().rival.replace(rival.clone());
-                let step = grab.poll(&mut pages);
+                let may_stall = is_alone && pages.is_empty();
+                let step = self.preempted(may_stall, &stalled, || grab.poll(&mut pages));
                 cache.platform().rival.take();
                 if matches!(step, Step::Wait(_)) && !pages.is_empty() {
                     self.world().count_fault("grab_waited_with_pages");
@@ -71,6 +79,10 @@ impl Client {
         };
         if !outcome.map_or(pages.is_empty(), |got| got == pages.len() && count.contains(&got)) {
             self.world().fail("wrong_page", format!("asked for {count:?}: {outcome:?}, {pages:?}"));
+        }
+        if !stalled.get().is_zero() && self.is_closing() {
+            // A close ends the use of every page, also of those that a grab is just handing out.
+            return Err(Refusal::Other);
         }
         if pages.iter().any(|page| page.server() != pages[0].server()) {
             self.world().count_fault("grab_spanned_servers");
@@ -93,19 +105,47 @@ impl Client {
             Err(_) => Answer::Refused,
         };
         self.tell_of_answer(least, answer);
+        // A worker is not asking for pages while it is preempted.
+        let asked_since = if stalled.get().is_zero() { began } else { self.process.time() };
         for client in self.servers.all() {
             match outcome {
                 Err(cache::Refusal::Contention | cache::Refusal::Unreachable(_)) if was_limited => {
                     client.tell_of_refusal(Refusal::Other, began)
                 }
                 Ok(_) => client.tell_of_pages(&pages),
-                Err(refusal) => client.tell_of_refusal(client.classify(refusal, least), began),
+                Err(refusal) => {
+                    client.tell_of_refusal(client.classify(refusal, least), asked_since)
+                }
             }
         }
         if outcome.is_ok() {
             limits::check_grab(&self.servers.all());
         }
         outcome.map(|_| pages).map_err(|refusal| self.classify(refusal, least))
+    }
+
+    /// Makes one call of the cache, in which the worker may be preempted before it has popped a page.
+    /// The time for which it was is added to `stalled`.
+    fn preempted<T>(&self, may: bool, stalled: &Cell<Duration>, call: impl FnOnce() -> T) -> T {
+        let (platform, world) = (self.cache.platform(), self.world());
+        let chance = if world.workers_stopped.get() { 0 } else { world.scenario.preemptions };
+        platform.preempted_for.take();
+        if may && chance > 0 && world.rng.percent(chance) {
+            let (cache, grabbed) = (self.cache.clone(), self.cache.grabbed());
+            let span = world.rng.up_to(world.rng.pick(&PREEMPTIONS));
+            let mut points = 0..world.rng.below(9);
+            platform.preemption.set(Some(Box::new(move || {
+                let is_due = points.next().is_none();
+                if is_due && cache.grabbed() == grabbed {
+                    cache.platform().preempt(span);
+                }
+                is_due
+            })));
+        }
+        let result = call();
+        platform.preemption.take();
+        stalled.update(|sum| sum + platform.preempted_for.get());
+        result
     }
 
     fn classify(&self, refusal: cache::Refusal, least: usize) -> Refusal {

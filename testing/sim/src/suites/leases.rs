@@ -69,12 +69,12 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     }
 }
 
-fn inject(world: &World, kind: Kind, millis: u64, victim: &Rc<Process>) {
+pub(super) fn inject(world: &World, kind: Kind, millis: u64, victim: &Rc<Process>) {
     world.inject(Injection { kind, span: ms(millis) }, victim);
 }
 
 /// Starts a client that holds one page and does nothing.
-async fn start_holder(world: &Rc<World>) -> Rc<Client> {
+pub(super) async fn start_holder(world: &Rc<World>) -> Rc<Client> {
     let client = Client::start(world, Policy::PLAIN);
     while client.grab(1, REFUSAL_LIMIT).await.is_err() {
         world.sleep(ms(10)).await;

@@ -1,5 +1,6 @@
 //! The kinds of run. Each makes a whole run from one number, its seed.
 
+mod coincidences;
 mod crash_points;
 mod crowds;
 mod fleets;
@@ -26,6 +27,10 @@ pub enum Suite {
     Storms,
     /// One small script, with each fault between each two of its verbs.
     CrashPoints,
+    /// Scripts for what random faults bring about only once in millions of runs.
+    Coincidences,
+    /// Storms in which workers lose their processors between the reads of a grab.
+    Preemptions,
     /// Long or large runs: crash loops, flapping links, dead fleets and long outages.
     Ordeals,
     /// Random faults on up to a hundred clients that fight for too few pages.
@@ -57,9 +62,11 @@ pub enum Suite {
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 15] = [
+    pub const ALL: [(&str, Suite); 17] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
+        ("coincidences", Suite::Coincidences),
+        ("preemptions", Suite::Preemptions),
         ("ordeals", Suite::Ordeals),
         ("crowds", Suite::Crowds),
         ("fleets", Suite::Fleets),
@@ -80,6 +87,8 @@ impl Suite {
         match self {
             Suite::Storms => 4_000,
             Suite::CrashPoints => crash_points::count(),
+            Suite::Coincidences => 4 * coincidences::COUNT,
+            Suite::Preemptions => 1_000,
             Suite::Ordeals => ordeals::COUNT,
             Suite::Crowds => 12,
             Suite::Fleets => 2 * fleets::COUNT,
@@ -101,6 +110,8 @@ impl Suite {
         match self {
             Suite::Storms => storms::run(seed, traced),
             Suite::CrashPoints => crash_points::run(seed, traced),
+            Suite::Coincidences => coincidences::run(seed, traced),
+            Suite::Preemptions => pools::run_with_preemptions(seed, traced),
             Suite::Ordeals => ordeals::run(seed, traced),
             Suite::Transfers => storms::run_with_stalled_workers(seed, traced),
             Suite::Parcels => parcels::run(seed, traced),

@@ -33,3 +33,12 @@ pub(super) fn scenarios(seed: u64, rng: &Rng) -> Vec<Scenario> {
     };
     (0..servers).map(server).collect()
 }
+
+/// The same storms, on one server or several, while workers are preempted in their grabs.
+pub(super) fn run_with_preemptions(seed: u64, traced: bool) -> Outcome {
+    let rng = Rng::new(seed);
+    let mut scenarios = scenarios(seed, &rng);
+    scenarios.truncate(rng.within(1..=3));
+    scenarios.iter_mut().for_each(|scenario| scenario.preemptions = 20);
+    storms::run_on_pool(scenarios, 0, &rng, traced)
+}

@@ -9,23 +9,10 @@
 
 use std::time::Duration;
 
-use crate::timing::{LEASE_ROUND_TRIPS, SCAN_PERIOD, TICK};
+use crate::timing::{
+    ADMISSION_GAP_MAX, ADMISSION_SLOWDOWN, BRIEF_SESSION, LEASE_ROUND_TRIPS, SCAN_WAIT_MAX, TICK,
+};
 use crate::{Connection, Instant};
-
-/// The most that the wait before a scan counts for. In a longer wait we were not running, and the
-/// server may have been away without our noticing.
-const WAIT_MAX: Duration = SCAN_PERIOD.saturating_add(TICK).saturating_add(TICK);
-
-/// When a client comes back that was kept out along with us, others are expected for this long.
-const ADMISSION_GAP_MAX: Duration = Duration::from_millis(500);
-
-/// Time in which a holder may have been unable to get in counts this many times less. That is so
-/// while the node is behind or is admitting clients, and in a session that turns out to be brief.
-const ADMISSION_SLOWDOWN: f64 = 16.0;
-
-/// A session that is shorter than this is brief. In a longer session, a client that is up to 150 ms
-/// away has had time to notice the server and to make the six round trips that bring it back.
-const BRIEF_SESSION: Duration = Duration::from_secs(1);
 
 /// What the reply to one scan says about the server.
 #[derive(Clone, Copy, Debug, Default)]
@@ -103,13 +90,16 @@ impl ServiceHistory {
         // The clients that resumed since the last scan were kept out along with us only if they
         // had been away since our own disturbance. Others' troubles excuse no silent holder.
         let absent = self.absences.replace(absences).map_or(0, |sum| absences.wrapping_sub(sum));
-        if Duration::from_millis(absent) > self.scanned_at - self.disturbed_at {
+        // Once they have stopped coming, the server is letting everybody in, and the disturbance is over.
+        let has_lasted =
+            self.scanned_at <= self.admitting_until.max(self.disturbed_at + ADMISSION_GAP_MAX);
+        if has_lasted && Duration::from_millis(absent) > self.scanned_at - self.disturbed_at {
             self.admitting_until = now + ADMISSION_GAP_MAX;
         }
         let in_session = now - self.scanned_at.max(self.session_began_at);
         let evidence = Evidence {
             elapsed: now - self.scanned_at,
-            served: in_session.min(WAIT_MAX + round_trip),
+            served: in_session.min(SCAN_WAIT_MAX + round_trip),
             round_trip,
             is_admitting: now < self.admitting_until,
             is_node_behind,

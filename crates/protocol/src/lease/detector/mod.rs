@@ -28,7 +28,7 @@ use window::Window;
 
 use super::reclaim::{end_quarantine, reclaim};
 use crate::connection::CasOp;
-use crate::layout::SeatState;
+use crate::layout::{Layout, SeatState};
 use crate::timing::{RECLAIMER_LEASE, SCAN_PERIOD, TICK, WARDEN_HEAD_START};
 use crate::{Branch, Connection, Fault, Grounds, Instant};
 
@@ -56,6 +56,7 @@ impl FailureDetector {
         }
         let unproven = self.history.begin_session(conn.now());
         self.window.observations.iter_mut().for_each(|seen| seen.take_back(unproven));
+        self.window.is_inherited = !self.window.observations.is_empty();
         conn.clients.set(self.window.estimate_clients(conn));
         let mut jobs = Jobs::new();
         loop {
@@ -107,10 +108,14 @@ impl FailureDetector {
         let (layout, ranges) = (&conn.layout, self.window.ranges(conn));
         let mut work = WorkList::labelled("watch");
         let absences = work.read_word(layout.absences());
-        let reads = ranges.clone().map(|seats| {
-            let address = layout.lease_word(seats.start as u16);
-            (!seats.is_empty()).then(|| work.read(address, 8 * seats.len()))
-        });
+        let mut read_window = |address: fn(&Layout, u16) -> u64| {
+            ranges.clone().map(|seats| {
+                let address = address(layout, seats.start as u16);
+                (!seats.is_empty()).then(|| work.read(address, 8 * seats.len()))
+            })
+        };
+        let lease_words = read_window(Layout::lease_word);
+        let holders = self.window.needs_holders().then(|| read_window(Layout::holder));
         let posted_at = conn.now();
         let replies = conn.post_and_read_counters(work).await?;
 
@@ -120,8 +125,9 @@ impl FailureDetector {
         if evidence.is_admitting {
             conn.took(Branch::WaitedForArrivals);
         }
-        let words = reads.into_iter().flatten().flat_map(|read| replies.words(read));
-        self.window.observe(conn, ranges, words, &evidence);
+        let words = |reads: [_; 2]| reads.into_iter().flatten().flat_map(|at| replies.words(at));
+        let holders = words(holders.unwrap_or_default());
+        self.window.observe(conn, ranges, words(lease_words), holders, &evidence);
         Ok(())
     }
 

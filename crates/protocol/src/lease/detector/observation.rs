@@ -4,11 +4,8 @@ use std::time::Duration;
 
 use super::evidence::Evidence;
 use crate::Instant;
-use crate::layout::{Geometry, LeaseWord, SeatState};
-use crate::timing::{RECLAIMER_LEASE, VALIDITY_WINDOW, with_drift};
-
-/// A heartbeat may have wrapped since an observation that is older than this.
-const AGE_MAX: Duration = Duration::from_secs(60);
+use crate::layout::{Geometry, HolderWord, LeaseWord, SeatState};
+use crate::timing::{OBSERVATION_AGE_MAX, RECLAIMER_LEASE, VALIDITY_WINDOW, with_drift};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Observation {
@@ -17,6 +14,8 @@ pub(super) struct Observation {
     /// The time that counts against the holder. At least this much has passed since the holder
     /// posted the CAS that wrote `word`.
     pub silence: Duration,
+    /// The seat's holder word, if we have read that since `word` last changed.
+    pub holder: Option<HolderWord>,
     /// Whether we have ever seen the holder renew.
     has_renewed: bool,
     /// From when we rely on the holder to watch the seats after its own.
@@ -25,7 +24,8 @@ pub(super) struct Observation {
 
 impl Observation {
     pub fn first(seat: u16, word: LeaseWord, trusted_from: Instant) -> Observation {
-        Observation { seat, word, silence: Duration::ZERO, has_renewed: false, trusted_from }
+        let silence = Duration::ZERO;
+        Observation { seat, word, silence, holder: None, has_renewed: false, trusted_from }
     }
 
     /// This observation, brought up to date after a scan that found `word`.
@@ -33,7 +33,9 @@ impl Observation {
         let silence = match self.allowed(geometry) {
             // A quarantine only waits for time to pass, whoever was running.
             _ if self.word.state == SeatState::Quarantined => self.silence + evidence.elapsed,
-            Some(lease) if evidence.elapsed < AGE_MAX => self.silence + evidence.silence(lease),
+            Some(lease) if evidence.elapsed < OBSERVATION_AGE_MAX => {
+                self.silence + evidence.silence(lease)
+            }
             _ => Duration::ZERO,
         };
         if word.under_suspicion() == self.word.under_suspicion() {
@@ -41,8 +43,22 @@ impl Observation {
         }
         // A lease runs from when its CAS was posted. A CAS that lands late, perhaps from a client
         // that is long dead, wins only the time that its heartbeat covers.
-        let won = self.word.time_until(word).map_or(silence, with_drift);
-        Observation { word, silence: silence.saturating_sub(won), has_renewed: true, ..self }
+        // A joiner's first word does not tell one client from another, so it proves nothing.
+        let covered = self.word.time_until(word).filter(|_| !self.word.may_be_new());
+        let won = covered.map_or(silence, with_drift);
+        let silence = silence.saturating_sub(won);
+        Observation { word, silence, holder: None, has_renewed: true, ..self }
+    }
+
+    /// Whether a new session has found the seat as the last session left it. If not, the memory may
+    /// have been restored meanwhile, and the silence may have been another client's.
+    pub fn is_unchanged(&self, word: LeaseWord, holder: Option<HolderWord>) -> bool {
+        self.holder == holder && self.word.under_suspicion() == word.under_suspicion()
+    }
+
+    /// Whether the silence is worth keeping across sessions, and we lack the holder word for that.
+    pub fn needs_holder(&self) -> bool {
+        self.holder.is_none() && self.silence >= VALIDITY_WINDOW
     }
 
     /// Takes back some of the silence that has been counted against a client.

@@ -9,10 +9,11 @@
 //! Clients that do so are at least a window apart, so they are few whatever happens to the fleet.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use super::evidence::Evidence;
 use super::observation::Observation;
-use crate::layout::{LeaseWord, SeatState};
+use crate::layout::{HolderWord, LeaseWord, SeatState};
 use crate::{Branch, Connection, Instant};
 
 /// How many running clients a window should reach. It grows when it has fewer than half as many.
@@ -26,6 +27,8 @@ pub(super) struct Window {
     scanned: [Range<u32>; 2],
     /// An observation of each of those seats that is not free, in the order of their numbers.
     pub observations: Vec<Observation>,
+    /// Whether the observations were made in an earlier session.
+    pub is_inherited: bool,
     /// The buffer that `observations` had before the last scan.
     earlier: Vec<Observation>,
 }
@@ -44,12 +47,18 @@ impl Window {
         [0..end.saturating_sub(seats), first..end.min(seats)]
     }
 
-    /// Takes in the lease words of a scan of `ranges`.
+    /// Whether the next scan must read the holder words too.
+    pub fn needs_holders(&self) -> bool {
+        self.is_inherited || self.observations.iter().any(Observation::needs_holder)
+    }
+
+    /// Takes in the lease words of a scan of `ranges`, and its holder words if it read those.
     pub fn observe(
         &mut self,
         conn: &Connection,
         ranges: [Range<u32>; 2],
         words: impl Iterator<Item = u64>,
+        mut holders: impl Iterator<Item = u64>,
         evidence: &Evidence,
     ) {
         let (geometry, now) = (&conn.layout.geometry, conn.now());
@@ -58,6 +67,7 @@ impl Window {
         let mut earlier = self.earlier.iter().peekable();
         for (seat, word) in ranges.iter().cloned().flatten().zip(words) {
             let (word, index) = (LeaseWord::from_word(word), seat as u16);
+            let holder = holders.next().map(HolderWord);
             if word.state == SeatState::Free || conn.own_seat.get() == Some(index) {
                 continue;
             }
@@ -67,6 +77,10 @@ impl Window {
                 Some(before) => before.after(word, evidence, geometry),
                 None => Observation::first(index, word, Instant(0)),
             };
+            if self.is_inherited && before.is_some_and(|it| !it.is_unchanged(word, holder)) {
+                observation.silence = Duration::ZERO;
+            }
+            observation.holder = holder.or(observation.holder);
             // Clients that come and go may never live to see a reclaim and a quarantine through.
             // So we do not rely on a client that has joined since we began to read its seat,
             // until it has stayed for that long.
@@ -79,7 +93,7 @@ impl Window {
             }
             self.observations.push(observation);
         }
-        self.scanned = ranges;
+        (self.scanned, self.is_inherited) = (ranges, false);
     }
 
     /// About how many clients the server has, ourselves included. Clients sit at random, so the

@@ -1,0 +1,225 @@
+//! Scripts for what random faults bring about only once in millions of runs.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use keelring_protocol::Policy;
+use keelring_protocol::admin::Operator;
+use keelring_protocol::layout::{LeaseWord, Slot};
+use keelring_protocol::timing::QUARANTINE;
+
+use super::leases::{inject, start_holder};
+use super::ordeals::{grab_all, ordeal};
+use crate::checker::REFUSAL_LIMIT;
+use crate::client::Client;
+use crate::client_view::Refusal;
+use crate::executor::{Time, ms, us};
+use crate::failpoints::Failpoint;
+use crate::injection::{Injection, Kind};
+use crate::process::Process;
+use crate::scenario::Scenario;
+use crate::world::World;
+use crate::{Outcome, faults, fleet, lifecycle, operator};
+
+/// The seeds after which the scripts repeat, with other details.
+pub(super) const COUNT: u64 = 10;
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let pool = |pages, wardens, seats| Scenario {
+        keep_alive: (seed / COUNT).is_multiple_of(2),
+        drift: true,
+        clients: 0,
+        wardens,
+        ..Scenario::calm(seed, pages, 1, 1, seats)
+    };
+    let unguarded = |scenario| Scenario { keep_alive: false, ..scenario };
+    match seed % COUNT {
+        0 => ordeal(pool(8, 0, 1), traced, sleeper_from_the_lost_time),
+        1 => ordeal(pool(8, 0, 1), traced, async |world| silence_of_the_lost_time(world, 0).await),
+        2 => ordeal(pool(8, 0, 1), traced, async |world| silence_of_the_lost_time(world, 1).await),
+        3 => ordeal(pool(8, 1, 32), traced, stragglers),
+        4 => ordeal(pool(512, 0, 4), traced, run_of_full_slots),
+        5 => {
+            let mut scenario = unguarded(pool(32, 0, 4));
+            scenario.geometry.quarantine = QUARANTINE;
+            ordeal(scenario, traced, link_heals_after_many_broken_commits)
+        }
+        6 => ordeal(unguarded(pool(8, 1, 8)), traced, stray_claim),
+        7 => ordeal(unguarded(pool(8, 1, 8)), traced, stray_claim_and_a_death),
+        8 => ordeal(unguarded(pool(8, 1, 1)), traced, frozen_joiner),
+        _ => ordeal(pool(2, 0, 4), traced, empty_after_a_failed_grab),
+    }
+}
+
+fn first_lease_word(world: &World) -> LeaseWord {
+    LeaseWord::from_word(world.node.word(world.node.layout.lease_word(0)))
+}
+
+fn pause_until(world: &World, victim: &Rc<Process>, until: Time) {
+    world.inject(Injection { kind: Kind::Pause, span: until - world.now() }, victim);
+}
+
+/// Starts a client, and waits until it has made its first renewal.
+async fn start_idler(world: &Rc<World>) -> Rc<Client> {
+    let client = Client::start(world, Policy::PLAIN);
+    while client.opened_at.get().is_none() {
+        world.sleep(us(100)).await;
+    }
+    client
+}
+
+/// Restores the memory under the running node, until a newcomer happens to write the very lease word
+/// that the first seat has now.
+async fn roll_back_until_the_word_recurs(world: &Rc<World>, copy: &[u8]) -> Rc<Client> {
+    let word = LeaseWord { suspected: false, ..first_lease_word(world) };
+    loop {
+        faults::restore(world, copy.to_vec());
+        let newcomer = start_idler(world).await;
+        if first_lease_word(world) == word {
+            return newcomer;
+        }
+        inject(world, Kind::Crash, 0, &newcomer.process);
+        world.sleep(ms(1)).await;
+    }
+}
+
+/// A client sleeps through a rollback, and a newcomer makes the same steps in the same seat. The
+/// sleeper must not take that seat for its own.
+async fn sleeper_from_the_lost_time(world: &Rc<World>) {
+    let (copy, wakes_at) = (world.node.memory.borrow().clone(), world.now() + ms(30_000));
+    let sleeper = start_idler(world).await;
+    pause_until(world, &sleeper.process, wakes_at);
+    inject(world, Kind::Reset, 0, &sleeper.process);
+    let newcomer = roll_back_until_the_word_recurs(world, &copy).await;
+    pause_until(world, &newcomer.process, wakes_at + ms(1_000));
+    world.executor.sleep_until(wakes_at).await;
+    let is_poisoned = || !world.ask(|checker| checker.is_formatted());
+    lifecycle::expect(world, "the server is poisoned", ms(900), is_poisoned).await;
+}
+
+/// A warden has timed a dead client for most of a lease. After a rollback, a newcomer has that
+/// client's lease word, or is some renewals further. The newcomer must get a whole lease.
+async fn silence_of_the_lost_time(world: &Rc<World>, renewals: u16) {
+    let copy = world.node.memory.borrow().clone();
+    inject(world, Kind::Crash, 0, &start_idler(world).await.process);
+    let warden = fleet::start_warden(world);
+    world.sleep(ms(3_500)).await;
+    let wakes_at = world.now() + ms(30_000);
+    pause_until(world, &warden, wakes_at);
+    inject(world, Kind::Reset, 0, &warden);
+    let newcomer = roll_back_until_the_word_recurs(world, &copy).await;
+    let heartbeat = (first_lease_word(world).heartbeat + renewals) % LeaseWord::HEARTBEATS;
+    while (first_lease_word(world).heartbeat.wrapping_sub(heartbeat) as i16) < 0 {
+        world.sleep(ms(1)).await;
+    }
+    pause_until(world, &newcomer.process, wakes_at + ms(3_900));
+    world.executor.sleep_until(wakes_at + ms(3_900)).await;
+    if !first_lease_word(world).state.is_clients() {
+        world.fail("double_hold", "a newcomer was fenced for another client's silence".into());
+    }
+}
+
+/// A client dies, and everybody else's session breaks. The warden is back at once, and the others
+/// come one by one, with gaps that show that the server keeps nobody out. The deadline holds.
+async fn stragglers(world: &Rc<World>) {
+    let warden = world.processes.borrow()[0].clone();
+    let victim = start_holder(world).await;
+    let mut others = Vec::new();
+    for _ in 0..16 {
+        others.push(start_idler(world).await);
+    }
+    inject(world, Kind::Crash, 0, &victim.process);
+    inject(world, Kind::Reset, 0, &warden);
+    for (turn, other) in (0..).zip(&others) {
+        inject(world, Kind::Pause, 1_000 + 750 * turn, &other.process);
+        inject(world, Kind::Reset, 0, &other.process);
+    }
+    world.sleep(ms(15_000)).await;
+}
+
+/// The tail has come round to a long run of skipped batches. A return must get past that run in time.
+async fn run_of_full_slots(world: &Rc<World>) {
+    let (client, node) = (Client::start(world, Policy::PLAIN), &world.node);
+    let pages = client.grab_anywhere(1..=1, REFUSAL_LIMIT).await.unwrap_or_default();
+    world.sleep(ms(1_000)).await;
+    let lap_later = node.word(node.layout.head(0)) + u64::from(node.layout.lane_len);
+    node.set_word(node.layout.head(0), lap_later);
+    node.set_word(node.layout.tail(0), lap_later);
+    client.give_back_anywhere(&pages);
+    world.sleep(ms(2_000)).await;
+}
+
+/// A client's link breaks in so many commits that the client has used its share of the quarantine.
+/// The ring has room, so the pages are due a second after the last break.
+async fn link_heals_after_many_broken_commits(world: &Rc<World>) {
+    let client = Client::start(world, Policy::PLAIN);
+    client.give_back(&grab_all(&client).await);
+    let stage = world.clone();
+    world.spawn(async move {
+        for _ in 0..8 {
+            let reset = Injection { kind: Kind::Reset, span: ms(300) };
+            stage.failpoints.spring(Failpoint::at_step("give.commit", 0, reset)).await;
+        }
+    });
+    world.sleep(ms(8_000)).await;
+}
+
+fn has_filling_slot(world: &World) -> bool {
+    let layout = &world.node.layout;
+    (0..layout.slots()).any(|slot| Slot::from_word(world.node.word(layout.slot(slot))).is_filling())
+}
+
+/// A giver freezes until its seat is free again, claims a slot, and dies. An operator can free that slot.
+async fn stray_claim(world: &Rc<World>) {
+    let giver = Client::start(world, Policy::PLAIN);
+    giver.give_back(&giver.grab(1, REFUSAL_LIMIT).await.unwrap_or_default());
+    let pause = Injection { kind: Kind::Pause, span: ms(12_000) };
+    world.failpoints.spring(Failpoint::at_step("give.claim", 0, pause)).await;
+    world.sleep(pause.span + us(1)).await;
+    inject(world, Kind::Crash, 0, &giver.process);
+    world.sleep(ms(1)).await;
+    if has_filling_slot(world) {
+        world.count_fault("stray_claim");
+    }
+}
+
+/// The end of any other seat's quarantine frees that slot too.
+async fn stray_claim_and_a_death(world: &Rc<World>) {
+    let other = start_idler(world).await;
+    stray_claim(world).await;
+    inject(world, Kind::Crash, 0, &other.process);
+    lifecycle::expect(world, "no slot is FILLING", ms(12_000), || !has_filling_slot(world)).await;
+}
+
+/// A joiner freezes before it has named itself, and wakes when the seat has its next holder. An
+/// eviction of the joiner must spare that holder, whose name must come back.
+async fn frozen_joiner(world: &Rc<World>) {
+    let (joiner, wakes_at) = (Client::start(world, Policy::PLAIN), world.now() + ms(15_000));
+    // The place is just after the work list that takes the seat.
+    let pause = Injection { kind: Kind::Pause, span: ms(15_000) };
+    world.failpoints.spring(Failpoint::at_step("join", 5, pause)).await;
+    let holder = start_holder(world).await;
+    world.executor.sleep_until(wakes_at + ms(10)).await;
+    let id = joiner.process.id();
+    world.orders.evictions.borrow_mut().insert(id, None);
+    operator::insist(&world.pool(), async move |it: &Operator| it.evict(id).await).await;
+    let is_named = || {
+        lifecycle::snapshot(world)
+            .is_some_and(|at| at.seats.iter().any(|seat| seat.name == holder.process.name()))
+    };
+    lifecycle::expect(world, "the holder has its name", ms(5_000), is_named).await;
+}
+
+/// The ring is proved empty while the reserve has two pages. A grab of both loses one to another
+/// thread, and puts the other back. That page is free.
+async fn empty_after_a_failed_grab(world: &Rc<World>) {
+    let client = start_idler(world).await;
+    _ = client.grab_anywhere(3..=3, ms(100)).await;
+    let (other, snatched) = (client.clone(), Rc::new(RefCell::new(Vec::new())));
+    let hand = snatched.clone();
+    let rival = Rc::new(move || hand.borrow_mut().extend(other.grab_at_once(1)));
+    _ = client.grab_raced(2..=2, ms(0), Some(rival)).await;
+    if snatched.borrow().len() == 1 && client.grab(1, ms(0)).await == Err(Refusal::Empty) {
+        world.fail("false_empty", "a page that no caller has seen was overlooked".into());
+    }
+}
