@@ -42,6 +42,10 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 54 | [A lease is renewed beside long work, and a slow reclaimer gives way](54-renew-beside-long-work.md) | stands |
 | 95 | [A node that is behind says so, and a client keeps its place in the queue](95-a-node-that-is-behind-says-so.md) | stands |
 | 100 | [The fast grab's "closed" is a state, and never a time](100-a-closed-window-is-a-state.md) | stands |
+| 101 | [A holder word names each seat's client](101-a-holder-word-names-each-seats-client.md) | stands |
+| 102 | [A client whose commits keep breaking pauses, and does not stop](102-broken-commits-pause-a-client.md) | stands |
+| 103 | [What the sixteen failing seeds were](103-the-sixteen-seeds.md) | stands |
+| 104 | [The simulator preempts a worker inside a grab](104-preempt-a-worker-inside-a-grab.md) | stands |
 
 ## The client's cache and its refill policy
 
