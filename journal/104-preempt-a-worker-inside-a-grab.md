@@ -20,6 +20,8 @@ All of these were compared on paper.
 The simulated platform also preempts after each reading of the clock or the counter, and before the choice of a reserve. Its counter runs at 2.7 GHz, through the shipped conversion.
 A preemption lasts up to 8 s, in which the background thread, the faults and all other clients go on.
 
+With the old defect planted, the suite `preemptions` first failed at its 346th seed. That margin is thin, so the script `grabs_at_a_dead_server` aims at the defect as well.
+
 ## What the checker allows
 
 A worker can always be preempted just before its grab returns. So a preempted grab is judged as of the moment at which it began to look. It must not give a page if the outage was

@@ -53,7 +53,7 @@ impl Client {
         self.tell_of_asking(least);
         let (is_alone, stalled) =
             (rival.is_none() && !patience.is_zero(), Cell::new(Duration::ZERO));
-        let outcome = loop {
+        let mut outcome = loop {
             let fast = || self.preempted(is_alone, &stalled, || cache.try_grab());
             if let Some(page) = (most == 1).then(fast).flatten() {
                 pages.push(page);
@@ -82,7 +82,7 @@ impl Client {
         }
         if !stalled.get().is_zero() && self.is_closing() {
             // A close ends the use of every page, also of those that a grab is just handing out.
-            return Err(Refusal::Other);
+            (outcome, pages) = (Err(cache::Refusal::Closed), Vec::new());
         }
         if pages.iter().any(|page| page.server() != pages[0].server()) {
             self.world().count_fault("grab_spanned_servers");
@@ -97,6 +97,8 @@ impl Client {
             self.world().fail("over_limit", format!("{} obeys a lifted limit", self.process));
         }
         let answer = match outcome {
+            // A worker is not asking for pages while it is preempted.
+            _ if !stalled.get().is_zero() => Answer::Barred,
             Ok(_) => Answer::Served,
             Err(cache::Refusal::OverLimit | cache::Refusal::Closed | cache::Refusal::Evicted) => {
                 Answer::Barred
@@ -105,7 +107,6 @@ impl Client {
             Err(_) => Answer::Refused,
         };
         self.tell_of_answer(least, answer);
-        // A worker is not asking for pages while it is preempted.
         let asked_since = if stalled.get().is_zero() { began } else { self.process.time() };
         for client in self.servers.all() {
             match outcome {

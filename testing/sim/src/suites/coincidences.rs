@@ -22,7 +22,7 @@ use crate::world::World;
 use crate::{Outcome, faults, fleet, lifecycle, operator};
 
 /// The seeds after which the scripts repeat, with other details.
-pub(super) const COUNT: u64 = 10;
+pub(super) const COUNT: u64 = 11;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let pool = |pages, wardens, seats| Scenario {
@@ -47,6 +47,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         6 => ordeal(unguarded(pool(8, 1, 8)), traced, stray_claim),
         7 => ordeal(unguarded(pool(8, 1, 8)), traced, stray_claim_and_a_death),
         8 => ordeal(unguarded(pool(8, 1, 1)), traced, frozen_joiner),
+        9 => ordeal(Scenario { preemptions: 100, ..pool(8, 0, 4) }, traced, grabs_at_a_dead_server),
         _ => ordeal(pool(2, 0, 4), traced, empty_after_a_failed_grab),
     }
 }
@@ -222,4 +223,21 @@ async fn empty_after_a_failed_grab(world: &Rc<World>) {
     if snatched.borrow().len() == 1 && client.grab(1, ms(0)).await == Err(Refusal::Empty) {
         world.fail("false_empty", "a page that no caller has seen was overlooked".into());
     }
+}
+
+/// A client has a reserve of a server that is down, and keeps trying to connect. Its worker is
+/// preempted in every grab, and must get nothing.
+async fn grabs_at_a_dead_server(world: &Rc<World>) {
+    let client = Client::start(world, Policy::default());
+    world.sleep(ms(1_000)).await;
+    inject(world, Kind::ServerRestart, 300_000, &client.process);
+    world.sleep(ms(1_100)).await;
+    let (worker, until) = (client.clone(), world.node.away.until());
+    client.process.spawn(async move {
+        while worker.world().now() < until {
+            _ = worker.grab(1, ms(5)).await;
+            worker.world().sleep(ms(1)).await;
+        }
+    });
+    world.executor.sleep_until(until + ms(20_000)).await;
 }
