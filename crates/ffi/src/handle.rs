@@ -59,7 +59,7 @@ impl Handle {
                 let table = table_for(lease);
                 let Some(run) = table.take(alike) else {
                     std::ptr::slice_from_raw_parts_mut(pages, left).drop_in_place();
-                    (left..count).for_each(|at| _ = (*out.add(at)).redeem());
+                    (left..count).for_each(|at| _ = (*out.add(at)).give_back());
                     return Err(no_memory());
                 };
                 for slot in 0..run.len {
@@ -79,14 +79,45 @@ impl Handle {
         Handle { server: LeaseId::from_raw(lease).server() as u32, index, lease, entry, serial }
     }
 
-    /// Spends the handle, and gives its page.
+    /// Spends the handle, and returns its page.
+    ///
+    /// The page's word is seldom in the cache. The processor waits for the words of successive
+    /// calls together only if it can look that far ahead, so each instruction here counts.
     #[inline(always)]
-    pub(crate) fn redeem(&self) -> Result<Page> {
-        self.prefetch();
-        let table = self.vet_lease(None)?;
-        self.slot(table)?.claim(State::Vacant).map_err(|refusal| self.refused(refusal))?;
-        // SAFETY: `issue` gave up this page, and only one call can vacate its slot.
-        Ok(unsafe { Page::from_raw(self.raw()) })
+    pub(crate) fn give_back(&self) -> Result {
+        let lease = LeaseId::from_raw(self.lease);
+        if let Some(table) = Table::of(lease)
+            && let Some(slot) = table.slot(self.entry, 0)
+        {
+            slot.word.prefetch_for_write();
+            let claim = || {
+                let slot = Slots { generation: self.generation(table), ..slot };
+                self.is_plausible() && slot.claim(State::Vacant).is_ok()
+            };
+            // SAFETY: `issue` gave up this page, and only one call can vacate its slot.
+            if unsafe { keelring::parts::return_if(self.raw(), claim) } {
+                return Ok(());
+            }
+        }
+        self.give_back_or_explain()
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn give_back_or_explain(&self) -> Result {
+        redeem_all(None, std::slice::from_ref(self)).map(|pages| pages.for_each(drop))
+    }
+
+    #[inline(always)]
+    fn is_plausible(&self) -> bool {
+        self.server as usize == LeaseId::from_raw(self.lease).server()
+            && self.serial & SERIAL_BIT != 0
+    }
+
+    /// An altered handle yields a generation that its slot does not have.
+    #[inline(always)]
+    fn generation(&self, table: &Table) -> u32 {
+        table.key.generation([self.lease, self.index, self.entry], self.serial)
     }
 
     /// Asks for the handle's word, if there is one, ahead of the checks.
@@ -108,8 +139,7 @@ impl Handle {
     #[inline(always)]
     fn vet_lease(&self, client: Option<&Client>) -> Result<&'static Table> {
         let lease = LeaseId::from_raw(self.lease);
-        let is_plausible = self.server as usize == lease.server() && self.serial & SERIAL_BIT != 0;
-        let table = Table::of(lease).filter(|_| is_plausible);
+        let table = Table::of(lease).filter(|_| self.is_plausible());
         let table = table.ok_or_else(|| self.bad(NEVER_GRABBED))?;
         // In this order, a lease that ends meanwhile is not taken for another client's.
         let is_foreign = client.is_some_and(|client| !client.holds(lease));
@@ -120,11 +150,10 @@ impl Handle {
         Ok(table)
     }
 
-    /// The slot that the handle names. An altered handle yields a generation that the slot does not have.
+    /// The slot that the handle names.
     #[inline(always)]
     fn slot(&self, table: &Table) -> Result<Slots<'static>> {
-        let generation = table.key.generation([self.lease, self.index, self.entry], self.serial);
-        table.slot(self.entry, generation).ok_or_else(|| self.refused(Refusal::Gone))
+        table.slot(self.entry, self.generation(table)).ok_or_else(|| self.refused(Refusal::Gone))
     }
 
     #[cold]

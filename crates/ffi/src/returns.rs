@@ -9,7 +9,7 @@ use crate::{Client, args};
 /// The deferred return. It costs no round trip, and the page is in the ring within a second.
 #[unsafe(no_mangle)]
 pub extern "C" fn keelring_return(page: Handle) -> Status {
-    call(|| page.redeem().map(drop))
+    call(|| page.give_back())
 }
 
 /// The deferred return of `count` pages: all of them, or none if any handle is bad or repeated.

@@ -96,7 +96,6 @@ pub use warden::Warden;
 /// The benchmark puts the same cache in front of Redis, so that the comparison is fair.
 #[doc(hidden)]
 pub mod parts {
-    pub use crate::platform::thread_hint;
     #[cfg(feature = "testing")]
     pub use crate::{
         clock::{CycleCounter, now},
@@ -104,4 +103,5 @@ pub mod parts {
         runtime::outrank_workers,
         sync::EventCount,
     };
+    pub use crate::{page::return_if, platform::thread_hint};
 }

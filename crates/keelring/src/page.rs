@@ -3,7 +3,7 @@
 use std::fmt;
 use std::mem::ManuallyDrop;
 
-use keelring_protocol::cache::{Handle, Platform, Pushed};
+use keelring_protocol::cache::{Handle, Platform, Pushed, ReturnSet};
 
 use crate::platform::thread_hint;
 use crate::shared::Shared;
@@ -89,24 +89,41 @@ impl Drop for Page {
     #[inline]
     fn drop(&mut self) {
         if let Some(returns) = registry::return_set(self.lease()) {
-            match returns.push(self.0, thread_hint()) {
-                Pushed::Done => {}
-                pushed => self.finish_return(pushed),
-            }
+            push(returns, self.0);
         }
     }
 }
 
-impl Page {
-    /// Does what a return needs the client for. In a forked child the page has gone to a copy of
-    /// the return set, which nobody reads.
-    #[cold]
-    fn finish_return(&self, pushed: Pushed) {
-        match self.shared() {
-            Ok(shared) if pushed == Pushed::Full => shared.cache.give_back(self.0),
-            Ok(shared) => shared.cache.platform().wake_background(),
-            Err(_) => {}
-        }
+/// Returns the page that `raw` names, if its lease stands and `claim` then succeeds. Says whether
+/// it did. This looks the lease up once, where [`LeaseId::check`] and a drop would each do so.
+///
+/// # Safety
+///
+/// `claim` may succeed only if it gives the caller the right to [`Page::from_raw`].
+#[inline(always)]
+pub unsafe fn return_if(raw: u64, claim: impl FnOnce() -> bool) -> bool {
+    let lease = LeaseId(Handle(raw).lease());
+    let returns = registry::return_set(lease);
+    let returns = returns.filter(|_| !fork::is_inherited(lease.client()) && claim());
+    returns.map(|returns| push(returns, Handle(raw))).is_some()
+}
+
+#[inline(always)]
+fn push(returns: &ReturnSet, page: Handle) {
+    match returns.push(page, thread_hint()) {
+        Pushed::Done => {}
+        pushed => finish_return(page, pushed),
+    }
+}
+
+/// Does what a return needs the client for. In a forked child the page has gone to a copy of the
+/// return set, which nobody reads.
+#[cold]
+fn finish_return(page: Handle, pushed: Pushed) {
+    match ManuallyDrop::new(Page(page)).shared() {
+        Ok(shared) if pushed == Pushed::Full => shared.cache.give_back(page),
+        Ok(shared) => shared.cache.platform().wake_background(),
+        Err(_) => {}
     }
 }
 

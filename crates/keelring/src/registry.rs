@@ -4,7 +4,7 @@
 //! count, no lock and no thread-local variable, and is harmless while its client closes.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use keelring_protocol::cache::{ReturnSet, SERVERS_MAX};
@@ -14,8 +14,8 @@ use crate::{Invalid, LeaseId, Result};
 /// What is known of the client that has one number.
 #[repr(C, align(64))]
 struct Entry {
-    /// Which of [`RETURN_SETS`] the client uses.
-    return_set: AtomicUsize,
+    /// The one of [`RETURN_SETS`] that the client uses. It is set before any lease is.
+    return_set: AtomicPtr<ReturnSet>,
     /// For each server, [`HELD`] plus the id of the current lease; or zero.
     leases: [AtomicU64; SERVERS_MAX],
     /// The serial number of the last lease that any client with this number had.
@@ -27,7 +27,7 @@ const HELD: u64 = 1 << 32;
 
 static ENTRIES: [Entry; LeaseId::CLIENTS_MAX] = [const {
     Entry {
-        return_set: AtomicUsize::new(0),
+        return_set: AtomicPtr::new(std::ptr::null_mut()),
         leases: [const { AtomicU64::new(0) }; _],
         serial: AtomicU32::new(0),
         is_taken: AtomicBool::new(false),
@@ -47,14 +47,17 @@ pub(crate) fn is_current(lease: LeaseId) -> bool {
 /// Where the pages of a lease are returned to, if that lease is current.
 #[inline]
 pub(crate) fn return_set(lease: LeaseId) -> Option<&'static ReturnSet> {
-    let set = is_current(lease).then(|| ENTRIES[lease.client()].return_set.load(Relaxed))?;
-    RETURN_SETS[set % LeaseId::CLIENTS_MAX].1.get().map(|set| &**set)
+    let set = is_current(lease).then(|| ENTRIES[lease.client()].return_set.load(Acquire))?;
+    // SAFETY: a lease is current, so the pointer is set, and `RETURN_SETS` keeps each set for ever.
+    Some(unsafe { &*set })
 }
 
 /// A client's number. Dropping this frees the number.
 #[derive(Debug)]
 pub(crate) struct ClientNumber {
     pub number: usize,
+    /// The place of its return set in [`RETURN_SETS`].
+    set: usize,
     /// The serial number just before that of this client's first lease.
     serial_before: u32,
 }
@@ -72,10 +75,12 @@ impl ClientNumber {
             .ok_or(Invalid::TooManyClients { limit: ENTRIES.len() })?;
         let mut sets = (0..RETURN_SETS.len()).cycle();
         let set = sets.find(|&set| take(&RETURN_SETS[set].0)).expect("the search is endless");
-        ENTRIES[number].return_set.store(set, Relaxed);
+        let returns = RETURN_SETS[set].1.get_or_init(Arc::default);
+        // Pairs with the load in `return_set`, which may be for a lease of this number's last client.
+        ENTRIES[number].return_set.store(Arc::as_ptr(returns).cast_mut(), Release);
         let registration =
-            ClientNumber { number, serial_before: ENTRIES[number].serial.load(Relaxed) };
-        Ok((registration, RETURN_SETS[set].1.get_or_init(Arc::default).clone()))
+            ClientNumber { number, set, serial_before: ENTRIES[number].serial.load(Relaxed) };
+        Ok((registration, returns.clone()))
     }
 
     /// Makes a new lease the current one on a server.
@@ -103,7 +108,7 @@ impl Drop for ClientNumber {
     fn drop(&mut self) {
         let entry = &ENTRIES[self.number];
         self.end_leases();
-        RETURN_SETS[entry.return_set.load(Relaxed)].0.store(false, Release);
+        RETURN_SETS[self.set].0.store(false, Release);
         entry.is_taken.store(false, Release);
     }
 }

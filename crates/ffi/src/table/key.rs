@@ -54,8 +54,8 @@ impl Key {
 
     #[inline]
     fn hash(&self, [lease, index, entry]: Fields) -> u32 {
-        let pairs = self.terms.iter().zip([1, lease, index, entry]);
-        let products = pairs.map(|(term, field)| term.load(Relaxed).wrapping_mul(field.into()));
-        (products.fold(0, u64::wrapping_add) >> 32) as u32
+        let term = |at: usize, field: u32| self.terms[at].load(Relaxed).wrapping_mul(field.into());
+        let sum = term(0, 1).wrapping_add(term(1, lease)).wrapping_add(term(2, index));
+        (sum.wrapping_add(term(3, entry)) >> 32) as u32
     }
 }

@@ -53,10 +53,18 @@ impl Memory {
     /// The word with a number, if it is mapped.
     #[inline]
     pub fn word(&self, number: u32) -> Option<&'static Word> {
-        let (chunk, first) = self.chunk_of(number / BLOCK_LEN)?;
-        let words = chunk.load(Acquire);
+        // Most tables have one chunk, and need no search for it.
+        const FIRST_LEN: u32 = FIRST_BLOCK * BLOCK_LEN;
+        let (words, at) = match number.wrapping_sub(FIRST_LEN) {
+            at @ ..FIRST_LEN => (self.chunks[0].load(Acquire), at),
+            _ => {
+                std::hint::cold_path();
+                let (chunk, first) = self.chunk_of(number / BLOCK_LEN)?;
+                (chunk.load(Acquire), number - first * BLOCK_LEN)
+            }
+        };
         // SAFETY: the chunk stays mapped and has this word, and any bytes are a valid `Word`.
-        (!words.is_null()).then(|| unsafe { &*words.add((number - first * BLOCK_LEN) as usize) })
+        (!words.is_null()).then(|| unsafe { &*words.add(at as usize) })
     }
 
     /// The block with a number, if it is mapped.

@@ -36,8 +36,9 @@ impl Table {
     /// The table for a lease's client number and server, if there has ever been one.
     #[inline]
     pub fn of(lease: LeaseId) -> Option<&'static Table> {
+        let place = &BY_LEASE.as_flattened()[lease.client() * Pool::SERVERS_MAX + lease.server()];
         // SAFETY: it is null, or a table that is never freed.
-        unsafe { BY_LEASE[lease.client()][lease.server()].load(Acquire).as_ref() }
+        unsafe { place.load(Acquire).as_ref() }
     }
 }
 

@@ -15,6 +15,7 @@ const PREEMPTIONS: usize = 3;
 pub const RESERVE_LEN_MIN: usize = 2;
 pub const CHUNK_LEN: usize = 2;
 pub const WORD_CHUNKS: usize = 2;
+pub const FIRST_WORDS: usize = 1;
 pub const CURSORS: usize = 1;
 
 pub fn zeroed<T: Default>(len: usize) -> Box<[T]> {

@@ -14,11 +14,13 @@ use crossbeam_utils::CachePadded;
 
 use super::handle::Handle;
 use super::sync::{
-    AtomicU64, AtomicUsize, CHUNK_LEN, CURSORS, OnceLock, WORD_CHUNKS, fence, zeroed,
+    AtomicU64, AtomicUsize, CHUNK_LEN, CURSORS, FIRST_WORDS, OnceLock, WORD_CHUNKS, fence, zeroed,
 };
 
 /// Enough levels for all the pages of the largest pool.
-const LEVELS: usize = 23;
+const LEVELS: usize = 19;
+/// The chunks in the first level. Returns reach the other levels only in bursts.
+const FIRST_CHUNKS: usize = FIRST_WORDS * WORD_CHUNKS;
 /// A cell stores its handle inverted. No page has the highest index, so zero is free to mean this.
 const VACANT: u64 = 0;
 
@@ -36,7 +38,7 @@ pub struct ReturnSet {
     levels: [OnceLock<Level>; LEVELS],
 }
 
-/// A range of chunks. The dirty map of level `n` has `2^n` words.
+/// A range of chunks. The dirty map of level `n` has `FIRST_WORDS << n` words.
 struct Level {
     cells: Box<[AtomicU64]>,
     /// A bit for each chunk that may have handles.
@@ -76,14 +78,27 @@ impl std::fmt::Debug for ReturnSet {
     }
 }
 
+impl Level {
+    /// Fills a cell if this level has it and it is vacant, and says whether that made its chunk dirty.
+    #[inline(always)]
+    fn put(&self, page: Handle, at: usize) -> Option<bool> {
+        let (cell, chunk) = (self.cells.get(at)?, at / CHUNK_LEN);
+        let (dirty, bit) = (self.dirty.get(chunk / WORD_CHUNKS)?, 1 << (chunk % WORD_CHUNKS));
+        cell.compare_exchange(VACANT, !page.0, SeqCst, Relaxed).ok()?;
+        // Pairs with the fence in `drain`: either that drain sees the cell, or we see that it has
+        // cleared the bit. A stall just here delays only our own page, whose return has not ended.
+        Some(dirty.load(SeqCst) & bit == 0 && dirty.fetch_or(bit, SeqCst) & bit == 0)
+    }
+}
+
 impl ReturnSet {
     /// Adds a page. `thread_hint` should differ between threads that run at the same time.
-    #[inline]
+    #[inline(always)]
     pub fn push(&self, page: Handle, thread_hint: usize) -> Pushed {
         let cursor = &self.cursors[thread_hint % CURSORS];
         let position = cursor.load(Relaxed);
         if !position.is_multiple_of(CHUNK_LEN)
-            && let Some(is_first) = self.put(page, position)
+            && let Some(is_first) = self.levels[0].get().and_then(|level| level.put(page, position))
         {
             cursor.store(position + 1, Relaxed);
             return if is_first { self.announce() } else { Pushed::Done };
@@ -104,7 +119,10 @@ impl ReturnSet {
                 let chunk = self.chunks_begun.fetch_add(1, Relaxed);
                 (position, has_wrapped) = (chunk % chunks * CHUNK_LEN, chunk >= chunks);
             }
-            if self.put(page, position).is_some() {
+            let (level, chunk) = locate(position / CHUNK_LEN);
+            // The position can be in a level that this thread cannot see yet. Others have room.
+            let at = chunk * CHUNK_LEN + position % CHUNK_LEN;
+            if self.levels[level].get().and_then(|level| level.put(page, at)).is_some() {
                 cursor.store(position + 1, Relaxed);
                 return self.announce();
             }
@@ -112,20 +130,7 @@ impl ReturnSet {
         }
     }
 
-    /// Fills a cell if it is vacant, and says whether that made its chunk dirty.
-    #[inline]
-    fn put(&self, page: Handle, position: usize) -> Option<bool> {
-        let (level, chunk) = locate(position / CHUNK_LEN);
-        // The position can be in a level that this thread cannot see yet. Other levels have room.
-        let level = self.levels[level].get()?;
-        let cell = &level.cells[chunk * CHUNK_LEN + position % CHUNK_LEN];
-        cell.compare_exchange(VACANT, !page.0, SeqCst, Relaxed).ok()?;
-        // Pairs with the fence in `drain`: either that drain sees the cell, or we see that it has
-        // cleared the bit. A stall just here delays only our own page, whose return has not ended.
-        let (dirty, bit) = (&level.dirty[chunk / WORD_CHUNKS], 1 << (chunk % WORD_CHUNKS));
-        Some(dirty.load(SeqCst) & bit == 0 && dirty.fetch_or(bit, SeqCst) & bit == 0)
-    }
-
+    #[inline(never)]
     fn announce(&self) -> Pushed {
         // Pairs with the fence in `wake_after`: either we see the request, or it sees our chunk.
         let is_wanted = self.chunks_begun.load(Relaxed) >= self.wake_at.load(SeqCst)
@@ -139,8 +144,8 @@ impl ReturnSet {
         let (have, need) = (self.chunks.load(Relaxed), pages.div_ceil(CHUNK_LEN) + CURSORS);
         for (level, chunk) in (have..need).map(locate) {
             let level = self.levels[level].get_or_init(|| Level {
-                cells: zeroed((WORD_CHUNKS * CHUNK_LEN) << level),
-                dirty: zeroed(1 << level),
+                cells: zeroed((FIRST_WORDS * WORD_CHUNKS * CHUNK_LEN) << level),
+                dirty: zeroed(FIRST_WORDS << level),
             });
             // These writes change nothing, but take the page faults that a worker would get.
             for word in
@@ -194,6 +199,6 @@ impl ReturnSet {
 /// A chunk's level, and its number within that level.
 #[inline]
 fn locate(chunk: usize) -> (usize, usize) {
-    let level = (chunk / WORD_CHUNKS + 1).ilog2() as usize;
-    (level, chunk - WORD_CHUNKS * ((1 << level) - 1))
+    let level = (chunk / FIRST_CHUNKS + 1).ilog2() as usize;
+    (level, chunk - FIRST_CHUNKS * ((1 << level) - 1))
 }

@@ -10,6 +10,8 @@ pub const RESERVE_LEN_MIN: usize = 1 << 13;
 pub const CHUNK_LEN: usize = 64;
 /// The chunks that one word of the return set's dirty map covers.
 pub const WORD_CHUNKS: usize = u64::BITS as usize;
+/// The words of the dirty map in the return set's first level.
+pub const FIRST_WORDS: usize = 16;
 /// The cursors of the return set.
 pub const CURSORS: usize = 64;
 
