@@ -9,7 +9,8 @@
 //! | `word`        | the `Lease`: changing a lease word by CAS, and telling why a CAS lost |
 //! | `quarantine`  | the `Quarantine`: memory that a WRITE in doubt may still hit |
 //! | `transaction` | the `Transaction`: the moves that are claimed, committed or being finished |
-//! | `seat`        | the `Seat`: those three and the ledger, and how a lease is renewed |
+//! | `flight`      | the `Flight`: how many pages one transaction may move |
+//! | `seat`        | the `Seat`: those four and the ledger, and how a lease is renewed |
 //! | `moves`       | taking and giving batches |
 //! | `table_moves` | sealing and freeing the parts of parcels |
 //! | `join`, `resume`, `release` | how a client begins, carries on in a new session, and ends |
@@ -17,6 +18,7 @@
 //! | `detector`    | deciding that a client is dead |
 
 mod detector;
+mod flight;
 mod join;
 mod moves;
 mod quarantine;

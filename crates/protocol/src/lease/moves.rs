@@ -41,9 +41,11 @@ impl Seat {
             self.finish(conn).await?;
         }
         let gives = batch_lens(self.leaving.len(), geometry.batch as usize);
-        let gives = gives.take(conn.layout.gives_max().min(self.quarantine.gives_max())).count();
+        let most = self.flight.pages_max(conn.now()).div_ceil(geometry.batch as usize);
+        let gives_max = conn.layout.gives_max().min(self.quarantine.gives_max());
+        let gives = gives.take(gives_max.min(most)).count();
         let request = Request {
-            takes,
+            takes: takes.min(most),
             skipped_batches,
             gives,
             short: short(&self.leaving),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keelring_verbs::{Replies, WorkList};
 
+use super::flight::Flight;
 use super::quarantine::Quarantine;
 use super::transaction::Transaction;
 use super::word::{Lease, Loss};
@@ -35,6 +36,7 @@ pub(crate) struct Seat {
     pub(super) introduction: ClientInfo,
     pub(super) name_checked_at: Instant,
     pub(super) seal: Seal,
+    pub(super) flight: Flight,
     /// Whether the seat was taken over from a holder whose WRITEs may still land.
     pub(super) is_inherited: bool,
     yielded_at: Instant,
@@ -66,6 +68,7 @@ impl Seat {
             introduction: ClientInfo::default(),
             name_checked_at: conn.now(),
             seal: Seal::None,
+            flight: Flight::default(),
             yielded_at: conn.now(),
             has_spare: false,
             prefetches_tickets: false,
@@ -164,12 +167,13 @@ impl Seat {
         work: WorkList,
         to: LeaseWord,
     ) -> Result<Replies, Fault> {
-        let before = self.lease.word();
+        let (before, pages) = (self.lease.word(), self.transaction.pages_claimed(&conn.layout));
         let outcome = self.lease.cas(conn, work, to).await?;
         let replies = self.unless_lost(conn, outcome).await?;
         if self.transaction.is_staged() {
             self.quarantine.commit_won();
         }
+        self.flight.note(self.lease.renewed_at, self.lease.confirmed_at, pages);
         self.follow_log_tail(conn, before);
         Ok(replies)
     }

@@ -65,6 +65,12 @@ impl Transaction {
         self.claims.moves().next().is_some()
     }
 
+    /// The most pages that the staged record moves in one direction.
+    pub fn pages_claimed(&self, layout: &Layout) -> usize {
+        let slots = self.claims.taking.len().max(self.claims.filling.len());
+        if self.is_staged() { slots * layout.geometry.batch as usize } else { 0 }
+    }
+
     pub fn is_staged(&self) -> bool {
         self.staged.is_some()
     }

@@ -1,0 +1,68 @@
+//! How many pages one transaction may move, which bounds the bytes that a seat has in flight.
+//!
+//! A commit is also a renewal, so it must not wait long. When a whole fleet fills or closes at once,
+//! it waits behind every other client's commit at the server's link. So a seat begins with small
+//! transactions, as TCP does, and they grow only while their commits meet no queue.
+
+use std::time::Duration;
+
+use crate::Instant;
+
+/// The pages that a transaction may always move each way. That is about 48 KiB, or 31 MB for 640
+/// clients, which a link of 2 Gbit/s carries in an eighth of a second.
+const FLIGHT_MIN: usize = 8192;
+
+/// A commit that took this much longer than the shortest round trip has met a queue.
+const QUEUEING_MAX: Duration = Duration::from_millis(25);
+
+/// What a seat's round trips have shown of the way to its server.
+#[derive(Default)]
+pub(super) struct Flight {
+    /// The shortest round trip so far, which is taken to have met no queue.
+    shortest: Option<Duration>,
+    /// Twice the pages of the last commit, and until when the next transaction may move that many.
+    earned: (usize, Instant),
+}
+
+impl Flight {
+    /// The most pages that a transaction may take, and the most that it may give.
+    pub fn pages_max(&self, now: Instant) -> usize {
+        let (pages, until) = self.earned;
+        if now < until { pages.max(FLIGHT_MIN) } else { FLIGHT_MIN }
+    }
+
+    /// Hears of a round trip that has just ended, and of the pages that it committed, if any.
+    pub fn note(&mut self, posted_at: Instant, now: Instant, pages: usize) {
+        let shortest = self.shortest.unwrap_or(Duration::MAX).min(now - posted_at);
+        self.shortest = Some(shortest);
+        if pages > 0 {
+            // A few round trips may come between two transactions of a series.
+            let is_prompt = now - posted_at <= shortest + QUEUEING_MAX;
+            let until = now + 4 * shortest + QUEUEING_MAX;
+            self.earned = (if is_prompt { 2 * pages } else { 0 }, until);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Seats keep committing through a link of 2 Gbit/s, at 6 bytes a page and at most 32,768
+    /// pages a transaction.
+    #[test]
+    fn a_fleet_that_shares_a_link_stays_small_and_a_lone_seat_does_not() {
+        for (seats, last) in [(640, FLIGHT_MIN), (1, 32_768)] {
+            let (mut flight, mut now) = (Flight::default(), Instant(2_000_000));
+            flight.note(Instant(0), now, 0);
+            for _ in 0..10 {
+                let (posted_at, pages) = (now, flight.pages_max(now).min(32_768));
+                now = now + Duration::from_nanos(2_000_000 + (seats * pages * 6 * 4) as u64);
+                assert!(now - posted_at < Duration::from_millis(150));
+                flight.note(posted_at, now, pages);
+            }
+            assert_eq!(flight.pages_max(now).min(32_768), last);
+            assert_eq!(flight.pages_max(now + Duration::from_secs(1)), FLIGHT_MIN);
+        }
+    }
+}
