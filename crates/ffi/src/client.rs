@@ -9,13 +9,18 @@ use keelring::Pool;
 
 use crate::args::{self, Versioned};
 use crate::status::{Result, Status, call};
-use crate::table::Tables;
+use crate::table::{Table, Tables};
 use crate::{handle, message};
 
 /// A connection to a pool, for all the threads of a process. It has one background thread, which
 /// does not survive a fork(). In the child, every call on the client or its pages fails with
 /// KEELRING_FORKED and leaves the parent unharmed. The child may connect a client of its own.
-pub struct Client(keelring::Client, Arc<Tables>);
+pub struct Client {
+    pub(crate) inner: keelring::Client,
+    /// The tables of the servers in the pool file, closer at hand for the fast grab.
+    pub(crate) first_tables: [Option<&'static Table>; Pool::SERVERS_MAX],
+    tables: Arc<Tables>,
+}
 
 impl Client {
     /// # Safety
@@ -24,7 +29,7 @@ impl Client {
     #[inline]
     pub(crate) unsafe fn open<'a>(client: *const Client) -> Result<&'a keelring::Client> {
         // SAFETY: the caller's promise.
-        Ok(&unsafe { args::not_null(client, "client")?.as_ref() }.0)
+        Ok(&unsafe { args::not_null(client, "client")?.as_ref() }.inner)
     }
 }
 
@@ -109,8 +114,8 @@ pub unsafe extern "C" fn keelring_connect(
         let prepared = tables.clone();
         chosen.on_refill = Some(Arc::new(move |lease, pages| prepared.prepare(lease, pages)));
         message::prepare();
-        let connected = keelring::Client::connect(&pool, chosen)?;
-        client.write(Box::into_raw(Box::new(Client(connected, tables))));
+        let (inner, first_tables) = (keelring::Client::connect(&pool, chosen)?, tables.taken());
+        client.write(Box::into_raw(Box::new(Client { inner, first_tables, tables })));
         Ok(())
     })
 }
@@ -134,7 +139,7 @@ pub unsafe extern "C" fn keelring_close(client: *mut Client) -> Status {
     call(|| {
         // SAFETY: the header's rules for pointers.
         let client = unsafe { Box::from_raw(args::not_null(client, "client")?.as_ptr()) };
-        let Client(client, tables) = *client;
+        let Client { inner: client, tables, .. } = *client;
         if client.is_inherited() {
             // A thread of the parent may have been changing them at the fork.
             std::mem::forget(tables);

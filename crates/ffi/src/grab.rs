@@ -16,11 +16,7 @@ use crate::{Client, args};
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn keelring_grab(client: *const Client, page: *mut Handle) -> Status {
     // SAFETY: the header's rules for pointers.
-    call(|| unsafe {
-        let (client, page) = (Client::open(client)?, args::not_null(page, "page")?);
-        page.write(Handle::issue(client.grab()?)?);
-        Ok(())
-    })
+    call(|| unsafe { grab_one(client, None, page) })
 }
 
 /// Grabs a page, within `deadline_us`.
@@ -31,12 +27,7 @@ pub unsafe extern "C" fn keelring_grab_within(
     page: *mut Handle,
 ) -> Status {
     // SAFETY: the header's rules for pointers.
-    call(|| unsafe {
-        let (client, page) = (Client::open(client)?, args::not_null(page, "page")?);
-        let grabbed = client.grab_within(Duration::from_micros(deadline_us));
-        page.write(Handle::issue(grabbed?)?);
-        Ok(())
-    })
+    call(|| unsafe { grab_one(client, Some(deadline_us), page) })
 }
 
 /// Grabs `count` pages, or none. The array is the call's working space, so a grab that is refused
@@ -71,6 +62,37 @@ pub unsafe extern "C" fn keelring_grab_up_to(
         let got = args::not_null(got, "got")?;
         grab_array(client, count.min(1), deadline_us, pages).map(|count| got.write(count))
     })
+}
+
+/// A thread that has just woken waits for each page of memory that it touches, code included. So the
+/// warm grab is one straight run of code, which reads no static and asks for its table early.
+///
+/// # Safety
+///
+/// The header's rules for pointers.
+#[inline(always)]
+unsafe fn grab_one(client: *const Client, deadline_us: Option<u64>, out: *mut Handle) -> Result {
+    let (client, out) = (args::not_null(client, "client")?, args::not_null(out, "page")?);
+    // SAFETY: the caller's promise.
+    let Client { inner: client, first_tables, .. } = unsafe { client.as_ref() };
+    first_tables[client.likely_server()].inspect(|table| table.prefetch());
+    let handle = match client.try_grab() {
+        Some(page) => {
+            let table = first_tables[page.server()];
+            Handle::issue(page, table)?
+        }
+        None => grab_slowly(client, deadline_us)?,
+    };
+    // SAFETY: the caller's promise.
+    unsafe { out.write(handle) };
+    Ok(())
+}
+
+#[cold]
+#[inline(never)]
+fn grab_slowly(client: &keelring::Client, deadline_us: Option<u64>) -> Result<Handle> {
+    let within = |deadline_us| client.grab_within(Duration::from_micros(deadline_us));
+    Handle::issue(deadline_us.map_or_else(|| client.grab(), within)?, None)
 }
 
 /// Grabs at least `least` pages, and at most as many as `out` has room for. A page is smaller than

@@ -32,10 +32,14 @@ pub struct Handle {
 }
 
 impl Handle {
-    /// Records a page as held. On failure it is returned.
+    /// Records a page as held, in its lease's table if the caller knows that. On failure the page is
+    /// returned.
     #[inline(always)]
-    pub(crate) fn issue(page: Page) -> Result<Handle> {
-        let table = table_for(page.lease());
+    pub(crate) fn issue(page: Page, table: Option<&'static Table>) -> Result<Handle> {
+        let table = table.unwrap_or_else(|| {
+            std::hint::cold_path();
+            table_for(page.lease())
+        });
         let Some(run) = table.take(1) else { return Err(no_memory()) };
         Ok(Handle::new(table, page.into_raw(), run.entry, run.generation))
     }

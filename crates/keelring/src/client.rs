@@ -11,6 +11,7 @@ use std::time::Duration;
 use keelring_protocol::Unusable;
 use keelring_protocol::cache::{Cache, Flush, Grab, Refusal, SERVERS_MAX, Sink};
 
+use crate::clock::CycleCounter;
 use crate::io::{CHANNELS_MAX, is_io_thread};
 use crate::platform::{Os, block_on};
 use crate::shared::Shared;
@@ -25,8 +26,9 @@ use crate::{Error, Invalid, LeaseId, Options, Page, Pool, Result, Stats, clock, 
 pub struct Client {
     /// The client's number in this process.
     number: usize,
-    /// The cache in `shared`, one pointer closer for the fast path.
+    /// The cache in `shared` and its cycle counter, closer at hand for the fast path.
     cache: Arc<Cache<Os>>,
+    cycles: CycleCounter,
     shared: Arc<Shared>,
     deadline: Duration,
     thread: Option<JoinHandle<Result<()>>>,
@@ -76,13 +78,15 @@ impl Client {
         let (number, cache, deadline) = (shared.number(), shared.cache.clone(), options.deadline);
         let mut client = Client {
             number,
+            cycles: cache.platform().cycles,
             cache,
             shared: shared.clone(),
             deadline,
             thread: None,
             is_disposed: false,
         };
-        fork::opened(number)?;
+        // SAFETY: dropping the client reports it closed, and only then lets go of the cache.
+        unsafe { fork::opened(number, &client.cache) }?;
         client.thread = Some(runtime::start(shared.clone(), options)?);
         let events = &shared.cache.platform().workers;
         loop {
@@ -153,13 +157,24 @@ impl Client {
     /// Fails as [`grab`](Self::grab) does.
     #[inline(always)]
     pub fn grab_within(&self, deadline: Duration) -> Result<Page> {
-        fork::check(self.number)?;
-        match self.cache.try_grab() {
-            Some(page) => Ok(Page(page)),
-            None => self.grab_one_slowly(deadline),
-        }
+        self.try_grab().map_or_else(|| self.grab_one_slowly(deadline), Ok)
     }
 
+    /// The fast path of a grab, for the C library. It fails in a forked child.
+    #[doc(hidden)]
+    #[inline(always)]
+    pub fn try_grab(&self) -> Option<Page> {
+        self.cache.try_grab_with(|| self.cycles.cycles()).map(Page)
+    }
+
+    /// The server whose page the calling thread is likely to get next, for the C library.
+    #[doc(hidden)]
+    #[inline(always)]
+    pub fn likely_server(&self) -> usize {
+        self.cache.likely_server()
+    }
+
+    #[cold]
     #[inline(never)]
     fn grab_one_slowly(&self, deadline: Duration) -> Result<Page> {
         let mut place = [MaybeUninit::uninit()];

@@ -32,8 +32,15 @@ impl CycleCounter {
     /// The count now.
     #[inline]
     pub fn cycles(&self) -> u64 {
-        self.is_trusted.then(read_tsc).flatten().unwrap_or_else(|| now().0)
+        self.is_trusted.then(read_tsc).flatten().unwrap_or_else(nanoseconds)
     }
+}
+
+/// Kept out of line, so that the fast grab is one straight run of code.
+#[cold]
+#[inline(never)]
+fn nanoseconds() -> u64 {
+    now().0
 }
 
 #[inline]

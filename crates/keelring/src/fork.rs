@@ -3,15 +3,19 @@
 //! The child gets a copy of each client's reserves, but not its background thread. A grab there
 //! would give out a page that the parent also gives out, and a read would wait for ever. So a
 //! handler that runs in the child marks every open client as inherited, and each call first looks
-//! at that mark. The look is one load, and no system call.
+//! at that mark. The fast grab is spared even that: the handler stops the cache's fast grabs, and only
+//! a background thread could allow them again.
 //!
 //! An inherited client is never stopped or freed. Its descriptors are shared with the parent, and
 //! its locks may belong to threads that the child does not have. It keeps its number, so that its
 //! pages are never mistaken for those of a client that the child opens.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU8};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8};
 
+use keelring_protocol::cache::Cache;
+
+use crate::platform::Os;
 use crate::{Error, LeaseId, Result};
 
 const CLOSED: u8 = 0;
@@ -21,6 +25,10 @@ const INHERITED: u8 = 2;
 /// The state of each client number. It becomes `INHERITED` only in a child that has one thread so
 /// far, so no access needs an ordering.
 static STATES: [AtomicU8; LeaseId::CLIENTS_MAX] = [const { AtomicU8::new(CLOSED) }; _];
+
+/// The cache of each client that is `OPEN`.
+static CACHES: [AtomicPtr<Cache<Os>>; LeaseId::CLIENTS_MAX] =
+    [const { AtomicPtr::new(std::ptr::null_mut()) }; _];
 
 /// Fails if the client with this number was opened by an ancestor of this process.
 #[inline]
@@ -34,7 +42,11 @@ pub(crate) fn is_inherited(client: usize) -> bool {
 }
 
 /// Records that a client is open, so that a later child will refuse it.
-pub(crate) fn opened(client: usize) -> Result<()> {
+///
+/// # Safety
+///
+/// The cache must live until [`closed`] has been called with this number.
+pub(crate) unsafe fn opened(client: usize, cache: &Cache<Os>) -> Result<()> {
     // A `Once` could be forked while another thread runs it, and would then block in the child.
     // Racing threads may each install the handler, which does no harm.
     static IS_INSTALLED: AtomicBool = AtomicBool::new(false);
@@ -48,7 +60,8 @@ pub(crate) fn opened(client: usize) -> Result<()> {
             }
         }
     }
-    STATES[client].store(OPEN, Relaxed);
+    CACHES[client].store(std::ptr::from_ref(cache).cast_mut(), Relaxed);
+    STATES[client].store(OPEN, Release);
     Ok(())
 }
 
@@ -58,7 +71,9 @@ pub(crate) fn closed(client: usize) {
 }
 
 extern "C" fn mark_inherited() {
-    for state in STATES.iter().filter(|state| state.load(Relaxed) == OPEN) {
+    for (state, cache) in STATES.iter().zip(&CACHES).filter(|it| it.0.load(Acquire) == OPEN) {
         state.store(INHERITED, Relaxed);
+        // SAFETY: the client was open at the fork, so its cache lives, as `opened` demands.
+        unsafe { &*cache.load(Relaxed) }.stop_fast_grabs();
     }
 }

@@ -26,6 +26,7 @@ pub(crate) use key::SERIAL_BIT;
 use memory::{BLOCK_LEN, FIRST_BLOCK, Memory};
 use pins::Pins;
 pub(crate) use registry::Tables;
+use word::prefetch_for_write;
 pub(crate) use word::{Refusal, SLOTS, Slots, State};
 
 /// `tests/word.rs` compiles `word` against a model checker's version of this.
@@ -71,6 +72,13 @@ struct Upkeep {
 }
 
 impl Table {
+    /// Asks for the cache lines that the calling thread's next `take` and its handle will need.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        prefetch_for_write(self.cursors.own());
+        self.key.prefetch();
+    }
+
     /// Takes from one to `most` slots, unless there is no memory for them.
     #[inline(always)]
     pub fn take(&self, most: usize) -> Option<Run> {
@@ -79,6 +87,7 @@ impl Table {
     }
 
     /// Takes the first slots of a listed word, and leaves the rest with the cursor.
+    #[cold]
     #[inline(never)]
     fn take_word(&self, cursor: &Cursor, used_up: UsedUp, len: u32) -> Option<Run> {
         let (number, generation) = self.free.pop(&self.memory)?;

@@ -55,6 +55,11 @@ impl Tables {
         Some(tables)
     }
 
+    /// The tables that have been taken so far, by server. A server keeps its table.
+    pub fn taken(&self) -> [Option<&'static Table>; Pool::SERVERS_MAX] {
+        self.0.each_ref().map(|node| node.get().map(|node| &node.table))
+    }
+
     /// Readies a lease's table for a reserve of so many pages. The client's background thread calls
     /// this before each refill, and now and then while it is idle.
     pub fn prepare(&self, lease: LeaseId, reserved: usize) {

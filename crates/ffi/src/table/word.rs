@@ -55,6 +55,17 @@ pub(crate) struct Slots<'a> {
     pub mask: u16,
 }
 
+/// Asks for a cache line in order to change it. If another core changed the line last, a load and
+/// then a CAS would fetch it twice: first to share it, and then to own it.
+#[inline(always)]
+pub(super) fn prefetch_for_write<T>(_place: &T) {
+    // SAFETY: a prefetch changes nothing. An x86-64 that lacks this one treats it as a no-op.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) _place, options(nostack, preserves_flags));
+    }
+}
+
 impl Word {
     #[inline]
     pub fn is_vacant(&self) -> bool {
@@ -80,15 +91,9 @@ impl Word {
         self.0.store(u64::from(generation) << 32 | ((1 << SLOTS) - 1), Relaxed);
     }
 
-    /// Asks for the word's cache line in order to change it. If another core changed the line last,
-    /// a load and then a CAS would fetch it twice: first to share it, and then to own it.
     #[inline]
     pub fn prefetch_for_write(&self) {
-        // SAFETY: a prefetch changes nothing. An x86-64 that lacks this one treats it as a no-op.
-        #[cfg(target_arch = "x86_64")]
-        unsafe {
-            std::arch::asm!("prefetchw [{}]", in(reg) self, options(nostack, preserves_flags));
-        }
+        prefetch_for_write(self);
     }
 
     /// Vacates every slot, whatever its state. A listed word stays as it is.

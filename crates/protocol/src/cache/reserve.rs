@@ -81,7 +81,7 @@ impl Reserve {
     /// `admit` runs after the indices were pushed and before they are claimed. So if the producer
     /// empties the queue before it changes what `admit` reads, the result belongs to the indices.
     /// The orderings of the head and the tail ensure that, so `admit` needs none of its own.
-    #[inline]
+    #[inline(always)]
     pub fn pop<T>(&self, out: &mut [u32], admit: impl Fn() -> Option<T>) -> Option<Popped<T>> {
         // Acquiring the head shows us the tail that its last mover saw, so the tail is never behind.
         let (mut head, mut was_raced) = (self.head.load(Acquire), false);
@@ -89,6 +89,7 @@ impl Reserve {
             let len = (self.tail.load(Acquire) - head) as usize;
             let count = len.min(out.len());
             if count == 0 {
+                std::hint::cold_path();
                 return None;
             }
             let (admitted, ring) = (admit()?, self.ring(self.level.load(Acquire) as usize));

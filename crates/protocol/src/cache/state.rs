@@ -20,7 +20,10 @@ use crate::Instant;
 pub(super) const POP_MAX: usize = 64;
 
 /// A client's pages that no worker has: a reserve for each server, and the returned pages.
-#[repr(C)]
+///
+/// A thread that has just woken pays for a walk of the page tables at each page of memory that it
+/// touches. So all that a warm grab reads here, for the first few servers, lies in one such page.
+#[repr(C, align(4096))]
 pub struct Cache<P: ?Sized> {
     /// The number of lost leases that no caller has been told of.
     unreported: AtomicU32,
@@ -72,13 +75,26 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// If it gives `None`, the caller goes on with a [`Grab`](super::Grab).
     #[inline]
     pub fn try_grab(&self) -> Option<Handle> {
-        let server = &self.servers[usize::from(self.choice().load(Relaxed)) % SERVERS_MAX];
+        self.try_grab_with(|| self.platform.cycles())
+    }
+
+    /// The same, for a caller that can read the platform's cycle counter without the platform.
+    #[inline(always)]
+    pub fn try_grab_with(&self, cycles: impl FnOnce() -> u64) -> Option<Handle> {
+        let server = &self.servers[self.likely_server()];
         self.platform.preemption_point();
-        if self.unreported.load(Relaxed) != 0 || !server.is_answering(self.platform.cycles()) {
+        if self.unreported.load(Relaxed) != 0 || !server.is_answering(cycles()) {
+            std::hint::cold_path();
             return None;
         }
         let mut index = [0];
         self.pop(server, &mut index).map(|(lease, _)| Handle::new(lease, index[0]))
+    }
+
+    /// The server whose page the calling thread is likely to get next.
+    #[inline(always)]
+    pub fn likely_server(&self) -> usize {
+        usize::from(self.choice().load(Relaxed)) % SERVERS_MAX
     }
 
     /// The server whose reserve the calling thread tries first.
@@ -89,7 +105,7 @@ impl<P: Platform + ?Sized> Cache<P> {
 
     /// Pops pages for a worker, and gives their lease and their number. The caller has checked the
     /// server's validity window.
-    #[inline]
+    #[inline(always)]
     pub(super) fn pop(&self, server: &ServerCache, out: &mut [u32]) -> Option<(u32, usize)> {
         self.platform.preemption_point();
         let popped = server.reserve.pop(out, || {
@@ -97,6 +113,7 @@ impl<P: Platform + ?Sized> Cache<P> {
             server.lease.settled().inspect(|_| self.platform.preemption_point())
         })?;
         if popped.left % POP_MAX < popped.count {
+            std::hint::cold_path();
             self.wake_if_low();
         }
         if popped.was_raced {
@@ -186,9 +203,15 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// Ends all grabs, and tells the background thread to give everything back.
     pub fn close(&self) {
         self.is_closing.store(true, SeqCst);
-        self.servers.iter().for_each(|server| server.answering.set(None));
+        self.stop_fast_grabs();
         self.platform.wake_background();
         self.platform.wake_workers();
+    }
+
+    /// Makes [`try_grab`](Self::try_grab) fail until the background thread hears from a server. This
+    /// only stores to atomics.
+    pub fn stop_fast_grabs(&self) {
+        self.servers.iter().for_each(|server| server.answering.set(None));
     }
 
     /// Whether [`close`](Self::close) has been called.
