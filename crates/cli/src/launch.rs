@@ -1,21 +1,15 @@
 //! Runs a pool on this machine, in child processes and files that never outlive their parent.
 
-use std::io::{self, BufRead, BufReader};
-use std::net::{IpAddr, Ipv4Addr, TcpListener};
-use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use keelring::Pool;
 use keelring::admin::{self, Format, Geometry};
-use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
-use tempfile::TempDir;
+use keelring_node::local::{PAGE_ROOM, Scratch, die_with_this_thread, free_address};
 
 use crate::parallel::at_once;
-
-/// Room beyond the allocator's metadata, in bytes, for the pages that get written.
-pub const PAGE_ROOM: u64 = 1 << 30;
 
 /// Formatted memory nodes and a warden. Dropping this ends them and removes their regions.
 pub(crate) struct LocalPool {
@@ -28,7 +22,7 @@ pub(crate) struct LocalPool {
 impl LocalPool {
     /// Starts the processes. They last no longer than the calling thread.
     pub fn start(servers: usize, geometry: Geometry) -> Result<LocalPool> {
-        let addresses = (0..servers).map(|_| free_address(None)).collect::<Result<_>>()?;
+        let addresses = (0..servers).map(|_| free_address(None)).collect::<Result<_, _>>()?;
         let mut local = LocalPool {
             pool: Pool::new("local", addresses),
             children: Vec::new(),
@@ -108,75 +102,5 @@ impl Drop for LocalPool {
             _ = child.kill();
             _ = child.wait();
         }
-    }
-}
-
-/// Has the kernel kill the child when the thread that spawns it ends. The child also gets a process
-/// group of its own, so that the terminal's Ctrl-C reaches only the parent.
-pub fn die_with_this_thread(command: &mut Command) {
-    let parent = getpid();
-    let die_with_parent = move || {
-        set_parent_process_death_signal(Some(Signal::KILL))?;
-        if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
-    };
-    // SAFETY: between fork and exec the closure makes two system calls and allocates nothing.
-    unsafe { command.process_group(0).pre_exec(die_with_parent) };
-}
-
-/// An address that is free on `host`, or else on loopback.
-///
-/// Each server gets a loopback address of its own. No other socket then takes its port while the
-/// server is down, and a large fleet does not run out of ports.
-pub fn free_address(host: Option<IpAddr>) -> Result<String> {
-    let loopback =
-        || Ipv4Addr::new(127, fastrand::u8(1..255), fastrand::u8(..), fastrand::u8(1..255));
-    let host = host.unwrap_or_else(|| loopback().into());
-    let listener =
-        TcpListener::bind((host, 0)).with_context(|| format!("cannot listen on {host}"))?;
-    Ok(listener.local_addr()?.to_string())
-}
-
-/// A directory that is removed when this is dropped, or by a janitor process if we are killed.
-#[derive(Debug)]
-pub struct Scratch {
-    dir: TempDir,
-    janitor: Child,
-}
-
-impl Scratch {
-    /// Makes a directory in /dev/shm if that has room for `bytes`, and
-    /// otherwise in the temporary directory.
-    pub fn new(bytes: u64) -> Result<Self> {
-        let fits =
-            rustix::fs::statvfs("/dev/shm").is_ok_and(|shm| shm.f_bavail * shm.f_frsize > bytes);
-        let make = |parent: &Path| tempfile::Builder::new().prefix("keelring-").tempdir_in(parent);
-        let dir = match fits.then(|| make(Path::new("/dev/shm"))) {
-            Some(Ok(dir)) => dir,
-            _ => make(&std::env::temp_dir())
-                .context("cannot make a scratch directory; set TMPDIR")?,
-        };
-        // Its input ends when we do.
-        let janitor = Command::new("sh")
-            .args(["-c", r#"trap '' HUP INT TERM; read -r _; rm -rf -- "$0""#])
-            .arg(dir.path())
-            .stdin(Stdio::piped())
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .process_group(0)
-            .spawn()
-            .context("cannot start sh")?;
-        Ok(Self { dir, janitor })
-    }
-
-    /// Where the directory is.
-    pub fn path(&self) -> &Path {
-        self.dir.path()
-    }
-}
-
-impl Drop for Scratch {
-    fn drop(&mut self) {
-        // Waiting closes the janitor's input first.
-        let _ = self.janitor.wait();
     }
 }

@@ -11,7 +11,7 @@ mod format;
 mod http;
 mod init;
 mod key;
-pub mod launch;
+mod launch;
 mod limit;
 mod logger;
 mod memnode;

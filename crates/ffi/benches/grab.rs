@@ -4,19 +4,15 @@
 //! In turn, it returns a random few to each, and grabs as many. The turns are short, so noise falls
 //! on all alike. The figures are the median turn's, which is one that the reserve served.
 
-#[allow(dead_code)]
-#[path = "../../keelring/tests/client/fixture.rs"]
-mod fixture;
-
 use std::ffi::{CString, c_char};
 use std::hint::black_box;
 use std::ptr::{null, null_mut};
 use std::time::{Duration, Instant};
 
-use fixture::{Fixture, TIMEOUT};
 use keelring::admin::Geometry;
 use keelring::{Client, Page};
 use keelring_ffi::{self as ffi, Handle, Status};
+use keelring_harness::fixture::{Fixture, TIMEOUT};
 
 const TURNS: usize = 3000;
 const TURN_LEN: usize = 256;

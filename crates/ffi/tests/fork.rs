@@ -5,17 +5,15 @@
 
 #[path = "calls/api.rs"]
 mod api;
-#[path = "../../keelring/tests/client/fixture.rs"]
-mod fixture;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use api::*;
-use fixture::{Fixture, TIMEOUT};
 use keelring::{Error, PAGE_SIZE};
 use keelring_ffi::Status::KEELRING_FORKED;
 use keelring_ffi::*;
+use keelring_harness::fixture::{Fixture, TIMEOUT};
 
 #[test]
 fn a_child_is_refused_and_its_parent_is_unharmed() {

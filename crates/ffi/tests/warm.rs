@@ -7,17 +7,14 @@
 #![cfg(target_env = "gnu")]
 #![allow(dead_code, clippy::undocumented_unsafe_blocks)]
 
-#[path = "../../keelring/tests/client/fixture.rs"]
-mod fixture;
-
 use std::cell::Cell;
 use std::ffi::{CString, c_char, c_void};
 use std::ptr::{null, null_mut};
 
-use fixture::{Fixture, TIMEOUT, eventually};
 use keelring::admin::Geometry;
 use keelring_ffi::Status::{KEELRING_EMPTY, KEELRING_OK, KEELRING_UNREACHABLE};
 use keelring_ffi::{Client, Handle, Options, Status};
+use keelring_harness::fixture::{Fixture, TIMEOUT, eventually};
 
 const TIMEOUT_US: u64 = TIMEOUT.as_micros() as u64;
 const THREADS: usize = 16;

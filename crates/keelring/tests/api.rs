@@ -1,15 +1,11 @@
 //! What the public types promise beyond their methods.
 
-#[allow(dead_code)]
-#[path = "client/fixture.rs"]
-mod fixture;
-
 use std::fmt::Debug;
 
 use keelring::admin::{self, Geometry, Observer};
 use keelring::{Client, Error, Options, Page, Pool, Stats, Warden};
 
-use fixture::{Fixture, TIMEOUT};
+use keelring_harness::fixture::{Fixture, TIMEOUT};
 
 const fn can_be_shared<T: Debug + Send + Sync + 'static>() {}
 

@@ -1,16 +1,12 @@
 //! What transfers need from their process: files and threads. Those are counted for the whole
 //! process, so this has one test, and a program of its own.
 
-#[expect(dead_code, reason = "the other tests use the rest")]
-#[path = "client/fixture.rs"]
-mod fixture;
-
 use std::fs::{File, read_dir};
 use std::time::Duration;
 
-use fixture::{Fixture, TIMEOUT, eventually};
 use keelring::Error;
 use keelring::admin::Geometry;
+use keelring_harness::fixture::{Fixture, TIMEOUT, eventually};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 fn threads() -> usize {

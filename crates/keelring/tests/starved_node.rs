@@ -2,15 +2,11 @@
 //!
 //! This test finds the node's threads by their names, so it has a process to itself.
 
-#[allow(dead_code)]
-#[path = "client/fixture.rs"]
-mod fixture;
-
 use std::time::Duration;
 
-use fixture::{TIMEOUT, eventually};
 use keelring::admin::{self, Format, Geometry};
 use keelring::{Client, Options, Pool};
+use keelring_harness::fixture::{TIMEOUT, eventually};
 use keelring_node::{Config, Node};
 
 /// Well over a lease.

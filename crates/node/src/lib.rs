@@ -20,6 +20,8 @@ mod huge_pages;
 mod identity;
 mod lag;
 mod listener;
+#[cfg(feature = "local")]
+pub mod local;
 mod machine;
 mod nic;
 mod node;

@@ -1,6 +1,5 @@
 //! A pool on this machine: one memory node process for each server.
 
-use std::io::{BufRead, BufReader};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -8,9 +7,8 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, bail, ensure};
 use keelring::admin::{self, Format, Geometry};
 use keelring::{Pool, Transport};
-use keelring_cli::launch::{PAGE_ROOM, Scratch, free_address};
+use keelring_harness::{Launcher, Process, Site};
 
-use crate::process::Process;
 use crate::redis;
 use crate::server_cpu::ServerCpu;
 use crate::workload::PoolSpec;
@@ -18,17 +16,14 @@ use crate::workload::PoolSpec;
 /// A running, formatted pool. Its processes and files go when this is dropped or we die.
 #[derive(Debug)]
 pub struct Cluster {
-    // The order of the fields matters. Wardens are dropped before the nodes that they watch, and
-    // nodes before their files.
+    // The order of the fields matters. Wardens are dropped before the nodes that they watch.
     wardens: Vec<Process>,
-    nodes: Vec<Option<Process>>,
+    nodes: Launcher<Process>,
     /// The servers that have been denied memory, so that an abort is a crash and not a bug.
     may_abort: Vec<usize>,
-    scratch: Scratch,
     program: PathBuf,
     spec: PoolSpec,
     seed: u64,
-    pool: Pool,
     pub(crate) cpu: ServerCpu,
 }
 
@@ -41,32 +36,23 @@ impl Cluster {
             Transport::Rdma(device) if !device.on_demand => spec.geometry().region_len(),
             _ => spec.geometry().metadata_len(),
         };
-        let scratch = Scratch::new(bytes_per_server * spec.servers as u64 + PAGE_ROOM)?;
-        let mut hosts = spec.hosts.iter().copied().cycle();
-        let addresses = (0..spec.servers)
-            .map(|_| free_address(hosts.next()))
-            .collect::<Result<_>>()
-            .context("check pool.hosts")?;
-        let mut pool = Pool::new("local", addresses);
-        pool.transport = transport;
-        let mut cluster = Self {
-            nodes: (0..spec.servers).map(|_| None).collect(),
-            wardens: Vec::new(),
-            may_abort: Vec::new(),
-            scratch,
-            program: spec.program.as_deref().unwrap_or(program).into(),
-            spec: spec.clone(),
-            seed,
-            pool,
-            cpu: ServerCpu::default(),
-        };
-        cluster.pool.save(cluster.pool_file())?;
-        for server in 0..spec.servers {
-            cluster.restart(server)?;
-        }
+        let bytes = bytes_per_server * spec.servers as u64;
+        let site = Site::new("local", spec.servers, &spec.hosts, transport, bytes)?;
+        let program = PathBuf::from(spec.program.as_deref().unwrap_or(program));
+        let cpu = ServerCpu::default();
+        let nodes = Launcher::start(site, {
+            let (program, spec, cpu) = (program.clone(), spec.clone(), cpu.clone());
+            move |site, server| {
+                let mut node = start_node(&program, &spec, site, server)?;
+                cpu.add(node.child().id());
+                Ok(node)
+            }
+        })?;
+        let (wardens, may_abort, spec) = (Vec::new(), Vec::new(), spec.clone());
+        let cluster = Self { wardens, nodes, may_abort, program, spec, seed, cpu };
         std::thread::scope(|scope| {
             let cluster = &cluster;
-            let formats: Vec<_> = (0..spec.servers)
+            let formats: Vec<_> = (0..cluster.spec.servers)
                 .map(|server| scope.spawn(move || cluster.format(server)))
                 .collect();
             formats
@@ -78,7 +64,7 @@ impl Cluster {
 
     /// The pool.
     pub fn pool(&self) -> &Pool {
-        &self.pool
+        &self.nodes.pool
     }
 
     /// The program that runs its nodes.
@@ -93,17 +79,17 @@ impl Cluster {
 
     /// The directory of its files.
     pub(crate) fn dir(&self) -> &Path {
-        self.scratch.path()
+        self.nodes.dir()
     }
 
     /// Its pool file.
     pub fn pool_file(&self) -> PathBuf {
-        self.scratch.path().join("pool.toml")
+        self.nodes.pool_file()
     }
 
     /// The file that holds a server's memory.
     pub fn region(&self, server: usize) -> PathBuf {
-        self.scratch.path().join(format!("server-{server}"))
+        self.nodes.region(server)
     }
 
     /// Starts a `keelring warden` that lasts as long as the cluster.
@@ -116,53 +102,21 @@ impl Cluster {
 
     /// A server's process, to pause or resume, unless it has been killed.
     pub fn node(&mut self, server: usize) -> Option<&mut Process> {
-        self.nodes[server].as_mut()
+        self.nodes.node(server)
     }
 
     /// Kills a server's process and waits until it is gone. Its region stays.
     pub fn kill(&mut self, server: usize) {
-        if let Some(mut node) = self.nodes[server].take() {
+        if let Some(node) = self.nodes.node(server) {
             self.cpu.remove(node.child().id());
         }
+        self.nodes.stop(server);
     }
 
     /// Starts a server's process, killing any earlier one, and waits until it listens.
     pub fn restart(&mut self, server: usize) -> Result<()> {
         self.kill(server);
-        let mut node = match self.spec.redis {
-            true => redis::start(&self.pool, server, self.scratch.path(), self.is_real_time())?,
-            false => self.start_node(server)?,
-        };
-        self.cpu.add(node.child().id());
-        self.nodes[server] = Some(node);
-        Ok(())
-    }
-
-    fn is_real_time(&self) -> bool {
-        self.spec.real_time == Some(true)
-    }
-
-    fn start_node(&self, server: usize) -> Result<Process> {
-        let mut command = self.command("memnode");
-        command.arg("--region").arg(self.region(server)).stdout(Stdio::piped());
-        command.args(["--server", &server.to_string(), "--listen", &self.pool.servers[server]]);
-        // Another build may need more metadata than ours.
-        let geometry = self.spec.geometry();
-        let spare = if self.spec.program.is_some() { geometry.metadata_len() } else { 0 };
-        command.args(["--size", &(geometry.region_len() + spare).to_string()]);
-        command.args(self.spec.latency_us.map(|us| format!("--latency-us={us}")));
-        command.args(self.spec.atomics_per_s.map(|rate| format!("--atomics-per-s={rate}")));
-        command.args((!self.spec.keep_alive).then_some("--no-keep-alive"));
-        // Warnings about the hostile peers that we send would bury the report.
-        command.env("KEELRING_LOG", std::env::var_os("KEELRING_LOG").unwrap_or("error".into()));
-        let mut node = Process::spawn_server(command, self.is_real_time())?;
-        let mut line = String::new();
-        BufReader::new(node.child().stdout.as_mut().expect("it is piped")).read_line(&mut line)?;
-        ensure!(
-            line.starts_with("listening on"),
-            "memory node {server} did not start; see its message above"
-        );
-        Ok(node)
+        self.nodes.restart(server).map(drop)
     }
 
     /// Formats a server, whatever it holds.
@@ -173,8 +127,8 @@ impl Cluster {
             return self.format_by_command(server, &format);
         }
         match self.spec.redis {
-            true => redis::format(&self.pool, server, &format).map_err(anyhow::Error::from),
-            false => admin::format(&self.pool, server, &format).map_err(anyhow::Error::from),
+            true => redis::format(self.pool(), server, &format).map_err(anyhow::Error::from),
+            false => admin::format(self.pool(), server, &format).map_err(anyhow::Error::from),
         }
         .with_context(|| format!("cannot format server {server}"))
     }
@@ -202,8 +156,8 @@ impl Cluster {
 
     /// Fails if a process has ended that nobody killed.
     pub fn check(&mut self) -> Result<()> {
-        for (server, node) in self.nodes.iter_mut().enumerate() {
-            if let Some(status) = node.as_mut().and_then(Process::exited)
+        for server in 0..self.spec.servers {
+            if let Some(status) = self.nodes.node(server).and_then(Process::exited)
                 && !(self.may_abort.contains(&server) && status.signal() == Some(libc::SIGABRT))
             {
                 bail!("memory node {server} ended ({status})");
@@ -216,8 +170,37 @@ impl Cluster {
     }
 
     fn command(&self, name: &str) -> Command {
-        let mut command = Command::new(&self.program);
-        command.arg(name).arg("--pool").arg(self.pool_file()).stdin(Stdio::null());
-        command
+        command(&self.program, &self.nodes, name)
     }
+}
+
+fn start_node(program: &Path, spec: &PoolSpec, site: &Site, server: usize) -> Result<Process> {
+    let is_real_time = spec.real_time == Some(true);
+    if spec.redis {
+        return redis::start(&site.pool, server, site.dir(), is_real_time);
+    }
+    let mut command = command(program, site, "memnode");
+    command.arg("--region").arg(site.region(server)).stdout(Stdio::piped());
+    command.args(["--server", &server.to_string(), "--listen", &site.pool.servers[server]]);
+    // Another build may need more metadata than ours.
+    let geometry = spec.geometry();
+    let spare = if spec.program.is_some() { geometry.metadata_len() } else { 0 };
+    command.args(["--size", &(geometry.region_len() + spare).to_string()]);
+    command.args(spec.latency_us.map(|us| format!("--latency-us={us}")));
+    command.args(spec.atomics_per_s.map(|rate| format!("--atomics-per-s={rate}")));
+    command.args((!spec.keep_alive).then_some("--no-keep-alive"));
+    // Warnings about the hostile peers that we send would bury the report.
+    command.env("KEELRING_LOG", std::env::var_os("KEELRING_LOG").unwrap_or("error".into()));
+    let mut node = Process::spawn_server(command, is_real_time)?;
+    ensure!(
+        node.first_line()?.starts_with("listening on"),
+        "memory node {server} did not start; see its message above"
+    );
+    Ok(node)
+}
+
+fn command(program: &Path, site: &Site, name: &str) -> Command {
+    let mut command = Command::new(program);
+    command.arg(name).arg("--pool").arg(site.pool_file()).stdin(Stdio::null());
+    command
 }

@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use keelring_check::{ClientId, Fault, FaultKind, Span};
-use keelring_cli::launch::Scratch;
+use keelring_harness::{Process, Scratch};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::agent::{Assignment, Message, Order, Role, SUBCOMMAND};
 use crate::clock::Clock;
 use crate::lines::Lines;
-use crate::process::{Process, check_interrupt};
+use crate::process::check_interrupt;
 use crate::table::Table;
 use crate::{Mark, Record, Workload};
 

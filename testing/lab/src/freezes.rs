@@ -5,9 +5,9 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use keelring_check::{Fault, FaultKind, Span};
+use keelring_harness::{SERVER_PRIORITY, promote};
 
 use crate::clock::Clock;
-use crate::process::{SERVER_PRIORITY, promote};
 
 const PERIOD: Duration = Duration::from_millis(20);
 /// A shorter delay may be an ordinary wait for a core.

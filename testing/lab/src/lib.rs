@@ -43,7 +43,7 @@ pub mod workload;
 pub use cluster::Cluster;
 pub use distribution::Distribution;
 pub use nemesis::relay;
-pub use process::{Process, catch_interrupts, check_interrupt};
+pub use process::{catch_interrupts, check_interrupt};
 pub use record::{Mark, Record};
 pub use report::{Percentiles, Report, Second};
 pub use run::{Progress, run};

@@ -12,12 +12,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keelring::{Client, Page};
+use keelring_harness::Process;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::Cluster;
 use crate::clock::Clock;
 use crate::workload::PoolSpec;
-use crate::{Cluster, Process};
 
 /// The hidden subcommand that runs [`run_clients`].
 pub const SUBCOMMAND: &str = "restart-clients";

@@ -7,9 +7,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 
 use keelring_check::Span;
+use keelring_harness::{SERVER_PRIORITY, promote};
 
 use crate::clock::Clock;
-use crate::process::{SERVER_PRIORITY, cpu_s, promote};
+use crate::process::cpu_s;
 
 /// A cluster's memory nodes, past and present.
 #[derive(Clone, Debug, Default)]

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use keelring::Client;
 use keelring::admin::{self, Format};
-use keelring_lab::{Cluster, Process, Workload};
+use keelring_harness::Process;
+use keelring_lab::{Cluster, Workload};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;

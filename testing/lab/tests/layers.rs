@@ -11,9 +11,10 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("keelring", &["verbs", "protocol"]),
     ("ffi", &["keelring"]),
     ("outsider", &["keelring"]),
+    ("harness", &["node", "keelring"]),
     ("check", &[]),
     ("sim", &["verbs", "protocol", "check"]),
-    ("lab", &["verbs", "protocol", "keelring", "check", "sim", "cli"]),
+    ("lab", &["verbs", "protocol", "keelring", "check", "sim", "cli", "ffi", "harness"]),
     ("cli", &["node", "keelring"]),
 ];
 

@@ -8,8 +8,8 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use keelring::{Busy, Client, Error, Options, Page, Pool};
-use keelring_cli::launch::free_address;
-use keelring_lab::{Cluster, Process};
+use keelring_harness::{Process, free_address};
+use keelring_lab::Cluster;
 use keelring_protocol::layout::{FORMAT_WORD, Layout, SETTINGS_WORD, SettingsWord};
 
 use crate::fixture::{

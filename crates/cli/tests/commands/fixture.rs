@@ -9,8 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use keelring::{Client, Options, Page, Policy, Pool};
+use keelring_harness::Process;
+use keelring_lab::Cluster;
 use keelring_lab::workload::PoolSpec;
-use keelring_lab::{Cluster, Process};
 use keelring_verbs::WorkList;
 use keelring_verbs::conformance::{run, work_list_of};
 use serde_json::Value;

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use keelring::{Client, Pool};
-use keelring_lab::Process;
+use keelring_harness::Process;
 use keelring_lab::workload::PoolSpec;
 use keelring_protocol::layout::FORMAT_WORD;
 use rustix::process::{Pid, Signal, kill_process};

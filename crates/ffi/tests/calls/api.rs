@@ -7,7 +7,7 @@ use keelring::admin::Geometry;
 use keelring_ffi::Status::*;
 use keelring_ffi::*;
 
-use crate::fixture::{Fixture, TIMEOUT};
+use keelring_harness::fixture::{Fixture, TIMEOUT};
 
 pub const TIMEOUT_US: u64 = TIMEOUT.as_micros() as u64;
 

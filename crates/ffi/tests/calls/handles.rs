@@ -6,7 +6,7 @@ use keelring_ffi::Status::*;
 use keelring_ffi::*;
 
 use crate::api::*;
-use crate::fixture::eventually;
+use keelring_harness::fixture::eventually;
 
 #[test]
 fn a_returned_handle_stays_dead_when_its_page_is_grabbed_again() {

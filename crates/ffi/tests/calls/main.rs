@@ -5,9 +5,6 @@
 
 mod api;
 mod arguments;
-#[allow(dead_code)]
-#[path = "../../../keelring/tests/client/fixture.rs"]
-mod fixture;
 mod handles;
 mod parcels;
 mod races;

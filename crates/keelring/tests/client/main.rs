@@ -1,10 +1,8 @@
 //! The library's public calls, against real memory nodes.
 
 mod bad_link;
-mod fixture;
 mod heap;
 mod parcels;
-mod relay;
 mod stream;
 mod transfer_faults;
 mod transfers;
@@ -16,9 +14,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bad_link::Trouble;
-use fixture::{Fixture, TIMEOUT, drain, eventually};
 use keelring::admin::Geometry;
 use keelring::{Busy, Client, Error, Options, PAGE_SIZE, Page, Policy, Pool, Unusable};
+use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
 
 fn small(pages: u32) -> Geometry {
     Geometry::new(pages).with_seats(16)

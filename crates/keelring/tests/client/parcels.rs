@@ -9,8 +9,8 @@ use std::time::Duration;
 use keelring::admin::{self, Limit};
 use keelring::{Busy, Client, Error, Group, Invalid, PAGE_SIZE, ParcelError, ParcelRef};
 
-use crate::fixture::{Fixture, TIMEOUT, drain, eventually};
 use crate::small;
+use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
 
 const HOUR: Duration = Duration::from_secs(3_600);
 

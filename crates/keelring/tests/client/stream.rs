@@ -4,10 +4,10 @@ use std::io::{Read, Seek, SeekFrom, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::fixture::{Fixture, TIMEOUT, drain, eventually};
 use keelring::admin::Geometry;
 use keelring::stream::{CHUNK_LEN, Error, Stream};
 use keelring::{Client, PAGE_SIZE, Page};
+use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
 
 const PAGES: u32 = 2048;
 

@@ -11,8 +11,8 @@ use keelring_verbs::channel::{Channel, ChannelError, ChannelOpener, Direction, P
 use keelring_verbs::testing::{ChannelInterceptor, Interceptor, intercepted, intercepted_channels};
 use keelring_verbs::{InDoubt, Pending, Replies, Session, WorkList};
 
-use crate::fixture::{Fixture, TIMEOUT, drain, eventually};
 use crate::small;
+use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
 
 /// A lease and a little more.
 const BEYOND_A_LEASE: Duration = Duration::from_millis(5_000);

@@ -5,8 +5,8 @@ use std::sync::{Arc, Barrier};
 use futures_util::future::join_all;
 use keelring::{Buffer, Error, Invalid, PAGE_SIZE, Page, ReadRange, WriteRange};
 
-use crate::fixture::{Fixture, TIMEOUT, drain, eventually};
 use crate::small;
+use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
 
 #[test]
 fn any_mix_of_ranges_reads_like_a_vector() {

@@ -13,68 +13,40 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use keelring::{Busy, Error, LeaseId, Options, PAGE_SIZE, Pool, Result};
 use keelring_check::PageId;
+use keelring_ffi::{self as ffi, Handle};
 
 use super::{Allocator, Counters};
 
+/// The library may come from a later build, whose codes [`ffi::Status`] does not have.
 type Status = c_int;
-const OK: Status = 0;
-const EMPTY: Status = 1;
-const BUSY: Status = 2;
-const UNREACHABLE: Status = 3;
-const TOO_FEW: Status = 4;
-const OVER_LIMIT: Status = 15;
-const EVICTED: Status = 16;
-const LEASE_LOST: Status = 5;
+const OK: Status = ffi::Status::KEELRING_OK as Status;
+const EMPTY: Status = ffi::Status::KEELRING_EMPTY as Status;
+const BUSY: Status = ffi::Status::KEELRING_BUSY as Status;
+const UNREACHABLE: Status = ffi::Status::KEELRING_UNREACHABLE as Status;
+const TOO_FEW: Status = ffi::Status::KEELRING_TOO_FEW as Status;
+const OVER_LIMIT: Status = ffi::Status::KEELRING_OVER_LIMIT as Status;
+const EVICTED: Status = ffi::Status::KEELRING_EVICTED as Status;
+const LEASE_LOST: Status = ffi::Status::KEELRING_LEASE_LOST as Status;
 
 /// A deferred return passes at most this many handles in one call.
 const RETURN_PAGES_MAX: usize = 256;
 
-/// `keelring_page`.
-#[repr(C)]
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Handle {
-    server: u32,
-    index: u32,
-    lease: u32,
-    private: [u32; 2],
-}
+/// The size of the first version of `keelring_options`, which every library accepts.
+const OPTIONS_LEN: usize = std::mem::offset_of!(ffi::Options, linger_us) + size_of::<u64>();
 
-/// The first version of `keelring_options`, which every later library accepts.
-#[repr(C)]
-struct COptions {
-    size: usize,
-    name: *const c_char,
-    deadline_us: u64,
-    reserve_us: u64,
-    linger_us: u64,
-}
-
-/// `keelring_stats`. An older library leaves the fields that it does not know at zero.
-#[repr(C)]
-#[derive(Default)]
-struct CStats {
-    size: usize,
-    _servers_and_grabbed: [u64; 2],
-    returned: u64,
-    reserved: u64,
-    _outbox_and_held: [u64; 2],
-    cold_grabs: u64,
-    _refusals_and_losses: [u64; 5],
-    atomics: u64,
-    round_trips: u64,
-    _recovery: [u64; 3],
-    _transfers_and_limit: [u64; 11],
-    reused: u64,
-}
-
-type Client = *mut c_void;
+type Client = *const ffi::Client;
 
 macro_rules! functions {
-    ($($name:ident($($argument:ty),*) -> $result:ty;)*) => {
+    ($($name:ident($($argument:ty),*);)*) => {
         /// The functions of `keelring.h` that the load needs.
         struct Functions {
-            $($name: unsafe extern "C" fn($($argument),*) -> $result,)*
+            $($name: unsafe extern "C" fn($($argument),*) -> Status,)*
+            keelring_last_error: extern "C" fn() -> *const c_char,
         }
+
+        // The compiler holds each signature against the library's source.
+        $(const _: unsafe extern "C" fn($($argument),*) -> ffi::Status = ffi::$name;)*
+        const _: extern "C" fn() -> *const c_char = ffi::keelring_last_error;
 
         impl Functions {
             /// The library stays loaded until the process ends.
@@ -82,30 +54,33 @@ macro_rules! functions {
                 // SAFETY: the workload names this file as libkeelring, which has no initialiser.
                 let library = Box::leak(Box::new(unsafe { libloading::Library::new(path) }?));
                 // SAFETY: each signature is the one in the header.
-                unsafe { Ok(Self { $($name: *library.get(stringify!($name).as_bytes())?,)* }) }
+                unsafe {
+                    let keelring_last_error = *library.get(b"keelring_last_error")?;
+                    $(let $name = *library.get(stringify!($name).as_bytes())?;)*
+                    Ok(Self { $($name,)* keelring_last_error })
+                }
             }
         }
     };
 }
 
 functions! {
-    keelring_default_options(*mut COptions) -> Status;
-    keelring_connect(*const c_char, *const COptions, *mut Client) -> Status;
-    keelring_close(Client) -> Status;
-    keelring_grab_within(Client, u64, *mut Handle) -> Status;
-    keelring_grab_exact(Client, u64, *mut Handle, usize) -> Status;
-    keelring_grab_up_to(Client, u64, *mut Handle, usize, *mut usize) -> Status;
-    keelring_return(Handle) -> Status;
-    keelring_return_pages(*const Handle, usize) -> Status;
-    keelring_return_confirmed(Client, u64, *const Handle, usize) -> Status;
-    keelring_flush(Client, u64) -> Status;
-    keelring_check(Handle) -> Status;
-    keelring_read(Handle, usize, *mut u8, usize) -> Status;
-    keelring_write(Handle, usize, *const u8, usize) -> Status;
-    keelring_read_pages(Client, *const Handle, usize, *mut u8) -> Status;
-    keelring_write_pages(Client, *const Handle, usize, *const u8) -> Status;
-    keelring_get_stats(Client, *mut CStats) -> Status;
-    keelring_last_error() -> *const c_char;
+    keelring_default_options(*mut ffi::Options);
+    keelring_connect(*const c_char, *const ffi::Options, *mut *mut ffi::Client);
+    keelring_close(*mut ffi::Client);
+    keelring_grab_within(Client, u64, *mut Handle);
+    keelring_grab_exact(Client, u64, *mut Handle, usize);
+    keelring_grab_up_to(Client, u64, *mut Handle, usize, *mut usize);
+    keelring_return(Handle);
+    keelring_return_pages(*const Handle, usize);
+    keelring_return_confirmed(Client, u64, *const Handle, usize);
+    keelring_flush(Client, u64);
+    keelring_check(Handle);
+    keelring_read(Handle, usize, *mut c_void, usize);
+    keelring_write(Handle, usize, *const c_void, usize);
+    keelring_read_pages(Client, *const Handle, usize, *mut c_void);
+    keelring_write_pages(Client, *const Handle, usize, *const c_void);
+    keelring_get_stats(Client, *mut ffi::Stats);
 }
 
 /// The leases that calls have reported lost, each as its server and number.
@@ -143,9 +118,9 @@ impl CLibrary {
         })?;
         let (name, pool_file) =
             (CString::new(&*options.name)?, CString::new(pool_file.as_os_str().as_bytes())?);
-        let (size, mut client) = (size_of::<COptions>(), std::ptr::null_mut());
-        let mut chosen =
-            COptions { size, name: std::ptr::null(), deadline_us: 0, reserve_us: 0, linger_us: 0 };
+        let mut client = std::ptr::null_mut();
+        // SAFETY: the struct has only numbers and pointers.
+        let mut chosen = ffi::Options { size: OPTIONS_LEN, ..unsafe { std::mem::zeroed() } };
         // SAFETY: the struct is as large as it says.
         let mut status = unsafe { (c.keelring_default_options)(&mut chosen) };
         chosen.name = name.as_ptr();
@@ -340,12 +315,13 @@ impl Allocator for CLibrary {
 
     fn write(&self, page: &mut Handle, from: &[u8]) -> Result<()> {
         // SAFETY: the pointer and the length are a slice's.
-        self.result(unsafe { (self.c.keelring_write)(*page, 0, from.as_ptr(), from.len()) })
+        self.result(unsafe { (self.c.keelring_write)(*page, 0, from.as_ptr().cast(), from.len()) })
     }
 
     fn read(&self, page: &Handle, into: &mut [u8]) -> Result<()> {
         // SAFETY: the pointer and the length are a slice's.
-        let status = unsafe { (self.c.keelring_read)(*page, 0, into.as_mut_ptr(), into.len()) };
+        let status =
+            unsafe { (self.c.keelring_read)(*page, 0, into.as_mut_ptr().cast(), into.len()) };
         if status != LEASE_LOST {
             return self.result(status);
         }
@@ -357,28 +333,35 @@ impl Allocator for CLibrary {
         assert_eq!(from.len(), pages.len() * PAGE_SIZE);
         let write = self.c.keelring_write_pages;
         // SAFETY: the client is open, and `from` has a page for each handle.
-        self.result(unsafe { write(self.client, pages.as_ptr(), pages.len(), from.as_ptr()) })
+        self.result(unsafe {
+            write(self.client, pages.as_ptr(), pages.len(), from.as_ptr().cast())
+        })
     }
 
     fn read_pages(&self, pages: &[Handle], into: &mut [u8]) -> Result<()> {
         assert_eq!(into.len(), pages.len() * PAGE_SIZE);
         let read = self.c.keelring_read_pages;
         // SAFETY: the client is open, and `into` has a page for each handle.
-        self.result(unsafe { read(self.client, pages.as_ptr(), pages.len(), into.as_mut_ptr()) })
+        self.result(unsafe {
+            read(self.client, pages.as_ptr(), pages.len(), into.as_mut_ptr().cast())
+        })
     }
 
     fn counters(&self) -> Counters {
-        let mut stats = CStats { size: size_of::<CStats>(), ..CStats::default() };
+        // An older library leaves the fields that it does not know at zero.
+        // SAFETY: the struct has only numbers.
+        let mut stats =
+            ffi::Stats { size: size_of::<ffi::Stats>(), ..unsafe { std::mem::zeroed() } };
         // SAFETY: the client is open, and the struct is as large as it says.
         let status = unsafe { (self.c.keelring_get_stats)(self.client, &mut stats) };
         assert_eq!(status, OK, "{}", self.last_error());
-        let CStats { returned, reused, atomics, round_trips, cold_grabs, reserved, .. } = stats;
+        let ffi::Stats { returned, reused, atomics, round_trips, cold_grabs, reserved, .. } = stats;
         Counters { returned, reused, atomics, round_trips, cold_grabs, reserved }
     }
 
     fn close(self) -> Result<()> {
         // SAFETY: the client is open, and owning `self` shows that no other call is running.
-        self.result(unsafe { (self.c.keelring_close)(self.client) })
+        self.result(unsafe { (self.c.keelring_close)(self.client.cast_mut()) })
     }
 }
 

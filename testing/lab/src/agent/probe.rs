@@ -9,13 +9,15 @@ use std::time::Duration;
 use anyhow::Result;
 use keelring::{Busy, Error};
 use keelring_check::{Seen, Span, terms};
+use keelring_harness::promote;
 
 use super::contents::Contents;
 use super::notes::Notes;
 use super::ownership::OwnershipTracker;
 use super::{Allocator, Site};
-use crate::process::{PROBE_PRIORITY, promote};
 
+/// How far the one thread of a probe goes ahead of the workers.
+const PROBE_PRIORITY: i32 = 5;
 const GRAB_PAGES: usize = 4096;
 const DEADLINE: Duration = Duration::from_millis(5);
 /// The pool is dry once it has shown no stock for this long, and while refusals come this often.

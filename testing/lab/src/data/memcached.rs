@@ -9,11 +9,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use keelring_cli::launch::free_address;
+use keelring_harness::{Process, free_address};
 
 use super::sockets::{Pipelined, Requests, connect, send};
 use super::{Objects, Store};
-use crate::Process;
 
 /// Far more than a case holds, so that nothing is evicted although each size has its own slabs.
 const MEMORY_MIB: &str = "4096";

@@ -9,9 +9,9 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::Result;
+use keelring_harness::Process;
 
 use super::{Objects, Store};
-use crate::Process;
 
 /// The hidden subcommand of `keelring-lab` that runs [`serve`].
 pub const SUBCOMMAND: &str = "socket-server";

@@ -4,9 +4,9 @@ use std::collections::HashSet;
 use std::fs::{read_dir, read_to_string};
 
 use anyhow::{Context, Result};
+use keelring_harness::Process;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
-use crate::Process;
 use crate::workload::Kind;
 
 /// A limit that has been lowered.

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use keelring_check::{ClientId, Fault, FaultKind, Span};
 
 use hostile::Attack;
+use keelring_harness::Process;
 use limits::Lowered;
 use operator::Operation;
 pub(crate) use relay::Relays;
@@ -20,7 +21,7 @@ use relay::Slowed;
 use crate::agent::{Role, client_name};
 use crate::fleet::{Fleet, Hit};
 use crate::workload::{Injection, Kind, Target, Victim};
-use crate::{Cluster, Mark, Process, Workload};
+use crate::{Cluster, Mark, Workload};
 
 pub(crate) struct Nemesis {
     start: f64,

@@ -6,10 +6,11 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use keelring_harness::Process;
 
+use crate::Cluster;
 use crate::clock::Clock;
 use crate::workload::{Injection, Kind};
-use crate::{Cluster, Process};
 
 /// A command is first killed at a random time below this, which is about as long as it takes.
 const KILL_US_MAX: u64 = 20_000;

@@ -1,45 +1,28 @@
-//! TCP relays that delay bytes, for the links that a workload slows down.
-//!
-//! The delay is on the wire, so the transport's own timeouts and handshakes meet it too.
+//! The relays for the links that a workload slows down.
 //!
 //! Each relay is a process of its own. The process that runs a benchmark forks and maps memory, and
 //! on full cores that can stall all of its threads for a second. A link must not stall with them.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
-use std::io::{BufRead, BufReader, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::rc::Rc;
-use std::sync::Arc;
-use std::sync::atomic::AtomicI64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
-use tokio::time::Instant;
+use anyhow::{Context, Result, ensure};
+use keelring_harness::{Process, Relay, SERVER_PRIORITY, promote};
 
 use crate::agent::Role;
-use crate::process::{SERVER_PRIORITY, promote};
 use crate::workload::{Injection, Kind};
-use crate::{Cluster, Process, Workload};
+use crate::{Cluster, Workload};
 
 /// The subcommand of the `keelring-lab` binary that must call [`serve`].
 pub const SUBCOMMAND: &str = "bench-relay";
 
-/// The reads that may be in flight in one direction of a connection, and the size of each.
-const CHUNKS_MAX: usize = 1024;
-const CHUNK_LEN: usize = 16 << 10;
-
 /// One agent's link to a server, or with `None` everybody's.
 type Link = (Option<Role>, u32);
-
-/// A link's added round trip, in microseconds.
-type Delay = Arc<AtomicI64>;
 
 /// The relays of one run. They end when this is dropped.
 #[derive(Default)]
@@ -71,9 +54,8 @@ impl Relays {
             let mut command = Command::new(program);
             command.args([SUBCOMMAND, address]).stdin(Stdio::piped()).stdout(Stdio::piped());
             let mut process = Process::spawn(command)?;
-            let output = BufReader::new(process.child().stdout.take().expect("it is piped"));
-            *address =
-                output.lines().next().context("the relay for a slow link ended at once")??;
+            *address = process.first_line()?;
+            ensure!(!address.is_empty(), "the relay for a slow link ended at once");
             relays.processes.insert((role, server), Rc::new(process.into()));
         }
         for (number, (role, pool)) in pools.into_iter().enumerate() {
@@ -116,64 +98,19 @@ fn add_delay(relay: &RefCell<Process>, micros: i64) -> std::io::Result<()> {
 ///
 /// # Errors
 ///
-/// Fails if it cannot listen, or if a line is not a number.
+/// Fails if a line is not a number.
 pub fn serve(upstream: String) -> Result<()> {
     // A network does not wait for the clients' cores.
     promote(rustix::thread::gettid(), SERVER_PRIORITY);
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let (listener, delay) = (runtime.block_on(TcpListener::bind("127.0.0.1:0"))?, Delay::default());
-    println!("{}", listener.local_addr()?);
-    let accepting = accept(listener, upstream, delay.clone());
-    std::thread::spawn(move || runtime.block_on(accepting));
+    let (relay, mut micros) = (Relay::start(&upstream), 0);
+    println!("{}", relay.address());
     for line in std::io::stdin().lines() {
-        delay.fetch_add(line?.parse()?, Relaxed);
+        micros += line?.parse::<i64>()?;
+        relay.delay(Duration::from_micros(micros as u64));
     }
     Ok(())
 }
 
 fn link(injection: &Injection) -> Link {
     (super::role(injection), injection.server)
-}
-
-async fn accept(listener: TcpListener, upstream: String, delay: Delay) {
-    loop {
-        match listener.accept().await {
-            Ok((client, _)) => drop(tokio::spawn(join(client, upstream.clone(), delay.clone()))),
-            Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
-        }
-    }
-}
-
-async fn join(client: TcpStream, upstream: String, delay: Delay) -> std::io::Result<()> {
-    let server = TcpStream::connect(upstream).await?;
-    client.set_nodelay(true)?;
-    server.set_nodelay(true)?;
-    let ((from_client, to_client), (from_server, to_server)) =
-        (client.into_split(), server.into_split());
-    tokio::spawn(carry(from_server, to_client, delay.clone()));
-    carry(from_client, to_server, delay).await;
-    Ok(())
-}
-
-/// Carries one direction. Nothing overtakes, and the end of the stream is delayed like its bytes.
-async fn carry(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, delay: Delay) {
-    let (sender, mut in_flight) = mpsc::channel::<(Instant, Vec<u8>)>(CHUNKS_MAX);
-    tokio::spawn(async move {
-        while let Some((due, bytes)) = in_flight.recv().await {
-            if due > Instant::now() {
-                tokio::time::sleep_until(due).await;
-            }
-            if to.write_all(&bytes).await.is_err() {
-                return;
-            }
-        }
-    });
-    let mut buffer = vec![0; CHUNK_LEN];
-    loop {
-        let len = from.read(&mut buffer).await.unwrap_or(0);
-        let due = Instant::now() + Duration::from_micros(delay.load(Relaxed) as u64 / 2);
-        if sender.send((due, buffer[..len].to_vec())).await.is_err() || len == 0 {
-            return;
-        }
-    }
 }

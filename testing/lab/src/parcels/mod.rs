@@ -10,9 +10,8 @@ use std::process::{Command, Stdio};
 
 use anyhow::Result;
 use keelring::Client;
+use keelring_harness::Process;
 use serde::{Deserialize, Serialize};
-
-use crate::Process;
 
 /// The hidden subcommand that runs [`run_client`].
 pub const SUBCOMMAND: &str = "parcel-client";

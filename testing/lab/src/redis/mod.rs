@@ -27,12 +27,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use keelring::Pool;
 use keelring::admin::Format;
+use keelring_harness::Process;
 use redis::{Connection, RedisResult};
 
 pub(crate) use client::Client;
 pub(crate) use warden::watch;
-
-use crate::Process;
 
 const FREE: &str = "free";
 const TAKEN: &str = "taken";

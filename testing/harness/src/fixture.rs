@@ -3,45 +3,47 @@
 use std::time::{Duration, Instant};
 
 use keelring::admin::{self, Audit, Format, Geometry};
-use keelring::{Client, Error, Options, Page, Pool};
+use keelring::{Client, Error, Intercept, Options, Page, Pool, Transport};
 use keelring_node::{Config, Node};
+
+use crate::{Launcher, Relay, Site};
 
 /// Longer than anything should take, even on a busy machine.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 
+/// A running pool.
+#[derive(Debug)]
 pub struct Fixture {
+    /// The pool, as clients connect to it.
     pub pool: Pool,
+    /// The shape of each server.
     pub geometry: Geometry,
-    configs: Vec<Config>,
-    nodes: Vec<Option<Node>>,
-    _folder: tempfile::TempDir,
+    nodes: Launcher<Node>,
 }
 
 impl Fixture {
+    /// A pool that is not formatted.
     pub fn blank(servers: usize, geometry: Geometry) -> Fixture {
-        let folder = tempfile::tempdir().unwrap();
-        let mut pool = Pool::new("test", Vec::new());
-        let (mut configs, mut nodes) = (Vec::new(), Vec::new());
-        for server in 0..servers {
-            let path = folder.path().join(server.to_string());
-            let config = Config::new(path, geometry.region_len(), pool.key.clone());
-            // An address of its own, so that no other test can take its port while it is stopped.
-            let host = [127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255)];
-            let config = Config { threads: 1, listen: (host, 0).into(), ..config };
-            let node = Node::start(config.clone()).unwrap();
-            pool.servers.push(node.address().to_string());
-            configs.push(Config { listen: node.address(), ..config });
-            nodes.push(Some(node));
-        }
-        Fixture { pool, geometry, configs, nodes, _folder: folder }
+        let bytes = geometry.metadata_len() * servers as u64;
+        let site = Site::new("test", servers, &[], Transport::Tcp, bytes).unwrap();
+        let nodes = Launcher::start(site, move |site, server| {
+            let config =
+                Config::new(site.region(server), geometry.region_len(), site.pool.key.clone());
+            let listen = site.pool.servers[server].parse()?;
+            Ok(Node::start(Config { threads: 1, listen, ..config })?)
+        });
+        let nodes = nodes.unwrap();
+        Fixture { pool: nodes.pool.clone(), geometry, nodes }
     }
 
+    /// A pool that is formatted.
     pub fn new(servers: usize, geometry: Geometry) -> Fixture {
         let fixture = Fixture::blank(servers, geometry);
         (0..servers).for_each(|server| fixture.format(server, false).unwrap());
         fixture
     }
 
+    /// Formats a server with shuffled ids.
     pub fn format(&self, server: usize, force: bool) -> keelring::Result<()> {
         admin::format(
             &self.pool,
@@ -50,22 +52,35 @@ impl Fixture {
         )
     }
 
+    /// A client whose deadline is [`TIMEOUT`].
     pub fn client(&self) -> Client {
         Client::connect(&self.pool, Options::default().with_deadline(TIMEOUT)).unwrap()
     }
 
+    /// A client that reaches the first server through a relay.
+    pub fn relayed_client(&self, intercept: Option<Intercept>) -> (Relay, Client) {
+        let (relay, mut pool) = (Relay::start(&self.pool.servers[0]), self.pool.clone());
+        pool.servers[0] = relay.address().into();
+        let options = Options::default().with_deadline(TIMEOUT).with_intercept(intercept);
+        (relay, Client::connect(&pool, options).unwrap())
+    }
+
+    /// Ends a server's node. Its region stays.
     pub fn stop(&mut self, server: usize) {
-        self.nodes[server] = None;
+        self.nodes.stop(server);
     }
 
+    /// Starts a server's node again.
     pub fn restart(&mut self, server: usize) {
-        self.nodes[server] = Some(Node::start(self.configs[server].clone()).unwrap());
+        self.nodes.restart(server).unwrap();
     }
 
+    /// Audits a server.
     pub fn audit(&self, server: usize) -> Audit {
         admin::audit(&self.pool, server).unwrap()
     }
 
+    /// Panics unless every page is in the ring.
     pub fn assert_all_free(&self) {
         for audit in (0..self.pool.servers.len()).map(|server| self.audit(server)) {
             assert!(audit.quiet && audit.is_sound(), "{audit:?}");
@@ -88,6 +103,8 @@ pub fn drain(client: &Client) -> Vec<Page> {
     pages
 }
 
+/// Repeats an attempt until it gives a result, and panics after [`TIMEOUT`].
+#[track_caller]
 pub fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
     let until = Instant::now() + TIMEOUT;
     loop {

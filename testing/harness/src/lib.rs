@@ -1,0 +1,17 @@
+//! What the product's tests and the lab need to stage a pool on this machine.
+//!
+//! A [`Launcher`] starts, kills and restarts memory nodes. The lab runs each node as a [`Process`],
+//! and the library's tests run them inside their own process, in a [`fixture::Fixture`]. A [`Relay`]
+//! delays, holds, refuses or resets the connections to a node.
+//!
+//! The outsider's check uses none of this, so that a mistake here cannot blind both checks.
+
+pub mod fixture;
+mod launcher;
+mod process;
+mod relay;
+
+pub use keelring_node::local::{Scratch, free_address};
+pub use launcher::{Launcher, Site};
+pub use process::{Process, SERVER_PRIORITY, promote};
+pub use relay::Relay;
