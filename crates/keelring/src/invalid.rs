@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use keelring_protocol::layout::Part;
+
 use crate::{BadReference, PAGE_SIZE, ServerSet};
 
 /// What is wrong with an argument or a file.
@@ -87,7 +89,7 @@ pub enum Invalid {
     #[error("a group is kept for at most 7 days after its last member; choose a shorter time")]
     KeepTime,
     /// A parcel's key is too long.
-    #[error("the key has {len} bytes; give at most {}", crate::Group::KEY_LEN_MAX)]
+    #[error("the key has {len} bytes; give at most {}", Part::KEY_LEN_MAX)]
     ParcelKey {
         /// How many bytes it has.
         len: usize,

@@ -13,6 +13,7 @@
 //! trusts the allocator's records.
 
 pub mod agent;
+mod allocator;
 mod calls;
 mod clock;
 mod cluster;

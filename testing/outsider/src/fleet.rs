@@ -1,50 +1,20 @@
 //! The processes of a run: memory nodes, wardens and clients.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
 use std::os::unix::fs::FileExt;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::{env, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use keelring::Pool;
 use keelring::admin::{self, Format, Geometry};
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use tempfile::TempDir;
 
 use crate::client::Order;
+use crate::process::{Process, address};
 use crate::proxy::Proxy;
 use crate::shape::{SERVERS, Shape, Size};
-
-/// A child that ends when it is dropped, or when the harness dies.
-pub struct Process(Child);
-
-impl Process {
-    fn spawn(command: &mut Command) -> Result<Process> {
-        // SAFETY: the hook makes one system call, and touches no memory.
-        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        Ok(Process(command.spawn().with_context(|| format!("cannot start {command:?}"))?))
-    }
-
-    pub fn signal(&mut self, signal: Signal) -> Result<()> {
-        if !self.has_ended() {
-            kill_process(Pid::from_child(&self.0), signal)?;
-        }
-        Ok(())
-    }
-
-    pub fn has_ended(&mut self) -> bool {
-        !matches!(self.0.try_wait(), Ok(None))
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
 
 pub struct Member {
     pub id: u16,
@@ -69,10 +39,7 @@ impl Fleet {
     pub fn start(size: Size) -> Result<Fleet> {
         let directory =
             tempfile::Builder::new().prefix("keelring-outsider").tempdir_in("/dev/shm")?;
-        // A loopback address of its own keeps a dead node's port free for its restart.
-        let [.., a, b, c] = std::process::id().to_be_bytes();
-        let servers = (0..SERVERS).map(|n| format!("127.{}.{b}.{c}:{}", 128 + a, 7400 + n));
-        let pool = Pool::new("outsider", servers.collect());
+        let pool = Pool::new("outsider", (0..SERVERS).map(address).collect());
         let proxies =
             pool.servers.iter().cloned().map(Proxy::start).collect::<Result<Vec<_>, _>>()?;
         let servers = proxies.iter().map(|proxy| proxy.address.clone()).collect();
@@ -146,15 +113,9 @@ impl Fleet {
         let size = Geometry::new(self.shape.pages).region_len();
         let mut command = self.keelring("memnode")?;
         command.args(["--server", &server.to_string(), "--size", &size.to_string()]);
-        command.arg("--region").arg(self.region(server)).stdout(Stdio::piped());
-        let mut node = Process::spawn(&mut command)?;
-        let mut line = String::new();
-        BufReader::new(node.0.stdout.as_mut().expect("it is piped")).read_line(&mut line)?;
-        if !line.starts_with("listening") {
-            eprint!("{}", fs::read_to_string(self.directory().join("log"))?);
-        }
-        ensure!(line.starts_with("listening"), "memory node {server} did not start");
-        Ok(node)
+        Process::spawn_node(command.arg("--region").arg(self.region(server))).inspect_err(|_| {
+            eprint!("{}", fs::read_to_string(self.directory().join("log")).unwrap_or_default())
+        })
     }
 
     pub fn format(&self, server: usize) -> Result<()> {

@@ -11,6 +11,7 @@ mod director;
 mod fleet;
 mod judge;
 mod plant;
+mod process;
 mod proxy;
 mod record;
 mod script;

@@ -5,7 +5,6 @@
 //! back over that socket. It does so at least once a second, so that a SIGKILL loses little of what
 //! the agent saw.
 
-mod allocator;
 mod c_library;
 mod contents;
 mod histogram;
@@ -36,7 +35,6 @@ use keelring_check::{ClientId, Fault, FaultKind, Lease, Seen, Span};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use allocator::{Allocator, Counters};
 use c_library::CLibrary;
 use notes::Notes;
 use nothing::Nothing;
@@ -44,6 +42,7 @@ use ownership::Registry;
 use recorder::Recorder;
 pub(crate) use worker::MISS_NS;
 
+use crate::allocator::{Allocator, Counters};
 use crate::clock::Clock;
 use crate::table::Table;
 use crate::workload::Interface;

@@ -13,7 +13,7 @@ use redis::{Connection, FromRedisValue, Pipeline, RedisError, RedisResult};
 use super::connect;
 use super::link::{self, Link};
 use super::platform::{Threads, lease_on};
-use crate::agent::{Allocator, Counters};
+use crate::allocator::{Allocator, Counters};
 use crate::workload::PoolSpec;
 
 /// One process's connection to the Redis servers, with one background thread.

@@ -2,10 +2,8 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::SeqCst};
 use std::time::Duration;
@@ -14,10 +12,11 @@ use std::{env, thread};
 use anyhow::{Result, bail, ensure};
 use keelring::Pool;
 use keelring::admin::Geometry;
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::process::Signal;
 
 use crate::api::Client;
 use crate::client::{self, Worker};
+use crate::process::{Process, address};
 use crate::proxy::{Cut, Proxy};
 use crate::record::{Call, Event, NEVER, Note, PAGES, Record, SECOND, Time, What, now};
 
@@ -30,27 +29,10 @@ const SLOTS: u32 = 4096;
 /// The number under which the director records its own calls.
 const DIRECTOR: u16 = 9999;
 
-/// A child that ends when it is dropped, or when the thread that started it does.
-struct Process(Child);
-
-impl Process {
-    fn spawn(command: &mut Command) -> Result<Process> {
-        // SAFETY: the hook makes one system call, and touches no memory.
-        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        Ok(Process(command.spawn()?))
-    }
-
-    fn pause(&self, seconds: f64) -> Result<()> {
-        kill_process(Pid::from_child(&self.0), Signal::STOP)?;
-        wait(seconds);
-        Ok(kill_process(Pid::from_child(&self.0), Signal::CONT)?)
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
+fn pause(process: &mut Process, seconds: f64) -> Result<()> {
+    process.signal(Signal::STOP)?;
+    wait(seconds);
+    process.signal(Signal::CONT)
 }
 
 fn wait(seconds: f64) {
@@ -72,10 +54,7 @@ struct World {
 }
 
 pub fn play(directory: &Path, seed: u64) -> Result<Record> {
-    // A loopback address of its own keeps a dead node's port free for its restart.
-    let [.., a, b, c] = std::process::id().to_be_bytes();
-    let addresses: Vec<_> =
-        (0..SERVERS).map(|n| format!("127.{}.{b}.{c}:{}", 128 + a, 7400 + n)).collect();
+    let addresses: Vec<_> = (0..SERVERS).map(address).collect();
     let world: &'static World = Box::leak(Box::new(World {
         directory: directory.into(),
         began: now(),
@@ -206,11 +185,7 @@ impl World {
         let size = Geometry::new(PAGES).with_seats(SEATS).with_parcel_slots(SLOTS).region_len();
         let listen = &self.addresses[server];
         let mut command = self.keelring(&format!("memnode --size {size} --listen {listen}"))?;
-        command.arg("--region").arg(self.region(server)).stdout(Stdio::piped());
-        let (mut node, mut line) = (Process::spawn(&mut command)?, String::new());
-        BufReader::new(node.0.stdout.as_mut().expect("it is piped")).read_line(&mut line)?;
-        ensure!(line.starts_with("listening"), "memory node {server} did not start");
-        Ok(node)
+        Process::spawn_node(command.arg("--region").arg(self.region(server)))
     }
 
     fn client(&self, place: usize) -> Result<(u16, Process)> {
@@ -260,7 +235,7 @@ impl World {
         wait(fastrand::f64());
         let place = fastrand::usize(..CLIENTS);
         let Ok(mut member) = self.clients[place].try_lock() else { return Ok(()) };
-        let Some((id, process)) = member.as_ref() else {
+        let Some((id, process)) = member.as_mut() else {
             *member = Some(self.client(place)?);
             return Ok(());
         };
@@ -269,7 +244,7 @@ impl World {
             self.kill(&mut member);
             *member = Some(self.client(place)?);
         } else {
-            process.pause([0.3, 1.5, 4.2, 6.0][fastrand::usize(..4)])?;
+            pause(process, [0.3, 1.5, 4.2, 6.0][fastrand::usize(..4)])?;
             self.note(What::Paused(*id), from, now());
         }
         wait(1.0);
@@ -284,10 +259,10 @@ impl World {
             return self.cut(server, seconds);
         }
         let Ok(mut node) = self.nodes[server].try_lock() else { return Ok(()) };
-        let Some(process) = node.as_ref() else { return Ok(()) };
+        let Some(process) = node.as_mut() else { return Ok(()) };
         let from = now();
         if fastrand::bool() {
-            process.pause(seconds)?;
+            pause(process, seconds)?;
             self.note(What::NodePaused(server), from, from + (seconds * 1e6) as Time);
         } else {
             *node = None;
@@ -378,22 +353,22 @@ impl World {
         let lock = || self.clients[fastrand::usize(PROXIED..CLIENTS)].lock().unwrap();
         let mut member = std::iter::repeat_with(lock).take(100).find(|member| member.is_some());
         let Some(member) = member.as_deref_mut() else { bail!("no client to evict") };
-        let Some((id, process)) = member.as_ref() else { bail!("no client to evict") };
+        let Some((id, process)) = member.as_mut() else { bail!("no client to evict") };
         // A client that has only just started has no seat to lose.
         let (events, end) = (self.path(&format!("{id}.events")), now() + 30 * SECOND);
         while fs::metadata(&events).map_or(0, |file| file.len()) < 100_000 {
             ensure!(now() < end, "client {id} has done nothing for 30 s");
             wait(0.05);
         }
-        let (from, pid) = (now(), Pid::from_child(&process.0));
+        let from = now();
         if frozen {
-            kill_process(pid, Signal::STOP)?;
+            process.signal(Signal::STOP)?;
         }
         let result = self.command(&format!("evict {} --yes", client::name(*id)));
         self.note(What::Evicted(*id), from, if result.is_ok() { now() } else { NEVER });
         if frozen {
             self.note(What::Paused(*id), from, now());
-            kill_process(pid, Signal::CONT)?;
+            process.signal(Signal::CONT)?;
         }
         wait(4.0);
         self.kill(member);

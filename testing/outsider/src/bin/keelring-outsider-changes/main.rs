@@ -10,6 +10,8 @@ mod api;
 mod client;
 mod director;
 mod judge;
+#[path = "../../process.rs"]
+mod process;
 #[path = "../../proxy.rs"]
 mod proxy;
 mod record;

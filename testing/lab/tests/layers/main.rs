@@ -1,6 +1,8 @@
 //! Dependencies point down only, and a memory node knows nothing of the allocator.
 
-use std::path::Path;
+mod folders;
+
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 /// Each crate's directory, and the crates of ours that it may be built from.
@@ -18,13 +20,18 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("cli", &["node", "keelring"]),
 ];
 
+/// The directory of each crate of the workspace.
+fn crates() -> impl Iterator<Item = PathBuf> {
+    let top = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let entries = ["crates", "testing"].map(|group| top.join(group).read_dir().unwrap());
+    let directories = entries.into_iter().flatten().map(|entry| entry.unwrap().path());
+    directories.filter(|directory| directory.join("Cargo.toml").exists())
+}
+
 #[test]
 fn every_crate_keeps_to_its_layer() {
-    let top = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    for entry in ["crates", "testing"].iter().flat_map(|group| top.join(group).read_dir().unwrap())
-    {
-        let directory = entry.unwrap().path();
-        let Ok(manifest) = std::fs::read_to_string(directory.join("Cargo.toml")) else { continue };
+    for directory in crates() {
+        let manifest = std::fs::read_to_string(directory.join("Cargo.toml")).unwrap();
         let name = directory.file_name().unwrap().to_str().unwrap();
         let layer = LAYERS.iter().find(|(layer, _)| *layer == name);
         let (_, allowed) = layer.unwrap_or_else(|| panic!("give {name} a place in LAYERS"));
