@@ -113,11 +113,13 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 
 | No. | Decision | Status |
 |---|---|---|
-| 58 | [The pool's settings are copies that merge](58-settings-that-merge.md) | stands |
+| 58 | [The pool's settings are copies that merge](58-settings-that-merge.md) | stands; extended by 120 |
 | 59 | [Evicting a client, and removing a server](59-evicting-and-removing.md) | stands |
 | 60 | [The key changes in two steps, and no session breaks](60-changing-the-key.md) | stands |
 | 61 | [A Debian package, made with debhelper](61-the-debian-package.md) | stands |
 | 96 | [A restarted node catches up before it gives out a new seat](96-a-restarted-node-catches-up.md) | stands |
+| 120 | [A format claims its region, and the settings are the only list of servers](120-a-format-claims-its-region.md) | stands |
+| 121 | [A rebooted server comes back by itself](121-servers-come-back-by-themselves.md) | stands |
 
 ## C and Python
 

@@ -3,17 +3,18 @@
 #[cfg(feature = "rdma")]
 mod rdma;
 
+use std::collections::BTreeMap;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use keelring::admin::{self, Configuration, NodeReport, Speed};
-use keelring::{Options, Pool, Transport};
+use keelring::admin::{self, Configuration, NodeReport, Revision, Speed};
+use keelring::{Error, Options, Pool, Transport, Unusable};
 use rustix::process::{Resource, getrlimit};
 
-use crate::flags::PoolFile;
+use crate::flags::{PoolFile, not_a_member};
 use crate::nodes::check_distinct_nodes;
 use crate::output::{grouped, problem, say};
 use crate::parallel::at_once;
@@ -100,7 +101,7 @@ fn this_machine(pool: &Pool, file: &Path) -> Result<Report> {
 /// Compares the servers with each other, and with the pool file.
 fn whole_pool(file: &Pool, now: &Configuration) -> Report {
     let mut report = Report::new("the pool".into());
-    match check_distinct_nodes(&now.pool) {
+    match check_distinct_nodes(file).and_then(|()| check_distinct_nodes(&now.pool)) {
         Ok(()) => report.check(true, "no memory node is listed twice".into(), ""),
         Err(error) => report.fail(error.to_string()),
     }
@@ -117,7 +118,19 @@ fn whole_pool(file: &Pool, now: &Configuration) -> Report {
         let finding = format!("servers {:?} have missed a change of the settings", now.behind);
         report.check(false, finding, "start `keelring warden`, or make the change again");
     }
-    if file.numbers().chain(now.pool.numbers()).any(|at| file.address(at) != now.pool.address(at)) {
+    for error in &now.missed {
+        if let Error::Unusable { reason: Unusable::Replaced, .. } = error {
+            report.fail(error.to_string());
+        }
+    }
+    if now.is_founded {
+        report.compare_limits(file, now);
+    }
+    for server in file.numbers().filter(|&server| !now.settings.has_heard_of(server)) {
+        report.fail(not_a_member(server, &file.servers[server]));
+    }
+    let mut known = (0..Pool::SERVERS_MAX).filter(|&server| now.settings.has_heard_of(server));
+    if known.any(|at| file.address(at) != now.pool.address(at)) {
         let advice = format!("set `servers = {:?}`", now.pool.servers);
         report.check(false, "the pool file's list of servers is out of date".into(), &advice);
     }
@@ -148,6 +161,20 @@ impl Report {
     fn fail(&mut self, why: String) {
         self.text += &format!("\n  FAIL  {why}");
         self.failures += 1;
+    }
+
+    fn compare_limits(&mut self, file: &Pool, now: &Configuration) {
+        let limits = now.settings.limits().map(|(pattern, limit)| (pattern.to_owned(), limit));
+        let advice = "run `keelring limit --restore` if the file is right, and otherwise \
+                      `keelring limit --save`";
+        if file.limits == limits.collect::<BTreeMap<_, _>>() {
+            self.check(true, "the pool file has the same limits as the pool".into(), "");
+        } else if now.settings.limits_revision() <= Revision::FOUNDING {
+            // Nobody has changed a limit since the pool was founded, so this file is not just old.
+            self.fail(format!("the pool was formatted without this file's limits; {advice}"));
+        } else {
+            self.check(false, "the pool file's limits differ from the pool's".into(), advice);
+        }
     }
 
     fn examine(

@@ -1,8 +1,9 @@
 //! The flags with which commands choose a pool and its servers.
 
+use std::fs::File;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use keelring::{Pool, admin};
 
 #[derive(clap::Args)]
@@ -17,6 +18,23 @@ impl PoolFile {
         Ok(Pool::load(&self.path)?)
     }
 
+    /// Changes the file. It is read afresh under a lock, so that no command undoes another's change.
+    /// Says whether `edit` changed anything.
+    pub fn update(&self, edit: impl FnOnce(&mut Pool)) -> Result<bool> {
+        // The file itself is replaced by each change, so the lock is on its directory.
+        let path = self.path.canonicalize().unwrap_or_else(|_| self.path.clone());
+        let lock = path.parent().and_then(|directory| File::open(directory).ok());
+        // Some network file systems cannot lock a directory.
+        _ = lock.as_ref().map(File::lock);
+        let before = self.load()?;
+        let mut pool = before.clone();
+        edit(&mut pool);
+        if pool != before {
+            pool.save(&self.path)?;
+        }
+        Ok(pool != before)
+    }
+
     /// The pool, with the servers that were added and removed since the file was written.
     pub fn current(&self) -> Result<Pool> {
         let pool = admin::configuration(&self.load()?)?.pool;
@@ -24,6 +42,14 @@ impl PoolFile {
         ensure!(pool.numbers().count() > 0, "every server in {file} was removed; get a newer file");
         Ok(pool)
     }
+}
+
+/// What to say of a server that only the pool file lists.
+pub fn not_a_member(server: usize, address: &str) -> String {
+    format!(
+        "server {server} is in the pool file, but not in the pool; run `keelring server add \
+         {address}`, or take it out of the file"
+    )
 }
 
 /// The address of a server that the user named by number.
@@ -36,7 +62,7 @@ pub fn address_of(pool: &Pool, server: usize) -> Result<&str> {
 #[derive(clap::Args)]
 pub struct Servers {
     #[command(flatten)]
-    pool: PoolFile,
+    pub pool: PoolFile,
     /// Only this server, counted from 0 [default: all]
     #[arg(long, value_name = "N")]
     server: Option<usize>,
@@ -47,7 +73,14 @@ impl Servers {
     pub fn load(&self) -> Result<(Pool, Vec<usize>)> {
         let pool = self.pool.current()?;
         let chosen = match self.server {
-            Some(server) => address_of(&pool, server).map(|_| vec![server])?,
+            Some(server) => {
+                if let (None, Some(address)) =
+                    (pool.address(server), self.pool.load()?.address(server))
+                {
+                    bail!(not_a_member(server, address));
+                }
+                address_of(&pool, server).map(|_| vec![server])?
+            }
             None => pool.numbers().collect(),
         };
         Ok((pool, chosen))

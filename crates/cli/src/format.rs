@@ -4,9 +4,9 @@ use anyhow::{Result, anyhow, bail, ensure};
 use keelring::admin::{self, Format, Geometry};
 use keelring::{Error, Pool, Unusable};
 
-use crate::flags::Servers;
+use crate::flags::{Servers, not_a_member};
 use crate::nodes::check_distinct_nodes;
-use crate::output::{pages_text, say};
+use crate::output::{pages_text, say, warn_of_missed};
 use crate::parallel::at_once;
 use crate::shape::{Reference, Shape, reference_geometry};
 
@@ -25,11 +25,12 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (pool, servers) = args.servers.load()?;
     args.shape.check()?;
 
     // No server is touched unless all are fit to be.
-    check_distinct_nodes(&pool).map_err(|error| anyhow!("nothing was formatted: {error}"))?;
+    let file = args.servers.pool.load()?;
+    check_distinct_nodes(&file).map_err(|error| anyhow!("nothing was formatted: {error}"))?;
+    let (pool, servers) = args.servers.load()?;
     let reference = reference_geometry(&pool, &servers);
     let plans = at_once(servers, |server| Ok((server, args.plan(&pool, server, reference)?)));
     let plans = all(plans, "nothing was formatted")?;
@@ -39,7 +40,19 @@ pub fn run(args: Args) -> Result<()> {
         say(format!("server {server}: {}, {seats} seats", pages_text(pages.into())));
         Ok(())
     });
-    all(outcomes, "those servers are refused until they are formatted again").map(drop)
+    let formatted = all(outcomes, "those servers are refused until they are formatted again")?;
+    let now = admin::configuration(&pool)?;
+    if formatted.len() < pool.numbers().count() && now.missed.iter().any(is_silent) {
+        warn_of_missed(&now);
+    }
+    for server in file.numbers().filter(|&server| !now.settings.has_heard_of(server)) {
+        eprintln!("warning: {}", not_a_member(server, &file.servers[server]));
+    }
+    Ok(())
+}
+
+fn is_silent(error: &Error) -> bool {
+    matches!(error, Error::NoAnswer { .. })
 }
 
 impl Args {

@@ -1,6 +1,5 @@
 //! `keelring key` changes the pool's key while the pool runs.
 
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -49,34 +48,33 @@ enum Step {
 
 pub fn run(args: Args) -> Result<()> {
     match args.step {
-        Step::Add { pool } => add(pool.load()?, &pool.path),
+        Step::Add { pool } => add(&pool),
         Step::Status { pool } => {
             let (lines, is_ready) = examine(&pool.load()?)?;
             say(lines);
             ensure!(is_ready, "not everybody has the newest key");
             Ok(())
         }
-        Step::Retire { pool, wait_s, force } => {
-            retire(pool.load()?, &pool.path, Duration::from_secs(wait_s), force)
-        }
+        Step::Retire { pool, wait_s, force } => retire(&pool, Duration::from_secs(wait_s), force),
     }
 }
 
-fn add(mut pool: Pool, path: &Path) -> Result<()> {
-    let file = path.display();
-    if pool.old_key.is_some() {
-        say(format!("{file} has a new key already."));
-    } else {
-        pool.old_key = Some(std::mem::replace(&mut pool.key, Key::generate()));
-        pool.save(path)?;
+fn add(pool_file: &PoolFile) -> Result<()> {
+    let file = pool_file.path.display();
+    let add_key = |pool: &mut Pool| {
+        pool.old_key.get_or_insert_with(|| std::mem::replace(&mut pool.key, Key::generate()));
+    };
+    if pool_file.update(add_key)? {
         say(format!("{file} now has a new key. The old key is still valid."));
+    } else {
+        say(format!("{file} has a new key already."));
     }
     say("Copy the file to every server, warden and client, and then run `keelring key retire`.");
     Ok(())
 }
 
-fn retire(mut pool: Pool, path: &Path, wait: Duration, force: bool) -> Result<()> {
-    let (file, started) = (path.display(), Instant::now());
+fn retire(pool_file: &PoolFile, wait: Duration, force: bool) -> Result<()> {
+    let (pool, file, started) = (pool_file.load()?, pool_file.path.display(), Instant::now());
     if pool.old_key.is_none() {
         say(format!("{file} has no old key.\n{}", examine(&pool)?.0));
         return Ok(());
@@ -92,8 +90,7 @@ fn retire(mut pool: Pool, path: &Path, wait: Duration, force: bool) -> Result<()
             break;
         }
     }
-    pool.old_key = None;
-    pool.save(path)?;
+    pool_file.update(|now| _ = now.old_key.take_if(|old| Some(&*old) == pool.old_key.as_ref()))?;
     say(format!(
         "{file} now has only the new key. Copy it to every machine again: a node accepts the old \
          key until it has this file. `keelring key status` shows when none does."

@@ -16,7 +16,6 @@ mod limit;
 mod logger;
 mod memnode;
 mod metrics;
-mod moved;
 mod nodes;
 mod output;
 mod parallel;
@@ -69,12 +68,6 @@ pub enum Command {
     Completions(reference::CompletionsArgs),
     /// Write the manual pages
     Manual(reference::ManualArgs),
-    /// Has moved to keelring-lab
-    Bench(moved::Args),
-    /// Has moved to keelring-lab
-    Sim(moved::Args),
-    /// Has moved to keelring-lab
-    Plot(moved::Args),
 }
 
 impl Command {
@@ -96,9 +89,6 @@ impl Command {
             Command::Key(args) => key::run(args),
             Command::Completions(args) => reference::completions(args),
             Command::Manual(args) => reference::manual(args),
-            Command::Bench(args) => moved::run("bench", args),
-            Command::Sim(args) => moved::run("sim", args),
-            Command::Plot(args) => moved::run("plot", args),
         }
     }
 }

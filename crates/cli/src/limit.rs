@@ -4,8 +4,8 @@ use std::str::FromStr;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use keelring::PAGE_SIZE;
 use keelring::admin::{self, Limit, Settings};
+use keelring::{PAGE_SIZE, Pool};
 
 use crate::flags::PoolFile;
 use crate::output::{pages_text, say, table, warn_of_missed};
@@ -14,7 +14,8 @@ use crate::output::{pages_text, say, table, warn_of_missed};
 #[command(after_help = "Running clients obey a new limit within about a second. A client that is \
     over its limit keeps its pages, and is refused more. Each process has the limit to itself, \
     even if it shares its name with others. The client's library enforces it, so it guards against \
-    mistakes, not against a holder of the key who means harm.")]
+    mistakes, not against a holder of the key who means harm. A change is also written to the pool \
+    file, from which `keelring format` restores it after a power cycle of the whole pool.")]
 pub struct Args {
     #[command(flatten)]
     pool: PoolFile,
@@ -27,6 +28,12 @@ pub struct Args {
     /// Remove the default limit, or with --client, that exception
     #[arg(long, conflicts_with = "amount")]
     unset: bool,
+    /// Set each limit that the pool file has
+    #[arg(long, conflicts_with_all = ["amount", "client", "unset"])]
+    restore: bool,
+    /// Replace the pool file's limits with the pool's
+    #[arg(long, conflicts_with_all = ["amount", "client", "unset", "restore"])]
+    save: bool,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -55,14 +62,32 @@ pub fn run(args: Args) -> Result<()> {
     let pattern = args.client.as_deref().unwrap_or(Settings::EVERY_CLIENT);
     let is_change = args.amount.is_some() || args.unset;
     ensure!(is_change || args.client.is_none(), "give --client an amount, or --unset");
+    for (pattern, &limit) in pool.limits.iter().filter(|_| args.restore) {
+        warn_of_missed(&admin::set_limit(&pool, pattern, Some(limit))?);
+    }
+    let limit = args.amount.map(|amount| amount.0);
     let mut now = match is_change {
-        true => admin::set_limit(&pool, pattern, args.amount.map(|amount| amount.0))?,
+        true => admin::set_limit(&pool, pattern, limit)?,
         false => admin::configuration(&pool)?,
     };
     if is_change {
         warn_of_missed(&now);
+        // Only this limit is recorded, because the file may have others that the pool has lost.
+        let record = |pool: &mut Pool| match limit {
+            Some(limit) => _ = pool.limits.insert(pattern.into(), limit),
+            None => _ = pool.limits.remove(pattern),
+        };
+        if let Err(error) = args.pool.update(record) {
+            eprintln!(
+                "warning: the change is in force, but would not outlast a power cycle: {error:#}"
+            );
+        }
     } else if now.missed.len() == now.pool.numbers().count() {
         return now.missed.pop().map_or(Ok(()), |error| Err(error.into()));
+    }
+    if args.save {
+        let limits = now.settings.limits().map(|(pattern, limit)| (pattern.into(), limit));
+        args.pool.update(|pool| pool.limits = limits.collect())?;
     }
 
     let pages = |limit| if let Limit::Pages(pages) = limit { Some(pages) } else { None };

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use keelring::admin::{self, Configuration, Format};
-use keelring::{Error, Invalid, Pool};
+use keelring::{Error, Invalid, Pool, Unusable};
 
 use crate::flags::PoolFile;
 use crate::nodes::check_distinct_nodes;
@@ -112,7 +112,15 @@ fn add(file: &PoolFile, address: &str, force: bool, shape: &Shape) -> Result<()>
         check_distinct_nodes(&larger)?;
         shape.geometry(&larger, free, reference_geometry(&pool, &[]))?
     };
-    let now = admin::add_server(&pool, address, &Format { geometry, shuffle: None, force })?;
+    let format = Format { geometry, shuffle: None, force };
+    let now = admin::add_server(&file.load()?, address, &format).map_err(|error| match error {
+        Error::Unusable { reason: Unusable::InUse(_) | Unusable::Foreign { .. }, .. }
+            if !force && !pool.servers.iter().any(|member| member == address) =>
+        {
+            anyhow!("{error}\nTo destroy what the node holds, add --force.")
+        }
+        other => other.into(),
+    })?;
     let server = now.pool.servers.iter().position(|member| member == address);
     let server = server.context("the server was removed again by somebody else")?;
     say(format!("Server {server} ({address}) lends pages."));
@@ -184,13 +192,22 @@ fn holders(pool: &Pool, server: usize) -> String {
     )
 }
 
-/// Brings the pool file up to date. It is read afresh, since its key may have changed meanwhile.
+/// Brings the pool file up to date. A server that is yet to be added stays in the file.
 fn record(file: &PoolFile, now: &Configuration) -> Result<()> {
     warn_of_missed(now);
-    let mut pool = file.load()?;
-    if pool.servers != now.pool.servers {
-        pool.servers.clone_from(&now.pool.servers);
-        pool.save(&file.path).context("the pool has changed, but its file has not")?;
+    let edit = |pool: &mut Pool| {
+        let is_awaited = |server: &usize| {
+            !now.settings.has_heard_of(*server)
+                && !now.pool.servers.contains(&pool.servers[*server])
+        };
+        let mut servers = now.pool.servers.clone();
+        for server in pool.numbers().filter(is_awaited) {
+            servers.resize(servers.len().max(server + 1), String::new());
+            servers[server].clone_from(&pool.servers[server]);
+        }
+        pool.servers = servers;
+    };
+    if file.update(edit).context("the pool has changed, but its file has not")? {
         say(format!(
             "{} is up to date. Copy it to the other machines when convenient.",
             file.path.display()

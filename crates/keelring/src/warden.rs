@@ -1,5 +1,6 @@
 //! A process that only watches, so that dead clients' pages come back even if no client is left.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::fmt;
@@ -11,10 +12,12 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use futures_util::future::select;
-use keelring_protocol::run_warden;
+use keelring_protocol::admin::Revival;
 use keelring_protocol::settings::Settings;
+use keelring_protocol::{Fault, Unusable, run_warden};
 use tokio::sync::oneshot;
 
+use crate::admin::as_operator;
 use crate::lock::lock;
 use crate::runtime::{OsRuntime, outrank_workers, reload_keys, server};
 use crate::stats::ServerCounters;
@@ -27,7 +30,7 @@ const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 /// number may run. Dropping a warden stops it, and another failure detector then finishes its work.
 ///
 /// It follows servers that are added or removed, and gives each server the changes to the pool's
-/// settings that this server has missed.
+/// settings that this server has missed. It formats a server whose machine has rebooted.
 pub struct Warden {
     shared: Arc<Shared>,
     supervisor: Option<JoinHandle<()>>,
@@ -104,6 +107,28 @@ impl Shared {
         self.file.with_servers(self.merge(&Settings::default()).addresses(&self.file.servers))
     }
 
+    /// Formats a server whenever a reboot has left it blank, and logs why a blank server must wait.
+    async fn revive(&self, server: usize, address: &str, is_blank: &Cell<bool>) {
+        let mut last = None;
+        loop {
+            tokio::time::sleep(2 * REVIEW_PERIOD).await;
+            if !is_blank.get() {
+                last = None;
+                continue;
+            }
+            let pool = self.pool();
+            let outcome = as_operator(&pool, async |it| it.revive(server, address).await).await;
+            let news = match outcome {
+                Ok(Revival::NotBlank) | Err(Fault::Unusable(Unusable::Contested)) => continue,
+                Ok(revival) => revival.to_string(),
+                Err(fault) => format!("it cannot be formatted: {fault}"),
+            };
+            if last.replace(news.clone()).as_ref() != Some(&news) {
+                log::warn!("server {server} ({address}) came up blank; {news}");
+            }
+        }
+    }
+
     fn supervise(self: Arc<Self>, mut watchers: BTreeMap<usize, Watcher>) {
         let mut last_request = Default::default();
         loop {
@@ -152,15 +177,19 @@ impl Watcher {
                 let (counters, reachable) = &shared.servers[index];
                 let server =
                     server(&pool, index, &shared.options, fastrand::u64(..), counters.clone());
+                let is_blank = Cell::new(false);
                 let watching = run_warden(
                     &server,
                     |copy| shared.merge(copy),
                     |problem| {
                         reachable.store(problem.is_none(), Relaxed);
                         counters.set_problem(index, problem);
+                        use Unusable::{Blank, Unfinished};
+                        is_blank.set(matches!(problem, Some(Fault::Unusable(Blank | Unfinished))));
                     },
                 );
-                select(stopped, pin!(watching)).await;
+                let reviving = shared.revive(index, &pool.servers[index], &is_blank);
+                select(stopped, select(pin!(watching), pin!(reviving))).await;
             });
         })?;
         let watcher = Watcher { address, running: Some((stop, thread)) };

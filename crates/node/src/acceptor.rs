@@ -44,12 +44,7 @@ impl Acceptor {
         let listener = Listener::open(config.listen, config.keyring)?;
         let region = Region::open(&config.region_path, config.region_len)?;
         let origin = region.origin();
-        let server_hello = ServerHello {
-            region_len: region.len(),
-            incarnation: u64::from_le_bytes(keelring_verbs::random()),
-            uptime: Duration::ZERO,
-            keep_alive: config.keep_alive,
-        };
+        let server_hello = region.first_hello(config.keep_alive);
         let ordinary = config.threads.max(1);
         let nic = EmulatedNic::new(config.latency, config.atomics_per_s);
         let barrier = ExecutionBarrier::new(2 * ordinary);

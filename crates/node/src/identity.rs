@@ -12,6 +12,7 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
@@ -21,6 +22,7 @@ use std::time::UNIX_EPOCH;
 use memmap2::MmapRaw;
 use rustix::fs::{FlockOperation, SeekFrom, flock, seek};
 use rustix::io::Errno;
+use sha2::{Digest, Sha256};
 
 use crate::huge_pages::{hugetlb_page_len, size_and_label};
 use crate::{Error, retry_while};
@@ -148,10 +150,27 @@ impl IdentityFile {
 /// Identifies this boot of the machine, and this file. Inode numbers are reused, so the file's time
 /// of creation is included where it is known.
 fn identity(file: &File) -> io::Result<[u64; IDENTITY_LEN]> {
-    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
-    let boot = u128::from_str_radix(&boot.trim().replace('-', ""), 16).map_err(io::Error::other)?;
+    let boot = boot_id()?;
     let meta = file.metadata()?;
     let born = meta.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     let born = born.unwrap_or_default().as_nanos() as u64;
     Ok([boot as u64, (boot >> 64) as u64, meta.dev(), meta.ino(), born, meta.len()])
+}
+
+fn boot_id() -> io::Result<u128> {
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    u128::from_str_radix(&boot.trim().replace('-', ""), 16).map_err(io::Error::other)
+}
+
+/// Identifies this boot, and this machine together with the region's real path. If only the first
+/// number has changed, the memory that was served at that path is certainly gone.
+pub(crate) fn boot_and_place(region: &Path) -> io::Result<(u64, u64)> {
+    let machine = std::fs::read("/etc/machine-id")
+        .ok()
+        .filter(|id| !id.is_empty())
+        .unwrap_or_else(|| rustix::system::uname().nodename().to_bytes().into());
+    let place = Sha256::new().chain_update(machine).chain_update(region.as_os_str().as_bytes());
+    let place = u64::from_le_bytes(place.finalize().as_chunks().0[0]);
+    let boot = boot_id()?;
+    Ok(((boot ^ (boot >> 64)) as u64, place))
 }

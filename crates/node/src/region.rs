@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 use std::sync::atomic::{AtomicU64, fence};
 
+use keelring_verbs::ServerHello;
 use memmap2::MmapRaw;
 
 use crate::huge_pages::{HUGE_PAGE_LEN, size_and_label};
@@ -31,6 +32,8 @@ pub struct Region {
     len: u64,
     identity_file: IdentityFile,
     origin: Origin,
+    boot: u64,
+    place: u64,
     space: Space,
 }
 
@@ -76,7 +79,20 @@ impl Region {
         }
         identity_file.attest(&file, identity::words(&map)).map_err(failed)?;
         let space = Space::new(file, &real_path, map.len()).map_err(failed)?;
-        Ok(Self { map, len, identity_file, origin, space })
+        let (boot, place) = identity::boot_and_place(&real_path).map_err(failed)?;
+        Ok(Self { map, len, identity_file, origin, boot, place, space })
+    }
+
+    /// What a node that has just started on this region says about itself.
+    pub(crate) fn first_hello(&self, keep_alive: bool) -> ServerHello {
+        ServerHello {
+            region_len: self.len,
+            incarnation: u64::from_le_bytes(keelring_verbs::random()),
+            boot: self.boot,
+            place: self.place,
+            uptime: std::time::Duration::ZERO,
+            keep_alive,
+        }
     }
 
     /// Whether the contents were kept.

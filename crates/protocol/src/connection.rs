@@ -9,8 +9,8 @@ use keelring_verbs::{
 };
 
 use crate::layout::{
-    ClientInfo, FORMAT_WORD, HEADER_LEN, Header, HolderWord, Layout, LeaseWord, ServerState,
-    SettingsWord,
+    ClientInfo, FORMAT_WORD, FormatWord, HEADER_LEN, Header, HolderWord, Layout, LeaseWord,
+    ServerState, SettingsWord,
 };
 use crate::notify::Notify;
 use crate::{Branch, Event, Fault, Instant, Runtime, Unusable};
@@ -42,23 +42,33 @@ impl Server {
     }
 
     /// Refuses a region that is not completely formatted, or that is not this member of this pool.
-    pub(crate) fn recognise(&self, header: &Header, format_word: u64) -> Result<(), Unusable> {
+    pub(crate) fn recognise(
+        &self,
+        header: &Header,
+        format_word: FormatWord,
+    ) -> Result<(), Unusable> {
         if (&header.pool, header.server) != (&self.pool, self.index) {
             return Err(Unusable::Foreign { pool: header.pool.clone(), server: header.server });
         }
-        Header::check_format_word(header.format_id, format_word)
+        format_word.admits(header.format_id)
     }
 }
 
 /// Reads a region's header and format word.
-pub(crate) async fn read_header(session: &dyn Session) -> Result<(Header, u64), Fault> {
+async fn read_header(session: &dyn Session) -> Result<(Header, FormatWord), Fault> {
     if session.server_hello().region_len < FORMAT_WORD + 8 {
         return Err(Unusable::Blank.into());
     }
     let mut work = WorkList::new();
     let (header, format_word) = (work.read(0, HEADER_LEN), work.read_word(FORMAT_WORD));
     let replies = session.post(work).await?;
-    Ok((Header::decode(replies.bytes(header))?, replies.word(format_word)))
+    let format_word = FormatWord(replies.word(format_word));
+    Ok((decode_header(replies.bytes(header), format_word)?, format_word))
+}
+
+/// Under a claim, a header that cannot be read is one that the formatter has yet to finish.
+pub(crate) fn decode_header(bytes: &[u8], word: FormatWord) -> Result<Header, Unusable> {
+    Header::decode(bytes).map_err(|why| if word.is_claim() { Unusable::Unfinished } else { why })
 }
 
 /// A lane's counters, as last seen. They only say where to look, and safety never depends on them.
@@ -81,6 +91,9 @@ pub struct Connection {
     pub layout: Layout,
     /// The server's number in its pool.
     pub server: usize,
+    /// The [`Header::revision`] of the server's format.
+    pub(crate) format_revision: u64,
+    format_word: Cell<FormatWord>,
     settings_word: Cell<SettingsWord>,
     /// Is notified when a READ finds that the settings word has changed.
     pub(crate) settings_changed: Notify,
@@ -116,6 +129,8 @@ impl Connection {
         Ok(Connection {
             layout: Layout::new(header.geometry, header.format_id),
             server: header.server as usize,
+            format_revision: header.revision,
+            format_word: Cell::new(FormatWord(header.format_id)),
             settings_word: Cell::default(),
             settings_changed: Notify::default(),
             caught_up: Cell::new(None),
@@ -162,7 +177,8 @@ impl Connection {
     fn see(&self, replies: &Replies, read: Bytes) -> Result<(), Unusable> {
         let mut words = replies.words(read);
         let mut next = || words.next().expect("the READ covers the format word and every lane");
-        Header::check_format_word(self.layout.format_id, next())?;
+        self.format_word.set(FormatWord(next()));
+        self.format_word.get().admits(self.layout.format_id)?;
         let settings_word = SettingsWord::from_word(next());
         if self.settings_word.replace(settings_word) != settings_word {
             self.settings_changed.notify();
@@ -176,6 +192,20 @@ impl Connection {
         }
         if !self.has_caught_up() {
             self.caught_up.set(Some(next()));
+        }
+        Ok(())
+    }
+
+    /// Calls off the review of a formatter, if the last READ of the counters showed one. A joiner
+    /// must do so, because that formatter may have read the seats before the joiner took one.
+    pub(crate) async fn call_off_format(&self) -> Result<(), Fault> {
+        let (FormatWord(seen), format_id) = (self.format_word.get(), self.layout.format_id);
+        if seen != format_id {
+            self.took(Branch::FormatCalledOff);
+            let mut work = WorkList::labelled("format.call_off");
+            let found = work.cas(FORMAT_WORD, seen, format_id);
+            // A later review will see our seat.
+            FormatWord(self.post(work).await?.word(found)).admits(format_id)?;
         }
         Ok(())
     }

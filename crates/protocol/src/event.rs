@@ -130,6 +130,8 @@ branches! {
     RoomMade,
     /// A client took a seat just as the server began to drain, and left it again.
     JoinedTooLate,
+    /// A joiner found that a formatter was looking for clients, and stopped that formatter.
+    FormatCalledOff,
     /// A client proved that a restarted node was still in the pool.
     CaughtUp,
     /// A seat's quarantine ended.

@@ -24,11 +24,14 @@ impl Fault {
         !is_outage && !self.is_other_memory()
     }
 
-    /// Whether the node serves memory that was never this server's. That says nothing of the
+    /// Whether the node serves memory that is not this server's. That says nothing of the
     /// memory that we knew, which may be served again.
     pub(crate) fn is_other_memory(&self) -> bool {
-        use Unusable::{Blank, Foreign, NotKeelring, Version};
-        matches!(self, Fault::Unusable(Blank | NotKeelring | Version(_) | Foreign { .. }))
+        use Unusable::{Blank, Foreign, NotKeelring, Replaced, Version};
+        matches!(
+            self,
+            Fault::Unusable(Blank | NotKeelring | Replaced | Version(_) | Foreign { .. })
+        )
     }
 }
 
@@ -45,6 +48,15 @@ pub enum Unusable {
     /// A format began and has not ended.
     #[error("its format is unfinished; wait for it, or run `keelring format` again")]
     Unfinished,
+    /// Another formatter, or a client, came between the steps of a format.
+    #[error("another format is running there, or a client has just joined; run the command again")]
+    Contested,
+    /// The server has since been formatted in another region.
+    #[error(
+        "its region was replaced by a later format; start the node on the --region that was \
+         formatted last, or run `keelring format --force`"
+    )]
+    Replaced,
     /// The server was formatted again while we used it.
     #[error("it was formatted again; connect again")]
     Reformatted,
@@ -82,7 +94,7 @@ pub enum Unusable {
     #[error("it is draining, and lends no pages; `keelring server add` calls that off")]
     Draining,
     /// The server is no longer part of the pool.
-    #[error("it was removed from the pool; get a newer pool file")]
+    #[error("it is not in the pool; get a newer pool file, or run `keelring server add`")]
     Removed,
     /// An operator has ended our leases.
     #[error("an operator has evicted this client")]

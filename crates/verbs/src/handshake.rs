@@ -28,7 +28,7 @@ use crate::random::random;
 use crate::{ConnectError, KeepAliveToken, Key, Keyring, KeyringId, Keys, ServerHello};
 
 const MAGIC: [u8; 8] = *b"KEELWIRE";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// The purpose, the session's name, the keyring's name and the client's nonce.
 const OPENING_LEN: usize = 1 + 24 + 16 + 16;
@@ -163,13 +163,15 @@ pub async fn introduce(
 pub(crate) async fn receive_verdict(
     stream: &mut (impl AsyncRead + Unpin),
 ) -> Result<(ServerHello, KeepAliveToken), ConnectError> {
-    let verdict: [u8; 48] = receive(stream).await?;
+    let verdict: [u8; 64] = receive(stream).await?;
     let word = |index: usize| u64::from_le_bytes(verdict.as_chunks().0[index]);
     match word(0) {
         0 => {
             let server_hello = ServerHello {
                 region_len: word(1),
                 incarnation: word(2),
+                boot: word(6),
+                place: word(7),
                 uptime: Duration::from_micros(word(3)),
                 keep_alive: word(4) != 0,
             };
@@ -282,9 +284,11 @@ pub async fn answer(stream: &mut (impl AsyncWrite + Unpin), verdict: Verdict) ->
             server_hello.uptime.as_micros() as u64,
             server_hello.keep_alive.into(),
             token.0,
+            server_hello.boot,
+            server_hello.place,
         ],
-        Verdict::Stale => [1, 0, 0, 0, 0, 0],
-        Verdict::WrongTransport => [2, 0, 0, 0, 0, 0],
+        Verdict::Stale => [1, 0, 0, 0, 0, 0, 0, 0],
+        Verdict::WrongTransport => [2, 0, 0, 0, 0, 0, 0, 0],
     };
     stream.write_all(words.map(u64::to_le_bytes).as_flattened()).await
 }

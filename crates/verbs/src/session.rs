@@ -75,6 +75,10 @@ pub struct ServerHello {
     pub region_len: u64,
     /// A number that differs for each start of the node, as a remote key does.
     pub incarnation: u64,
+    /// A number that differs for each boot of the node's machine.
+    pub boot: u64,
+    /// A digest of the machine's identity and of the region's path. A reboot does not change it.
+    pub place: u64,
     /// How long ago the node started.
     pub uptime: Duration,
     /// Whether the node ends sessions that stop acking, and sessions that a newer session replaces.

@@ -72,7 +72,8 @@ fn start_node(pool: &Pool, geometry: Geometry, listen: Option<SocketAddr>) -> Re
 }
 
 fn format(pool: &Pool, server: usize, geometry: Geometry) -> Result<()> {
-    Ok(admin::format(pool, server, &Format { geometry, shuffle: None, force: false })?)
+    // Other servers may be stopped, and the region is new, so nothing is lost by force.
+    Ok(admin::format(pool, server, &Format { geometry, shuffle: None, force: true })?)
 }
 
 #[pymethods]

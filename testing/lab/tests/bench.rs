@@ -411,7 +411,10 @@ fn a_double_hold_between_machines_is_caught() {
         BufReader::new(twin.child().stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
     let mut pool = cluster.pool().clone();
     pool.servers[1] = listening.rsplit(' ').next().unwrap().into();
-    admin::format(&pool, 1, &Format { geometry, shuffle: Some(9), force: true }).unwrap();
+    // Server 0 must not hear of this format, or clients would refuse the real server 1 as replaced.
+    let mut apart = pool.clone();
+    apart.servers[0].clear();
+    admin::format(&apart, 1, &Format { geometry, shuffle: Some(9), force: true }).unwrap();
     let twin_file = fixture.0.path().join("twin.toml");
     pool.save(&twin_file).unwrap();
 

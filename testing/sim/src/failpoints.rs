@@ -151,10 +151,12 @@ impl Failpoints {
         }
         let mut armed = self.armed.borrow_mut();
         let only_reads = || work.verbs().iter().all(|verb| matches!(verb.op, Op::Read { .. }));
-        if armed.is_empty() || only_reads() || process.is_operator() {
+        if armed.is_empty() || only_reads() {
             return None;
         }
-        let index = armed.iter_mut().position(|failpoint| failpoint.springs(process, work))?;
+        // A fault strikes an operator only if it is aimed at that very operator.
+        let may_strike = |it: &Failpoint| it.victim.is_some() || !process.is_operator();
+        let index = armed.iter_mut().position(|it| may_strike(it) && it.springs(process, work))?;
         let failpoint = armed.remove(index);
         failpoint.sprung.raise();
         for step in work.labels() {

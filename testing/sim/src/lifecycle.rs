@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use keelring_protocol::admin::{self, Format, Operator, Snapshot};
+use keelring_protocol::admin::{self, ChangeError, Format, Operator, Snapshot};
 use keelring_protocol::layout::SeatState;
 use keelring_protocol::{Connection, Fault, Policy};
 
@@ -31,7 +31,7 @@ pub(crate) fn shape(world: &World) -> Format {
 
 /// Formats the server before the run begins.
 pub(crate) fn format_at_once(world: &Rc<World>) {
-    at_once(admin::format(&Direct(world.env.clone()).server(), &shape(world)))
+    at_once(admin::format_alone(&Direct(world.env.clone()).server(), &shape(world)))
         .expect("it is blank");
     world.checker(|checker| checker.stepped(&world.env, None));
 }
@@ -59,7 +59,7 @@ pub(crate) fn supervise(world: &Rc<World>) {
         let mut is_in_doubt = false;
         loop {
             world.sleep(10 * GLANCE).await;
-            if world.ask(Checker::is_formatted) || world.is_withdrawn() {
+            if world.ask(Checker::is_usable) || world.is_withdrawn() {
                 continue;
             }
             // Without the keep-alive, only a restart ends the old format's sessions.
@@ -68,10 +68,11 @@ pub(crate) fn supervise(world: &Rc<World>) {
             }
             // A format whose last reply was lost may yet land, and clients may join at once. A second
             // format with force would rightly take their pages.
-            let format = Format { force: !is_in_doubt, ..shape(&world) };
-            let outcome =
-                admin::format(&fabric::server(&world, &world.new_operator()), &format).await;
-            is_in_doubt = matches!(outcome, Err(Fault::Unreachable(_)));
+            let (server, shape) = (world.index, Format { force: !is_in_doubt, ..shape(&world) });
+            let format = async move |it: &Operator| it.format(server, &shape, &[].into()).await;
+            let outcome = operator::start(&world.pool(), format).outcome().await.map(drop);
+            is_in_doubt =
+                matches!(outcome, Err(ChangeError::Server { fault: Fault::Unreachable(_), .. }));
             trace!(world, "operator", "formats the server: {outcome:?}");
         }
     });
@@ -150,7 +151,7 @@ async fn heal(world: &Rc<World>) {
         let node = world.node.troubled_until().max(world.node.last_arrival.get());
         let until =
             world.processes.borrow().iter().map(|at| at.troubled_until()).fold(node, Ord::max);
-        if until <= world.now() + GLANCE / 10 && world.ask(Checker::is_formatted) {
+        if until <= world.now() + GLANCE / 10 && world.ask(Checker::is_usable) {
             break;
         }
         world.executor.sleep_until(until.max(world.now()) + GLANCE).await;

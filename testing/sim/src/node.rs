@@ -1,11 +1,14 @@
 //! The memory node: bytes, and the verbs on them.
 
 use std::cell::{Cell, RefCell};
+use std::fmt::Display;
 use std::ops::Range;
 use std::time::Duration;
 
+use keelring_protocol::Unusable;
 use keelring_protocol::layout::{
-    FORMAT_WORD, Geometry, Layout, LeaseWord, PAGE_SIZE, Slot, SlotState,
+    FORMAT_WORD, FormatWord, Geometry, HEADER_LEN, Header, Layout, LeaseWord, PAGE_SIZE, Slot,
+    SlotState,
 };
 use keelring_verbs::{Op, ServerHello, Verb};
 
@@ -20,6 +23,9 @@ pub(crate) struct Node {
     /// Whether anything that an audit reads has changed since the last one.
     pub changed: Cell<bool>,
     pub incarnation: Cell<u64>,
+    /// Which boot of its machine this is, and which path its region has.
+    pub boot: Cell<u64>,
+    pub place: Cell<u64>,
     pub started_at: Cell<Time>,
     /// While this lasts, the node executes nothing, because it is paused, or not running.
     pub away: Outage,
@@ -47,6 +53,8 @@ impl Node {
             memory: RefCell::new(vec![0; layout.page(0) as usize + 8 * geometry.pages as usize]),
             changed: Cell::new(true),
             incarnation: Cell::new(1),
+            boot: Cell::new(1),
+            place: Cell::new(1),
             started_at: Cell::default(),
             away: Outage::default(),
             deaf: Outage::default(),
@@ -67,6 +75,8 @@ impl Node {
                 false => self.layout.page(self.layout.geometry.pages),
             },
             incarnation: self.incarnation.get(),
+            boot: self.boot.get(),
+            place: self.place.get(),
             uptime: now.saturating_sub(self.started_at.get()),
             keep_alive,
         }
@@ -98,6 +108,16 @@ impl Node {
 
     pub fn word(&self, address: u64) -> u64 {
         word(&self.memory.borrow()[address as usize..])
+    }
+
+    pub fn header(&self) -> Result<Header, Unusable> {
+        Header::decode(&self.memory.borrow()[..HEADER_LEN])
+    }
+
+    /// A formatter's WRITE may land only while no client can use the region.
+    pub fn expect_claim(&self, formatter: &impl Display) -> Result<(), String> {
+        let is_claimed = FormatWord(self.word(FORMAT_WORD)).is_claim();
+        is_claimed.then_some(()).ok_or_else(|| format!("a WRITE of {formatter} hit a live region"))
     }
 
     /// The page that an address lies in.

@@ -20,6 +20,8 @@ pub(crate) struct Orders {
     pub limits_ordered: RefCell<Vec<(usize, Option<Time>)>>,
     /// Each client that is being evicted, and since when every server has had it fenced.
     pub evictions: RefCell<BTreeMap<ClientId, Option<Time>>>,
+    /// Whether a format may destroy a server that is in use.
+    pub is_format_forced: Cell<bool>,
     /// The server that no pool file lists, if any.
     pub unlisted: Cell<Option<usize>>,
 }

@@ -16,8 +16,8 @@ const BY_CROWD: [&str; 1] = ["SweepSkipped"];
 /// Those that need a stale client.
 const BY_LEASES: [&str; 1] = ["OutOfDate"];
 
-/// The one that only an operator brings about.
-const BY_OPERATOR: &str = "JoinedTooLate";
+/// Those that only an operator brings about.
+const BY_OPERATOR: [&str; 2] = ["JoinedTooLate", "FormatCalledOff"];
 
 /// Those that need groups and parcels.
 const BY_PARCELS: [&str; 9] = [
@@ -49,7 +49,7 @@ fn storms_break_no_promise_and_take_every_rare_path() {
     for (branch, count) in &report.branches {
         let is_left =
             [&BY_ORDEAL[..], &BY_CROWD, &BY_LEASES, &BY_PARCELS].concat().contains(&&**branch)
-                || branch == BY_OPERATOR;
+                || BY_OPERATOR.contains(&&**branch);
         assert!(*count > 0 || is_left, "no seed reached {branch}");
     }
     let rare =
@@ -97,7 +97,7 @@ fn ordeals_use_up_no_seats_slots_or_segments() {
 #[test]
 fn operations_that_are_killed_and_repeated_break_no_promise() {
     let report = passes("operations");
-    assert!(report.branches[BY_OPERATOR] > 0, "no client joined a server as it was removed");
+    assert!(report.branches[BY_OPERATOR[0]] > 0, "no client joined a server as it was removed");
     for fault in [
         "operator_killed",
         "limit_reached",
@@ -106,6 +106,26 @@ fn operations_that_are_killed_and_repeated_break_no_promise() {
         "server_removed",
         "server_added",
     ] {
+        assert!(report.faults.contains_key(fault), "no seed had {fault}");
+    }
+}
+
+#[test]
+fn operators_that_race_each_other_and_joining_clients_break_no_promise() {
+    let report = passes("operators");
+    assert!(report.branches[BY_OPERATOR[1]] > 0, "no client joined while a format looked for one");
+    let formats = ["format_done", "format_refused", "format_taken_over"];
+    for fault in formats.into_iter().chain(["server_listed_early", "eviction_forgotten"]) {
+        assert!(report.faults.contains_key(fault), "no seed had {fault}");
+    }
+}
+
+#[test]
+fn reboots_are_mended_by_one_warden_and_nothing_else_is() {
+    let report = passes("reboots");
+    for fault in
+        ["server_revived", "warden_lost_a_race", "revival_refused", "replaced_region_refused"]
+    {
         assert!(report.faults.contains_key(fault), "no seed had {fault}");
     }
 }

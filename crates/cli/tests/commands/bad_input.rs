@@ -130,13 +130,6 @@ fn a_bad_pool_file() {
 }
 
 #[test]
-fn the_commands_of_the_lab_say_where_they_went() {
-    for line in ["bench --json --set pool.batch=1", "sim --help", "plot"] {
-        fails("pool.toml".as_ref(), line, &format!("run `keelring-lab {line}`"));
-    }
-}
-
-#[test]
 fn no_free_seat() {
     let cluster = cluster(&PoolSpec { seats: Some(1), ..spec(1) });
     let file = cluster.pool_file();

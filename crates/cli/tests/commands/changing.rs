@@ -114,8 +114,10 @@ fn settings_outlive_a_killed_writer_a_corrupt_copy_and_the_loss_of_each_server()
         let bytes = tamper(cluster.pool(), server, |work| work.read_word(SETTINGS_WORD));
         SettingsWord::from_word(u64::from_le_bytes(bytes.try_into().unwrap()))
     };
-    let claimed = word(&cluster, 0).with_next_claim().word();
-    tamper(cluster.pool(), 0, |work| work.cas(SETTINGS_WORD, 0, claimed));
+    let unclaimed = word(&cluster, 0);
+    let claimed = unclaimed.with_next_claim().word();
+    tamper(cluster.pool(), 0, |work| work.cas(SETTINGS_WORD, unclaimed.word(), claimed));
+    assert!(word(&cluster, 0).is_claimed());
     cluster.kill(1);
     succeeds(&file, "limit 7");
 
@@ -310,7 +312,7 @@ fn a_repeated_add_formats_an_added_server_whose_format_is_unfinished() {
     assert!(succeeds(&file, &add).contains("Server 1"));
     gets_exactly(&connect(&file, "holder"), &mut Vec::new(), 2 * PAGES);
 
-    // Only a pool file says that server 0 belongs to the pool, and a file may be out of date.
+    // No `server add` has formatted a founding server, so none finishes its format.
     interrupt(0);
     fails(&file, &format!("server add {}", cluster.pool().servers[0]), "format is unfinished");
 }

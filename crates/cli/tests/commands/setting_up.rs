@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use keelring::{Client, Pool};
 use keelring_harness::Process;
 use keelring_lab::workload::PoolSpec;
-use keelring_protocol::layout::FORMAT_WORD;
+use keelring_protocol::layout::{FORMAT_WORD, FormatWord};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -140,7 +140,11 @@ fn an_interrupted_format_is_refused_until_it_is_repeated() {
         cluster(&PoolSpec { latency_us: Some(100_000), pages_per_server: 1 << 22, ..spec(1) });
     let (pool, file) = (cluster.pool(), cluster.pool_file());
     let format = Process::spawn(command(&file, "format --seats 16")).unwrap();
-    eventually(|| (tamper(pool, 0, |batch| batch.read_word(FORMAT_WORD)) == [0; 8]).then_some(()));
+    eventually(|| {
+        let word = tamper(pool, 0, |batch| batch.read_word(FORMAT_WORD)).try_into().unwrap();
+        FormatWord(u64::from_le_bytes(word)).is_claim().then_some(())
+    });
+    fails(&file, "format --seats 16", "another format is running");
     drop(format);
 
     fails(&file, "audit", "format is unfinished");

@@ -26,6 +26,8 @@ pub struct Configuration {
     pub missed: Vec<Error>,
     /// The servers whose own copy is out of date or corrupt.
     pub behind: Vec<usize>,
+    /// Whether any server has settings. If none has, they are those of the pool file.
+    pub is_founded: bool,
 }
 
 /// Reads the settings. A server that cannot be used is no error here.
@@ -35,6 +37,41 @@ pub struct Configuration {
 /// Fails with the [errors of all these calls](super#errors).
 pub fn configuration(pool: &Pool) -> Result<Configuration> {
     operate(pool, async |operator| Ok(operator.read().await))
+}
+
+/// Makes every page of a server free. Unless forced, it refuses a server that is in use or that
+/// holds something else. A server that was formatted before takes a lease to format, so that its
+/// old clients have stopped. If this is interrupted, the server is refused until it is repeated.
+///
+/// The server starts with the pool's [`Settings`]. If no server has any, as after a power cycle,
+/// the pool is founded with the servers and the [limits](Pool::limits) of `pool`.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](super#errors). A bad geometry is
+/// [`Invalid::Geometry`], a refusal is [`Error::Unusable`], and a server that is not in the pool is
+/// [`Invalid::Change`].
+pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
+    format.geometry.check().map_err(Invalid::Geometry)?;
+    run(pool, async |operator| {
+        outrank_for_format();
+        operator.format(server, format, &pool.limits).await.map(drop)
+    })
+}
+
+/// A format computes for seconds. On full cores, at a worker's priority, its session would lapse.
+fn outrank_for_format() {
+    runtime::outrank_workers();
+}
+
+/// Says whether [`format()`] would refuse, and changes nothing.
+///
+/// # Errors
+///
+/// Fails as [`format()`] would.
+pub fn check_format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
+    format.geometry.check().map_err(Invalid::Geometry)?;
+    run(pool, async |operator| operator.check_format(server, format).await)
 }
 
 /// Sets the most pages that each client which matches `pattern` may hold, or with `None`, unsets
@@ -68,18 +105,18 @@ pub fn request_key_reload(pool: &Pool) -> Result<Configuration> {
     operate(pool, async |operator| operator.request_key_reload().await)
 }
 
-/// Formats the memory node at `address` and adds it to the pool, under the lowest free number. A
+/// Formats the memory node at `address` and adds it to the pool, under a free number. A
 /// server that is in the pool already is not formatted, and lends again if it was draining. The
 /// exception is an added server whose format is unfinished, since it has no page to lose.
 ///
 /// # Errors
 ///
-/// Fails as [`format`](super::format()) does, or with [`Invalid::Change`] if the pool is full.
+/// Fails as [`format()`] does, or with [`Invalid::Change`] if the pool is full.
 pub fn add_server(pool: &Pool, address: &str, format: &Format) -> Result<Configuration> {
     format.geometry.check().map_err(Invalid::Geometry)?;
     pool.with_servers(vec![address.into()]).check()?;
     operate(pool, async |operator| {
-        super::outrank_for_format();
+        outrank_for_format();
         operator.add(address, format).await
     })
 }
@@ -129,27 +166,36 @@ pub fn confirm_server(pool: &Pool, server: usize) -> Result<Configuration> {
     operate(pool, async |operator| operator.confirm(server).await)
 }
 
-fn operate(
+/// Runs a task with an operator of this pool. It must be called inside an event loop.
+pub(crate) async fn as_operator<T>(pool: &Pool, task: impl AsyncFnOnce(&Operator) -> T) -> T {
+    let dial = |server: usize, address: &str| {
+        let pool = pool.with_server(server, address);
+        runtime::server(&pool, server, &Options::default(), 0, Default::default())
+    };
+    let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
+    task(&Operator { file: &pool.servers, dial: &dial, clock: clock as u64 }).await
+}
+
+fn run<T: Send>(
     pool: &Pool,
-    task: impl AsyncFnOnce(&Operator) -> Result<PoolSettings, ChangeError> + Send,
-) -> Result<Configuration> {
+    task: impl AsyncFnOnce(&Operator) -> Result<T, ChangeError> + Send,
+) -> Result<T> {
     pool.check()?;
-    let outcome = on_event_loop(async || {
-        let dial = |server: usize, address: &str| {
-            let pool = pool.with_server(server, address);
-            runtime::server(&pool, server, &Options::default(), 0, Default::default())
-        };
-        let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
-        task(&Operator { file: &pool.servers, dial: &dial, clock: clock as u64 }).await
-    })?;
-    let PoolSettings { settings, addresses, copies } = outcome.map_err(|error| match error {
+    on_event_loop(async || as_operator(pool, task).await)?.map_err(|error| match error {
         ChangeError::Refused(why) => Invalid::Change(why).into(),
         ChangeError::InUse(clients) => Invalid::ServerInUse { clients }.into(),
         ChangeError::HasParcels(parts) => Invalid::ServerHasParcels { parts }.into(),
         ChangeError::Server { server, address, fault } => {
             pool.with_server(server, &address).explain(server, fault)
         }
-    })?;
+    })
+}
+
+fn operate(
+    pool: &Pool,
+    task: impl AsyncFnOnce(&Operator) -> Result<PoolSettings, ChangeError> + Send,
+) -> Result<Configuration> {
+    let PoolSettings { settings, addresses, copies, is_founded, .. } = run(pool, task)?;
     let (pool, mut missed, mut behind) = (pool.with_servers(addresses), Vec::new(), Vec::new());
     for (server, copy) in copies {
         match copy {
@@ -160,5 +206,5 @@ fn operate(
             }
         }
     }
-    Ok(Configuration { pool, settings, missed, behind })
+    Ok(Configuration { pool, settings, missed, behind, is_founded })
 }

@@ -26,7 +26,7 @@ mod configuration;
 use keelring_protocol::admin as protocol;
 pub use keelring_protocol::admin::{Audit, Format, GroupSnapshot, SeatSnapshot, Snapshot, Speed};
 pub use keelring_protocol::layout::{ClientId, Geometry, GroupState, SeatState, ServerState};
-pub use keelring_protocol::settings::{Limit, Settings};
+pub use keelring_protocol::settings::{Limit, Revision, Settings};
 use keelring_verbs::Dialer;
 #[cfg(feature = "rdma")]
 pub use keelring_verbs::ibverbs::Preflight;
@@ -34,40 +34,20 @@ pub use keelring_verbs::{NodeReport, ServerHello};
 
 use blocking::BlockingConnection;
 pub use blocking::Observer;
+pub(crate) use configuration::as_operator;
 pub use configuration::{
-    Configuration, add_server, configuration, confirm_server, drain_server, evict,
-    remove_lost_server, remove_server, request_key_reload, set_limit,
+    Configuration, add_server, check_format, configuration, confirm_server, drain_server, evict,
+    format, remove_lost_server, remove_server, request_key_reload, set_limit,
 };
 
 #[cfg(doc)]
 use crate::Error;
-use crate::{Invalid, Pool, Result, runtime};
+#[cfg(any(doc, feature = "rdma"))]
+use crate::Invalid;
+use crate::{Pool, Result};
 
 /// How often an audit starts again because pages moved under it.
 const AUDIT_ATTEMPTS: usize = 3;
-
-/// Makes every page of a server free. Unless forced, it refuses a server that is in use or that
-/// holds something else. If it is interrupted, the server is refused until it is formatted again.
-/// The server starts with the pool's [`Settings`], as far as any server still has them.
-///
-/// # Errors
-///
-/// Fails with the [errors of all these calls](self#errors). A bad geometry is
-/// [`Invalid::Geometry`], and a refusal is [`Error::Unusable`].
-pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
-    format.geometry.check().map_err(Invalid::Geometry)?;
-    let target = BlockingConnection::new(pool, server)?;
-    let settings = configuration(pool)?.settings;
-    target.run(async |server| {
-        outrank_for_format();
-        protocol::format_with_settings(server, format, &settings).await
-    })
-}
-
-/// A format computes for seconds. On full cores, at a worker's priority, its session would lapse.
-fn outrank_for_format() {
-    runtime::outrank_workers();
-}
 
 /// The geometry that a server was formatted with.
 ///
@@ -77,18 +57,6 @@ fn outrank_for_format() {
 pub fn geometry(pool: &Pool, server: usize) -> Result<Geometry> {
     BlockingConnection::new(pool, server)?
         .run(async |server| Ok(server.open().await?.layout.geometry))
-}
-
-/// Says whether [`format()`] would refuse, and changes nothing.
-///
-/// # Errors
-///
-/// Fails with the [errors of all these calls](self#errors). A bad geometry is
-/// [`Invalid::Geometry`], and a refusal is [`Error::Unusable`].
-pub fn check_format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
-    format.geometry.check().map_err(Invalid::Geometry)?;
-    BlockingConnection::new(pool, server)?
-        .run(async |server| protocol::check_format(server, format).await)
 }
 
 /// What a server's memory node says about itself. The server need not be formatted.

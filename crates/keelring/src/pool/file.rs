@@ -1,10 +1,12 @@
 //! Reads and writes the pool file.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::Path;
 use std::sync::Arc;
 
+use keelring_protocol::settings::Limit;
 use serde::{Deserialize, Serialize};
 
 use super::{KeyFile, Origin, Pool, Transport};
@@ -20,6 +22,21 @@ struct File {
     transport: Kind,
     servers: Vec<String>,
     rdma: Option<RdmaDevice>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    limits: BTreeMap<String, LimitInFile>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, expecting = "a limit is a number of pages, or \"unlimited\"")]
+enum LimitInFile {
+    Pages(u64),
+    Word(Unlimited),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Unlimited {
+    Unlimited,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -94,7 +111,12 @@ impl Pool {
             (Kind::Rdma, device) => Transport::Rdma(device.unwrap_or_default()),
         };
         let (name, servers) = (file.name, file.servers);
-        let pool = Pool { name, key, old_key, transport, servers, origin: Origin(None) };
+        let limits = file.limits.into_iter().map(|(pattern, limit)| match limit {
+            LimitInFile::Pages(pages) => (pattern, Limit::Pages(pages)),
+            LimitInFile::Word(_) => (pattern, Limit::Unlimited),
+        });
+        let limits = limits.collect();
+        let pool = Pool { name, key, old_key, transport, servers, limits, origin: Origin(None) };
         pool.check().map_err(|error| error.to_string())?;
         Ok(pool)
     }
@@ -115,7 +137,15 @@ impl Pool {
         let (name, key, servers) =
             (self.name.clone(), hex::encode(self.key.as_bytes()), self.servers.clone());
         let old_key = self.old_key.as_ref().map(|key| hex::encode(key.as_bytes()));
-        let text = toml::to_string(&File { name, key, old_key, transport, servers, rdma })
+        let limits = self.limits.iter().map(|(pattern, limit)| match *limit {
+            // TOML's integers are signed. No pool has more pages than that.
+            Limit::Pages(pages) => {
+                (pattern.clone(), LimitInFile::Pages(pages.min(i64::MAX as u64)))
+            }
+            Limit::Unlimited => (pattern.clone(), LimitInFile::Word(Unlimited::Unlimited)),
+        });
+        let limits = limits.collect();
+        let text = toml::to_string(&File { name, key, old_key, transport, servers, rdma, limits })
             .expect("a pool file is plain TOML");
         let path = &path.as_ref().canonicalize().unwrap_or_else(|_| path.as_ref().into());
         let write = || -> std::io::Result<()> {
@@ -143,8 +173,12 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("pool.toml");
         for transport in [Transport::Tcp, Transport::Rdma(RdmaDevice::default())] {
-            let pool =
-                Pool { transport, ..Pool::new("tide", vec!["a:1".into(), "[::1]:2".into()]) };
+            let limits = [("*".into(), Limit::Pages(7)), ("a[*".into(), Limit::Unlimited)].into();
+            let pool = Pool {
+                transport,
+                limits,
+                ..Pool::new("tide", vec!["a:1".into(), "[::1]:2".into()])
+            };
             pool.save(&path).unwrap();
             assert_eq!(Pool::load(&path).unwrap(), pool);
         }
@@ -181,6 +215,8 @@ mod tests {
             (format!("name = 'p'\nkey = '{key}'\nservers = []"), "1 to 32"),
             (format!("name = 'p'\nkey = '{key}'\nservers = ['a']"), "host:port"),
             (format!("name = 'p'\nkey = '{key}'\nservers = ['a:1', 'a:1']"), "twice"),
+            (format!("{rdma}[limits]\nsorter = '4GiB'"), "a number of pages"),
+            (format!("{rdma}[limits]\n'a*b' = 4"), "can only end a name"),
             (format!("{rdma}mtu = 1500"), "`mtu` must be 256"),
             (format!("{rdma}timeout = 18"), "from 1 to 17"),
             (format!("{rdma}data_service_level = 16"), "from 0 to 15"),

@@ -3,11 +3,13 @@
 mod fabric;
 mod file;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use keelring_protocol::Fault;
 use keelring_protocol::layout::NAME_LEN_MAX;
+use keelring_protocol::settings::{ADDRESS_LEN_MAX, Limit, Revision, Settings};
 use keelring_verbs::{Keyring, Keys};
 
 use crate::{Error, Invalid, Key, RdmaDevice, Result};
@@ -22,6 +24,10 @@ const _: () = assert!(Pool::SERVERS_MAX == keelring_protocol::cache::SERVERS_MAX
 /// key = "64 hex digits"
 /// transport = "tcp"    # or "rdma", with an optional [rdma] table; see `RdmaDevice`
 /// servers = ["mem0:7400", "mem1:7400"]
+///
+/// [limits]             # optional
+/// "*" = 1048576
+/// "sorter-*" = "unlimited"
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
@@ -37,6 +43,9 @@ pub struct Pool {
     /// Each server's `host:port`. A server's place in the list is its number, which never
     /// changes. An empty string holds the place of a server that was removed.
     pub servers: Vec<String>,
+    /// The limits with which the pool is founded, by pattern. A running pool keeps its limits on its
+    /// servers, so only a format of a wholly blank pool reads these.
+    pub limits: BTreeMap<String, Limit>,
     origin: Origin,
 }
 
@@ -78,7 +87,8 @@ impl Pool {
     /// A pool over TCP, with a fresh key.
     pub fn new(name: &str, servers: Vec<String>) -> Pool {
         let (key, transport) = (Key::generate(), Transport::Tcp);
-        Pool { name: name.into(), key, old_key: None, transport, servers, origin: Origin(None) }
+        let (limits, origin) = Default::default();
+        Pool { name: name.into(), key, old_key: None, transport, servers, limits, origin }
     }
 
     /// The keys that connections use, which follow [`reload_keys`](Self::reload_keys).
@@ -133,6 +143,7 @@ impl Pool {
         let has_port = |address: &str| {
             let parts = address.rsplit_once(':');
             parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+                && address.len() <= ADDRESS_LEN_MAX
         };
         let mut addresses =
             self.servers.iter().enumerate().filter(|(_, address)| !address.is_empty());
@@ -145,17 +156,26 @@ impl Pool {
             format!("`servers` must list 1 to {} addresses", Pool::SERVERS_MAX)
         } else if let Some((_, address)) = addresses.clone().find(|(_, address)| !has_port(address))
         {
-            format!("server {address:?} must be written as host:port")
+            format!("server {address:?} must be written as host:port, in {ADDRESS_LEN_MAX} bytes")
         } else if let Some((_, address)) = addresses.find(repeated) {
             format!("server {address:?} is listed twice; list each once")
         } else if let Transport::Rdma(device) = &self.transport
             && let Err(why) = device.check()
         {
             format!("in [rdma], {why}")
+        } else if let Err(why) = self.check_limits() {
+            format!("in [limits], {why}")
         } else {
             return Ok(());
         };
         Err(Invalid::Pool(why).into())
+    }
+
+    fn check_limits(&self) -> Result<(), String> {
+        let mut settings = Settings::default();
+        (self.limits.iter()).try_for_each(|(name, &limit)| {
+            settings.set_limit(name, Some(limit), Revision::FOUNDING)
+        })
     }
 
     /// Turns a fault on one server into the error that the user sees.

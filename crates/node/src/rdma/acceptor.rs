@@ -63,12 +63,7 @@ struct RdmaClient {
 
 impl RdmaAcceptor {
     pub fn new(responder: Responder, keep_alive: bool) -> Result<Self, Error> {
-        let server_hello = ServerHello {
-            region_len: responder.region.len(),
-            incarnation: u64::from_le_bytes(keelring_verbs::random()),
-            uptime: Duration::ZERO,
-            keep_alive,
-        };
+        let server_hello = responder.region.first_hello(keep_alive);
         Ok(Self {
             sessions: RefCell::new(SessionTable::new(keep_alive)),
             clear_until: Cell::new(0),

@@ -1,16 +1,21 @@
 //! Formatting a server. Afterwards every page is free, and lies in the ring in a full batch.
+//!
+//! A formatter first takes a [`Survey`] of the region. Its claim is a CAS from the format word that
+//! the survey saw, so a format replaces only the very state that it was decided on.
 
+use std::rc::Rc;
 use std::time::Duration;
 
-use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
+use keelring_verbs::{ServerHello, Session, WorkList};
 
-use crate::connection::{CHUNK, read_header};
+use super::claim::FormatClaim;
+use crate::connection::decode_header;
 use crate::layout::{
-    FORMAT_WORD, FORMAT_WORD_POISONED, Geometry, GroupWord, Header, LeaseWord, SETTINGS_WORD,
+    FORMAT_WORD, FormatWord, Geometry, GroupWord, HEADER_LEN, Header, LeaseWord, SETTINGS_WORD,
     SeatState, Slot, SlotState, Stamp,
 };
 use crate::parcels::read_entries;
-use crate::settings::{self, Settings};
+use crate::settings::{self, Revision, Settings};
 use crate::{Connection, Fault, Server, Unusable};
 
 /// How to format a server.
@@ -24,164 +29,205 @@ pub struct Format {
     pub force: bool,
 }
 
-/// Says whether [`format()`] would refuse, and changes nothing.
-pub async fn check_format(server: &Server, format: &Format) -> Result<(), Fault> {
-    prepare(server, format).await.map(drop)
+/// Formats a server with no settings at all, as a simulation does before it starts.
+/// [`Operator::format`](super::Operator::format) formats a server of a pool.
+pub async fn format_alone(server: &Server, format: &Format) -> Result<(), Fault> {
+    let survey = Survey::of(server).await?;
+    survey.format(server, format, &Settings::default(), Revision::default(), true).await.map(drop)
 }
 
-/// Formats a server. If this is interrupted, the region is refused until it is formatted again.
-pub async fn format(server: &Server, format: &Format) -> Result<(), Fault> {
-    format_with_settings(server, format, &Settings::default()).await
+/// A session with a node, and what the node's region held when the session began.
+pub(super) struct Survey {
+    session: Rc<dyn Session>,
+    pub header: Result<Header, Unusable>,
+    pub word: FormatWord,
 }
 
-/// Formats a server of a pool that has settings. The server has them before any client can use it.
-///
-/// # Errors
-///
-/// Fails if [`check_format`] would, or if the session does.
-pub async fn format_with_settings(
-    server: &Server,
-    format: &Format,
-    settings: &Settings,
-) -> Result<(), Fault> {
-    let (conn, header, grace) = prepare(server, format).await?;
+impl Survey {
+    /// Fails with [`Unusable::Contested`] if a format changes the region under the READ.
+    pub async fn of(server: &Server) -> Result<Survey, Fault> {
+        let session = server.fabric.connect().await?;
+        if session.server_hello().region_len < FORMAT_WORD + 8 {
+            return Ok(Survey { session, header: Err(Unusable::Blank), word: FormatWord::BLANK });
+        }
+        let mut work = WorkList::labelled("format");
+        let before = work.read_word(FORMAT_WORD);
+        work.fence();
+        let header = work.read(0, HEADER_LEN);
+        work.fence();
+        let after = work.read_word(FORMAT_WORD);
+        let replies = session.post(work).await?;
+        let word = FormatWord(replies.word(before));
+        if replies.word(after) != word.0 {
+            return Err(Unusable::Contested.into());
+        }
+        Ok(Survey { session, header: decode_header(replies.bytes(header), word), word })
+    }
 
-    // From here until the last step the format word is zero, so every client refuses the region.
-    let mut writer = Writer { conn: &conn, work: WorkList::new() };
-    writer.write(FORMAT_WORD, &[0; 8]).await?;
-    writer.flush().await?;
-    if let Some(grace) = grace {
-        // Within a lease, every client has either seen the zero or lost its session.
-        let until = conn.now() + grace;
-        while conn.now() < until {
-            conn.sleep(crate::timing::TICK).await;
-            writer.write(FORMAT_WORD, &[0; 8]).await?;
-            writer.flush().await?;
+    pub fn hello(&self) -> ServerHello {
+        self.session.server_hello()
+    }
+
+    /// The region's present format, if that is a published format of this server.
+    pub fn open(&self, server: &Server) -> Result<Connection, Unusable> {
+        let header = self.header.as_ref().map_err(Unusable::clone)?;
+        server.recognise(header, self.word)?;
+        Connection::new(self.session.clone(), server.runtime.clone(), header)
+    }
+
+    /// Says whether the format would be refused, and changes nothing. Gives the present format, if
+    /// a client could still begin to use it and must then be spared.
+    pub async fn check(
+        &self,
+        server: &Server,
+        format: &Format,
+    ) -> Result<Option<Connection>, Fault> {
+        let (offered, needed) = (self.hello().region_len, format.geometry.region_len());
+        match self.open(server) {
+            _ if offered < needed => Err(Unusable::TooSmall { offered, needed }.into()),
+            // An interrupted format has left no page to protect.
+            _ if format.force || self.word.is_claim() => Ok(None),
+            Err(Unusable::Blank | Unusable::Unfinished) => Ok(None),
+            Err(refusal) => Err(refusal.into()),
+            Ok(old) => expect_idle(&old).await.map(|()| Some(old)),
         }
     }
-    writer.write(0, &header.encode()).await?;
-    writer.fill(format.shuffle).await?;
-    let (word, copy) = settings::initial(&conn, settings);
-    if !copy.is_empty() {
-        writer.write(conn.layout.settings(word.current), &copy).await?;
+
+    /// Formats the region, and gives its new header. The server starts with `settings`, and the
+    /// header's revision is at least `revision`. Unless `has_caught_up`, clients must ask the other
+    /// servers before they use this one.
+    pub async fn format(
+        &self,
+        server: &Server,
+        format: &Format,
+        settings: &Settings,
+        revision: Revision,
+        has_caught_up: bool,
+    ) -> Result<Header, Fault> {
+        let old = self.header.as_ref().ok();
+        let first = FormatWord::IDS.start;
+        let header = Header {
+            pool: server.pool.clone(),
+            server: server.index,
+            format_id: first + server.runtime.random(FormatWord::IDS.end - first),
+            revision: old.map_or(0, |old| old.revision.saturating_add(1)).max(revision.0),
+            geometry: format.geometry,
+        };
+        let conn = Connection::new(self.session.clone(), server.runtime.clone(), &header)?;
+
+        // Format 1. A crash here leaves a review, which hinders nobody.
+        let seen = match self.check(server, format).await? {
+            Some(old) => review(&old, self.word, header.format_id).await?,
+            None => self.word,
+        };
+
+        // Format 2. A crash from here on leaves a claim. Every client refuses the region until
+        // another formatter has taken over.
+        let mut claim = match seen.is_claim() {
+            true => FormatClaim::take_over(&conn, seen).await?,
+            false => FormatClaim::take(&conn, seen).await?,
+        };
+        claim.wait(self.grace(format)).await?;
+
+        claim.write(0, &header.encode()).await?;
+        fill(&mut claim, &conn, format.shuffle, has_caught_up).await?;
+        let mut settings = settings.clone();
+        if settings.lists(conn.server) {
+            settings.record_format(&header, self.hello());
+        }
+        let (word, copy) = settings::initial(&conn, &settings);
+        if !copy.is_empty() {
+            claim.write(conn.layout.settings(word.current), &copy).await?;
+        }
+        claim.write_words(SETTINGS_WORD, &[word.word()]).await?;
+
+        // Format 3.
+        claim.publish().await.map(|()| header)
     }
-    writer.write(SETTINGS_WORD, &word.word().to_le_bytes()).await?;
-    writer.write(FORMAT_WORD, &header.format_id.to_le_bytes()).await?;
-    writer.flush().await
+
+    /// How long a formatter waits between its claim and its first WRITE. Within a lease, every
+    /// client and warden of the old format has either seen the claim or lost its session.
+    fn grace(&self, format: &Format) -> Duration {
+        match &self.header {
+            Err(Unusable::Blank) => Duration::ZERO,
+            // Taking over has cost a lease already.
+            _ if self.word.is_claim() => Duration::ZERO,
+            Ok(old) => old.geometry.lease,
+            Err(_) => format.geometry.lease,
+        }
+    }
 }
 
-/// Opens a session and checks that the format is allowed. Also gives the new header, and the time
-/// that the old format's clients may need to notice the new format.
-async fn prepare(
-    server: &Server,
-    format: &Format,
-) -> Result<(Connection, Header, Option<Duration>), Fault> {
-    let session = server.fabric.connect().await?;
-    let header = Header {
-        pool: server.pool.clone(),
-        server: server.index,
-        format_id: 1 + server.runtime.random(FORMAT_WORD_POISONED - 1),
-        geometry: format.geometry,
-    };
-    let conn = Connection::new(session, server.runtime.clone(), &header)?;
-    let grace = match occupancy(server, &conn).await {
-        Err(Fault::Unusable(_)) if format.force => Some(format.geometry.lease),
-        Ok(Some((seats @ 1.., _))) if !format.force => return Err(Unusable::InUse(seats).into()),
-        outcome => outcome?.map(|(_, old)| old.lease),
-    };
-    Ok((conn, header, grace))
+/// Puts a format under review, and gives the word that says so if nobody uses that format.
+///
+/// A client reads the format word after it has taken a seat, and we read the seats after we have
+/// changed that word. So either we see the client's seat, or the client sees our review. The client
+/// then calls the review off, and our claim loses its CAS.
+async fn review(old: &Connection, seen: FormatWord, nonce: u64) -> Result<FormatWord, Fault> {
+    let under_review = FormatWord::review(old.layout.format_id, nonce);
+    let mut work = WorkList::labelled("format");
+    let found = work.cas(FORMAT_WORD, seen.0, under_review.0);
+    if old.post(work).await?.word(found) != seen.0 {
+        return Err(Unusable::Contested.into());
+    }
+    expect_idle(old).await.map(|()| under_review)
 }
 
-/// How many seats of this pool are in use on the server, and under what geometry; `None` if no
-/// client can be using it.
-async fn occupancy(server: &Server, new: &Connection) -> Result<Option<(usize, Geometry)>, Fault> {
-    let (header, format_word) = match read_header(&*new.session).await {
-        Err(Fault::Unusable(Unusable::Blank)) => return Ok(None),
-        outcome => outcome?,
-    };
-    // An interrupted format left no page to protect. But some clients may not have noticed that
-    // format yet.
-    if format_word == 0 {
-        return Ok(Some((0, header.geometry)));
-    }
-    server.recognise(&header, format_word)?;
-    let old = Connection::new(new.session.clone(), server.runtime.clone(), &header)?;
-    let lease_words = old.read_lease_words("format").await?;
+/// Fails if any seat or group is in use. A group keeps its parcels while no client runs.
+async fn expect_idle(conn: &Connection) -> Result<(), Fault> {
+    let lease_words = conn.read_lease_words("format").await?;
     let in_use = |lease_word: &&LeaseWord| {
         !matches!(lease_word.state, SeatState::Free | SeatState::Quarantined)
     };
-    // A group keeps its parcels while no client runs, so each counts like a seat.
-    let groups = read_entries(&old).await?.iter().filter(|at| at.word.may_have_parts()).count();
-    let seats = lease_words.iter().filter(in_use).count() + groups;
-    Ok((seats > 0).then_some((seats, header.geometry)))
+    let groups = read_entries(conn).await?.iter().filter(|at| at.word.may_have_parts()).count();
+    match lease_words.iter().filter(in_use).count() + groups {
+        0 => Ok(()),
+        users => Err(Unusable::InUse(users).into()),
+    }
 }
 
-/// Gathers WRITEs into work lists.
-struct Writer<'a> {
-    conn: &'a Connection,
-    work: WorkList,
-}
-
-impl Writer<'_> {
-    async fn fill(&mut self, shuffle: Option<u64>) -> Result<(), Fault> {
-        let layout = self.conn.layout;
-        let Geometry { pages, batch, lanes, seats, .. } = layout.geometry;
-        let mut ids: Vec<u32> = Vec::with_capacity(pages as usize);
-        let mut random = shuffle.map(fastrand::Rng::with_seed);
-        for id in 0..pages {
-            ids.push(id);
-            if let Some(random) = &mut random {
-                ids.swap(id as usize, random.usize(..=id as usize));
-            }
-            // A session that says nothing for seconds is ended by the keep-alive.
-            if id % (1 << 19) == (1 << 19) - 1 {
-                self.write(FORMAT_WORD, &[0; 8]).await?;
-                self.flush().await?;
-            }
+/// Writes a full ring, and frees every seat, segment and group entry.
+async fn fill(
+    claim: &mut FormatClaim<'_>,
+    conn: &Connection,
+    shuffle: Option<u64>,
+    has_caught_up: bool,
+) -> Result<(), Fault> {
+    let layout = conn.layout;
+    let Geometry { pages, batch, lanes, seats, .. } = layout.geometry;
+    let mut ids: Vec<u32> = Vec::with_capacity(pages as usize);
+    let mut random = shuffle.map(fastrand::Rng::with_seed);
+    for id in 0..pages {
+        ids.push(id);
+        if let Some(random) = &mut random {
+            ids.swap(id as usize, random.usize(..=id as usize));
         }
-
-        let empty = Slot { state: SlotState::Empty, stamp: Stamp::of_lap(0).previous() };
-        let mut slots = vec![empty.word(); layout.all_slots() as usize];
-        let mut counters = vec![[0, 0]; lanes as usize];
-        for (lane, ids) in (0..lanes).cycle().zip(ids.chunks(batch as usize)) {
-            let [_, tail] = &mut counters[lane as usize];
-            let (slot, stamp) = layout.locate(lane, *tail);
-            *tail += 1;
-            slots[slot as usize] = Slot { state: SlotState::Full, stamp }.word();
-            self.write(layout.body(slot), &layout.encode_body(slot, stamp, ids)).await?;
+        // A claim that is not renewed for seconds is lost.
+        if id % (1 << 19) == (1 << 19) - 1 {
+            claim.flush().await?;
         }
-        self.write_words(layout.slot(0), &slots).await?;
-        let (groups_used, caught_up) = (0, self.conn.session.server_hello().incarnation);
-        let words = [counters.as_flattened(), &[groups_used, caught_up]].concat();
-        self.write_words(layout.head(0), &words).await?;
-        let groups = vec![[GroupWord::FORMATTED.word(), 0]; layout.groups as usize];
-        self.write_words(layout.group_word(0), groups.as_flattened()).await?;
-        self.write_words(layout.lease_word(0), &vec![LeaseWord::FORMATTED.word(); seats as usize])
-            .await?;
-        // Like every field that wraps, the sequence numbers start just short of that.
-        self.write_words(layout.sequence(0), &vec![u64::MAX - 8; seats as usize]).await?;
-        self.write_words(layout.owner(0), &vec![0; layout.segments as usize]).await
     }
 
-    async fn write_words(&mut self, address: u64, words: &[u64]) -> Result<(), Fault> {
-        for (address, words) in (address..).step_by(CHUNK).zip(words.chunks(CHUNK / 8)) {
-            let bytes: Vec<u8> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
-            self.write(address, &bytes).await?;
-        }
-        Ok(())
+    let empty = Slot { state: SlotState::Empty, stamp: Stamp::of_lap(0).previous() };
+    let mut slots = vec![empty.word(); layout.all_slots() as usize];
+    let mut counters = vec![[0, 0]; lanes as usize];
+    for (lane, ids) in (0..lanes).cycle().zip(ids.chunks(batch as usize)) {
+        let [_, tail] = &mut counters[lane as usize];
+        let (slot, stamp) = layout.locate(lane, *tail);
+        *tail += 1;
+        slots[slot as usize] = Slot { state: SlotState::Full, stamp }.word();
+        claim.write(layout.body(slot), &layout.encode_body(slot, stamp, ids)).await?;
     }
-
-    async fn write(&mut self, address: u64, bytes: &[u8]) -> Result<(), Fault> {
-        let work = &self.work;
-        if work.verbs().len() == WORK_LIST_VERBS_MAX || work.payload().len() + bytes.len() > CHUNK {
-            self.flush().await?;
-        }
-        self.work.write(address, bytes);
-        Ok(())
-    }
-
-    async fn flush(&mut self) -> Result<(), Fault> {
-        self.work.label("format");
-        self.conn.post(std::mem::take(&mut self.work)).await.map(drop)
-    }
+    claim.write_words(layout.slot(0), &slots).await?;
+    let incarnation = conn.session.server_hello().incarnation;
+    let (groups_used, caught_up) = (0, if has_caught_up { incarnation } else { !incarnation });
+    let words = [counters.as_flattened(), &[groups_used, caught_up]].concat();
+    claim.write_words(layout.head(0), &words).await?;
+    let groups = vec![[GroupWord::FORMATTED.word(), 0]; layout.groups as usize];
+    claim.write_words(layout.group_word(0), groups.as_flattened()).await?;
+    let lease_words = vec![LeaseWord::FORMATTED.word(); seats as usize];
+    claim.write_words(layout.lease_word(0), &lease_words).await?;
+    // Like every field that wraps, the sequence numbers start just short of that.
+    claim.write_words(layout.sequence(0), &vec![u64::MAX - 8; seats as usize]).await?;
+    claim.write_words(layout.owner(0), &vec![0; layout.segments as usize]).await
 }

@@ -9,10 +9,9 @@ use std::collections::BTreeMap;
 use futures_util::future::join_all;
 
 use super::remove::{Removal, remove};
-use super::{Format, format_with_settings};
-use crate::layout::{Geometry, ServerState};
-use crate::settings::{self, ADDRESS_LEN_MAX, Limit, Revision, SERVERS_MAX, Settings, Stored};
-use crate::{Fault, Server, Unusable};
+use crate::layout::ServerState;
+use crate::settings::{self, Limit, Revision, Settings, Stored};
+use crate::{Connection, Fault, Server, Unusable};
 
 /// Somebody who reads or changes a pool's settings.
 pub struct Operator<'a> {
@@ -39,6 +38,25 @@ pub struct PoolSettings {
     pub addresses: Vec<String>,
     /// Each of those servers' own copy, by server number.
     pub copies: BTreeMap<usize, Result<Stored, Fault>>,
+    /// Whether any server has a list of servers. If none has, the list is the pool file's.
+    pub is_founded: bool,
+    /// The lending servers that have caught up. Each of them knows of every removal.
+    pub(super) witnesses: Vec<usize>,
+}
+
+/// What one server says.
+#[derive(Clone)]
+struct Answer {
+    copy: Stored,
+    is_witness: bool,
+    format: Revision,
+}
+
+impl Answer {
+    async fn read(conn: &Connection) -> Result<Answer, Fault> {
+        let (copy, is_witness) = settings::load_testimony(conn).await?;
+        Ok(Answer { copy, is_witness, format: Revision(conn.format_revision) })
+    }
 }
 
 /// Why a change was not made, or not finished.
@@ -62,11 +80,40 @@ pub enum ChangeError {
 }
 
 impl PoolSettings {
-    fn is_member(&self, server: usize) -> bool {
+    fn new(
+        settings: Settings,
+        addresses: Vec<String>,
+        answers: Vec<(usize, Result<Answer, Fault>)>,
+    ) -> PoolSettings {
+        let (mut copies, mut witnesses) = (BTreeMap::new(), Vec::new());
+        for (server, answer) in answers {
+            let copy = answer.and_then(|answer| {
+                if settings.is_replaced(server, answer.format) {
+                    return Err(Unusable::Replaced.into());
+                }
+                witnesses.extend(answer.is_witness.then_some(server));
+                Ok(answer.copy)
+            });
+            copies.insert(server, copy);
+        }
+        PoolSettings { is_founded: settings.is_founded(), settings, addresses, copies, witnesses }
+    }
+
+    /// The revision up to which `settings` has every change of a limit, for good. Each server gives
+    /// a change a later revision than those that it has, but a silent server could have any change.
+    fn limits_settled(&self) -> Revision {
+        let revision = |copy: &Result<Stored, _>| match copy {
+            Ok(copy) => copy.settings.limits_revision(),
+            Err(_) => Revision::default(),
+        };
+        self.copies.values().map(revision).min().unwrap_or_default()
+    }
+
+    pub(super) fn is_member(&self, server: usize) -> bool {
         self.copies.contains_key(&server)
     }
 
-    fn expect_member(&self, server: usize) -> Result<(), ChangeError> {
+    pub(super) fn expect_member(&self, server: usize) -> Result<(), ChangeError> {
         let numbers: Vec<_> = self.copies.keys().collect();
         let why = || format!("there is no server {server}; choose from {numbers:?}");
         self.is_member(server).then_some(()).ok_or_else(|| ChangeError::Refused(why()))
@@ -84,7 +131,7 @@ impl PoolSettings {
         }
     }
 
-    fn blame(&self, server: usize, fault: Fault) -> ChangeError {
+    pub(super) fn blame(&self, server: usize, fault: Fault) -> ChangeError {
         ChangeError::Server { server, address: self.addresses[server].clone(), fault }
     }
 }
@@ -93,23 +140,25 @@ impl Operator<'_> {
     /// Reads every server's copy, and those of the servers that these copies name.
     pub async fn read(&self) -> PoolSettings {
         let mut settings = Settings::default();
-        let mut answers = BTreeMap::<(usize, String), Result<Stored, Fault>>::new();
+        let mut answers = BTreeMap::<(usize, String), Result<Answer, Fault>>::new();
         loop {
             let addresses = settings.addresses(self.file);
             let unasked = members(&addresses).filter(|member| !answers.contains_key(member));
             let read = async |(server, address): (usize, String)| {
-                let copy =
-                    async { settings::load(&(self.dial)(server, &address).open().await?).await };
-                let copy = copy.await;
-                ((server, address), copy)
+                let conn = (self.dial)(server, &address).open().await;
+                ((server, address), async { Answer::read(&conn?).await }.await)
             };
             let fresh = join_all(unasked.map(read)).await;
             if fresh.is_empty() {
-                let copies = members(&addresses).map(|member| (member.0, answers[&member].clone()));
-                return PoolSettings { settings, copies: copies.collect(), addresses };
+                let answers = members(&addresses).map(|it| (it.0, answers[&it].clone())).collect();
+                let mut known = PoolSettings::new(settings, addresses, answers);
+                if !known.is_founded {
+                    known.settings.found(self.file);
+                }
+                return known;
             }
-            for copy in fresh.iter().flat_map(|(_, copy)| copy) {
-                settings.merge(&copy.settings);
+            for answer in fresh.iter().flat_map(|(_, answer)| answer) {
+                settings.merge(&answer.copy.settings);
             }
             answers.extend(fresh);
         }
@@ -125,8 +174,17 @@ impl Operator<'_> {
         pattern: &str,
         limit: Option<Limit>,
     ) -> Result<PoolSettings, ChangeError> {
-        let edit = |settings: &mut Settings, revision| settings.set_limit(pattern, limit, revision);
-        self.change(self.read().await, edit).await
+        let mut known = self.read().await;
+        if !known.settings.has_room_for(pattern) {
+            // A server that has come back must catch up before any unset limit can be forgotten.
+            known = self.spread(known.settings).await;
+        }
+        let settled = known.limits_settled();
+        let edit = |settings: &mut Settings, revision| {
+            settings.settle_limits(settled);
+            settings.set_limit(pattern, limit, revision)
+        };
+        self.change(known, edit).await
     }
 
     /// Asks every client and warden to read the keys in its pool file again.
@@ -178,7 +236,7 @@ impl Operator<'_> {
             let advice = format!("run `keelring server drain {server}` first");
             ChangeError::Refused(format!("server {server} still lends pages; {advice}"))
         };
-        if server < SERVERS_MAX && known.settings.server_state(server) == ServerState::Removed {
+        if known.settings.has_heard_of(server) && !known.is_member(server) {
             let now = self.spread(known.settings).await;
             return if is_lost { now.expect_lenders(server).map(|()| now) } else { Ok(now) };
         }
@@ -187,6 +245,7 @@ impl Operator<'_> {
             return Err(not_draining());
         }
         let removal = async {
+            known.copies[&server].as_ref().map_err(Fault::clone)?;
             let conn = (self.dial)(server, &known.addresses[server]).open().await?;
             settings::publish(&conn, &known.settings).await?;
             remove(&conn, self.clock).await
@@ -220,129 +279,12 @@ impl Operator<'_> {
         let known = self.read().await;
         known.expect_member(server)?;
         let catch_up = async {
+            known.copies[&server].as_ref().map_err(Fault::clone)?;
             let conn = (self.dial)(server, &known.addresses[server]).open().await?;
             settings::catch_up(&conn, &known.settings).await
         };
         let settings = catch_up.await.map_err(|fault| known.blame(server, fault))?;
         Ok(self.spread(settings).await)
-    }
-
-    /// Formats the memory node at `address` and adds it to the pool, under the lowest free number.
-    /// A server that is in the pool already is not formatted, and lends again if it was draining.
-    /// The exception is an added server whose format is unfinished, since it has no page to lose.
-    ///
-    /// # Errors
-    ///
-    /// Fails if the pool is full, if the format is refused, or if no other server can be used.
-    pub async fn add(&self, address: &str, format: &Format) -> Result<PoolSettings, ChangeError> {
-        let known = self.read().await;
-        if let Some(server) = known.addresses.iter().position(|member| member == address) {
-            let ready = match &known.copies[&server] {
-                // A killed attempt's last WRITE can zero the format word after another attempt has
-                // named the server. A pool file's word is not enough here, as the file may be old.
-                Err(Fault::Unusable(Unusable::Unfinished))
-                    if was_added(&known.settings, server, address) =>
-                {
-                    let (node, format) =
-                        ((self.dial)(server, address), Format { force: false, ..*format });
-                    format_with_settings(&node, &format, &known.settings).await
-                }
-                copy => copy.clone().map(drop),
-            };
-            ready.map_err(|fault| known.blame(server, fault))?;
-            let edit = |settings: &mut Settings, revision| {
-                settings.set_server_state(server, ServerState::Active, revision);
-                Ok(())
-            };
-            return self.change(known, edit).await;
-        }
-        if address.len() > ADDRESS_LEN_MAX {
-            return Err(ChangeError::Refused(format!(
-                "use at most {ADDRESS_LEN_MAX} bytes of address"
-            )));
-        }
-        if let Some((&server, Err(fault))) = known.copies.first_key_value()
-            && known.copies.values().all(Result::is_err)
-        {
-            return Err(known.blame(server, fault.clone()));
-        }
-
-        // Add 1. A crash here leaves a server that only its own copy of the settings names. The next
-        // attempt keeps that format, because clients may begin to use it at any moment: their pool
-        // files may list the server, and the killed attempt's Add 2 may still be in the network.
-        let (server, is_discarded) = self.choose_number(&known, address).await?;
-        let blame = |fault| ChangeError::Server { server, address: address.into(), fault };
-        let with_it = match self.interrupted_add(&known, server, address).await.map_err(blame)? {
-            Some((settings, geometry)) if geometry == format.geometry => settings,
-            interrupted => {
-                let mut with_it = known.settings.clone();
-                with_it.add_server(server, address, with_it.next_revision(self.clock));
-                let format = Format { force: format.force || is_discarded, ..*format };
-                let node = (self.dial)(server, address);
-                match (format_with_settings(&node, &format, &with_it).await, interrupted) {
-                    // The operator has asked for another geometry, but too late.
-                    (Err(Fault::Unusable(Unusable::InUse(_))), Some((settings, _))) => settings,
-                    (formatted, _) => formatted.map(|()| with_it).map_err(blame)?,
-                }
-            }
-        };
-
-        // Add 2. Clients begin to use the server when any other server names it.
-        let edit = |settings: &mut Settings, _| match settings.addresses(self.file).get(server) {
-            Some(other) if !other.is_empty() && other != address => {
-                Err(format!("{other} has become server {server} meanwhile; run this again"))
-            }
-            _ => {
-                settings.merge(&with_it);
-                Ok(())
-            }
-        };
-        self.change(known, edit).await
-    }
-
-    /// The settings and the geometry with which an earlier attempt has formatted this server, if one
-    /// did. Fails if the server does not answer, since silence does not prove that none did.
-    async fn interrupted_add(
-        &self,
-        known: &PoolSettings,
-        server: usize,
-        address: &str,
-    ) -> Result<Option<(Settings, Geometry)>, Fault> {
-        let conn = match (self.dial)(server, address).open().await {
-            Err(Fault::Unusable(_)) => return Ok(None),
-            opened => opened?,
-        };
-        let mut settings = settings::load(&conn).await?.settings;
-        settings.merge(&known.settings);
-        Ok(was_added(&settings, server, address).then_some((settings, conn.layout.geometry)))
-    }
-
-    /// The number for a new server, and whether its region holds a server that the pool has given
-    /// up. A node that was in the pool before gets its old number if that is free, so that pool
-    /// files which still list it are right again.
-    async fn choose_number(
-        &self,
-        known: &PoolSettings,
-        address: &str,
-    ) -> Result<(usize, bool), ChangeError> {
-        let full = || format!("the pool has {SERVERS_MAX} servers; remove one first");
-        let free = (0..SERVERS_MAX).find(|&server| !known.is_member(server));
-        let free = free.ok_or_else(|| ChangeError::Refused(full()))?;
-        let node = (self.dial)(free, address);
-        let former = match node.open().await {
-            Err(Fault::Unusable(Unusable::Foreign { pool, server })) if pool == node.pool => {
-                server as usize
-            }
-            _ => return Ok((free, false)),
-        };
-        if former < SERVERS_MAX && !known.is_member(former) {
-            return Ok((former, false));
-        }
-        let own = async { settings::load(&(self.dial)(former, address).open().await?).await };
-        let is_discarded = own.await.is_ok_and(|own| {
-            own.word.state() == ServerState::Removed || was_added(&own.settings, former, address)
-        });
-        Ok((free, is_discarded))
     }
 
     /// Makes a change on the first server that can be used, which also orders it among the changes
@@ -373,26 +315,27 @@ impl Operator<'_> {
         Err(failure.unwrap_or_else(|| ChangeError::Refused(all_gone.into())))
     }
 
-    /// Merges the settings into every server's copy.
-    async fn spread(&self, settings: Settings) -> PoolSettings {
+    /// Merges the settings into every server's copy. News that one server has goes to all, too.
+    pub(super) async fn spread(&self, settings: Settings) -> PoolSettings {
+        let (now, has_news) = self.spread_once(settings).await;
+        if has_news { self.spread_once(now.settings).await.0 } else { now }
+    }
+
+    async fn spread_once(&self, mut settings: Settings) -> (PoolSettings, bool) {
         let addresses = settings.addresses(self.file);
         let publish = async |(server, address): (usize, String)| {
-            let copy = async {
+            let answer = async {
                 let conn = (self.dial)(server, &address).open().await?;
                 settings::publish(&conn, &settings).await?;
-                conn.read_counters().await?;
-                settings::load(&conn).await
+                Answer::read(&conn).await
             };
-            (server, copy.await)
+            (server, answer.await)
         };
-        let copies = join_all(members(&addresses).map(publish)).await.into_iter().collect();
-        PoolSettings { settings, addresses, copies }
+        let answers = join_all(members(&addresses).map(publish)).await;
+        let copies = answers.iter().flat_map(|(_, answer)| answer);
+        let has_news = copies.filter(|answer| settings.merge(&answer.copy.settings)).count() > 0;
+        (PoolSettings::new(settings, addresses, answers), has_news)
     }
-}
-
-/// Whether the settings themselves, without a pool file, give this server this address.
-fn was_added(settings: &Settings, server: usize, address: &str) -> bool {
-    settings.addresses(&[]).get(server).is_some_and(|added| added == address)
 }
 
 fn members(addresses: &[String]) -> impl Iterator<Item = (usize, String)> {

@@ -21,7 +21,6 @@ use futures_util::stream::FuturesUnordered;
 use keelring_verbs::SILENCE_MAX;
 
 use super::Membership;
-use crate::layout::ServerState;
 use crate::notify::Notify;
 use crate::settings::{self, Settings};
 use crate::timing::{RECONNECT, SCAN_PERIOD};
@@ -114,23 +113,19 @@ async fn prove_membership(
             is_proved = false;
             continue;
         };
-        membership.merge(&answer.settings);
+        membership.merge(&answer.settings, conn.now());
         if answer.is_conclusive {
             is_proved = true;
             break;
         }
     }
     membership.check(conn.server, address)?;
+    membership.check_format(conn)?;
     // If the list of servers has changed, we have not asked the right ones.
     Ok(is_proved && addresses == membership.addresses())
 }
 
 async fn ask(conn: Option<Rc<Connection>>) -> Option<Answer> {
-    let conn = conn?;
-    // A server gets its settings before it is marked, so we look at the mark first.
-    let had_caught_up = conn.has_caught_up();
-    conn.read_counters().await.ok()?;
-    let stored = settings::load(&conn).await.ok().filter(|stored| !stored.is_corrupt)?;
-    let is_conclusive = had_caught_up && stored.word.state() == ServerState::Active;
-    Some(Answer { settings: stored.settings, is_conclusive })
+    let (stored, is_conclusive) = settings::load_testimony(&*conn?).await.ok()?;
+    (!stored.is_corrupt).then_some(Answer { settings: stored.settings, is_conclusive })
 }

@@ -9,7 +9,7 @@ use crate::layout::{ClientId, ServerState};
 use crate::notify::Notify;
 use crate::parcels::Parcels;
 use crate::settings::{Revision, SERVERS_MAX, Settings};
-use crate::{Fault, Unusable};
+use crate::{Connection, Fault, Instant, Unusable};
 
 // A page's handle has room for every server's number.
 const _: () = assert!(SERVERS_MAX == crate::cache::SERVERS_MAX);
@@ -36,6 +36,10 @@ pub(crate) struct Membership {
     /// The last request to reload the keys that we have seen, and the runtime's cue to do so.
     key_reload: Cell<Option<Revision>>,
     keys_wanted: Notify,
+    /// Stays set when the settings have dropped the eviction.
+    is_evicted: Cell<bool>,
+    /// When we last found that the settings have dropped evictions that we never saw.
+    missed_evictions_at: Cell<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -46,6 +50,8 @@ struct Member {
     own_state: Cell<ServerState>,
     /// Tells its driver to look at its standing again.
     changed: Notify,
+    /// The last renewal of a lease that we have lost there, until we hold another.
+    lost_since: Cell<Option<Instant>>,
 }
 
 impl std::fmt::Debug for Membership {
@@ -80,6 +86,8 @@ impl Membership {
             undriven,
             key_reload,
             keys_wanted,
+            is_evicted: Cell::new(false),
+            missed_evictions_at: Cell::new(None),
         };
         membership.apply();
         membership
@@ -111,8 +119,9 @@ impl Membership {
 /// The calls of the drivers.
 impl Membership {
     /// Takes in one server's copy of the settings, and what its settings word says.
-    pub(super) fn learn(&self, server: usize, own_state: ServerState, copy: Option<&Settings>) {
-        let is_news = copy.is_some_and(|copy| self.settings.borrow_mut().merge(copy));
+    pub(super) fn learn(&self, conn: &Connection, copy: Option<&Settings>) {
+        let (server, own_state) = (conn.server, conn.settings_word().state());
+        let is_news = copy.is_some_and(|copy| self.take_in(copy, conn.now()));
         if self.servers[server].own_state.replace(own_state) != own_state || is_news {
             self.apply();
         }
@@ -123,9 +132,36 @@ impl Membership {
     }
 
     /// Takes in a copy of the settings that was read for another purpose.
-    pub(super) fn merge(&self, copy: &Settings) {
-        if self.settings.borrow_mut().merge(copy) {
+    pub(super) fn merge(&self, copy: &Settings, now: Instant) {
+        if self.take_in(copy, now) {
             self.apply();
+        }
+    }
+
+    fn take_in(&self, copy: &Settings, now: Instant) -> bool {
+        let mut settings = self.settings.borrow_mut();
+        let known = settings.evictions_revision();
+        let is_news = settings.merge(copy);
+        if settings.may_have_forgotten(known) {
+            self.missed_evictions_at.set(Some(now));
+        }
+        is_news
+    }
+
+    /// Hears that we have lost a lease that was last renewed at this time, or with `None`, that we
+    /// have taken a new one.
+    pub(super) fn set_lost_since(&self, server: usize, renewed_at: Option<Instant>) {
+        self.servers[server].lost_since.set(renewed_at);
+        if renewed_at.is_some() && self.missed_evictions_at.get().is_some() {
+            self.apply();
+        }
+    }
+
+    /// Fails if the pool has given this server a later format than the one that we have found.
+    pub(super) fn check_format(&self, conn: &Connection) -> Result<(), Fault> {
+        match self.settings.borrow().is_replaced(conn.server, Revision(conn.format_revision)) {
+            true => Err(Unusable::Replaced.into()),
+            false => Ok(()),
         }
     }
 
@@ -159,7 +195,7 @@ impl Membership {
             && self.settings.borrow().server_state(server) == ServerState::Active
     }
 
-    /// Waits until [`check`](Self::check) may fail.
+    /// Waits until [`check`](Self::check) or [`check_format`](Self::check_format) may fail.
     pub(super) fn changed(&self, server: usize) -> impl Future<Output = ()> + Unpin {
         self.servers[server].changed.notified()
     }
@@ -177,7 +213,15 @@ impl Membership {
     }
 
     fn is_evicted(&self) -> bool {
+        self.is_evicted.get()
+    }
+
+    /// The settings remember only so many evictions. A client that has lost a lease, and has slept
+    /// through more evictions than that, must assume that one of them was its own.
+    fn may_be_evicted(&self) -> bool {
+        let mut losses = self.servers.iter().filter_map(|member| member.lost_since.get());
         self.settings.borrow().is_evicted(self.id)
+            || losses.any(|renewed_at| Some(renewed_at) < self.missed_evictions_at.get())
     }
 
     /// Makes the cache and the drivers follow the settings.
@@ -204,7 +248,8 @@ impl Membership {
         self.addresses.replace(addresses);
         let limit = self.settings.borrow().limit_of(&self.name);
         self.refiller.set_limit(limit);
-        if self.is_evicted() {
+        if self.may_be_evicted() {
+            self.is_evicted.set(true);
             self.refiller.evict();
         }
     }

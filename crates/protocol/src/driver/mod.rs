@@ -55,7 +55,7 @@ impl Driver {
         let mut misplaced = Duration::ZERO;
         loop {
             let began = self.server.runtime.now();
-            let fault = match self.server.open().await {
+            let fault = match self.open().await {
                 Err(fault) => fault,
                 Ok(conn) => {
                     misplaced = Duration::ZERO;
@@ -92,6 +92,11 @@ impl Driver {
                 misplaced += (self.server.runtime.now() - began).min(VALIDITY_WINDOW);
             }
         }
+    }
+
+    async fn open(&self) -> Result<Connection, Fault> {
+        let conn = self.server.open().await?;
+        self.membership.check_format(&conn).map(|()| conn)
     }
 
     async fn session(
@@ -158,8 +163,9 @@ impl Driver {
             let stored = settings::load(conn).await?;
             (*copy_read, copy) = (Some(stored.word.current), Some(stored.settings));
         }
-        self.membership.learn(self.number(), conn.settings_word().state(), copy.as_ref());
-        self.check_membership()
+        self.membership.learn(conn, copy.as_ref());
+        self.check_membership()?;
+        self.membership.check_format(conn)
     }
 
     fn check_membership(&self) -> Result<(), Fault> {
@@ -231,6 +237,7 @@ impl Driver {
             }
             outcome => outcome?,
         };
+        self.membership.set_lost_since(self.number(), None);
         // The join read the settings word after it took the seat. If that word says that the server
         // lends, a removal is yet to read the seats, and will find ours.
         if conn.settings_word().state() == ServerState::Active || !lends {
@@ -250,10 +257,11 @@ impl Driver {
     }
 
     fn lose(&self, seat: &mut Option<Seat>) {
-        if seat.take().is_some() {
+        if let Some(seat) = seat.take() {
             self.listener.lease_lost();
             self.refiller.lose_lease(self.number());
             self.membership.parcels.queue(self.number()).lose_lease();
+            self.membership.set_lost_since(self.number(), Some(seat.renewed_at()));
         }
     }
 }

@@ -12,11 +12,8 @@ pub const HEADER_LEN: usize = 256;
 /// The longest name of a pool or a client, in bytes.
 pub const NAME_LEN_MAX: usize = 64;
 
-/// The format word of a server whose memory went back in time.
-pub const FORMAT_WORD_POISONED: u64 = u64::MAX;
-
 const MAGIC: u64 = u64::from_le_bytes(*b"keelring");
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 
 /// A region's header, which a format writes before any other part.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,9 +22,10 @@ pub struct Header {
     pub pool: String,
     /// The server's place in the pool file.
     pub server: u32,
-    /// A random number that differs for each format. It is neither zero nor
-    /// [`FORMAT_WORD_POISONED`].
+    /// A random number that differs for each format. See [`FormatWord::IDS`](super::FormatWord::IDS).
     pub format_id: u64,
+    /// Orders the formats of one server, in whichever regions they are.
+    pub revision: u64,
     /// The server's shape.
     pub geometry: Geometry,
 }
@@ -40,7 +38,7 @@ impl Header {
         let [lease, quarantine] = [lease, quarantine].map(|span| span.as_millis() as u32);
         let mut out = MAGIC.to_le_bytes().to_vec();
         put_ids(&mut out, &[VERSION, self.server]);
-        out.extend(self.format_id.to_le_bytes());
+        out.extend([self.format_id, self.revision].map(u64::to_le_bytes).as_flattened());
         put_ids(
             &mut out,
             &[pages, batch, lanes, seats, segment_len, parcel_slots, lease, quarantine],
@@ -68,6 +66,7 @@ impl Header {
         Some(Header {
             server: reader.u32()?,
             format_id: reader.u64()?,
+            revision: reader.u64()?,
             geometry: Geometry {
                 pages: reader.u32()?,
                 batch: reader.u32()?,
@@ -81,16 +80,6 @@ impl Header {
             pool: reader.name(NAME_LEN_MAX)?,
         })
     }
-
-    /// Checks that a region's format word still names the format with this id.
-    pub fn check_format_word(format_id: u64, format_word: u64) -> Result<(), Unusable> {
-        match format_word {
-            0 => Err(Unusable::Unfinished),
-            FORMAT_WORD_POISONED => Err(Unusable::Poisoned),
-            _ if format_word == format_id => Ok(()),
-            _ => Err(Unusable::Reformatted),
-        }
-    }
 }
 
 #[cfg(test)]
@@ -99,8 +88,13 @@ mod tests {
 
     #[test]
     fn each_kind_of_bad_header_gets_its_own_error() {
-        let header =
-            Header { pool: "tide".into(), server: 2, format_id: 5, geometry: Geometry::new(99) };
+        let header = Header {
+            pool: "tide".into(),
+            server: 2,
+            format_id: 5,
+            revision: 6,
+            geometry: Geometry::new(99),
+        };
         let with = |at: usize, byte| {
             let mut bytes = header.encode();
             bytes[at] = byte;
@@ -110,6 +104,6 @@ mod tests {
         assert_eq!(Header::decode(&[0; HEADER_LEN]), Err(Unusable::Blank));
         assert_eq!(with(0, b'x'), Err(Unusable::NotKeelring));
         assert_eq!(with(8, 9), Err(Unusable::Version(9)));
-        assert_eq!(with(24, 100), Err(Unusable::CorruptHeader));
+        assert_eq!(with(32, 100), Err(Unusable::CorruptHeader));
     }
 }

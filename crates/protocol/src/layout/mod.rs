@@ -4,7 +4,7 @@
 //! | part             | content                                    | changed by |
 //! |------------------|--------------------------------------------|------------|
 //! | header           | version, pool, geometry                    | format |
-//! | format word      | the format id, while the region may be used | format, last; CAS to poison |
+//! | format word      | one [`FormatWord`]                         | CAS |
 //! | settings word    | one [`SettingsWord`]                       | CAS |
 //! | lanes            | a head and a tail each                     | FAA, CAS |
 //! | groups used      | how many group entries were ever used      | CAS |
@@ -30,6 +30,7 @@
 mod body;
 mod client_info;
 mod codec;
+mod format_word;
 mod geometry;
 mod group_word;
 mod header;
@@ -41,10 +42,11 @@ use std::ops::Range;
 
 pub use client_info::{ClientId, ClientInfo, HolderWord};
 pub(crate) use codec::{Reader, checksum, put_ids};
+pub use format_word::FormatWord;
 pub use geometry::{Geometry, PAGE_SIZE};
 pub(crate) use group_word::GROUP_NAME_LEN;
 pub use group_word::{GroupId, GroupState, GroupWord};
-pub use header::{FORMAT_WORD_POISONED, HEADER_LEN, Header, NAME_LEN_MAX};
+pub use header::{HEADER_LEN, Header, NAME_LEN_MAX};
 pub use part::{Link, Part};
 pub use settings_word::{ServerState, SettingsWord};
 pub use words::{LeaseWord, OwnerTag, SeatState, Slot, SlotState, Stamp};

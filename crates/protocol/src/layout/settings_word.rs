@@ -36,7 +36,7 @@ impl SettingsWord {
     pub const BUFFERS: u32 = 4;
 
     /// The size of each buffer.
-    pub const BUFFER_LEN: usize = 32 << 10;
+    pub const BUFFER_LEN: usize = 60 << 10;
 
     const SERIAL_MASK: u32 = (1 << 23) - 1;
 

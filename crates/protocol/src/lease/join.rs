@@ -42,6 +42,7 @@ impl Seat {
             // This reads the settings word after the seat was taken, which a removal relies on.
             // If the CAS loses, we or an earlier joiner froze for a lease. We then abandon the seat.
             if conn.post_and_read_counters(work).await?.word(found) == before {
+                conn.call_off_format().await?;
                 lease.joined_as(holder, skip);
                 let mut seat = Seat::new(conn, lease);
                 seat.introduction = client_info;

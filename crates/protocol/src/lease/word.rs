@@ -13,9 +13,7 @@ use std::time::Duration;
 use futures_util::future::{Either, select};
 use keelring_verbs::{Replies, WorkList};
 
-use crate::layout::{
-    FORMAT_WORD, FORMAT_WORD_POISONED, HolderWord, LeaseWord, OwnerTag, SeatState,
-};
+use crate::layout::{FORMAT_WORD, FormatWord, HolderWord, LeaseWord, OwnerTag, SeatState};
 use crate::timing::{PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, WRITE_AGE_MAX};
 use crate::{Branch, Connection, Fault, Instant, Unusable};
 
@@ -257,8 +255,9 @@ impl Lease {
             return Ok(Fault::Fenced);
         }
         conn.took(Branch::Poisoned);
+        conn.call_off_format().await?;
         let mut work = WorkList::labelled("condemn");
-        work.cas(FORMAT_WORD, self.format_id, FORMAT_WORD_POISONED);
+        work.cas(FORMAT_WORD, self.format_id, FormatWord::POISONED.0);
         conn.post(work).await?;
         Ok(Unusable::Poisoned.into())
     }

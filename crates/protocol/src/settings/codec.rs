@@ -1,18 +1,18 @@
-//! The bytes of one copy of the settings: three counted lists, a revision, and a checksum.
+//! The bytes of one copy of the settings: four counted lists, three revisions, and a checksum.
 
 use super::{
-    ADDRESS_LEN_MAX, EVICTIONS_MAX, LIMIT_ENTRIES_MAX, Limit, Revision, SERVERS_MAX, ServerEntry,
-    Settings,
+    ADDRESS_LEN_MAX, EVICTIONS_MAX, FormatRecord, LIMIT_ENTRIES_MAX, Limit, Revision, SERVERS_MAX,
+    ServerEntry, Settings,
 };
-use crate::layout::{ClientId, NAME_LEN_MAX, Reader, SettingsWord, checksum};
+use crate::layout::{ClientId, HEADER_LEN, NAME_LEN_MAX, Reader, SettingsWord, checksum};
 
 // The largest settings fit their buffer.
 const _: () = assert!(
-    3 * 2
-        + SERVERS_MAX * (19 + ADDRESS_LEN_MAX)
+    4 * 2
+        + SERVERS_MAX * (19 + ADDRESS_LEN_MAX + 25 + HEADER_LEN)
         + LIMIT_ENTRIES_MAX * (18 + NAME_LEN_MAX)
         + EVICTIONS_MAX * 16
-        + 8
+        + 3 * 8
         + 4
         <= SettingsWord::BUFFER_LEN
 );
@@ -26,6 +26,12 @@ impl Settings {
             out.extend([server, u8::from(entry.is_removed) << 1 | u8::from(entry.is_draining)]);
             out.extend([entry.added.0, entry.revised.0].map(u64::to_le_bytes).as_flattened());
             put_text(&mut out, &entry.address);
+        }
+        out.extend((self.formats.len() as u16).to_le_bytes());
+        for (&server, FormatRecord { revision, boot, place, header }) in &self.formats {
+            out.push(server);
+            out.extend([revision.0, *boot, *place].map(u64::to_le_bytes).as_flattened());
+            out.extend(header);
         }
         out.extend((self.limits.len() as u16).to_le_bytes());
         for (pattern, (revised, limit)) in &self.limits {
@@ -42,7 +48,9 @@ impl Settings {
         for (revised, client) in &self.evictions {
             out.extend([revised.0, client.0].map(u64::to_le_bytes).as_flattened());
         }
-        out.extend(self.key_reload.0.to_le_bytes());
+        for revision in [self.key_reload, self.limits_settled, self.evictions_forgotten] {
+            out.extend(revision.0.to_le_bytes());
+        }
         out.extend(checksum(context, &out).to_le_bytes());
         out
     }
@@ -66,6 +74,13 @@ impl Settings {
             settings.servers.insert((usize::from(server) < SERVERS_MAX).then_some(server)?, entry);
         }
         for _ in 0..reader.u16()? {
+            let (server, revision) = (byte(reader)?, Revision(reader.u64()?));
+            let (boot, place) = (reader.u64()?, reader.u64()?);
+            let record =
+                FormatRecord { revision, boot, place, header: reader.bytes(HEADER_LEN)?.into() };
+            settings.formats.insert((usize::from(server) < SERVERS_MAX).then_some(server)?, record);
+        }
+        for _ in 0..reader.u16()? {
             let limit = match (byte(reader)?, reader.u64()?) {
                 (0, _) => None,
                 (1, _) => Some(Limit::Unlimited),
@@ -78,6 +93,8 @@ impl Settings {
             settings.evictions.insert((Revision(reader.u64()?), ClientId(reader.u64()?)));
         }
         settings.key_reload = Revision(reader.u64()?);
+        settings.limits_settled = Revision(reader.u64()?);
+        settings.evictions_forgotten = Revision(reader.u64()?);
         settings.forget_oldest();
         Some(settings)
     }

@@ -7,19 +7,21 @@
 //! effect, and a server that missed a change cannot undo it.
 
 mod codec;
+mod servers;
 mod store;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use servers::{FormatRecord, ServerEntry};
 pub use store::{Stored, load, publish, update};
-pub(crate) use store::{catch_up, initial, try_store};
+pub(crate) use store::{catch_up, initial, load_testimony, try_store};
 
-use crate::layout::{ClientId, NAME_LEN_MAX, ServerState};
+use crate::layout::{ClientId, NAME_LEN_MAX};
 
 /// The most servers in a pool. They are numbered from zero.
 pub const SERVERS_MAX: usize = 32;
 
-/// The longest `host:port` of a server that is added to a running pool, in bytes.
+/// The longest `host:port` of a server, in bytes.
 pub const ADDRESS_LEN_MAX: usize = 255;
 
 /// The most limits that may be set at once, the default included.
@@ -28,12 +30,17 @@ pub const LIMITS_MAX: usize = 192;
 /// The most limits that are stored, counting those that were unset and wait to be forgotten.
 const LIMIT_ENTRIES_MAX: usize = 256;
 
-/// The most evictions that are remembered.
-const EVICTIONS_MAX: usize = 128;
+/// The most evictions that are remembered. See [`Settings::may_have_forgotten`].
+pub const EVICTIONS_MAX: usize = 1024;
 
 /// Orders the changes to one entry. See [`Settings::next_revision`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Revision(pub u64);
+
+impl Revision {
+    /// The revision of the limits that a pool takes from its file. Every change beats those.
+    pub const FOUNDING: Revision = Revision(1);
+}
 
 /// The most pages that a client may hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,28 +51,21 @@ pub enum Limit {
     Unlimited,
 }
 
-/// A pool's settings. The default has no limits, and leaves the servers to the pool file.
+/// A pool's settings. The default has no limits and no list of servers.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Settings {
     servers: BTreeMap<u8, ServerEntry>,
+    formats: BTreeMap<u8, FormatRecord>,
     /// By pattern. `None` records that a limit was unset, so that no older copy brings it back.
     limits: BTreeMap<String, (Revision, Option<Limit>)>,
+    /// This copy has seen every change of a limit up to this revision. A limit that is no newer,
+    /// and that this copy lacks, was therefore unset.
+    limits_settled: Revision,
     evictions: BTreeSet<(Revision, ClientId)>,
+    /// The latest eviction that has been dropped to make room.
+    evictions_forgotten: Revision,
     /// When clients were last asked to read their keys again. No key is ever stored here.
     key_reload: Revision,
-}
-
-/// The greater of two entries wins a merge, so the order of the fields matters: a removal beats
-/// every drain and undrain of the same server, and only a later addition beats a removal.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct ServerEntry {
-    /// Zero for a server that only the pool file lists.
-    added: Revision,
-    is_removed: bool,
-    revised: Revision,
-    is_draining: bool,
-    /// Empty for a server that only the pool file lists.
-    address: String,
 }
 
 impl Settings {
@@ -76,7 +76,15 @@ impl Settings {
     pub fn merge(&mut self, other: &Settings) -> bool {
         let before = self.clone();
         keep_greater(&mut self.servers, &other.servers);
+        keep_greater(&mut self.formats, &other.formats);
         keep_greater(&mut self.limits, &other.limits);
+        for copy in [&before, other] {
+            let is_unset =
+                |name: &String, at| at <= copy.limits_settled && !copy.limits.contains_key(name);
+            self.limits.retain(|name, (at, _)| !is_unset(name, *at));
+        }
+        self.limits_settled = self.limits_settled.max(other.limits_settled);
+        self.evictions_forgotten = self.evictions_forgotten.max(other.evictions_forgotten);
         self.evictions.extend(&other.evictions);
         self.key_reload = self.key_reload.max(other.key_reload);
         self.forget_oldest();
@@ -88,72 +96,28 @@ impl Settings {
     /// day, so that it also beats an earlier change that is only on a server which is down.
     pub fn next_revision(&self, clock: u64) -> Revision {
         let servers = self.servers.values().map(|entry| entry.revised);
-        let limits = self.limits.values().map(|(revised, _)| *revised);
-        let evictions = self.evictions.iter().map(|(revised, _)| *revised);
-        let latest = servers.chain(limits).chain(evictions).fold(self.key_reload, Ord::max);
+        let formats = self.formats.values().map(|record| record.revision);
+        let others = [self.limits_revision(), self.evictions_revision(), self.key_reload];
+        let latest = servers.chain(formats).chain(others).fold(Revision::FOUNDING, Ord::max);
         Revision(latest.0.saturating_add(1).max(clock))
-    }
-
-    /// Whether a server lends pages. One that the settings do not mention does.
-    pub fn server_state(&self, server: usize) -> ServerState {
-        match self.servers.get(&(server as u8)) {
-            Some(ServerEntry { is_removed: true, .. }) => ServerState::Removed,
-            Some(ServerEntry { is_draining: true, .. }) => ServerState::Draining,
-            _ => ServerState::Active,
-        }
-    }
-
-    /// A pool file's addresses, by server number, with the servers that were added and removed
-    /// since it was written. A number that no server has gets an empty address.
-    pub fn addresses(&self, from_file: &[String]) -> Vec<String> {
-        let mut addresses = from_file.to_vec();
-        addresses.resize(SERVERS_MAX, String::new());
-        for (&server, entry) in &self.servers {
-            if entry.is_removed {
-                addresses[usize::from(server)].clear();
-            } else if !entry.address.is_empty() {
-                addresses[usize::from(server)].clone_from(&entry.address);
-            }
-        }
-        let len = addresses.iter().rposition(|address| !address.is_empty()).map_or(0, |at| at + 1);
-        addresses.truncate(len);
-        addresses
-    }
-
-    /// Gives a number to a new server.
-    ///
-    /// # Panics
-    ///
-    /// If the number is not below [`SERVERS_MAX`], or the address is over [`ADDRESS_LEN_MAX`].
-    pub fn add_server(&mut self, server: usize, address: &str, revision: Revision) {
-        assert!(address.len() <= ADDRESS_LEN_MAX);
-        let (added, revised, address) = (revision, revision, address.into());
-        *self.server_entry(server) = ServerEntry { added, revised, address, ..Default::default() };
-    }
-
-    /// Drains a server, removes it, or makes it lend again. A removal is final.
-    ///
-    /// # Panics
-    ///
-    /// If the number is not below [`SERVERS_MAX`].
-    pub fn set_server_state(&mut self, server: usize, state: ServerState, revision: Revision) {
-        let entry = self.server_entry(server);
-        if !entry.is_removed {
-            entry.revised = revision;
-            entry.is_draining = state == ServerState::Draining;
-            entry.is_removed = state == ServerState::Removed;
-        }
-    }
-
-    fn server_entry(&mut self, server: usize) -> &mut ServerEntry {
-        assert!(server < SERVERS_MAX);
-        self.servers.entry(server as u8).or_default()
     }
 
     /// Each limit that is set, by its pattern. A pattern is a client's name, or the start of a name
     /// followed by `*`.
     pub fn limits(&self) -> impl Iterator<Item = (&str, Limit)> {
         self.limits.iter().filter_map(|(pattern, (_, limit))| Some((&**pattern, (*limit)?)))
+    }
+
+    /// The revision of the latest change to any limit.
+    pub fn limits_revision(&self) -> Revision {
+        self.limits.values().map(|(revised, _)| *revised).fold(self.limits_settled, Ord::max)
+    }
+
+    /// Forgets the limits that were unset up to a revision. These settings must include every change
+    /// up to that revision, and no server may still give a change such a revision.
+    pub(crate) fn settle_limits(&mut self, revision: Revision) {
+        self.limits_settled = self.limits_settled.max(revision);
+        self.limits.retain(|_, (at, limit)| limit.is_some() || *at > revision);
     }
 
     /// The most pages for a client of this name. Its own name decides, or else the longest pattern
@@ -178,7 +142,7 @@ impl Settings {
     ///
     /// # Errors
     ///
-    /// Says what is wrong with the pattern, or that there are [`LIMITS_MAX`] limits already.
+    /// Says what is wrong with the pattern, or that there is no room for another.
     pub fn set_limit(
         &mut self,
         pattern: &str,
@@ -197,14 +161,33 @@ impl Settings {
                 "{LIMITS_MAX} limits are set; unset some, or cover many names with one `name*`"
             ));
         }
+        if !self.has_room_for(pattern) {
+            return Err("too many limits were unset while a server did not answer; bring that \
+                        server back, or remove it"
+                .into());
+        }
         self.limits.insert(pattern.into(), (revision, limit));
-        self.forget_oldest();
         Ok(())
+    }
+
+    pub(crate) fn has_room_for(&self, pattern: &str) -> bool {
+        self.limits.len() < LIMIT_ENTRIES_MAX || self.limits.contains_key(pattern)
     }
 
     /// Whether an operator has evicted this client.
     pub fn is_evicted(&self, client: ClientId) -> bool {
         self.evictions.iter().any(|(_, evicted)| *evicted == client)
+    }
+
+    /// The revision of the latest eviction.
+    pub(crate) fn evictions_revision(&self) -> Revision {
+        self.evictions.last().map_or(Revision::default(), |(revised, _)| *revised)
+    }
+
+    /// Whether an eviction that came after `revision` has been dropped to make room. A client that
+    /// knew only the evictions up to `revision` then cannot tell whether it was meant.
+    pub fn may_have_forgotten(&self, revision: Revision) -> bool {
+        self.evictions_forgotten > revision
     }
 
     /// Forbids a client to take a seat.
@@ -228,11 +211,14 @@ impl Settings {
     /// Keeps the settings within their buffer. Every copy forgets the same entries.
     fn forget_oldest(&mut self) {
         while self.evictions.len() > EVICTIONS_MAX {
-            self.evictions.pop_first();
+            let (oldest, _) = self.evictions.pop_first().expect("there are many");
+            self.evictions_forgotten = self.evictions_forgotten.max(oldest);
         }
+        // Only a merge of copies that were filled apart from each other has too many limits.
         while self.limits.len() > LIMIT_ENTRIES_MAX {
             let ranked = self.limits.iter().map(|(name, (at, limit))| (limit.is_some(), *at, name));
-            let (.., oldest) = ranked.min().expect("there are many");
+            let (_, revision, oldest) = ranked.min().expect("there are many");
+            self.limits_settled = self.limits_settled.max(revision);
             self.limits.remove(&oldest.clone());
         }
     }

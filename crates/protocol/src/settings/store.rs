@@ -8,7 +8,7 @@ use std::time::Duration;
 use keelring_verbs::WorkList;
 
 use super::{Revision, Settings};
-use crate::layout::{Layout, SETTINGS_WORD, SettingsWord};
+use crate::layout::{Layout, SETTINGS_WORD, ServerState, SettingsWord};
 use crate::{Connection, Fault};
 
 /// How often a writer looks whether another writer's claim has ended.
@@ -52,6 +52,18 @@ pub async fn load(conn: &Connection) -> Result<Stored, Fault> {
             return Ok(Stored { word, settings, is_corrupt: true });
         }
     }
+}
+
+/// Reads the current copy, and says whether the server is a witness. A witness lends pages and has
+/// caught up, so it knows of every removal.
+pub(crate) async fn load_testimony(conn: &Connection) -> Result<(Stored, bool), Fault> {
+    // A server gets its settings before it is marked, so we look at the mark first.
+    let had_caught_up = conn.has_caught_up();
+    conn.read_counters().await?;
+    let stored = load(conn).await?;
+    let is_witness = had_caught_up && stored.word.state() == ServerState::Active;
+    let is_witness = is_witness && !stored.is_corrupt;
+    Ok((stored, is_witness))
 }
 
 /// Changes a server's copy as one atomic step, and returns the result. `edit` runs again if another

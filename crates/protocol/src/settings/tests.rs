@@ -1,4 +1,5 @@
 use super::*;
+use crate::layout::ServerState;
 
 /// Settings after some random changes, whose revisions often collide.
 fn random(rng: &mut fastrand::Rng) -> Settings {
@@ -70,6 +71,7 @@ fn the_closest_pattern_sets_a_clients_limit() {
 fn only_a_later_addition_undoes_a_removal() {
     let file = ["a:1", "b:1", "c:1"].map(String::from);
     let (mut removed, mut undrained) = (Settings::default(), Settings::default());
+    [&mut removed, &mut undrained].into_iter().for_each(|settings| settings.found(&file));
     removed.set_server_state(1, ServerState::Removed, Revision(1));
     undrained.set_server_state(1, ServerState::Active, Revision(9));
     let mut all = merged(&[&removed, &undrained]);
@@ -82,11 +84,38 @@ fn only_a_later_addition_undoes_a_removal() {
 fn months_of_changes_forget_no_limit_that_is_set() {
     let mut settings = Settings::default();
     settings.set_limit("*", Some(Limit::Pages(7)), Revision(1)).unwrap();
-    for round in 2..1_000 {
+    for round in 2..3_000 {
         settings.set_limit(&format!("{round:064}"), None, Revision(round)).unwrap();
+        settings.settle_limits(Revision(round - 1));
         settings.evict(ClientId(round), Revision(round));
     }
     assert_eq!(settings.limit_of("anybody"), Some(7));
-    assert!(settings.is_evicted(ClientId(999)));
+    assert!(settings.is_evicted(ClientId(2_999)));
+    assert!(
+        settings.may_have_forgotten(Revision(2)) && !settings.may_have_forgotten(Revision(2_000))
+    );
     assert!(settings.encode([0, 0]).len() <= crate::layout::SettingsWord::BUFFER_LEN);
+}
+
+#[test]
+fn no_old_copy_brings_back_a_limit_that_was_unset_and_forgotten() {
+    let (mut old, limit) = (Settings::default(), Some(Limit::Pages(7)));
+    old.set_limit("unset", limit, Revision(2)).unwrap();
+    old.set_limit("kept", limit, Revision(3)).unwrap();
+    let mut new = old.clone();
+    new.set_limit("unset", None, Revision(4)).unwrap();
+    let mut jobs = (5..).map(|job| new.set_limit(&format!("job-{job}"), None, Revision(job)));
+    assert!(jobs.find_map(Result::err).unwrap().contains("bring that server back"));
+    new.settle_limits(new.limits_revision());
+    assert_eq!(new.limits.len(), 1);
+    for all in [merged(&[&old, &new]), merged(&[&new, &old])] {
+        assert_eq!(["unset", "kept"].map(|name| all.limit_of(name)), [None, Some(7)]);
+    }
+}
+
+#[test]
+fn a_file_adds_no_server_to_a_founded_pool_and_needs_to_list_only_one() {
+    let mut settings = Settings::default();
+    settings.found(&["a:1", "b:1"].map(String::from));
+    assert_eq!(settings.addresses(&["route:1", "", "c:1"].map(String::from)), ["route:1", "b:1"]);
 }

@@ -110,6 +110,8 @@ pub(crate) struct Checker {
     pages: Vec<Page>,
     /// The way to the server's memory, while it is formatted.
     remote_state: Option<Connection>,
+    /// The revision of the format that the server has, and of the latest that it has ever had.
+    format_revisions: (u64, u64),
     /// When the server last lost its memory, or went back in time.
     amnesia_at: Option<Time>,
     /// Whether the server has gone back in time.

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::admin::{Holder, audit};
-use keelring_protocol::layout::FORMAT_WORD;
+use keelring_protocol::layout::{FORMAT_WORD, FormatWord};
 use keelring_verbs::{Op, Verb};
 
 use super::{Checker, Ownership, Page, Stage, Verdict};
@@ -19,11 +19,11 @@ impl Checker {
         if !env.node.changed.take() {
             return Ok(());
         }
-        if self
-            .remote_state
-            .as_ref()
-            .is_none_or(|remote_state| remote_state.layout.format_id != env.node.word(FORMAT_WORD))
-        {
+        let word = FormatWord(env.node.word(FORMAT_WORD));
+        if word.is_claim() && self.is_formatted() && env.orders.is_format_forced.get() {
+            self.replaced(env.now(), false)?;
+        }
+        if self.remote_state.as_ref().is_none_or(|at| word.admits(at.layout.format_id).is_err()) {
             self.reopen(env);
         }
         let Some(remote_state) = &self.remote_state else { return Ok(()) };
@@ -60,6 +60,9 @@ impl Checker {
     /// formatted.
     fn reopen(&mut self, env: &Rc<Environment>) {
         self.remote_state = at_once(Direct(env.clone()).server().open()).ok();
+        if let (Some(_), Ok(header)) = (&self.remote_state, env.node.header()) {
+            self.format_revisions = (header.revision, header.revision.max(self.format_revisions.1));
+        }
         self.pages.resize_with(env.scenario.geometry.pages as usize, Page::default);
         for page in &mut self.pages {
             (page.holder, page.ownership, page.since) = (None, Ownership::Orphaned, env.now());
@@ -123,6 +126,12 @@ impl Checker {
     /// Whether the server was formatted, and not poisoned, at the last step.
     pub fn is_formatted(&self) -> bool {
         self.remote_state.is_some()
+    }
+
+    /// Whether clients must accept the server. A rollback can bring back a format that was replaced.
+    pub fn is_usable(&self) -> bool {
+        let (present, latest) = self.format_revisions;
+        self.is_formatted() && (present == latest || !self.rolled_back)
     }
 
     /// Whether the allocator's records are good enough to hold anybody to a deadline.

@@ -284,6 +284,9 @@ impl Sent {
         }
         let (world, Posted { work, replies, at, .. }) = (&ends.world, &*self.posted);
         let reply = &mut replies.borrow_mut()[self.reply_at..];
+        if work.labels() == ["format"] && matches!(self.verb.op, Op::Write { .. }) {
+            world.node.expect_claim(&ends.process).unwrap_or_else(|why| world.fail("unsound", why));
+        }
         world.node.execute(self.verb, part.clone(), &work.payload()[self.payload_at..], reply);
         let (layout, delay) = (&world.node.layout, world.now().saturating_sub(*at));
         if delay > ms(1_000) {

@@ -8,9 +8,11 @@ mod garbage;
 mod grabs;
 mod leases;
 mod operations;
+mod operators;
 mod ordeals;
 mod parcels;
 mod pools;
+mod reboots;
 mod removals;
 mod storms;
 
@@ -58,11 +60,15 @@ pub enum Suite {
     Handovers,
     /// Nodes that come back after their servers were removed by force, and clients with old pool files.
     Removals,
+    /// Several operators' commands at once, format included, beside clients that join.
+    Operators,
+    /// Wardens that race to format a server after a reboot, and that must not in any other case.
+    Reboots,
 }
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 17] = [
+    pub const ALL: [(&str, Suite); 19] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("coincidences", Suite::Coincidences),
@@ -80,6 +86,8 @@ impl Suite {
         ("parcels", Suite::Parcels),
         ("handovers", Suite::Handovers),
         ("removals", Suite::Removals),
+        ("operators", Suite::Operators),
+        ("reboots", Suite::Reboots),
     ];
 
     /// How many seeds the tests run. Those of the crash points are all that there are.
@@ -100,6 +108,8 @@ impl Suite {
             Suite::Parcels => 2_000,
             Suite::Handovers => parcels::count_crash_points(),
             Suite::Removals => 500,
+            Suite::Operators => 1_500,
+            Suite::Reboots => 300,
             Suite::Transfers => 1_500,
             Suite::Grabs => 50 * grabs::COUNT,
         }
@@ -124,6 +134,8 @@ impl Suite {
             Suite::Delays => storms::run_with_delays(seed, traced),
             Suite::Leases => leases::run(seed, traced),
             Suite::Removals => removals::run(seed, traced),
+            Suite::Operators => operators::run(seed, traced),
+            Suite::Reboots => reboots::run(seed, traced),
             Suite::Grabs => grabs::run(seed, traced),
         }
     }

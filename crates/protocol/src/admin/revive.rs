@@ -1,0 +1,97 @@
+//! Formatting a server whose machine has rebooted, without an operator.
+//!
+//! A blank region proves nothing, because the node may have been started on the wrong path while
+//! the right memory still holds clients' pages. A warden therefore formats a server only if the
+//! memory of its latest format is certainly gone, and the server is certainly still in the pool.
+
+use super::format::{Format, Survey};
+use super::operator::{Operator, PoolSettings};
+use crate::layout::Header;
+use crate::settings;
+use crate::timing::{MISPLACED_LEASES, with_drift};
+use crate::{Fault, Unusable};
+
+/// What a warden has made of a server that cannot be used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Revival {
+    /// The warden has formatted the server.
+    #[error("its machine has rebooted, so it was formatted again")]
+    Formatted,
+    /// The region is not blank.
+    #[error("its region is not blank")]
+    NotBlank,
+    /// No other server can vouch for this one.
+    #[error("no server that has caught up lists it as a member, so it waits for `keelring format`")]
+    Unvouched,
+    /// The node's machine or its region's path is not the one that was formatted.
+    #[error("its node has another machine or another --region, so it waits for `keelring format`")]
+    Moved,
+    /// The memory that was formatted may still exist.
+    #[error("its machine has not rebooted, so it waits for `keelring format`")]
+    NotRebooted,
+    /// The holders of its pages may not have been told yet.
+    #[error("its machine has rebooted, and it will be formatted after four leases")]
+    TooEarly,
+}
+
+impl Operator<'_> {
+    /// Formats a server as it was formatted last, if its machine has rebooted.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the server does not answer, is too small, or is being formatted by somebody else.
+    pub async fn revive(&self, server: usize, address: &str) -> Result<Revival, Fault> {
+        let node = (self.dial)(server, address);
+        // A warden that died in mid-format has left a claim on a region that was blank.
+        let is_blank = |survey: &Survey| match survey.open(&node) {
+            Err(Unusable::Unfinished) => survey.word.is_claim(),
+            outcome => matches!(outcome, Err(Unusable::Blank)),
+        };
+        let first = Survey::of(&node).await?;
+        if !is_blank(&first) {
+            return Ok(Revival::NotBlank);
+        }
+
+        // The others are asked after this run of the node began, as a client would ask them.
+        let known = self.read().await;
+        let latest = known.settings.latest_format(server);
+        let latest = latest.filter(|_| known.vouches_for(server, address));
+        let Some((latest, Ok(header))) = latest.map(|it| (it, Header::decode(&it.header))) else {
+            return Ok(Revival::Unvouched);
+        };
+        let (hello, geometry) = (first.hello(), header.geometry);
+        if hello.place != latest.place {
+            return Ok(Revival::Moved);
+        } else if hello.boot == latest.boot {
+            return Ok(Revival::NotRebooted);
+        } else if hello.uptime < with_drift(MISPLACED_LEASES * geometry.lease) {
+            return Ok(Revival::TooEarly);
+        }
+
+        // The first session may have lapsed while a silent server was asked.
+        let survey = Survey::of(&node).await?;
+        if survey.hello().incarnation != hello.incarnation || !is_blank(&survey) {
+            return Err(Unusable::Contested.into());
+        }
+        let format = Format { geometry, shuffle: None, force: false };
+        let revision = known.settings.next_revision(self.clock);
+        survey.format(&node, &format, &known.settings, revision, false).await?;
+
+        // An operator may have removed the server meanwhile, so we ask again. A crash from here on
+        // leaves a node that the first client catches up.
+        let known = self.read().await;
+        if known.vouches_for(server, address) {
+            settings::catch_up(&node.open().await?, &known.settings).await?;
+        }
+        self.spread(known.settings).await;
+        Ok(Revival::Formatted)
+    }
+}
+
+impl PoolSettings {
+    /// Whether this server is a member, in the word of a server that can have missed no removal.
+    fn vouches_for(&self, server: usize, address: &str) -> bool {
+        self.addresses.get(server).is_some_and(|member| member == address)
+            && self.witnesses.iter().any(|witness| *witness != server)
+    }
+}

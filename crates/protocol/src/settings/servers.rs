@@ -1,0 +1,144 @@
+//! Which servers are in the pool, and which format of each is current.
+//!
+//! The settings are the only list of members. A pool file says where to start. It also gives the
+//! list with which a pool is founded, and each machine's own route to those founding servers.
+
+use keelring_verbs::ServerHello;
+
+use super::{ADDRESS_LEN_MAX, Revision, SERVERS_MAX, Settings};
+use crate::layout::{Header, ServerState};
+
+/// The greater of two entries wins a merge, so the order of the fields matters: a removal beats
+/// every drain and undrain of the same server, and only a later addition beats a removal.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ServerEntry {
+    /// Zero for a founding server.
+    pub added: Revision,
+    pub is_removed: bool,
+    pub revised: Revision,
+    pub is_draining: bool,
+    /// Empty only in what is left of a corrupt copy.
+    pub address: String,
+}
+
+/// The latest format of a server. A warden needs this to repeat the format after a reboot.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FormatRecord {
+    pub revision: Revision,
+    /// The [`ServerHello::boot`] and [`ServerHello::place`] of the node that was formatted.
+    pub boot: u64,
+    pub place: u64,
+    /// The encoded [`Header`].
+    pub header: Vec<u8>,
+}
+
+impl Settings {
+    /// Whether these settings have a list of servers. Only those of a blank pool have none.
+    pub fn is_founded(&self) -> bool {
+        self.servers.values().any(|entry| !entry.address.is_empty())
+    }
+
+    /// Makes a pool file's servers the pool's first members.
+    pub(crate) fn found(&mut self, file: &[String]) {
+        for (server, address) in file.iter().enumerate().filter(|(_, at)| !at.is_empty()) {
+            assert!(address.len() <= ADDRESS_LEN_MAX);
+            self.server_entry(server).address.clone_from(address);
+        }
+    }
+
+    /// Whether any server has ever had this number.
+    pub fn has_heard_of(&self, server: usize) -> bool {
+        server < SERVERS_MAX && self.servers.contains_key(&(server as u8))
+    }
+
+    /// Whether the list has this server, lending or draining.
+    pub(crate) fn lists(&self, server: usize) -> bool {
+        self.has_heard_of(server) && self.server_state(server) != ServerState::Removed
+    }
+
+    /// Whether the server joined the pool after the pool was founded.
+    pub(crate) fn was_added(&self, server: usize) -> bool {
+        self.servers.get(&(server as u8)).is_some_and(|entry| entry.added > Revision::default())
+    }
+
+    /// Whether a server lends pages. A server that the list lacks counts as removed.
+    pub fn server_state(&self, server: usize) -> ServerState {
+        match self.servers.get(&(server as u8)) {
+            Some(ServerEntry { is_removed: true, .. }) => ServerState::Removed,
+            Some(ServerEntry { is_draining: true, .. }) => ServerState::Draining,
+            None if self.is_founded() => ServerState::Removed,
+            _ => ServerState::Active,
+        }
+    }
+
+    /// The members' addresses, by server number. A number that no member has gets an empty address.
+    /// Until there is a list, these are the pool file's addresses.
+    pub fn addresses(&self, file: &[String]) -> Vec<String> {
+        let address = |server: usize| {
+            let in_file = file.get(server).filter(|address| !address.is_empty());
+            let listed = self.servers.get(&(server as u8)).map(|entry| &entry.address);
+            match self.server_state(server) {
+                ServerState::Removed => None,
+                _ if self.was_added(server) => listed,
+                _ => in_file.or(listed),
+            }
+        };
+        let mut addresses: Vec<_> =
+            (0..SERVERS_MAX).map(|server| address(server).cloned().unwrap_or_default()).collect();
+        let len = addresses.iter().rposition(|address| !address.is_empty()).map_or(0, |at| at + 1);
+        addresses.truncate(len);
+        addresses
+    }
+
+    /// Gives a number to a new server, unless that number has changed since `revision`.
+    pub(crate) fn add_server(&mut self, server: usize, address: &str, revision: Revision) {
+        assert!(address.len() <= ADDRESS_LEN_MAX);
+        let (added, revised, address) = (revision, revision, address.into());
+        let entry = self.server_entry(server);
+        *entry = ServerEntry { added, revised, address, ..Default::default() }.max(entry.clone());
+    }
+
+    /// Whether an addition of the node at `address` wrote this header, and has not been undone.
+    pub(crate) fn is_being_added(&self, header: &Header, address: &str) -> bool {
+        let (server, revision) = (header.server as usize, Revision(header.revision));
+        let is_latest = !self.is_replaced(server, revision);
+        match self.servers.get(&(server as u8)) {
+            Some(entry) if entry.is_removed => is_latest && revision > entry.revised,
+            Some(entry) => is_latest && self.was_added(server) && entry.address == address,
+            None => self.is_founded(),
+        }
+    }
+
+    /// Drains a server, removes it, or makes it lend again. A removal is final.
+    pub(crate) fn set_server_state(&mut self, server: usize, state: ServerState, at: Revision) {
+        let entry = self.server_entry(server);
+        if !entry.is_removed {
+            entry.revised = at;
+            entry.is_draining = state == ServerState::Draining;
+            entry.is_removed = state == ServerState::Removed;
+        }
+    }
+
+    fn server_entry(&mut self, server: usize) -> &mut ServerEntry {
+        assert!(server < SERVERS_MAX);
+        self.servers.entry(server as u8).or_default()
+    }
+
+    /// Notes that the node which said `hello` was given this format.
+    pub(crate) fn record_format(&mut self, header: &Header, hello: ServerHello) {
+        let (revision, ServerHello { boot, place, .. }) = (Revision(header.revision), hello);
+        if !self.is_replaced(header.server as usize, revision) {
+            let record = FormatRecord { revision, boot, place, header: header.encode() };
+            self.formats.insert(header.server as u8, record);
+        }
+    }
+
+    pub(crate) fn latest_format(&self, server: usize) -> Option<&FormatRecord> {
+        self.formats.get(&(server as u8))
+    }
+
+    /// Whether a later format has taken the place of the server's format with this revision.
+    pub(crate) fn is_replaced(&self, server: usize, revision: Revision) -> bool {
+        self.latest_format(server).is_some_and(|latest| latest.revision > revision)
+    }
+}

@@ -1,0 +1,218 @@
+//! Several operators' commands at once, format included, beside clients that join. Each command may
+//! be killed, frozen or cut off between any two verbs, and its verbs may land late.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join, join_all};
+use keelring_protocol::Policy;
+use keelring_protocol::admin::{Format, Operator};
+use keelring_protocol::layout::ClientId;
+use keelring_protocol::settings::{self, EVICTIONS_MAX, Limit, Settings};
+
+use crate::checker::Checker;
+use crate::client::Client;
+use crate::executor::{Time, ms, us};
+use crate::failpoints::Failpoint;
+use crate::faults::restart_blank;
+use crate::injection::{Injection, Kind};
+use crate::lifecycle::{self, expect};
+use crate::operator::{self, address, insist, persist, troubled};
+use crate::orders::NOTICE;
+use crate::rng::Rng;
+use crate::scenario::Scenario;
+use crate::world::World;
+use crate::{Outcome, fleet};
+
+/// Long enough for a client to outwait its own pause, and a dead operator's claim.
+const PATIENCE: Duration = ms(20_000);
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let rng = Rng::new(seed);
+    let scenario = Scenario {
+        keep_alive: rng.percent(75),
+        rdma: rng.percent(30),
+        latency: rng.pick(&[us(2), us(20), us(500)]),
+        disorder: rng.pick(&[0, 20, 60]),
+        drift: true,
+        wake_period: ms(200),
+        held_max: 3,
+        ..Scenario::calm(seed, rng.pick(&[6, 24]), rng.pick(&[1, 3]), rng.pick(&[1, 2]), 16)
+    };
+    let servers = if seed % 10 < 5 { rng.within(1..=2) } else { rng.within(2..=3) };
+    World::run_pool(vec![scenario; servers], traced, async move |pool| {
+        match seed % 10 {
+            0..4 => format_together(pool, false).await,
+            4 => format_together(pool, true).await,
+            5..8 => add_together(pool).await,
+            8 => set_limits_together(pool).await,
+            _ => evict_a_sleeper_among_many(pool).await,
+        }
+        lifecycle::conclude_pool(pool).await;
+    })
+}
+
+/// Starts a client soon. It may freeze while it takes its seat on this server.
+async fn join_soon(world: &Rc<World>, within: Duration) -> Rc<Client> {
+    world.sleep(world.rng.up_to(within)).await;
+    let client = fleet::start_client(world);
+    if world.rng.percent(50) {
+        let span = world.rng.up_to(world.rng.pick(&[within, ms(1_500)]));
+        let pause = Injection { kind: Kind::Pause, span: span.min(ms(1_500)) };
+        let failpoint = Failpoint::at_step("join", world.rng.within(0..=4), pause);
+        world.failpoints.arm(failpoint.only_for(&client.process));
+    }
+    client
+}
+
+/// A moment that falls within a command, or within the lease that a format waits.
+fn moment(world: &World) -> Duration {
+    let round_trip = 2 * world.scenario.latency + world.scenario.jitter;
+    world.rng.pick(&[10 * round_trip, 20 * round_trip, 40 * round_trip, ms(6_000)])
+}
+
+async fn expect_seats(world: &Rc<World>, clients: &[Rc<Client>]) {
+    let are_seated = || clients.iter().all(|client| client.path.borrow().is_some());
+    expect(world, "every client uses the server", PATIENCE, are_seated).await;
+}
+
+/// Unless a format is forced, the checker lets it end no lease.
+async fn format_together(pool: &[Rc<World>], force: bool) {
+    let (world, server) = (&pool[0], 0);
+    let format = Format { force, ..lifecycle::shape(world) };
+    let command = async move |it: &Operator| it.format(server, &format, &[].into()).await;
+    world.orders.is_format_forced.set(force);
+    if world.rng.percent(25) {
+        restart_blank(world, ms(0));
+    }
+    let operators = (0..world.rng.within(1..=3)).map(async |_| {
+        world.sleep(world.rng.up_to(moment(world))).await;
+        match troubled(pool, server, command).await {
+            Some(Ok(_)) => world.count_fault("format_done"),
+            Some(Err(_)) => world.count_fault("format_refused"),
+            None => {}
+        }
+    });
+    let joiners = (0..world.rng.within(1..=3)).map(|_| join_soon(world, moment(world)));
+    let (_, clients) = join(join_all(operators), join_all(joiners)).await;
+
+    // A dead formatter's last CAS may be the one that claims the region.
+    world.executor.sleep_until(world.node.last_arrival.get() + ms(100)).await;
+    while !world.ask(Checker::is_formatted) {
+        world.count_fault("format_taken_over");
+        let format = Format { force: false, ..format };
+        let finish = async move |it: &Operator| it.format(server, &format, &[].into()).await;
+        _ = operator::start(pool, finish).outcome().await;
+    }
+    expect_seats(world, &clients).await;
+}
+
+/// The pool is founded without its last server. Some clients' files list that server too early.
+async fn add_together(pool: &[Rc<World>]) {
+    let (first, world) = (&pool[0], &pool[pool.len() - 1]);
+    let (server, address) = (world.index, address(world));
+    world.orders.unlisted.set(Some(server));
+    world.lends_since.set(Some(Time::MAX));
+    world.is_removed.set(true);
+    restart_blank(world, ms(0));
+    insist(pool, async |it: &Operator| it.set_limit("nobody", None).await).await;
+    let mut clients = vec![Client::start_on(pool, Policy::PLAIN).remove(server)];
+
+    if world.rng.percent(50) {
+        world.orders.unlisted.take();
+        // The checker objects if anybody gets a page of a server that is not in the pool.
+        let format = Format { force: false, ..lifecycle::shape(world) };
+        let command = async move |it: &Operator| it.format(server, &format, &[].into()).await;
+        _ = operator::start(pool, command).outcome().await;
+        clients.push(fleet::start_client(world));
+        first.sleep(NOTICE).await;
+        first.count_fault("server_listed_early");
+    }
+
+    world.is_removed.set(false);
+    let operators = (0..world.rng.within(2..=3)).map(async |_| {
+        let format = Format { force: world.rng.percent(30), ..lifecycle::shape(world) };
+        let address = address.clone();
+        world.sleep(world.rng.up_to(moment(world))).await;
+        persist(pool, server, async move |it: &Operator| it.add(&address, &format).await).await;
+    });
+    let joiners = (0..world.rng.within(1..=3)).map(|_| join_soon(world, moment(world)));
+    clients.extend(join(join_all(operators), join_all(joiners)).await.1);
+    world.lends_since.set(Some(world.now()));
+    expect_seats(world, &clients).await;
+    if read(pool).await.addresses(&[]).iter().filter(|member| **member == address).count() != 1 {
+        world.fail("unsound", "the server is not listed exactly once".into());
+    }
+}
+
+async fn read(pool: &[Rc<World>]) -> Settings {
+    operator::start(pool, async |it: &Operator| it.read().await.settings).outcome().await
+}
+
+/// Schedulers set and unset limits for their jobs, while servers come and go. A sleeper's old copy
+/// of the settings is merged in last, as a warden's would be.
+async fn set_limits_together(pool: &[Rc<World>]) {
+    let (world, limit) = (&pool[0], Some(Limit::Pages(1_000)));
+    let set = |name: String, limit| async move |it: &Operator| it.set_limit(&name, limit).await;
+    insist(pool, set("unset".into(), limit)).await;
+    let old = read(pool).await;
+
+    // This limit is stored on one server only, which is then down while the others change.
+    let (lonely, others) = pool.split_last().expect("the pool has servers");
+    others.iter().for_each(|other| other.node.restart(world.now(), ms(3_000)));
+    let is_stored = operator::start(pool, set("lonely".into(), limit)).outcome().await.is_ok();
+    lonely.node.restart(world.now(), ms(3_000) + world.rng.up_to(ms(20_000)));
+    world.sleep(ms(3_000)).await;
+    persist(pool, 0, set("unset".into(), None)).await;
+
+    let scheduler = async |number: usize| {
+        persist(pool, 0, set(format!("kept-{number}"), limit)).await;
+        for job in 0..world.rng.pick(&[3, 100]) {
+            let name = format!("job-{number}-{job}");
+            for limit in [limit, None] {
+                operator::until_done(pool, set(name.clone(), limit)).await;
+            }
+        }
+    };
+    join_all((0..3).map(scheduler)).await;
+    world.executor.sleep_until(lonely.node.away.until()).await;
+    let mut settings = read(pool).await;
+    settings.merge(&old);
+    let found: Vec<_> = settings.limits().map(|(name, _)| name).collect();
+    if found != ["kept-0", "kept-1", "kept-2", "lonely"] || !is_stored {
+        world.fail("over_limit", format!("the limits are {found:?}"));
+    }
+    pool.iter().for_each(|world| _ = fleet::start_warden(world));
+}
+
+/// A client sleeps through its eviction and through more evictions than the settings remember. A
+/// client that is awake must carry on.
+async fn evict_a_sleeper_among_many(pool: &[Rc<World>]) {
+    let world = &pool[0];
+    let [sleeper, awake] = [(); 2].map(|()| fleet::start_client(world));
+    expect_seats(world, &[sleeper.clone(), awake.clone()]).await;
+    let (id, span) = (sleeper.process.id(), ms(60_000));
+    world.inject(Injection { kind: Kind::Pause, span }, &sleeper.process);
+    world.orders.evictions.borrow_mut().insert(id, None);
+    operator::until_done(pool, async move |it: &Operator| it.evict(id).await).await;
+
+    let servers = pool.len();
+    let evict_many = async move |it: &Operator| {
+        let mut all = it.read().await.settings;
+        for stranger in 0..=EVICTIONS_MAX as u64 {
+            all.evict(ClientId(1 << 32 | stranger), all.next_revision(it.clock));
+        }
+        for server in 0..servers {
+            settings::publish(&(it.dial)(server, "").open().await?, &all).await?;
+        }
+        Ok::<_, keelring_protocol::Fault>(all.is_evicted(id))
+    };
+    assert_eq!(operator::start(pool, evict_many).outcome().await, Ok(false));
+    world.count_fault("eviction_forgotten");
+
+    world.sleep(span + NOTICE).await;
+    if sleeper.process.facets().iter().any(|facet| facet.is_listed()) {
+        world.fail("evicted", "an evicted client has come back".into());
+    }
+    expect_seats(world, &[awake]).await;
+}
