@@ -120,6 +120,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 96 | [A restarted node catches up before it gives out a new seat](96-a-restarted-node-catches-up.md) | stands |
 | 120 | [A format claims its region, and the settings are the only list of servers](120-a-format-claims-its-region.md) | stands |
 | 121 | [A rebooted server comes back by itself](121-servers-come-back-by-themselves.md) | stands |
+| 122 | [The units are tested in a guest, and a local pool fits its machine](122-units-that-are-booted-and-a-pool-that-fits.md) | stands |
 
 ## C and Python
 

@@ -7,7 +7,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use anyhow::{Context, Result, ensure};
 use keelring::Pool;
 use keelring::admin::{self, Format, Geometry};
-use keelring_node::local::{PAGE_ROOM, Scratch, die_with_this_thread, free_address};
+use keelring_node::local::{Scratch, die_with_this_thread, free_address};
 
 use crate::parallel::at_once;
 
@@ -20,13 +20,14 @@ pub(crate) struct LocalPool {
 }
 
 impl LocalPool {
-    /// Starts the processes. They last no longer than the calling thread.
-    pub fn start(servers: usize, geometry: Geometry) -> Result<LocalPool> {
+    /// Starts the processes, with their regions where there is room for `bytes`. The processes last
+    /// no longer than the calling thread.
+    pub fn start(servers: usize, geometry: Geometry, bytes: u64) -> Result<LocalPool> {
         let addresses = (0..servers).map(|_| free_address(None)).collect::<Result<_, _>>()?;
         let mut local = LocalPool {
             pool: Pool::new("local", addresses),
             children: Vec::new(),
-            scratch: Scratch::new(geometry.metadata_len() * servers as u64 + PAGE_ROOM)?,
+            scratch: Scratch::new(bytes)?,
         };
         local.pool.save(local.pool_file())?;
         for server in 0..servers {

@@ -11,7 +11,7 @@ use keelring_node::{Config, Node, Origin};
 
 use crate::flags::{PoolFile, address_of};
 use crate::output::say;
-use crate::signals::stop_signals;
+use crate::signals::{serve_until, stop_signals};
 
 /// How often the node reads the pool file's keys.
 const KEY_POLL: Duration = Duration::from_millis(500);
@@ -64,7 +64,7 @@ struct DeviceArgs {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut signals = stop_signals()?;
+    let signals = stop_signals()?;
     let pool = args.pool.load()?;
     let listen = args.listen.map(|address| address.to_string()).unwrap_or_default();
     let address = args.server.map_or(Ok(&*listen), |server| address_of(&pool, server))?;
@@ -103,7 +103,7 @@ pub fn run(args: Args) -> Result<()> {
     if node.origin() == Origin::Wiped {
         log::warn!(
             "{} was a copy, or from before a reboot, and is now blank; \
-             run `keelring format --server {}`",
+             unless a warden formats it, run `keelring format --server {}`",
             args.region.display(),
             args.server.map_or("N".into(), |server| server.to_string())
         );
@@ -113,8 +113,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     say(format!("listening on {}", node.address()));
     std::thread::Builder::new().name("keys".into()).spawn(move || follow_keys(&pool))?;
-    signals.forever().next();
-    Ok(())
+    serve_until(signals)
 }
 
 #[cfg(feature = "rdma")]

@@ -8,6 +8,7 @@ use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
 use keelring::admin::{self, Geometry};
 use keelring::{Error, PAGE_SIZE, Pool};
+use keelring_node::Room;
 use signal_hook::consts::SIGHUP;
 
 use crate::flags::PoolFile;
@@ -24,9 +25,9 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 4)]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=Pool::SERVERS_MAX as i64))]
     servers: u8,
-    /// Pages on each. Only those that get written take memory
-    #[arg(long, value_name = "N", default_value_t = 1 << 20)]
-    pages: u32,
+    /// Pages on each [default: 1048576, or as many as fit in half of the free memory]
+    #[arg(long, value_name = "N")]
+    pages: Option<u32>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -38,10 +39,20 @@ pub fn run(args: Args) -> Result<()> {
         "{} belongs to another pool; choose another file with --pool, or delete it",
         path.display()
     );
-    let (servers, geometry) = (args.servers.into(), Geometry::new(args.pages));
-    let pages = u64::from(args.servers) * u64::from(args.pages);
+    let (servers, count, room) = (args.servers.into(), u64::from(args.servers), Room::find());
+    let fitting = || Geometry::at_most(1 << 20, room.share() / count);
+    let geometry = args.pages.map_or_else(fitting, Geometry::new);
+    ensure!(
+        geometry.pages > 0 || args.pages.is_some(),
+        "{} has no room for a pool; free some memory, or set TMPDIR",
+        room.directory.display()
+    );
     geometry.check().map_err(|why| anyhow!(why))?;
-    let mut local = LocalPool::start(servers, geometry)?;
+    let (pages, bytes) = (count * u64::from(geometry.pages), count * geometry.region_len());
+    if let Some(warning) = room.warning(bytes) {
+        eprintln!("warning: {warning}");
+    }
+    let mut local = LocalPool::start(servers, geometry, bytes.min(room.share()))?;
     local.pool.save(path)?;
     say(format!(
         "{servers} servers and a warden are up, with {} pages ({}) in all. The pool file is {path}.\n\

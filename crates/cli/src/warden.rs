@@ -10,7 +10,7 @@ use crate::flags::PoolFile;
 use crate::metrics;
 use crate::output::say;
 use crate::parallel::at_once;
-use crate::signals::stop_signals;
+use crate::signals::{serve_until, stop_signals};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,15 +22,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut signals = stop_signals()?;
+    let signals = stop_signals()?;
     let pool = args.pool.load()?;
     let warden = Arc::new(Warden::start(&pool, Options::default())?);
     check_admission(&pool)?;
     let url = args.metrics.map(|address| metrics::serve(address, &pool, warden.clone()));
     let metrics = url.transpose()?.map(|url| format!("; metrics at {url}"));
     say(format!("watching pool {:?}{}", pool.name, metrics.unwrap_or_default()));
-    signals.forever().next();
-    Ok(())
+    serve_until(signals)
 }
 
 /// A warden waits for servers that are down or blank. But if every server that answers refuses the

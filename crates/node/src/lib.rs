@@ -30,6 +30,7 @@ mod pending;
 #[cfg(feature = "ibverbs")]
 mod rdma;
 mod region;
+mod room;
 mod space;
 mod worker;
 
@@ -43,6 +44,7 @@ use keelring_verbs::Keyring;
 pub use listener::{Admitted, Listener};
 pub use node::Node;
 pub use region::{Origin, Region};
+pub use room::Room;
 pub use space::{Contents, NoSpace};
 
 /// What a node offers, and to whom.

@@ -1,11 +1,13 @@
 //! `keelring.LocalPool`
 
+use std::ffi::CString;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use keelring::admin::{self, Format, Geometry};
 use keelring::{Error, Invalid, Options, PAGE_SIZE, Pool, Warden};
-use keelring_node::{Config, Node};
+use keelring_node::{Config, Node, Room};
+use pyo3::exceptions::PyRuntimeWarning;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 use tempfile::TempDir;
@@ -21,6 +23,9 @@ pub struct LocalPool {
     /// The file that other processes of this machine connect with.
     #[pyo3(get)]
     pool_file: PathBuf,
+    /// The bytes of all its pages.
+    #[pyo3(get)]
+    size: u64,
     running: Handle<Running>,
 }
 
@@ -31,23 +36,24 @@ struct Running {
     nodes: Vec<Option<Node>>,
     pool: Pool,
     geometry: Geometry,
+    /// Where the regions are made.
+    directory: PathBuf,
     /// Holds the pool file.
     folder: TempDir,
 }
 
 impl Running {
-    fn start(servers: usize, geometry: Geometry) -> Result<Running> {
-        geometry.check().map_err(|why| Error::from(Invalid::Geometry(why)))?;
+    fn start(servers: usize, geometry: Geometry, directory: PathBuf) -> Result<Running> {
         let (mut pool, mut nodes) = (Pool::new("local", Vec::new()), Vec::new());
         for _ in 0..servers {
-            let node = start_node(&pool, geometry, None)?;
+            let node = start_node(&pool, geometry, &directory, None)?;
             pool.servers.push(node.address().to_string());
             nodes.push(Some(node));
         }
         (0..servers).try_for_each(|server| format(&pool, server, geometry))?;
         let _warden = Warden::start(&pool, Options::default())?;
         let folder = tempfile::Builder::new().prefix("keelring-").tempdir()?;
-        let running = Running { _warden, nodes, pool, geometry, folder };
+        let running = Running { _warden, nodes, pool, geometry, directory, folder };
         running.pool.save(running.pool_file())?;
         Ok(running)
     }
@@ -65,8 +71,13 @@ impl Running {
 
 /// Starts a blank memory node. Its region is unlinked as soon as the node has mapped it, so the
 /// memory is released however this process ends.
-fn start_node(pool: &Pool, geometry: Geometry, listen: Option<SocketAddr>) -> Result<Node> {
-    let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())?;
+fn start_node(
+    pool: &Pool,
+    geometry: Geometry,
+    directory: &Path,
+    listen: Option<SocketAddr>,
+) -> Result<Node> {
+    let folder = tempfile::tempdir_in(directory).or_else(|_| tempfile::tempdir())?;
     let config = Config::new(folder.path().join("region"), geometry.region_len(), pool.key.clone());
     Ok(Node::start(Config { listen: listen.unwrap_or(config.listen), ..config })?)
 }
@@ -79,15 +90,33 @@ fn format(pool: &Pool, server: usize, geometry: Geometry) -> Result<()> {
 #[pymethods]
 impl LocalPool {
     #[new]
-    #[pyo3(signature = (size = 1073741824, *, servers = 1))]
-    fn new(py: Python<'_>, size: u64, servers: usize) -> PyResult<LocalPool> {
+    #[pyo3(signature = (size = None, *, servers = 1))]
+    fn new(py: Python<'_>, size: Option<u64>, servers: usize) -> PyResult<LocalPool> {
         if !(1..=Pool::SERVERS_MAX).contains(&servers) {
             return Err(InvalidError::new_err(format!("give 1 to {} servers", Pool::SERVERS_MAX)));
         }
-        let pages_each = size.div_ceil((servers * PAGE_SIZE) as u64);
-        let geometry = Geometry::new(pages_each.try_into().unwrap_or(u32::MAX));
-        let running = py.detach(|| Running::start(servers, geometry))?;
-        Ok(LocalPool { pool_file: running.pool_file(), running: Handle::new("pool", running) })
+        let (count, room) = (servers as u64, Room::find());
+        let pages_each = size.unwrap_or(1 << 30).div_ceil(count * PAGE_SIZE as u64);
+        let pages_each = pages_each.try_into().unwrap_or(u32::MAX);
+        let geometry = match size {
+            Some(_) => Geometry::new(pages_each),
+            None => Geometry::at_most(pages_each, room.share() / count),
+        };
+        if size.is_none() && geometry.pages == 0 {
+            let why = format!("{} has no room for a pool; set TMPDIR", room.directory.display());
+            return Err(InvalidError::new_err(why));
+        }
+        geometry.check().map_err(InvalidError::new_err)?;
+        if let Some(warning) = room.warning(count * geometry.region_len()) {
+            PyErr::warn(py, &py.get_type::<PyRuntimeWarning>(), &CString::new(warning)?, 1)?;
+        }
+        let size = count * u64::from(geometry.pages) * PAGE_SIZE as u64;
+        let running = py.detach(|| Running::start(servers, geometry, room.directory))?;
+        Ok(LocalPool {
+            pool_file: running.pool_file(),
+            size,
+            running: Handle::new("pool", running),
+        })
     }
 
     /// Connects a client. The options are those of `Client`.
@@ -126,7 +155,8 @@ impl LocalPool {
         self.running.call_mut(py, |running| {
             running.stop(server)?;
             let address = running.pool.servers[server].parse().ok();
-            running.nodes[server] = Some(start_node(&running.pool, running.geometry, address)?);
+            let node = start_node(&running.pool, running.geometry, &running.directory, address)?;
+            running.nodes[server] = Some(node);
             format(&running.pool, server, running.geometry)
         })
     }

@@ -34,6 +34,21 @@ def test_bad_arguments_name_the_remedy(pool, tmp_path):
         pool.stop_server(2)
 
 
+def test_a_local_pool_fits_a_small_machine():
+    script = """
+import keelring, pytest
+with keelring.LocalPool(servers=2) as pool, pool.connect() as client:
+    assert 2**24 < pool.size < 2**26
+    client.grab(pool.size // 4096, timeout=30).write(bytes(pool.size))
+with pytest.warns(RuntimeWarning, match="choose a smaller pool"):
+    keelring.LocalPool(2**30).close()
+"""
+    if subprocess.run(["unshare", "-Urm", "true"]).returncode:
+        pytest.skip("this machine allows no private mount")
+    shell = 'mount -t tmpfs -o size=128m none /dev/shm && TMPDIR=/dev/shm exec "$0" -c "$1"'
+    subprocess.run(["unshare", "-Urm", "sh", "-c", shell, sys.executable, script], check=True)
+
+
 def test_errors_keep_their_type_when_pickled(client):
     with pytest.raises(keelring.PoolFullError) as raised:
         client.grab(10**6)

@@ -433,3 +433,56 @@ fn format_and_doctor_notice_servers_whose_settings_differ() {
     assert!(succeeds(&file, "format --server 1").contains("16 seats"));
     assert!(succeeds(&file, "doctor").contains("the same lease, seats and quarantine"));
 }
+
+#[test]
+fn a_server_that_only_the_file_lists_is_not_formatted_and_running_clients_follow_its_add() {
+    let cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    let running = connect(&file, "running");
+    let (_node, address) = spare_node(&cluster, "spare");
+    let mut early = Pool::load(&file).unwrap();
+    early.servers.push(address.clone());
+    early.save(&file).unwrap();
+    for line in ["doctor", "format --server 1"] {
+        fails(&file, line, &format!("run `keelring server add {address}`"));
+    }
+
+    let add = || succeeds(&file, &format!("server add {address} --pages {PAGES}"));
+    std::thread::scope(|scope| _ = [scope.spawn(add), scope.spawn(add)]);
+    gets_exactly(&running, &mut Vec::new(), 2 * PAGES);
+}
+
+#[test]
+fn limits_and_servers_come_back_from_the_pool_file_after_a_power_cycle() {
+    let mut cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    let old_file = copy_of(&file, "old");
+    let (mut node, address) = spare_node(&cluster, "spare");
+    succeeds(&file, &format!("server add {address} --pages {PAGES}"));
+    for line in ["100", "7 --client gone", "--unset --client gone", "unlimited --client sorter-*"] {
+        succeeds(&file, &format!("limit {line}"));
+    }
+    let limits = json(&file, "limit");
+
+    for kept in [&file, &old_file] {
+        drop(node);
+        cluster.kill(0);
+        let region = cluster.region(0).with_extension("spare");
+        fs::remove_file(&region).and_then(|()| fs::remove_file(cluster.region(0))).unwrap();
+        cluster.restart(0).unwrap();
+        let line = format!("memnode --listen {address} --size 64MiB --region {}", region.display());
+        node = start(command(&file, &line)).0;
+        fails(&file, "doctor", "region is blank");
+        succeeds(kept, &format!("format --seats 16 --pages {PAGES}"));
+        if kept == &old_file {
+            fails(&file, "doctor", "formatted without this file's limits");
+            succeeds(&file, "limit --restore");
+            fails(&file, "doctor", "server 1 is in the pool file, but not in the pool");
+            succeeds(&file, &format!("server add {address} --pages {PAGES}"));
+        }
+        assert!(succeeds(&file, "doctor").contains("the same limits as the pool"));
+        assert_eq!(json(&old_file, "limit"), limits);
+        gets_exactly(&connect(&old_file, "plain"), &mut Vec::new(), 100);
+        gets_exactly(&connect(&old_file, "sorter-1"), &mut Vec::new(), 2 * PAGES);
+    }
+}

@@ -95,11 +95,31 @@ fn the_metrics_port_takes_neither_the_wardens_files_nor_its_memory() {
     eventually(|| (json(&file, "status")["servers"][0]["held"] == 0).then_some(()));
 }
 
-#[test]
-fn a_full_file_system_fails_the_write_and_the_node_serves_on() {
+fn allows_private_mounts() -> bool {
     let probe =
         Command::new("unshare").args(["-Urm", "mount", "-t", "tmpfs", "none", "/tmp"]).status();
-    if !probe.is_ok_and(|status| status.success()) {
+    probe.is_ok_and(|status| status.success())
+}
+
+#[test]
+fn up_chooses_a_size_at_which_every_page_can_be_written() {
+    if !allows_private_mounts() {
+        return eprintln!("SKIPPED: this machine allows no private mount for a small file system");
+    }
+    let directory = TempDir::new().unwrap();
+    let file = directory.path().join("pool.toml");
+    let script = "mount -t tmpfs -o size=256m none /dev/shm && TMPDIR=/dev/shm exec $0 up";
+    let _up = start(shell(&["unshare", "-Urm"], script, &file));
+    let pages = 4 * json(&file, "audit")["servers"][0]["free"].as_u64().unwrap() as usize;
+    assert!((16_384..32_768).contains(&pages), "{pages} pages in half of 256 MiB");
+    for page in &mut Holder::new(&Pool::load(&file).unwrap(), "holder", pages).pages {
+        page.write(0, b"rows").unwrap();
+    }
+}
+
+#[test]
+fn a_full_file_system_fails_the_write_and_the_node_serves_on() {
+    if !allows_private_mounts() {
         return eprintln!("SKIPPED: this machine allows no private mount for a small file system");
     }
     let directory = TempDir::new().unwrap();

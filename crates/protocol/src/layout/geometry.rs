@@ -118,6 +118,19 @@ impl Geometry {
         Layout::new(*self, 0).page(self.pages)
     }
 
+    /// The default geometry for `pages`, if that fits in a region. Otherwise this has as many pages
+    /// as fit, which may be none, and a seat for each MiB of them, since seats take room too.
+    pub fn at_most(pages: u32, region_len: u64) -> Geometry {
+        let small = |pages: u32| {
+            let usual = Geometry::new(pages);
+            Geometry { seats: (pages / 256).clamp(16, usual.seats), ..usual }
+        };
+        match Geometry::new(pages) {
+            usual if usual.region_len() <= region_len => usual,
+            _ => small(Self::pages_fitting(region_len, small).min(pages)),
+        }
+    }
+
     /// The most pages that fit in a region, or zero if none does. `shape` gives the geometry for a
     /// number of pages.
     pub fn pages_fitting(region_len: u64, shape: impl Fn(u32) -> Geometry) -> u32 {

@@ -167,10 +167,15 @@ class ParcelRef:
 class LocalPool:
     """A whole pool of `size` bytes on threads of this process, for a notebook or a test.
 
-    Only the pages that get written take memory.
+    The default is 1 GiB, or as much as fits in half of the free memory. Pages take memory once they
+    have been written, and they are lent in turn. A size that cannot fit gives a `RuntimeWarning`.
     """
 
-    def __new__(cls, size: int = 1073741824, *, servers: int = 1) -> Self: ...
+    def __new__(cls, size: int | None = None, *, servers: int = 1) -> Self: ...
+    @property
+    def size(self) -> int:
+        """The bytes of all its pages."""
+
     @property
     def pool_file(self) -> Path:
         """The file that other processes of this machine connect with."""
