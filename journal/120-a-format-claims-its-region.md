@@ -37,4 +37,7 @@ The settings have a fixed buffer, so they dropped the oldest eviction and the ol
     keelring-lab sim --suite operators
 
 The suite runs up to three commands at once beside clients that join, and kills, freezes or cuts off a command between any two verbs. Every WRITE of a formatter must land under a claim.
-Ten planted bugs name the suite in `scripts/mutants.toml`.
+Eleven planted bugs name the suite in `scripts/mutants.toml`.
+
+Five of 20,000 fresh seeds failed, 7012687 among them. We had assumed that an addition has taken effect once any server has stored it, like every other change. But a new server lends nothing until its own copy
+lists it, so `server add` reported success for a server that no client used. The command now fails unless the new server has stored the addition.

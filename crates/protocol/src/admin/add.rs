@@ -88,7 +88,8 @@ impl Operator<'_> {
     ///
     /// # Errors
     ///
-    /// Fails if the pool is full, if the format is refused, or if no other server can be used.
+    /// Fails if the pool is full, if the format is refused, or if either this server or every other
+    /// cannot be used.
     pub async fn add(&self, address: &str, format: &Format) -> Result<PoolSettings, ChangeError> {
         if address.len() > ADDRESS_LEN_MAX {
             let why = format!("use at most {ADDRESS_LEN_MAX} bytes of address");
@@ -132,7 +133,7 @@ impl Operator<'_> {
             settings.set_server_state(server, ServerState::Active, revision);
             Ok(())
         };
-        self.change(known, edit).await
+        self.change(known, edit).await?.stored_on(server)
     }
 
     async fn add_node(
@@ -180,7 +181,7 @@ impl Operator<'_> {
             settings.record_format(&header, survey.hello());
             Ok(())
         };
-        self.change(known, edit).await
+        self.change(known, edit).await?.stored_on(server)
     }
 
     /// Formats a new server, unless another attempt has. Gives its header, and the settings with
@@ -220,6 +221,16 @@ impl Operator<'_> {
             // The operator has asked for another geometry, but too late.
             (Err(Fault::Unusable(Unusable::InUse(_))), Some(header)) => Ok((header, settings)),
             (formatted, _) => Ok((formatted?, settings)),
+        }
+    }
+}
+
+impl PoolSettings {
+    /// Fails unless an added server has stored its own addition. It lends nothing until it has.
+    fn stored_on(self, server: usize) -> Result<PoolSettings, ChangeError> {
+        match self.copies.get(&server) {
+            Some(Err(fault)) => Err(self.blame(server, fault.clone())),
+            _ => Ok(self),
         }
     }
 }

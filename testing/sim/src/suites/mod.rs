@@ -108,7 +108,7 @@ impl Suite {
             Suite::Parcels => 2_000,
             Suite::Handovers => parcels::count_crash_points(),
             Suite::Removals => 500,
-            Suite::Operators => 1_500,
+            Suite::Operators => operators::SCRIPTED.end,
             Suite::Reboots => 300,
             Suite::Transfers => 1_500,
             Suite::Grabs => 50 * grabs::COUNT,

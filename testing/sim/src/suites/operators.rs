@@ -27,6 +27,9 @@ use crate::{Outcome, fleet};
 /// Long enough for a client to outwait its own pause, and a dead operator's claim.
 const PATIENCE: Duration = ms(20_000);
 
+/// The last seeds that the tests run. They follow a script, for what random faults seldom do.
+pub(super) const SCRIPTED: std::ops::Range<u64> = 1_500..1_520;
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
     let scenario = Scenario {
@@ -39,9 +42,14 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         held_max: 3,
         ..Scenario::calm(seed, rng.pick(&[6, 24]), rng.pick(&[1, 3]), rng.pick(&[1, 2]), 16)
     };
-    let servers = if seed % 10 < 5 { rng.within(1..=2) } else { rng.within(2..=3) };
+    let servers = if seed % 10 < 5 && !SCRIPTED.contains(&seed) {
+        rng.within(1..=2)
+    } else {
+        rng.within(2..=3)
+    };
     World::run_pool(vec![scenario; servers], traced, async move |pool| {
         match seed % 10 {
+            _ if SCRIPTED.contains(&seed) => add_a_server_that_misses_the_news(pool).await,
             0..4 => format_together(pool, false).await,
             4 => format_together(pool, true).await,
             5..8 => add_together(pool).await,
@@ -107,15 +115,40 @@ async fn format_together(pool: &[Rc<World>], force: bool) {
     expect_seats(world, &clients).await;
 }
 
-/// The pool is founded without its last server. Some clients' files list that server too early.
-async fn add_together(pool: &[Rc<World>]) {
-    let (first, world) = (&pool[0], &pool[pool.len() - 1]);
-    let (server, address) = (world.index, address(world));
-    world.orders.unlisted.set(Some(server));
+/// Founds the pool without its last server, and gives that server.
+async fn found_without_the_last(pool: &[Rc<World>]) -> &Rc<World> {
+    let world = &pool[pool.len() - 1];
+    world.orders.unlisted.set(Some(world.index));
     world.lends_since.set(Some(Time::MAX));
     world.is_removed.set(true);
     restart_blank(world, ms(0));
     insist(pool, async |it: &Operator| it.set_limit("nobody", None).await).await;
+    world
+}
+
+/// The operator's link to a new server breaks after the format, and no warden runs. The operator
+/// repeats the command only if it has failed.
+async fn add_a_server_that_misses_the_news(pool: &[Rc<World>]) {
+    let world = found_without_the_last(pool).await;
+    let (address, format) = (address(world), Format { force: false, ..lifecycle::shape(world) });
+    let add = async move |it: &Operator| it.add(&address, &format).await;
+    world.is_removed.set(false);
+    let adding = operator::start(pool, add.clone());
+    let reset = Injection { kind: Kind::Reset, span: ms(3_000) };
+    let failpoint = Failpoint::at_step("settings.claim", 0, reset);
+    world.failpoints.arm(failpoint.only_for(&adding.facets[world.index]));
+    if adding.outcome().await.is_err() {
+        world.count_fault("add_repeated");
+        operator::until_done(pool, add).await;
+    }
+    world.lends_since.set(Some(world.now()));
+    expect_seats(world, &[fleet::start_client(world)]).await;
+}
+
+/// Several operators add one server. Some clients' files list that server too early.
+async fn add_together(pool: &[Rc<World>]) {
+    let (first, world) = (&pool[0], found_without_the_last(pool).await);
+    let (server, address) = (world.index, address(world));
     let mut clients = vec![Client::start_on(pool, Policy::PLAIN).remove(server)];
 
     if world.rng.percent(50) {
