@@ -28,7 +28,7 @@ use crate::{Outcome, fleet};
 const PATIENCE: Duration = ms(20_000);
 
 /// The last seeds that the tests run. They follow a script, for what random faults seldom do.
-pub(super) const SCRIPTED: std::ops::Range<u64> = 1_500..1_520;
+pub(super) const SCRIPTED: std::ops::Range<u64> = 1_500..1_540;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
@@ -49,6 +49,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     };
     World::run_pool(vec![scenario; servers], traced, async move |pool| {
         match seed % 10 {
+            _ if (1_520..SCRIPTED.end).contains(&seed) => format_under_a_holder(pool).await,
             _ if SCRIPTED.contains(&seed) => add_a_server_that_misses_the_news(pool).await,
             0..4 => format_together(pool, false).await,
             4 => format_together(pool, true).await,
@@ -113,6 +114,22 @@ async fn format_together(pool: &[Rc<World>], force: bool) {
         _ = operator::start(pool, finish).outcome().await;
     }
     expect_seats(world, &clients).await;
+}
+
+/// A forced format makes a holder's pages free, so the holder must have stopped using them by then.
+async fn format_under_a_holder(pool: &[Rc<World>]) {
+    let (world, holder) = (&pool[0], Client::start_on(pool, Policy::PLAIN).remove(0));
+    expect_seats(world, std::slice::from_ref(&holder)).await;
+    _ = holder.grab_anywhere(1..=8, NOTICE).await;
+    world.sleep(world.rng.up_to(ms(2_000))).await;
+    let (lease, format) = (holder.lease(), Format { force: true, ..lifecycle::shape(world) });
+    world.orders.is_format_forced.set(true);
+    let command = async move |it: &Operator| it.format(0, &format, &[].into()).await;
+    operator::until_done(pool, command).await;
+    if holder.path.borrow().is_some() && holder.lease() == lease {
+        world.fail("double_hold", "a holder still uses the format that was replaced".into());
+    }
+    expect_seats(world, &[holder]).await;
 }
 
 /// Founds the pool without its last server, and gives that server.
