@@ -115,7 +115,8 @@ impl UndrivenServer {
     /// server is removed. Dropping the future is a crash.
     pub async fn drive(self, server: Server, listener: Rc<dyn SessionListener>) {
         let Background { refiller, membership, .. } = self.client;
-        Driver { server, address: self.address, membership, refiller, listener }.run().await;
+        let (address, prober) = (self.address, Default::default());
+        Driver { server, address, membership, refiller, listener, prober }.run().await;
     }
 
     /// Makes the client do without this server.

@@ -13,6 +13,7 @@ use crate::layout::{
     ServerState, SettingsWord,
 };
 use crate::notify::Notify;
+use crate::round_trips::RoundTrips;
 use crate::{Branch, Event, Fault, Instant, Runtime, Unusable};
 
 /// The most bytes that one round trip of a long transfer carries.
@@ -112,6 +113,7 @@ pub struct Connection {
     pub(crate) own_seat: Cell<Option<u16>>,
     /// About how many clients the server has, as the failure detector last estimated.
     pub(crate) clients: Cell<usize>,
+    pub(crate) round_trips: Cell<RoundTrips>,
     lanes: RefCell<Vec<Lane>>,
 }
 
@@ -141,6 +143,7 @@ impl Connection {
             opened_at: runtime.now(),
             own_seat: Cell::new(None),
             clients: Cell::new(0),
+            round_trips: Cell::default(),
             lanes: RefCell::new(vec![Lane::default(); header.geometry.lanes as usize]),
             runtime,
         })
@@ -150,7 +153,9 @@ impl Connection {
     pub(crate) async fn post(&self, work: WorkList) -> Result<Replies, Fault> {
         let atomics = work.verbs().iter().filter(|verb| verb.op.is_atomic()).count();
         self.runtime.report(Event::RoundTrip { atomics });
+        let posted_at = self.now();
         let replies = self.session.post(work).await?;
+        self.round_trips.update(|earlier| earlier.with(posted_at, self.now()));
         if self.own_seat.get().is_none() {
             self.session.ack(self.session.token());
         }

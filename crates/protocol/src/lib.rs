@@ -37,7 +37,7 @@
 //! | `policy` | how many pages a client takes from which server, and when it gives |
 //! | [`cache`] | the reserves and outboxes between the workers and the background thread |
 //! | [`parcels`] | groups, and the pages that are sealed into them |
-//! | `data`    | when the contents of pages may be read and written |
+//! | [`transfer`] | reading and writing the contents of pages |
 //! | `driver`    | one client's whole life on one server |
 //! | `background` | the one constructor of a client, [`Background::new`] |
 //! | [`admin`] | format, snapshot, audit and repair |
@@ -48,7 +48,6 @@ pub mod admin;
 mod background;
 pub mod cache;
 mod connection;
-mod data;
 mod driver;
 mod event;
 mod fault;
@@ -59,14 +58,15 @@ pub mod notify;
 pub mod parcels;
 mod policy;
 mod ring;
+mod round_trips;
 mod runtime;
 pub mod settings;
 pub mod timing;
+pub mod transfer;
 pub mod tuning;
 
 pub use background::{Background, ClientConfig, UndrivenServer};
 pub use connection::{Connection, Server};
-pub use data::{Closed, DataPath, Permit, Stall};
 pub use driver::{AddressListener, SessionListener, run_warden};
 pub use event::{Branch, Event, Grounds};
 pub use fault::{Fault, Unusable};

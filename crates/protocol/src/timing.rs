@@ -103,6 +103,35 @@ pub const MISPLACED_LEASES: u32 = 4;
 /// How long a client waits before it connects again.
 pub const RECONNECT: Duration = ms(50);
 
+/// A transfer whose channel makes no progress for this long, beyond a round trip, has the driver
+/// probe its server.
+pub const PROBE_AFTER: Duration = ms(30);
+
+/// How often the driver repeats a probe that has no answer.
+pub const PROBE_PERIOD: Duration = ms(40);
+
+/// A server is silent when no connection has heard from it for this long since a transfer began to
+/// wait. TCP repeats a lost packet after 200 ms, so a lost probe is no silence either.
+pub const SILENT_AFTER: Duration = ms(250);
+
+/// A slow server also gets so many of its round trips. That is enough to lose a packet twice, and
+/// to begin a new session.
+pub const SILENT_ROUND_TRIPS: u32 = 16;
+
+/// How often a waiting transfer looks at its server, after it has asked for a probe. When servers
+/// are slow, every thread may be waiting, and more frequent looks would take the processors that the
+/// servers need. The second look comes just after [`SILENT_AFTER`].
+pub const TRANSFER_LOOK: Duration = ms(120);
+
+/// A channel is replaced when its lists, or its handshake, have made no progress for this long. A
+/// new handshake would go to the back of the node's queue, so an old one gets longer.
+pub const CHANNEL_STUCK: Duration = ms(3_000);
+/// See [`CHANNEL_STUCK`].
+pub const HANDSHAKE_STUCK: Duration = ms(10_000);
+
+/// A channel shortens its lists when they take this much longer than an empty round trip.
+pub const QUEUE_DELAY_MAX: Duration = ms(150);
+
 /// How long to wait so that `span` passes on every other clock. Clocks agree to within 1%.
 pub(crate) const fn with_drift(span: Duration) -> Duration {
     Duration::from_nanos(span.as_nanos() as u64 / 100 * 101)
@@ -130,6 +159,8 @@ const _: () = assert!(sum(&[SCAN_PERIOD]) < sum(&[ADMISSION_GAP_MAX]));
 const _: () = assert!(sum(&[RECONNECT]) + 6 * sum(&[TICK]) < sum(&[BRIEF_SESSION]));
 // An idle client's validity window stays open although a renewal is a tick late.
 const _: () = assert!(sum(&[RENEWAL, RENEWAL_GAP_MIN, TICK]) < sum(&[VALIDITY_WINDOW]));
+// A renewal that waits behind page data keeps that window open too.
+const _: () = assert!(sum(&[RENEWAL, RENEWAL_GAP_MIN, QUEUE_DELAY_MAX]) < sum(&[VALIDITY_WINDOW]));
 
 // Promise 2, for the dead: their pages are back within 5 s after the lease. At worst, nobody who
 // watched the seat is left. A survivor then sees its neighbours' last renewals in one scan, finds

@@ -25,6 +25,7 @@
 //! read atomically only in a list whose extents are all single aligned words.
 
 use std::fmt::Debug;
+use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
@@ -111,6 +112,22 @@ pub trait Channel: Debug + Send {
     /// After an error the outstanding lists are in doubt, and the channel can only be dropped.
     fn poll(&mut self) -> Result<Progress, ChannelError>;
 
+    /// Lets go of the local memory of some READs, and says whether that was possible. If so, their
+    /// lists complete as usual, and the bytes are thrown away. `bytes` counts through the outstanding
+    /// lists, laid end to end.
+    fn release(&mut self, _bytes: Range<usize>) -> bool {
+        false
+    }
+
+    /// Whether the node has acknowledged part of a request since the last call, and more is on its
+    /// way. That is progress which [`poll`](Self::poll) may not see. This may cost a system call.
+    fn is_delivering(&mut self) -> bool {
+        false
+    }
+
+    /// Whether the handshake has ended, so that a list would leave at once.
+    fn is_connected(&self) -> bool;
+
     /// Prepares to sleep after a poll, and says what to sleep on. `None` means that the caller
     /// must poll again instead, because something has completed meanwhile.
     fn arm(&mut self) -> Option<Readiness<'_>>;
@@ -130,7 +147,7 @@ pub trait Channel: Debug + Send {
 pub struct Progress {
     /// How many of the oldest outstanding lists have completed.
     pub completed: usize,
-    /// Whether anything moved, which shows that the node is not silent.
+    /// Whether anything came from the node, which shows that the node is not silent.
     pub moved: bool,
 }
 
@@ -150,6 +167,9 @@ pub enum ChannelError {
     /// The connection could not be made, or broke. A new channel may work.
     #[error("{0}")]
     Broken(String),
+    /// The channel's session has ended, and has no more channels.
+    #[error("the session has ended")]
+    SessionEnded,
     /// This machine refused a descriptor, memory or a queue pair.
     #[error("cannot open a channel: {0}")]
     Resources(#[source] std::io::Error),

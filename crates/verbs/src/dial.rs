@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::handshake::{self, Greeting, Hello, Purpose, SessionId};
 use crate::kept_socket::{KeptSocket, Spare};
-use crate::{ConnectError, KeepAliveToken, Keyring, NodeReport, SILENCE_MAX, ServerHello};
+use crate::{ConnectError, KeepAliveToken, Keyring, NodeReport, SILENCE_MAX, ServerHello, Silence};
 
 /// The kernel repeats a lost SYN only after a second, which is all the time that a server gets to
 /// come back into use. So we send our own, on a fresh socket, this often.
@@ -244,9 +244,9 @@ fn is_out_of_files(error: &io::Error) -> bool {
 
 /// Waits for [`SILENCE_MAX`] in steps, so that a pause of this process uses up only one step.
 pub async fn patiently<T>(step: impl Future<Output = T>) -> Result<T, ConnectError> {
-    let mut step = pin!(step);
-    for _ in 0..DIALS {
-        if let Ok(done) = timeout(REDIAL, &mut step).await {
+    let (mut step, mut silence) = (pin!(step), Silence::new(Instant::now(), REDIAL));
+    while silence.look(Instant::now()) < SILENCE_MAX {
+        if let Ok(done) = timeout(silence.nap(SILENCE_MAX), &mut step).await {
             return Ok(done);
         }
     }

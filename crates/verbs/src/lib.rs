@@ -47,6 +47,7 @@ mod rdma_device;
 #[cfg(feature = "tcp")]
 mod report;
 mod session;
+mod silence;
 #[cfg(feature = "tcp")]
 pub mod tcp;
 #[cfg(feature = "testing")]
@@ -68,6 +69,7 @@ pub use session::{
     ConnectError, Fabric, InDoubt, KEEP_ALIVE, KeepAliveToken, Pending, SILENCE_MAX, ServerHello,
     Session, VOUCHED,
 };
+pub use silence::Silence;
 pub use work_list::{
     Bytes, Op, Replies, Verb, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, Word, WorkList,
 };

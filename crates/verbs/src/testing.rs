@@ -1,6 +1,7 @@
 //! A wrapper around any transport, through which a test injects faults.
 
 use std::fmt;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -166,6 +167,18 @@ impl<I: ChannelInterceptor> Channel for Intercepted<Box<dyn Channel>, I> {
 
     fn poll(&mut self) -> Result<Progress, ChannelError> {
         self.hook.poll(&mut *self.inner)
+    }
+
+    fn release(&mut self, bytes: Range<usize>) -> bool {
+        self.inner.release(bytes)
+    }
+
+    fn is_delivering(&mut self) -> bool {
+        self.inner.is_delivering()
+    }
+
+    fn is_connected(&self) -> bool {
+        self.inner.is_connected()
     }
 
     fn arm(&mut self) -> Option<Readiness<'_>> {

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use crate::executor::{Executor, Life, Time};
+use crate::network::Network;
 use crate::node::Node;
 use crate::orders::Orders;
 use crate::outcome::{Counts, Outcome, Violation};
@@ -30,6 +31,7 @@ pub(crate) struct Environment {
     pub nature: Rc<Life>,
     pub rng: Rc<Rng>,
     pub node: Node,
+    pub network: Network,
     pub births: Rc<Cell<u32>>,
     /// Whether workers have been told to stop, and keep what they hold.
     pub workers_stopped: Cell<bool>,
@@ -59,6 +61,7 @@ impl Environment {
             nature: Rc::default(),
             rng: rng.clone(),
             node: Node::new(scenario.geometry),
+            network: Network::default(),
             births: Rc::clone(&births),
             workers_stopped: Cell::new(false),
             orders: Rc::clone(&orders),

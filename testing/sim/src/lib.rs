@@ -16,12 +16,13 @@
 //! | Modules | Idea |
 //! |---|---|
 //! | `executor`, `rng`, `scenario` | virtual time, chance, and the parameters of a run |
-//! | `node`, `environment` | a memory node, and all else that surrounds the processes |
+//! | `node`, `network`, `environment` | a memory node, its link, and all else that surrounds the processes |
 //! | `process`, `platform` | a machine that has a drifting clock, and can freeze or die |
 //! | `checker` | the promises, which are checked after every step |
 //! | `injection`, `failpoints` | the kinds of fault, and how a fault is aimed between two verbs |
 //! | `world` | one server with its processes, its checker and its failpoints |
 //! | `fabric` | sessions that tear, reorder and delay verbs |
+//! | `channel`, `route` | channels, and the shipped pipeline that workers run over them |
 //! | `client`, `worker`, `shipper` | the shipped client, and the threads that call it |
 //! | `fleet`, `faults`, `operator` | how processes start, what faults do, and an operator's commands |
 //! | `lifecycle`, `run` | how a run begins and ends: a format, healing, and a search for leaks |
@@ -29,6 +30,7 @@
 //! | `model` | a full-size pool under traffic, without a checker, which measures the policy |
 //! | `watching` | what a fleet of idle clients costs, and how soon it reclaims its dead |
 
+mod channel;
 mod checker;
 mod client;
 mod client_view;
@@ -43,6 +45,7 @@ mod injection;
 mod lifecycle;
 mod link;
 mod model;
+mod network;
 mod node;
 mod operator;
 mod orders;
@@ -52,12 +55,12 @@ mod platform;
 mod process;
 mod report;
 mod rng;
+mod route;
 mod run;
 mod scenario;
 mod shipper;
 mod suites;
 mod trace;
-mod transfer;
 mod watching;
 mod worker;
 mod world;

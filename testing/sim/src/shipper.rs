@@ -7,14 +7,13 @@ use keelring_protocol::Runtime;
 use keelring_protocol::cache::Handle;
 use keelring_protocol::layout::{Layout, PAGE_SIZE};
 use keelring_protocol::parcels::{Failure, Manifest, Member, ParcelError, Remote, Span};
-use keelring_verbs::WorkList;
 use keelring_verbs::channel::Direction;
 
 use crate::checker::{Attendance, CheckedServer, ParcelLog, REFUSAL_LIMIT, Verdict};
 use crate::client::Client;
 use crate::executor::ms;
+use crate::route::Request;
 use crate::trace::trace;
-use crate::transfer::{post, transfer};
 use crate::world::World;
 
 /// Most calls have the default deadline. The others give up while their verbs are delayed.
@@ -115,9 +114,8 @@ impl Shipper {
         let mut words = Vec::new();
         for page in &pages {
             let (client, word) = (&self.0[page.server()], self.world().rng.below(u64::MAX));
-            let path = client.path.borrow().clone().filter(|_| client.cache.holds(page.lease()));
-            let Some(path) = path else { break };
-            words.extend(transfer(client, &path, page.index(), Some(word), DEADLINES[0]).await);
+            let page = (page.lease(), page.index());
+            words.extend(client.route.touch(page, Some(word), DEADLINES[0], false).await);
         }
         if words.len() == pages.len() {
             return Some((pages, words));
@@ -222,31 +220,42 @@ impl Remote for Shipper {
     }
 
     async fn layout(&self, server: usize) -> Result<Layout, Failure> {
-        self.0[server].path.borrow().as_ref().map(|path| *path.layout()).ok_or(Failure::TimedOut)
+        self.0[server]
+            .route
+            .path
+            .borrow()
+            .as_ref()
+            .map(|path| *path.layout())
+            .ok_or(Failure::TimedOut)
     }
 
     async fn read(&self, spans: &[Span], into: &mut [u8]) -> Result<(), Failure> {
         let starts = spans.iter().scan(0, |at, span| Some(std::mem::replace(at, *at + span.len)));
         let placed: Vec<_> = spans.iter().zip(starts).collect();
         for (server, client) in self.0.iter().enumerate() {
-            let mut work = WorkList::labelled("parcel.read");
-            let reads: Vec<_> = (placed.iter().filter(|(span, _)| span.server == server))
-                .map(|&(span, start)| {
-                    let is_page = client.world().node.page(span.address).is_some();
-                    (start, work.read(span.address, if is_page { 8 } else { span.len }))
-                })
-                .collect();
-            if reads.is_empty() {
+            let here = placed.iter().filter(|(span, _)| span.server == server);
+            let first_page = client.world().node.layout.page(0);
+            let from_pages =
+                |(span, _): &(&Span, _)| (span.address.wrapping_sub(first_page), span.len);
+            let spans = &here.clone().map(from_pages).collect::<Vec<_>>();
+            if spans.is_empty() {
                 continue;
             }
-            let path = client.path.borrow().clone().ok_or(Failure::TimedOut)?;
-            let replies =
-                post(&client.process, &path, (Direction::Read, work), DEADLINES[0], |_| {});
-            let replies = replies.await.ok_or(Failure::TimedOut)?;
-            for (start, bytes) in
-                reads.into_iter().map(|(start, read)| (start, replies.bytes(read)))
-            {
-                into[start..][..bytes.len()].copy_from_slice(bytes);
+            let (lease, direction, deadline) = (client.lease(), Direction::Read, DEADLINES[0]);
+            let request = Request {
+                lease,
+                direction,
+                spans,
+                value: 0,
+                page: None,
+                deadline,
+                is_patient: false,
+            };
+            let bytes = client.route.run(request).await.map_err(|_| Failure::TimedOut)?;
+            let mut rest = &bytes[..];
+            for &(span, start) in here {
+                into[start..][..span.len]
+                    .copy_from_slice(rest.split_off(..span.len).expect("it was read"));
             }
         }
         Ok(())

@@ -8,7 +8,6 @@ use crate::client::Client;
 use crate::executor::{Time, ms};
 use crate::platform::Rival;
 use crate::trace::trace;
-use crate::transfer::transfer;
 
 /// Most transfers have the default deadline. The others give up while their verbs are delayed.
 const TRANSFER_DEADLINES: [Duration; 4] = [ms(30_000), ms(30_000), ms(30_000), ms(20)];
@@ -124,24 +123,24 @@ impl Worker {
     pub async fn touch(&mut self) {
         self.catch_up();
         let (client, world) = (&self.client, self.client.world());
-        let Some(path) =
-            client.path.borrow().clone().filter(|_| !self.held.is_empty() && !client.is_closing())
-        else {
+        if self.held.is_empty() || client.is_closing() {
             return;
-        };
+        }
         let index = world.rng.below(self.held.len() as u64) as usize;
         let Held { page, contents } = &mut self.held[index];
         let (process, deadline) = (&client.process, world.rng.pick(&TRANSFER_DEADLINES));
+        let touch =
+            |value| client.route.touch((self.lease, *page), value, deadline, world.rng.percent(20));
         if contents.is_empty() || world.rng.percent(40) {
             let value = world.rng.below(u64::MAX);
-            let is_written = transfer(client, &path, *page, Some(value), deadline).await.is_some();
+            let is_written = touch(Some(value)).await.is_ok();
             trace!(world, process, "writes {value:x} to page {page}: {is_written}");
             if is_written {
                 *contents = vec![value];
             } else if !contents.is_empty() {
                 contents.push(value);
             }
-        } else if let Some(value) = transfer(client, &path, *page, None, deadline).await {
+        } else if let Ok(value) = touch(None).await {
             trace!(world, client.process, "reads {value:x} from page {page}");
             world.checker(|checker| checker.read(client, *page, contents.contains(&value)));
         }

@@ -195,6 +195,11 @@ fn transfers_of_stalled_workers_touch_no_page_of_another() {
 }
 
 #[test]
+fn links_that_are_slow_full_or_silent_cost_transfers_no_more_than_they_must() {
+    assert!(passes("links").faults.contains_key("read_drained"));
+}
+
+#[test]
 fn grabs_starve_nobody_and_wait_for_no_timer() {
     let report = passes("grabs");
     assert!(report.faults["grab_waited_with_pages"] >= report.seeds / 3);

@@ -11,12 +11,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use keelring_protocol::transfer::{ChannelPool, Job, JobError, Pipeline, Waiting};
 use keelring_verbs::channel::Class;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd};
 
-use super::job::{Failure, Job};
-use super::pipeline::{Pipeline, Waiting};
-use super::pool::ChannelPool;
 use super::route::Route;
 use super::share::Share;
 use super::sleep;
@@ -47,7 +45,7 @@ fn channels(class: Class) -> usize {
 pub(super) struct IoThread {
     route: Arc<Route>,
     inbox: Mutex<Inbox>,
-    pools: [ChannelPool; 2],
+    pools: [ChannelPool<Route>; 2],
 }
 
 #[derive(Default)]
@@ -80,11 +78,11 @@ impl IoThread {
     pub unsafe fn submit(self: &Arc<Self>, class: Class, job: Job, share: Share) {
         let mut inbox = self.inbox();
         let started = match &inbox.running {
-            _ if inbox.is_closed => Err(Failure::Unreachable),
+            _ if inbox.is_closed => Err(JobError::Unreachable),
             Some(_) => Ok(()),
             None => start(self.clone())
                 .map(|running| (inbox.running, inbox.is_signalled) = (Some(running), false))
-                .map_err(|error| Failure::resources(&error)),
+                .map_err(|error| JobError::Resources(error.raw_os_error())),
         };
         if let Err(failure) = started {
             drop(inbox);
@@ -114,12 +112,11 @@ impl IoThread {
 
     fn run(&self, eventfd: &OwnedFd) {
         let pools =
-            self.pools.iter().flat_map(|pool| std::iter::repeat_n(pool, channels(pool.class)));
-        let mut pipelines: Vec<_> =
-            pools.map(|pool| Pipeline::new(&self.route, pool, clock::now())).collect();
+            self.pools.iter().flat_map(|pool| std::iter::repeat_n(pool, channels(pool.class())));
+        let mut pipelines: Vec<_> = pools.map(|pool| Pipeline::new(&*self.route, pool)).collect();
         let (mut arrived, mut busy_at) = (Vec::new(), clock::now());
         loop {
-            let is_idle = pipelines.iter().all(|pipeline| pipeline.waiting == Waiting::Idle);
+            let is_idle = pipelines.iter().all(|pipeline| pipeline.waiting() == Waiting::Idle);
             let mut inbox = self.inbox();
             let may_end = inbox.is_closed || clock::now() >= busy_at + IDLE_MAX;
             if is_idle && may_end && inbox.jobs.is_empty() {
@@ -135,18 +132,19 @@ impl IoThread {
 
             let has_work = !is_idle || !arrived.is_empty();
             for (class, job, share) in arrived.drain(..) {
-                let fitting = pipelines.iter_mut().filter(|pipeline| pipeline.class() == class);
+                let fitting =
+                    pipelines.iter_mut().filter(|pipeline| pipeline.pool().class() == class);
                 let shortest =
                     fitting.min_by_key(|pipeline| pipeline.jobs()).expect("there is one");
-                // SAFETY: `submit`'s caller answers for the memory until the share is finished.
-                unsafe { shortest.push(job, share) };
+                // `submit`'s caller answers for the memory until the share is finished.
+                shortest.push(job, share);
             }
             pipelines.iter_mut().for_each(|pipeline| pipeline.advance(&mut Share::finish));
             consolidate(&mut pipelines);
             if has_work {
                 busy_at = clock::now();
             }
-            if pipelines.iter().any(|pipeline| pipeline.waiting != Waiting::Idle) {
+            if pipelines.iter().any(|pipeline| pipeline.waiting() != Waiting::Idle) {
                 sleep::until_ready(&mut pipelines, Some(eventfd.as_fd()));
             } else if !is_closed {
                 let limit = IDLE_MAX.try_into().ok();
@@ -158,9 +156,9 @@ impl IoThread {
 
 /// A pipeline lacks a slot only when its channel could not be opened. One that has a channel then
 /// takes its jobs over, since it might never become idle and give that channel up.
-fn consolidate(pipelines: &mut [Pipeline<'_, Share>]) {
-    let find = |pipelines: &[Pipeline<'_, Share>], waiting| {
-        pipelines.iter().position(|at| at.class() == Class::Bulk && at.waiting == waiting)
+fn consolidate(pipelines: &mut [Pipeline<'_, Route, Share>]) {
+    let find = |pipelines: &[Pipeline<'_, Route, Share>], waiting| {
+        pipelines.iter().position(|at| at.pool().class() == Class::Bulk && at.waiting() == waiting)
     };
     while let Some((from, to)) =
         find(pipelines, Waiting::Slot).zip(find(pipelines, Waiting::Channel))

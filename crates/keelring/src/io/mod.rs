@@ -1,33 +1,24 @@
 //! Moves the bytes of pages over channels. The background thread takes no part in that.
 //!
-//! A [`Job`] is the part of a transfer that concerns one server. A [`Pipeline`] runs jobs over a
-//! channel that it borrows from a [`ChannelPool`], under the rules of the protocol's [`DataPath`].
-//! The bytes move straight between the channel and the caller's memory.
+//! The protocol's [`Pipeline`] makes every decision. This module gives it a clock and real channels,
+//! and sleeps for it. The bytes move straight between a channel and the caller's memory.
 //!
 //! A blocking call drives its own pipelines. A submitted transfer has no thread of its own to do
 //! that, so its jobs go to an [I/O thread](io_thread), which exists only while it has work.
 
 mod counters;
 mod disposer;
+mod futex_queue;
 mod io_thread;
-mod job;
-mod pipeline;
-mod pool;
 mod route;
 mod share;
 mod sleep;
-mod slots;
-
-/// The model-checking tests compile `slots` against another version of this.
-mod sync {
-    pub use std::sync::atomic::AtomicU64;
-}
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use keelring_protocol::cache::{Cache, SERVERS_MAX};
-use keelring_protocol::{Closed, DataPath, Instant};
+use keelring_protocol::cache::{Cache, Handle, SERVERS_MAX};
+use keelring_protocol::transfer::{ChannelPool, DataPath, Job, JobError, Pipeline, Waiting};
 use keelring_verbs::channel::{Class, Direction};
 
 use counters::Counters;
@@ -35,15 +26,12 @@ pub use counters::TransferStats;
 use disposer::Disposer;
 use io_thread::IoThread;
 pub(crate) use io_thread::is_io_thread;
-pub(crate) use job::{Failure, Job};
-use pipeline::{Pipeline, Waiting};
-use pool::ChannelPool;
 use route::Route;
 pub(crate) use share::Completion;
 use share::Share;
 
-use crate::Options;
 use crate::platform::Os;
+use crate::{Busy, Error, Invalid, Options, ServerSet};
 
 /// The most channels of one class that a client may keep to one server.
 pub(crate) const CHANNELS_MAX: usize = 24;
@@ -62,7 +50,7 @@ pub(crate) struct Io {
 struct ServerIo {
     route: Arc<Route>,
     /// The channels for blocking calls, by class. They are sized when the first session begins.
-    pools: OnceLock<[ChannelPool; 2]>,
+    pools: OnceLock<[ChannelPool<Route>; 2]>,
     thread: Arc<IoThread>,
 }
 
@@ -99,24 +87,24 @@ impl Io {
     /// # Safety
     ///
     /// The jobs' local memory is the caller's to transfer in the jobs' direction.
-    pub unsafe fn run(
-        &self,
-        class: Class,
-        jobs: &mut [Job],
-        now: Instant,
-    ) -> Result<(), (usize, Failure)> {
+    pub unsafe fn run(&self, class: Class, jobs: &mut [Job]) -> Result<(), (usize, JobError)> {
         let mut pipelines = Vec::with_capacity(jobs.len());
         for job in jobs.iter_mut().filter(|job| !job.extents.is_empty()) {
-            let (server, extents) = (job.lease.server(), std::mem::take(&mut job.extents));
+            let (server, extents) =
+                (Handle::server_of(job.lease), std::mem::take(&mut job.extents));
             let io = &self.servers[server];
             // Nothing is posted to any server if one of them is already known to be unreachable.
-            let is_worth_trying = (io.route.path.load().as_ref())
-                .is_some_and(|path| path.check(now) != Err(Closed::Unreachable));
+            let is_worth_trying = io
+                .route
+                .path
+                .load()
+                .as_ref()
+                .is_some_and(|path| job.is_patient || !path.is_silent());
             let pools = io.pools.get().filter(|_| is_worth_trying);
-            let pools = pools.ok_or((server, Failure::Unreachable))?;
-            let mut pipeline = Pipeline::new(&io.route, &pools[class as usize], now);
-            // SAFETY: the caller's promise lasts for this call, and so does the pipeline.
-            unsafe { pipeline.push(Job { extents, ..*job }, server) };
+            let pools = pools.ok_or((server, JobError::Unreachable))?;
+            let mut pipeline = Pipeline::new(&*io.route, &pools[class as usize]);
+            // The caller's promise lasts for this call, and so does the pipeline.
+            pipeline.push(Job { extents, ..*job }, server);
             pipelines.push(pipeline);
         }
 
@@ -124,11 +112,11 @@ impl Io {
         loop {
             let had_failed = outcome.is_err();
             for pipeline in &mut pipelines {
-                pipeline.advance(&mut |server, result: Result<(), Failure>| {
+                pipeline.advance(&mut |server, result: Result<(), JobError>| {
                     outcome = outcome.and(result.map_err(|failure| (server, failure)));
                 });
             }
-            pipelines.retain(|pipeline| pipeline.waiting != Waiting::Idle);
+            pipelines.retain(|pipeline| pipeline.waiting() != Waiting::Idle);
             if pipelines.is_empty() {
                 return outcome;
             } else if outcome.is_err() && !had_failed {
@@ -146,7 +134,7 @@ impl Io {
     ///
     /// The job's local memory may be transferred until `transfer` has heard of the job's end.
     pub unsafe fn submit(&self, class: Class, job: Job, transfer: Arc<dyn Completion>) {
-        let server = job.lease.server();
+        let server = Handle::server_of(job.lease);
         // SAFETY: the caller's promise.
         unsafe { self.servers[server].thread.submit(class, job, Share::new(transfer, server)) };
     }
@@ -172,5 +160,18 @@ impl Io {
     /// The path of the newest session with a server, if there has been one.
     pub fn path(&self, server: usize) -> Option<Arc<DataPath>> {
         self.servers[server].route.path.load_full()
+    }
+}
+
+/// The error for a job that failed on a server.
+pub(crate) fn explain(server: usize, failure: JobError) -> Error {
+    match failure {
+        JobError::Unreachable => Busy::Unreachable(ServerSet::only(server)).into(),
+        JobError::TimedOut => Busy::TimedOut.into(),
+        JobError::NoSpace => Error::NoSpace { server },
+        JobError::NoSuchPage => Invalid::ForeignPage.into(),
+        JobError::Resources(errno) => Error::io(format!("transfer pages of server {server}"))(
+            std::io::Error::from_raw_os_error(errno.unwrap_or(libc::ENOMEM)),
+        ),
     }
 }

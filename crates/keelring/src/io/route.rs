@@ -1,15 +1,20 @@
-//! How a client's page data reaches one server.
+//! How a client's page data reaches one server: the clock and the channels of its pipelines.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
-use keelring_protocol::DataPath;
+use keelring_protocol::Instant;
 use keelring_protocol::cache::Cache;
+use keelring_protocol::transfer::{DataPath, Host, Wire};
+use keelring_verbs::channel::{Channel, ChannelError, Class, Direction, Extent, Progress};
 
-use crate::LeaseId;
+use super::futex_queue::FutexQueue;
 use crate::platform::{self, Os};
+use crate::{LeaseId, clock};
 
-/// What a pipeline must know of its server: the newest session, and whether a lease is still held.
+/// Only [`Io::run`](super::Io::run) and the I/O threads push jobs into pipelines over a route, and
+/// their callers answer for those jobs' memory.
 pub(super) struct Route {
     pub server: usize,
     /// The path of the newest session. It is missing only before the first session.
@@ -21,9 +26,75 @@ impl Route {
     pub fn new(server: usize, cache: Arc<Cache<Os>>) -> Route {
         Route { server, path: ArcSwapOption::empty(), cache }
     }
+}
 
-    /// Whether the pages of a lease are still this client's.
-    pub fn holds(&self, lease: LeaseId) -> bool {
-        platform::holds(&self.cache, lease)
+impl Host for Route {
+    type Wire = RealWire;
+    type Queue = FutexQueue;
+
+    fn now(&self) -> Instant {
+        clock::now()
     }
+
+    fn path(&self) -> Option<Arc<DataPath>> {
+        self.path.load_full()
+    }
+
+    fn holds(&self, lease: u32) -> bool {
+        platform::holds(&self.cache, LeaseId(lease))
+    }
+
+    fn ask_for_probe(&self) {
+        self.cache.ask_for_probe(self.server);
+    }
+
+    fn open(&self, path: &DataPath, class: Class) -> Result<RealWire, ChannelError> {
+        let opener = path.channels().ok_or_else(|| ChannelError::Broken("no channels".into()))?;
+        let channel = opener.open(class).inspect_err(log_failure)?;
+        Ok(RealWire { channel, probed: vec![0] })
+    }
+}
+
+pub(super) struct RealWire {
+    pub channel: Box<dyn Channel>,
+    /// Where probes put their word. It is dropped after the channel.
+    probed: Vec<u64>,
+}
+
+impl Wire for RealWire {
+    fn post(&mut self, direction: Direction, list: &[Extent]) {
+        // SAFETY: whoever pushed a job answers for its memory until the job is finished. A pipeline
+        // finishes no job before the channel has let go of that memory.
+        unsafe { self.channel.post(direction, list) }
+    }
+
+    fn probe(&mut self, address: u64) {
+        let extent = Extent { address, local: self.probed.as_mut_ptr().cast(), len: 8 };
+        // SAFETY: the word outlives the channel, and nothing else touches it.
+        unsafe { self.channel.post(Direction::Read, &[extent]) }
+    }
+
+    fn poll(&mut self) -> Result<Progress, ChannelError> {
+        self.channel.poll().inspect_err(log_failure)
+    }
+
+    fn release(&mut self, bytes: Range<usize>) -> bool {
+        self.channel.release(bytes)
+    }
+
+    fn is_delivering(&mut self) -> bool {
+        self.channel.is_delivering()
+    }
+
+    fn is_connected(&self) -> bool {
+        self.channel.is_connected()
+    }
+
+    fn is_ordered(&self) -> bool {
+        self.channel.is_ordered()
+    }
+}
+
+fn log_failure(error: &ChannelError) {
+    log::debug!("a channel failed: {error}");
 }

@@ -2,27 +2,27 @@
 
 use std::sync::Arc;
 
-use super::job::Failure;
+use keelring_protocol::transfer::JobError;
 
 /// A transfer whose jobs run on I/O threads.
 pub(crate) trait Completion: Send + Sync {
     /// The job on this server has ended, and no longer touches its local memory.
-    fn job_ended(&self, server: usize, result: Result<(), Failure>);
+    fn job_ended(&self, server: usize, result: Result<(), JobError>);
 }
 
 /// One job's claim on its transfer. Dropping an unfinished share fails the transfer.
 pub(super) struct Share {
     transfer: Arc<dyn Completion>,
     server: usize,
-    result: Result<(), Failure>,
+    result: Result<(), JobError>,
 }
 
 impl Share {
     pub fn new(transfer: Arc<dyn Completion>, server: usize) -> Share {
-        Share { transfer, server, result: Err(Failure::Unreachable) }
+        Share { transfer, server, result: Err(JobError::Unreachable) }
     }
 
-    pub fn finish(mut self, result: Result<(), Failure>) {
+    pub fn finish(mut self, result: Result<(), JobError>) {
         self.result = result;
     }
 }

@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering::Release;
 use std::time::Duration;
 
 use keelring_protocol::cache::{PageListener, Platform};
-use keelring_protocol::{DataPath, Fault, Instant, SessionListener, Unusable};
+use keelring_protocol::transfer::DataPath;
+use keelring_protocol::{Fault, Instant, SessionListener, Unusable};
 
 use super::thread_times::ThreadTimes;
 use crate::options::OnRefill;

@@ -7,7 +7,7 @@ use keelring_verbs::channel::Direction;
 use super::plan::Plan;
 use super::range::{ReadRange, WriteRange};
 use crate::shared::Shared;
-use crate::{Client, Invalid, PAGE_SIZE, Page, Result, clock};
+use crate::{Client, Invalid, PAGE_SIZE, Page, Result, clock, io};
 
 impl Client {
     /// Reads whole pages into consecutive parts of `into`, from all their servers at once.
@@ -81,7 +81,7 @@ impl Client {
     ///
     /// - [`Busy::TimedOut`](crate::Busy::TimedOut): the deadline passed.
     /// - [`Busy::Unreachable`](crate::Busy::Unreachable): a server is silent. The first transfer
-    ///   takes about a second to learn that, and later ones fail at once.
+    ///   takes about 0.25 s to learn that, and later ones fail at once.
     /// - [`Error::LeaseLost`](crate::Error::LeaseLost), [`Error::Closed`](crate::Error::Closed),
     ///   [`Error::Forked`](crate::Error::Forked): a page is no longer this process's.
     /// - [`Invalid`]: a range overruns its page, or a page is another client's.
@@ -177,9 +177,9 @@ unsafe fn whole_pages(
 pub(crate) unsafe fn run(shared: &Shared, mut plan: Plan) -> Result<()> {
     plan.check(shared)?;
     // SAFETY: the caller's promise.
-    let outcome = unsafe { shared.io.run(plan.class(), &mut plan.jobs, plan.began) };
+    let outcome = unsafe { shared.io.run(plan.class(), &mut plan.jobs) };
     let took = clock::now() - plan.began;
     shared.io.counters(plan.direction).record(outcome.is_ok(), plan.len, took);
     // A lost lease or a closed client is the better reason, if there is one.
-    outcome.or_else(|(server, failure)| plan.check(shared).and(Err(failure.into_error(server))))
+    outcome.or_else(|(server, failure)| plan.check(shared).and(Err(io::explain(server, failure))))
 }

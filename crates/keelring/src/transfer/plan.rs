@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use keelring_protocol::Instant;
+use keelring_protocol::transfer::Job;
 use keelring_verbs::channel::{Class, Direction, Extent, LIST_BYTES_MAX};
 
-use crate::io::Job;
 use crate::shared::Shared;
 use crate::{Invalid, LeaseId, PAGE_SIZE, Page, Result, clock};
 
@@ -42,10 +42,10 @@ impl Plan {
     /// Adds any bytes of a server's pages, held by this client or not. `lease` is the client's
     /// lease on that server, and the address counts from the start of page zero.
     pub fn add_extent(&mut self, lease: LeaseId, extent: Extent) {
-        let known = self.jobs.iter().rposition(|job| job.lease == lease).unwrap_or_else(|| {
+        let known = self.jobs.iter().rposition(|job| job.lease == lease.0).unwrap_or_else(|| {
             let (direction, deadline) = (self.direction, self.deadline);
             self.jobs.push(Job {
-                lease,
+                lease: lease.0,
                 direction,
                 extents: Vec::new(),
                 fence: None,
@@ -79,7 +79,7 @@ impl Plan {
 
     /// Fails unless the client holds the lease of every job.
     pub(super) fn check(&self, shared: &Shared) -> Result<()> {
-        self.jobs.iter().try_for_each(|job| shared.check(job.lease))
+        self.jobs.iter().try_for_each(|job| shared.check(LeaseId(job.lease)))
     }
 
     pub(super) fn class(&self) -> Class {

@@ -8,11 +8,12 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use keelring_protocol::Instant;
+use keelring_protocol::transfer::JobError;
 use keelring_verbs::channel::Direction;
 
 use super::plan::Plan;
 use super::range::{ReadRange, WriteRange};
-use crate::io::{Completion, Failure};
+use crate::io::{self, Completion};
 use crate::lock::lock;
 use crate::shared::Shared;
 use crate::{Client, Error, Invalid, LeaseId, PAGE_SIZE, Page, Result, clock, fork};
@@ -57,7 +58,7 @@ struct State<T> {
 
 struct Status {
     jobs_left: usize,
-    outcome: Result<(), (usize, Failure)>,
+    outcome: Result<(), (usize, JobError)>,
     /// The direction, the length and the start, for the statistics.
     summary: Option<(Direction, usize, Instant)>,
     waker: Option<Waker>,
@@ -216,7 +217,8 @@ impl<T: Send + 'static> Transfer<T> {
             }
         };
         plan.jobs.retain(|job| !job.extents.is_empty());
-        let (leases, class) = (plan.jobs.iter().map(|job| job.lease).collect(), plan.class());
+        let (leases, class) =
+            (plan.jobs.iter().map(|job| LeaseId(job.lease)).collect(), plan.class());
         {
             let mut status = lock(&state.status);
             status.jobs_left = plan.jobs.len();
@@ -253,7 +255,7 @@ impl<T> Transfer<T> {
             self.refusal.take().map_or(Ok(()), Err)?;
             let Err((server, failure)) = lock(&self.state.status).outcome else { return Ok(()) };
             self.leases.iter().try_for_each(|&lease| self.state.shared.check(lease))?;
-            Err(failure.into_error(server))
+            Err(io::explain(server, failure))
         });
         (result, lock(&self.state.owned).take().expect("a transfer is not polled after its end"))
     }
@@ -296,7 +298,7 @@ impl<T> fmt::Debug for Transfer<T> {
 }
 
 impl<T: Send + 'static> Completion for State<T> {
-    fn job_ended(&self, server: usize, result: Result<(), Failure>) {
+    fn job_ended(&self, server: usize, result: Result<(), JobError>) {
         let mut status = lock(&self.status);
         status.outcome = status.outcome.and(result.map_err(|failure| (server, failure)));
         status.jobs_left -= 1;

@@ -18,7 +18,7 @@ mod lease_state;
 mod reserve;
 #[path = "../../../protocol/src/cache/return_set.rs"]
 mod return_set;
-#[path = "../../src/io/slots.rs"]
+#[path = "../../../protocol/src/transfer/slots.rs"]
 mod slots;
 #[path = "../../../protocol/src/cache/waiters.rs"]
 mod waiters;
@@ -97,7 +97,7 @@ fn the_event_count() {
 #[test]
 fn the_slots_of_a_pool_of_channels() {
     prove!(
-        "keelring/src/io/slots.rs",
+        "protocol/src/transfer/slots.rs",
         channels::two_givers_strand_no_slot,
         channels::no_waiter_sleeps_beside_a_free_slot,
         channels::a_stalled_waiter_holds_up_no_sleeper

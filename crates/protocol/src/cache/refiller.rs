@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
 
 use futures_util::future::select;
 
@@ -14,7 +14,7 @@ use super::handle::{Handle, SERVERS_MAX};
 use super::outbox::Outbox;
 use super::platform::Platform;
 use super::server_cache::Availability;
-use super::state::Cache;
+use super::state::{Cache, bits};
 use crate::Instant;
 use crate::layout::MOVES_MAX;
 use crate::notify::Notify;
@@ -79,6 +79,11 @@ struct ServerSide {
     has_trimmed_reused: Cell<bool>,
     /// When the server becomes suspect, unless its driver hears from it before then.
     answers_until: Cell<Instant>,
+    /// When the driver will next post verbs, and when a probe is due to be answered.
+    posts_at: Cell<Instant>,
+    probe_due: Cell<Option<Instant>>,
+    /// Wakes the driver's prober.
+    probe: Notify,
     /// Whether the server has ever been in the pool. Its lease id outlasts its membership.
     has_lease: Cell<bool>,
     /// Wakes the server's driver.
@@ -173,6 +178,7 @@ impl Refiller {
                 .for_each(Notify::notify);
             return Instant::NEVER;
         }
+        bits(cache.probes.swap(0, SeqCst)).for_each(|server| self.servers[server].probe.notify());
         // From here on a worker that begins to wait wakes us, so none is overlooked.
         cache.shortage.waiters.listen();
         let now = self.gather();
@@ -369,13 +375,26 @@ impl Refiller {
     /// soon after that, the server is suspect, and workers prefer the other servers' pages.
     pub fn expect_reply(&self, server: usize, posts_at: Instant) {
         let entry = &self.cache.servers[server];
-        let until = entry.valid_until().min(posts_at + tuning::OVERDUE_AFTER);
+        self.servers[server].posts_at.set(posts_at);
+        let due = posts_at.min(self.servers[server].probe_due.get().unwrap_or(Instant::NEVER));
+        let until = entry.valid_until().min(due + tuning::OVERDUE_AFTER);
         self.servers[server].answers_until.set(until);
         entry.answering.set(self.cycle_rate.cycles_at(self.cache.platform(), until));
         // `close` may have run in between, and the window must stay closed.
         if self.cache.is_closing() {
             entry.answering.set(None);
         }
+    }
+
+    /// Hears when a probe should have been answered, or that none is outstanding any more.
+    pub(crate) fn expect_probe(&self, server: usize, due: Option<Instant>) {
+        self.servers[server].probe_due.set(due);
+        self.expect_reply(server, self.servers[server].posts_at.get());
+    }
+
+    /// Waits until somebody has [asked for a probe](Cache::ask_for_probe).
+    pub(crate) fn probe_asked_for(&self, server: usize) -> impl Future<Output = ()> {
+        self.servers[server].probe.notified()
     }
 
     /// Reviews the levels with a fresh view of the server's ring, and says what its driver should

@@ -37,6 +37,8 @@ pub struct Cache<P: ?Sized> {
     pub(super) is_evicted: AtomicBool,
     /// The most pages that workers and reserves may have together.
     pub(super) limit: AtomicU64,
+    /// A bit for each server that a transfer wants probed.
+    pub(super) probes: AtomicU32,
     pub(super) returns: Arc<ReturnSet>,
     pub(super) shortage: CachePadded<Shortage>,
     pub(super) counters: CachePadded<Counters>,
@@ -61,6 +63,7 @@ impl<P: Platform> Cache<P> {
             is_closing: AtomicBool::new(false),
             is_evicted: AtomicBool::new(false),
             limit: AtomicU64::new(u64::MAX),
+            probes: AtomicU32::new(0),
             returns,
             shortage: CachePadded::default(),
             counters: CachePadded::default(),
@@ -157,6 +160,12 @@ impl<P: Platform + ?Sized> Cache<P> {
         }
     }
 
+    /// Has a server's driver find out whether that server is silent.
+    pub fn ask_for_probe(&self, server: usize) {
+        self.probes.fetch_or(1 << server, SeqCst);
+        self.platform.wake_background();
+    }
+
     /// Whether the pages of a lease are still this client's.
     #[inline]
     pub fn holds(&self, lease: u32) -> bool {
@@ -239,6 +248,11 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// Whether a server's validity window is open.
     pub fn is_valid(&self, server: usize, now: Instant) -> bool {
         self.servers[server].is_valid(now)
+    }
+
+    /// Whether a server's reply is overdue, so that its pages are a last resort.
+    pub fn is_suspect(&self, server: usize) -> bool {
+        !self.servers[server].is_answering(self.platform.cycles())
     }
 
     /// Whether the last sweep of a server's ring found no page at all.

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use crate::{DataPath, Fault, Instant};
+use crate::transfer::DataPath;
+use crate::{Fault, Instant};
 
 /// Hears how a client stands with one server. It runs on the background thread.
 pub trait SessionListener {

@@ -4,6 +4,7 @@
 mod catch_up;
 mod listener;
 mod membership;
+mod prober;
 mod search;
 mod serve;
 mod warden;
@@ -12,15 +13,15 @@ mod watch;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures_util::future::{Either, select, try_join};
-use keelring_verbs::ConnectError;
+use keelring_verbs::{ConnectError, Silence};
 
 use catch_up::CatchUp;
 pub use listener::SessionListener;
 pub use membership::AddressListener;
 pub(crate) use membership::Membership;
+use prober::Prober;
 use serve::Service;
 pub use warden::run_warden;
 use watch::Watch;
@@ -29,7 +30,7 @@ use crate::cache::Refiller;
 use crate::layout::ServerState;
 use crate::lease::Seat;
 use crate::settings;
-use crate::timing::{MISPLACED_LEASES, RECONNECT, SCAN_PERIOD, VALIDITY_WINDOW};
+use crate::timing::{MISPLACED_LEASES, RECONNECT, SCAN_PERIOD, SILENT_AFTER, VALIDITY_WINDOW};
 use crate::{Branch, Connection, Fault, Server, Unusable};
 
 /// A client's dealings with one server.
@@ -44,24 +45,37 @@ pub(crate) struct Driver {
     pub refiller: Rc<Refiller>,
     /// Hears how the client stands with this server.
     pub listener: Rc<dyn SessionListener>,
+    pub prober: Prober,
 }
 
 impl Driver {
     /// Serves the workers until the client is closing and the seat has been left, or until the
     /// server is removed or the client evicted. Dropping this is a crash.
     pub async fn run(&self) {
+        let probing = self.prober.run(&*self.server.runtime, &self.refiller, self.number());
+        select(pin!(self.run_sessions()), pin!(probing)).await;
+    }
+
+    async fn run_sessions(&self) {
         let (mut seat, mut watch) = (None, Watch::default());
         // For how long other memory has answered since we last met our own.
-        let mut misplaced = Duration::ZERO;
+        let mut misplaced = Silence::new(self.server.runtime.now(), VALIDITY_WINDOW);
         loop {
             let began = self.server.runtime.now();
             let fault = match self.open().await {
+                // An attempt that fails so soon was refused, and not lost.
+                Err(fault) if self.server.runtime.now() < began + SILENT_AFTER => {
+                    self.prober.give_up();
+                    fault
+                }
                 Err(fault) => fault,
                 Ok(conn) => {
-                    misplaced = Duration::ZERO;
+                    misplaced.reset(self.server.runtime.now());
                     let conn = Rc::new(conn);
                     self.membership.parcels.set_session(self.number(), Some(conn.clone()));
-                    let outcome = self.session(&conn, &mut seat, &mut watch).await;
+                    let session = self.session(&conn, &mut seat, &mut watch);
+                    let outcome = self.prober.beside(&conn, session).await;
+                    self.prober.doubt(&self.refiller, self.number());
                     self.membership.parcels.set_session(self.number(), None);
                     conn.session.end();
                     let Err(fault) = outcome else { return };
@@ -80,16 +94,18 @@ impl Driver {
             }
             self.shut(&fault);
             let patience = seat.as_ref().map(|seat| MISPLACED_LEASES * seat.lease_len());
-            if fault.ends_lease() || patience.is_some_and(|patience| misplaced >= patience) {
+            if fault.ends_lease()
+                || patience.is_some_and(|patience| misplaced.counted() >= patience)
+            {
                 self.lose(&mut seat);
             }
             if seat.is_none() && self.refiller.cache().is_closing() {
                 return;
             }
             pause_after(&self.server, &fault).await;
-            if fault.is_other_memory() {
-                // A pause of our own says nothing about the server.
-                misplaced += (self.server.runtime.now() - began).min(VALIDITY_WINDOW);
+            match fault.is_other_memory() {
+                true => _ = misplaced.look(self.server.runtime.now()),
+                false => misplaced.skip(self.server.runtime.now()),
             }
         }
     }
@@ -252,6 +268,9 @@ impl Driver {
     }
 
     fn shut(&self, why: &Fault) {
+        if let Fault::Unusable(_) = why {
+            self.prober.give_up();
+        }
         self.refiller.shut(self.number());
         self.listener.shut(why);
     }

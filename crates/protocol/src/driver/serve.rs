@@ -12,7 +12,8 @@ use crate::lease::Seat;
 use crate::parcels::Queue;
 use crate::policy::Backoff;
 use crate::timing::TICK;
-use crate::{Branch, Connection, DataPath, Fault, Instant, RingView};
+use crate::transfer::DataPath;
+use crate::{Branch, Connection, Fault, Instant, RingView};
 
 /// A seat at work under one session.
 pub(super) struct Service<'a> {
@@ -58,6 +59,7 @@ impl<'a> Service<'a> {
     pub async fn run(mut self) -> Result<(), Fault> {
         let conn = self.conn;
         self.seat.renew(conn).await?;
+        self.driver.prober.path.replace(Some(self.path.clone()));
         self.driver.listener.opened(self.path.clone());
         loop {
             if !self.parcel_queue.is_idle() {
@@ -222,6 +224,7 @@ impl<'a> Service<'a> {
         let (renewed_at, seat) = (self.seat.renewed_at(), &mut *self.seat);
         if std::mem::replace(&mut self.announced, renewed_at) != renewed_at {
             self.path.renewed(renewed_at);
+            self.path.answered(self.conn);
             self.refiller.trim_to_limit(self.server, &mut seat.leaving);
             self.refiller.renewed(self.server, renewed_at);
             self.driver.listener.renewed(renewed_at);

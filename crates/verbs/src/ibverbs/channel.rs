@@ -62,7 +62,7 @@ impl RdmaChannels {
 impl ChannelOpener for RdmaChannels {
     fn open(&self, class: Class) -> Result<Box<dyn Channel>, ChannelError> {
         if self.opener.node.gate.has_ended() {
-            return Err(session_ended());
+            return Err(ChannelError::SessionEnded);
         }
         self.used.0[class as usize].store(true, Relaxed);
         let spares = self.opener.spares(class);
@@ -117,7 +117,7 @@ impl RdmaChannel {
     fn try_advance(&mut self) -> Result<(), ChannelError> {
         let gate = &self.opener.node.gate;
         if gate.has_ended() {
-            return Err(session_ended());
+            return Err(ChannelError::SessionEnded);
         }
         if let ChannelState::Connecting(pending) = &self.state {
             let spares = self.opener.spares(self.class);
@@ -128,7 +128,7 @@ impl RdmaChannel {
                     Some(spare) => (spare, true),
                     None => return Ok(()),
                 },
-                Err(TryRecvError::Disconnected) => return Err(session_ended()),
+                Err(TryRecvError::Disconnected) => return Err(ChannelError::SessionEnded),
             };
             let before =
                 mem::replace(&mut self.state, ChannelState::Connected(Box::new(connection)));
@@ -182,6 +182,10 @@ impl Channel for RdmaChannel {
         }
     }
 
+    fn is_connected(&self) -> bool {
+        matches!(self.state, ChannelState::Connected(_))
+    }
+
     fn arm(&mut self) -> Option<Readiness<'_>> {
         if let ChannelState::Connected(connection) = &self.state
             && let Err(error) = connection.queue.completions().arm()
@@ -233,10 +237,6 @@ impl Drop for RdmaChannel {
             }
         }
     }
-}
-
-fn session_ended() -> ChannelError {
-    ChannelError::Broken("the session has ended".into())
 }
 
 impl From<Error> for ChannelError {

@@ -19,7 +19,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::task::{AbortHandle, spawn_local};
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::sleep;
 
 use super::channel::RdmaChannels;
 use super::completion::{EventChannel, SPIN};
@@ -32,7 +32,7 @@ use super::wire::{Offer, RemoteMemory};
 use crate::channel::ChannelOpener;
 use crate::tcp::wire::check;
 use crate::{
-    InDoubt, KeepAliveToken, Pending, Replies, SILENCE_MAX, ServerHello, Session, WorkList,
+    InDoubt, KeepAliveToken, Pending, Replies, SILENCE_MAX, ServerHello, Session, Silence, WorkList,
 };
 
 /// How long a work list polls before the thread's other tasks get a turn.
@@ -271,12 +271,9 @@ impl SessionCore {
     }
 
     /// Devices round their retry timers up, some by a lot, and verbs that wait at the gate have no
-    /// timer at all. So silence is timed here. Counting ticks leaves out the time in which this
-    /// process stood still.
+    /// timer at all. So silence is timed here.
     async fn await_idle(&self, events: &AsyncFd<WatchedEvents>) -> Result<(), InDoubt> {
-        let mut ticks = interval(TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut silence, mut seen) = (Duration::ZERO, None);
+        let (mut silence, mut seen) = (Silence::new(Instant::now(), TICK), None);
         loop {
             self.with(|requester| requester.queue.completions().arm())?;
             self.advance()?;
@@ -284,22 +281,22 @@ impl SessionCore {
             if is_idle {
                 return Ok(());
             } else if seen.replace(progress) != Some(progress) {
-                silence = Duration::ZERO;
-                ticks.reset();
-            } else if silence >= SILENCE_MAX && self.keep_alive {
-                return Err(silent());
-            } else if silence >= SILENCE_MAX {
+                silence.reset(Instant::now());
+            } else if silence.look(Instant::now()) >= SILENCE_MAX {
+                if self.keep_alive {
+                    return Err(silent());
+                }
                 self.silences.set(self.silences.get() + 1);
                 self.with(|requester| {
                     requester.abandon();
                     Ok(())
                 })?;
-                silence = Duration::ZERO;
+                silence.reset(Instant::now());
             }
             tokio::select! {
                 ready = events.readable() => ready.map_err(hung_up)?.clear_ready(),
                 () = self.unattended.notified() => {}
-                _ = ticks.tick() => silence += TICK,
+                () = sleep(silence.nap(SILENCE_MAX)) => {}
             }
         }
     }

@@ -3,7 +3,8 @@
 use std::fmt;
 use std::io;
 use std::net::{SocketAddr, TcpStream};
-use std::os::fd::AsFd;
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -20,6 +21,9 @@ use crate::channel::{
     Progress, Readiness,
 };
 use crate::handshake::{Hello, Purpose, SessionId};
+
+/// The bytes of a released READ pass through a buffer of this size.
+const SINK_LEN: usize = 16 << 10;
 
 /// What the channels of one session share with it.
 #[derive(Debug)]
@@ -50,7 +54,7 @@ impl Channels {
 
     fn check(&self) -> Result<(), ChannelError> {
         if self.ended.load(Acquire) {
-            return Err(ChannelError::Broken("the session has ended".into()));
+            return Err(ChannelError::SessionEnded);
         }
         Ok(())
     }
@@ -87,6 +91,8 @@ impl ChannelOpener for Opener {
             sent: 0,
             completed: 0,
             revocations_sent: 0,
+            sink: Vec::new(),
+            unacknowledged: 0,
         }))
     }
 
@@ -113,6 +119,10 @@ struct TcpChannel {
     sent: usize,
     completed: usize,
     revocations_sent: u64,
+    /// Where the bytes of released READs go. It is allocated by the first release.
+    sink: Vec<u8>,
+    /// The bytes in the socket's send queue, as last seen since the last send.
+    unacknowledged: libc::c_int,
 }
 
 /// One request and its reply. The vectors point into the list's own heap blocks, and into the
@@ -124,7 +134,8 @@ struct List {
     request: IoVectors,
     reply_header: Vec<u8>,
     reply: IoVectors,
-    reply_len: usize,
+    /// The bytes that the list moves.
+    len: usize,
 }
 
 impl TcpChannel {
@@ -139,7 +150,7 @@ impl TcpChannel {
             if !request.is_done() {
                 break;
             }
-            self.sent += 1;
+            (self.sent, self.unacknowledged) = (self.sent + 1, 0);
         }
         Ok(moved)
     }
@@ -152,7 +163,8 @@ impl TcpChannel {
             progress.moved |= unsafe { list.reply.receive(self.socket.as_fd()) }.map_err(broke)?;
             if list.reply.moved() >= REPLY_LEN {
                 let header = *list.reply_header.first_chunk().expect("`post` sized it");
-                check_reply(channel_wire::parse_reply_header(header), list.reply_len)?;
+                let expected_len = if list.is_write { 0 } else { list.len };
+                check_reply(channel_wire::parse_reply_header(header), expected_len)?;
             }
             if !list.reply.is_done() {
                 break;
@@ -183,7 +195,7 @@ impl Channel for TcpChannel {
 
         let payload = if list.is_write { &mut list.request } else { &mut list.reply };
         extents.iter().for_each(|extent| payload.push(extent.local, extent.len));
-        list.reply_len = if list.is_write { 0 } else { extents.iter().map(|at| at.len).sum() };
+        list.len = extents.iter().map(|extent| extent.len).sum();
     }
 
     fn poll(&mut self) -> Result<Progress, ChannelError> {
@@ -200,6 +212,32 @@ impl Channel for TcpChannel {
         progress.moved |= self.send().map_err(broke)?;
         self.receive(answerable, &mut progress)?;
         Ok(progress)
+    }
+
+    fn release(&mut self, bytes: Range<usize>) -> bool {
+        self.sink.resize(SINK_LEN, 0);
+        let sink = std::ptr::slice_from_raw_parts_mut(self.sink.as_mut_ptr(), SINK_LEN);
+        let mut start = 0;
+        for number in self.completed..self.posted {
+            let list = &mut self.lists[number % LISTS_MAX];
+            let in_reply = |at: usize| REPLY_LEN + at.saturating_sub(start).min(list.len);
+            list.reply.divert(in_reply(bytes.start)..in_reply(bytes.end), sink);
+            start += list.len;
+        }
+        true
+    }
+
+    /// A queue that has emptied does not count. The kernel of a stopped node still acknowledges a
+    /// small request, and may delay that acknowledgement.
+    fn is_delivering(&mut self) -> bool {
+        let mut queued: libc::c_int = 0;
+        // SAFETY: this request stores one integer.
+        unsafe { libc::ioctl(self.socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut queued) };
+        (1..std::mem::replace(&mut self.unacknowledged, queued)).contains(&queued)
+    }
+
+    fn is_connected(&self) -> bool {
+        self.dial.is_none()
     }
 
     fn arm(&mut self) -> Option<Readiness<'_>> {

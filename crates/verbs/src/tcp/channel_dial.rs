@@ -51,7 +51,7 @@ impl Dial {
         Ok((socket, Dial { handshake, status }))
     }
 
-    /// Says whether the handshake has succeeded, and sets `moved` if it got any further.
+    /// Says whether the handshake has succeeded, and sets `moved` if the node has sent anything.
     pub fn advance(&mut self, moved: &mut bool) -> Result<bool, ChannelError> {
         let outcome = self.handshake.as_mut().poll(&mut Context::from_waker(Waker::noop()));
         *moved |= self.status.moved.swap(false, Relaxed);
@@ -88,7 +88,8 @@ impl Unregistered {
         if outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
             return Poll::Pending;
         }
-        self.status.moved.store(true, Relaxed);
+        // A machine's kernel accepts the connection, and what we write, even if its node has stopped.
+        self.status.moved.fetch_or(!is_write, Relaxed);
         Poll::Ready(outcome)
     }
 }

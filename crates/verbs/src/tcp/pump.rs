@@ -11,7 +11,7 @@ use tokio::io::{AsyncRead, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::pipeline::Pipeline;
-use super::silence::Silence;
+use super::silence::SilenceTimer;
 use crate::{InDoubt, KeepAliveToken, KeptSocket, SILENCE_MAX};
 
 /// A session moves this much each way before the thread's other tasks get a turn.
@@ -29,7 +29,7 @@ pub(super) async fn run(
     pipeline: &RefCell<Pipeline>,
     token: &Cell<KeepAliveToken>,
 ) -> InDoubt {
-    let mut pump = Pump { stream, token, silence: Silence::new() };
+    let mut pump = Pump { stream, token, silence: SilenceTimer::new() };
     loop {
         if let Err(why) = poll_fn(|cx| pump.turn(&mut pipeline.borrow_mut(), cx)).await {
             return why;
@@ -41,7 +41,7 @@ pub(super) async fn run(
 struct Pump<'a> {
     stream: KeptSocket,
     token: &'a Cell<KeepAliveToken>,
-    silence: Silence,
+    silence: SilenceTimer,
 }
 
 impl Pump<'_> {
@@ -73,7 +73,7 @@ impl Pump<'_> {
                 Ok(len) => {
                     // Our own kernel accepts later requests whether or not the node is there.
                     if !pipeline.is_owed_a_reply() {
-                        self.silence.broken();
+                        self.silence.reset();
                     }
                     pipeline.mark_sent(len);
                     total += len;
@@ -102,7 +102,7 @@ impl Pump<'_> {
             if buffer.filled().is_empty() {
                 return Err(InDoubt("the memory node hung up".into()));
             }
-            self.silence.broken();
+            self.silence.reset();
             pipeline.receive(buffer.filled(), self.token)?;
             total += buffer.filled().len();
         }

@@ -1,6 +1,7 @@
 //! Sends and receives straight from and to many pieces of memory, with no copy but the kernel's.
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd};
 
 /// The most pieces that Linux takes in one call.
@@ -35,6 +36,22 @@ impl IoVectors {
                 last.iov_len += len;
             }
             _ => self.pieces.push(libc::iovec { iov_base: first, iov_len: len }),
+        }
+    }
+
+    /// Makes those of these bytes that have not moved yet go to `sink`, one after another.
+    pub fn divert(&mut self, bytes: Range<usize>, sink: *mut [u8]) {
+        let mut start = self.moved;
+        for libc::iovec { iov_base, iov_len } in self.pieces.split_off(self.finished) {
+            let [from, to] =
+                [bytes.start, bytes.end].map(|at| at.saturating_sub(start).min(iov_len));
+            let sunk = (from..to).step_by(sink.len()).map(|at| sink.len().min(to - at));
+            let pieces = std::iter::once((iov_base, from))
+                .chain(sunk.map(|len| (sink.cast(), len)))
+                .chain([(iov_base.wrapping_byte_add(to), iov_len - to)]);
+            let pieces = pieces.filter(|&(_, len)| len > 0);
+            self.pieces.extend(pieces.map(|(iov_base, iov_len)| libc::iovec { iov_base, iov_len }));
+            start += iov_len;
         }
     }
 

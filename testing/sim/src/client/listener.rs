@@ -4,7 +4,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use keelring_protocol::cache::PageListener;
-use keelring_protocol::{DataPath, Fault, Instant, SessionListener, Unusable};
+use keelring_protocol::transfer::DataPath;
+use keelring_protocol::{Fault, Instant, SessionListener, Unusable};
 
 use super::{Client, Servers};
 use crate::trace::trace;
@@ -55,7 +56,7 @@ impl SessionListener for Sessions {
     fn opened(&self, path: Arc<DataPath>) {
         let client = &self.0;
         trace!(client.world(), client.process, "has its seat");
-        client.path.replace(Some(path));
+        client.route.path.replace(Some(path));
         client.opened_at.set(Some(client.world().now()));
     }
 
@@ -65,7 +66,6 @@ impl SessionListener for Sessions {
 
     fn shut(&self, why: &Fault) {
         trace!(self.0.world(), self.0.process, "cannot use the server: {why}");
-        self.0.path.take();
         if *why == Fault::Unusable(Unusable::Draining) {
             self.0.opened_at.take();
             self.0.checker(|checker, this| checker.left_seat(this));

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use keelring_protocol::cache::{self, Cache, Flush, Handle};
 use keelring_protocol::parcels::Parcels;
-use keelring_protocol::{Background, ClientConfig, DataPath, Instant, Policy};
+use keelring_protocol::{Background, ClientConfig, Instant, Policy};
 
 use listener::Sessions;
 
@@ -21,6 +21,7 @@ use crate::client_view::ClientView;
 use crate::executor::Time;
 use crate::platform::Simulated;
 use crate::process::Process;
+use crate::route::Route;
 use crate::trace::trace;
 use crate::world::World;
 use crate::{fabric, operator};
@@ -48,7 +49,7 @@ pub(crate) struct Client {
     pub view: Rc<ClientView>,
     world: Rc<World>,
     pub parcels: Rc<Parcels>,
-    pub path: RefCell<Option<Arc<DataPath>>>,
+    pub route: Route,
     servers: Rc<Servers>,
     last_collected: RefCell<Vec<u32>>,
     /// Whether the lease was lost and no worker's call has said so yet.
@@ -118,10 +119,10 @@ impl Client {
         servers: &Rc<Servers>,
     ) -> Rc<Client> {
         let client = Rc::new(Client {
+            route: Route::new(world, &process, cache),
             view: Rc::new(ClientView::new(process, cache.clone())),
             world: world.clone(),
             parcels: parcels.clone(),
-            path: RefCell::default(),
             servers: servers.clone(),
             last_collected: RefCell::default(),
             is_loss_unreported: Cell::new(false),

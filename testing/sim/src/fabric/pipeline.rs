@@ -119,7 +119,13 @@ impl Pipeline {
     ) {
         let process = &ends.process;
         let held_until = process.requests_cut.until().max(self.held_until.get());
-        let leaves_at = process.time().max(held_until);
+        let mut leaves_at = process.time().max(held_until);
+        if posted.revoked.is_none() {
+            // A channel's lists have crossed the shared link already.
+            let env = &process.env;
+            leaves_at = leaves_at.max(env.network.transmit(env.now(), 0))
+                + env.network.retransmissions(&env.rng, process.delay());
+        }
         extend(&self.last_arrival, leaves_at + flight + process.delay_at(leaves_at) / 2);
         let arrives_at = self.last_arrival.get();
         extend(&process.env.node.last_arrival, arrives_at);

@@ -7,6 +7,7 @@ mod fleets;
 mod garbage;
 mod grabs;
 mod leases;
+mod links;
 mod operations;
 mod operators;
 mod ordeals;
@@ -52,6 +53,8 @@ pub enum Suite {
     Operations,
     /// Storms in which workers stall in the middle of their reads and writes.
     Transfers,
+    /// Transfers with short deadlines, on slow, full and lossy links, and to silent servers.
+    Links,
     /// Large grabs that compete, grabs that are raced, and calls that must wake the background thread.
     Grabs,
     /// Storms on clients that seal, read, list and free parcels, and join and close groups.
@@ -68,7 +71,7 @@ pub enum Suite {
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 19] = [
+    pub const ALL: [(&str, Suite); 20] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("coincidences", Suite::Coincidences),
@@ -82,6 +85,7 @@ impl Suite {
         ("leases", Suite::Leases),
         ("operations", Suite::Operations),
         ("transfers", Suite::Transfers),
+        ("links", Suite::Links),
         ("grabs", Suite::Grabs),
         ("parcels", Suite::Parcels),
         ("handovers", Suite::Handovers),
@@ -111,6 +115,7 @@ impl Suite {
             Suite::Operators => operators::SCRIPTED.end,
             Suite::Reboots => 300,
             Suite::Transfers => 1_500,
+            Suite::Links => 8 * links::COUNT,
             Suite::Grabs => 50 * grabs::COUNT,
         }
     }
@@ -136,6 +141,7 @@ impl Suite {
             Suite::Removals => removals::run(seed, traced),
             Suite::Operators => operators::run(seed, traced),
             Suite::Reboots => reboots::run(seed, traced),
+            Suite::Links => links::run(seed, traced),
             Suite::Grabs => grabs::run(seed, traced),
         }
     }

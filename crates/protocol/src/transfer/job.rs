@@ -1,0 +1,49 @@
+//! The part of a transfer that concerns one server.
+
+use keelring_verbs::channel::{Direction, Extent};
+
+use crate::Instant;
+
+/// The bytes that one transfer moves to or from one server.
+#[derive(Debug)]
+pub struct Job {
+    /// The job runs only while the client holds this lease. The pages need not be the client's own.
+    pub lease: u32,
+    /// Which way the bytes move.
+    pub direction: Direction,
+    /// The extents to move. Their addresses count from the start of page zero.
+    pub extents: Vec<Extent>,
+    /// The extent, if any, that runs only after all those before it. It begins a list.
+    pub fence: Option<usize>,
+    /// When the job fails, if it has not ended.
+    pub deadline: Instant,
+    /// Whether the job waits for a silent server until its deadline.
+    pub is_patient: bool,
+}
+
+impl Job {
+    /// Cuts an extent in two, after `len` bytes.
+    pub(super) fn split(&mut self, index: usize, len: usize) {
+        let whole = self.extents[index];
+        self.extents[index].len = len;
+        let (address, local) =
+            (whole.address.wrapping_add(len as u64), whole.local.wrapping_add(len));
+        self.extents.insert(index + 1, Extent { address, local, len: whole.len - len });
+        self.fence = self.fence.map(|fence| fence + usize::from(fence > index));
+    }
+}
+
+/// Why a job failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobError {
+    /// The server is silent or its channels break, or the lease is no longer held.
+    Unreachable,
+    /// The deadline has passed, although the server answers.
+    TimedOut,
+    /// The node has no memory to put behind a page that was written.
+    NoSpace,
+    /// A page's number is beyond the server's last page.
+    NoSuchPage,
+    /// This machine refused a channel or a thread, with this `errno` if there was one.
+    Resources(Option<i32>),
+}

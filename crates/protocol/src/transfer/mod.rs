@@ -1,0 +1,34 @@
+//! Every decision about reading and writing the contents of pages.
+//!
+//! A [`Job`] is the part of a transfer that concerns one server. A [`Pipeline`] runs jobs over a
+//! channel that it borrows from a [`ChannelPool`], under the rules of the session's [`DataPath`].
+//! The worker that owns the pipeline supplies the clock and the channels, as a [`Host`], and does
+//! the sleeping. Nothing here touches the memory that a job names.
+//!
+//! Three rules keep an overload from feeding itself:
+//!
+//! - **A caller's deadline destroys no shared progress.** A handshake goes on after its caller has
+//!   left, and the reply to an expired READ is drained. Only a WRITE that has left costs its channel.
+//! - **While anything is heard from a server, only the deadline ends a transfer.**
+//! - **A channel has no more in flight than it can move promptly,** so renewals meet short queues.
+
+mod host;
+mod job;
+mod path;
+mod pipeline;
+mod pool;
+mod slots;
+mod window;
+
+pub use host::{Host, Wire};
+pub use job::{Job, JobError};
+pub use path::DataPath;
+pub(crate) use path::Liveness;
+pub use pipeline::{Pipeline, Waiting};
+pub use pool::ChannelPool;
+pub use slots::{Slots, WaitQueue};
+
+/// The model-checking tests compile `slots` against another version of this.
+mod sync {
+    pub use std::sync::atomic::AtomicU64;
+}

@@ -1,0 +1,169 @@
+//! A few channels to one server, which threads borrow in turn.
+//!
+//! A channel goes back to the pool as it is, even in mid-handshake or with READs still to drain,
+//! and its next borrower carries on. A thread that is stalled holds up only the one channel that it
+//! has borrowed, because no lock covers more than one slot.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use keelring_verbs::Silence;
+use keelring_verbs::channel::Class;
+
+use super::host::Host;
+use super::path::{DataPath, Permit};
+use super::slots::Slots;
+use super::window::Window;
+use crate::Instant;
+
+/// How long a slot is left out after its channel could not be opened.
+const SUSPENSION: Duration = Duration::from_secs(1);
+
+/// A channel, and all that outlasts one borrower.
+pub(super) struct Open<W> {
+    /// This comes first, so that the channel is dropped before the permits of its lists.
+    pub wire: W,
+    pub path: Arc<DataPath>,
+    pub lists: VecDeque<Posted>,
+    pub window: Window,
+    /// How long the handshake or the lists have made no progress.
+    pub silence: Silence<Instant>,
+    /// Whether the channel has ever completed a list.
+    pub has_worked: bool,
+}
+
+/// An outstanding list.
+pub(super) struct Posted {
+    /// A probe needs none, because it touches no page.
+    pub permit: Option<Permit>,
+    /// The list has the next so many extents of its pipeline's queue, or none if it only drains.
+    pub extents: usize,
+    pub bytes: usize,
+    pub at: Instant,
+}
+
+/// A slot is empty until its channel is opened, and while it is borrowed.
+type Slot<W> = Mutex<Option<Open<W>>>;
+
+/// The channels of one class to one server.
+pub struct ChannelPool<H: Host> {
+    class: Class,
+    slots: Box<[Slot<H::Wire>]>,
+    free: Slots,
+    queue: H::Queue,
+    // Each of these masks has one bit for each slot, as it was when it was last given back.
+    /// The slots whose channel has completed a list.
+    working: AtomicU32,
+    /// The slots whose channel is yet to carry a list, and those whose channel is draining.
+    untried: AtomicU32,
+    draining: AtomicU32,
+    suspended: AtomicU32,
+    suspended_until: AtomicU64,
+}
+
+impl<H: Host> ChannelPool<H> {
+    /// A pool of up to 32 slots, which have no channels yet.
+    pub fn new(class: Class, slots: usize) -> Self {
+        let (queue, working, untried, draining, suspended, suspended_until) = Default::default();
+        let (free, slots) = (Slots::new(slots), (0..slots).map(|_| Mutex::new(None)).collect());
+        Self { class, slots, free, queue, working, untried, draining, suspended, suspended_until }
+    }
+
+    /// What the pool's channels are used for.
+    pub fn class(&self) -> Class {
+        self.class
+    }
+
+    /// Where the threads sleep that wait for one of the pool's slots.
+    pub fn queue(&self) -> &H::Queue {
+        &self.queue
+    }
+
+    /// Closes the channels that nobody has borrowed.
+    pub fn close_idle(&self) {
+        let mut idle: Vec<_> = std::iter::from_fn(|| self.try_borrow(Instant::NEVER)).collect();
+        idle.iter_mut().for_each(|borrowed| borrowed.open = None);
+    }
+
+    pub(super) fn try_borrow(&self, now: Instant) -> Option<Borrowed<'_, H>> {
+        if self.suspended.load(Relaxed) != 0 && now.0 >= self.suspended_until.load(Relaxed) {
+            let suspended = self.suspended.swap(0, SeqCst);
+            let slots = (0..u32::BITS).filter(|slot| suspended >> slot & 1 == 1);
+            slots.for_each(|slot| self.free.give_back(slot, &self.queue));
+        }
+        self.borrow(Slots::take)
+    }
+
+    /// Borrows the slot that `take` gets. A channel is opened only when no other is free, or when
+    /// the free ones are draining, since those may be stuck.
+    pub(super) fn borrow(
+        &self,
+        take: impl FnOnce(&Slots, &[u32]) -> Option<u32>,
+    ) -> Option<Borrowed<'_, H>> {
+        let [working, untried, draining] =
+            [&self.working, &self.untried, &self.draining].map(|mask| mask.load(Relaxed));
+        let slot = take(&self.free, &[working & !draining, untried, !draining])?;
+        Some(Borrowed { pool: self, slot, open: self.contents(slot).take(), is_suspended: false })
+    }
+
+    pub(super) fn has_waiters(&self) -> bool {
+        self.free.has_waiters()
+    }
+
+    fn contents(&self, slot: u32) -> MutexGuard<'_, Option<Open<H::Wire>>> {
+        self.slots[slot as usize].lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl<H: Host> fmt::Debug for ChannelPool<H> {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.debug_struct("ChannelPool").field("class", &self.class).finish_non_exhaustive()
+    }
+}
+
+/// One slot, and its channel if it has one. Dropping this gives both back.
+pub(super) struct Borrowed<'a, H: Host> {
+    pool: &'a ChannelPool<H>,
+    slot: u32,
+    pub open: Option<Open<H::Wire>>,
+    is_suspended: bool,
+}
+
+impl<H: Host> Borrowed<'_, H> {
+    /// Gives back a slot whose channel could not be opened. If another slot has a working channel,
+    /// this one is left out for a while, so that the threads share what they have. It says whether
+    /// that is so.
+    pub fn suspend(mut self, now: Instant) -> bool {
+        let others = !(1 << self.slot);
+        self.is_suspended = self.pool.working.fetch_and(others, SeqCst) & others != 0;
+        self.pool.suspended_until.store((now + SUSPENSION).0, Relaxed);
+        self.is_suspended
+    }
+}
+
+impl<H: Host> Drop for Borrowed<'_, H> {
+    fn drop(&mut self) {
+        let (pool, bit) = (self.pool, 1 << self.slot);
+        // Only a pipeline that is dropped half-way leaves lists that still name a caller's memory.
+        let open = (self.open.take())
+            .filter(|open| !open.path.has_ended() && open.lists.iter().all(|at| at.extents == 0));
+        let note = |mask: &AtomicU32, is_so: fn(&Open<H::Wire>) -> bool| {
+            if open.as_ref().is_some_and(is_so) != (mask.load(Relaxed) & bit != 0) {
+                mask.fetch_xor(bit, SeqCst);
+            }
+        };
+        note(&pool.working, |open| open.has_worked);
+        note(&pool.untried, |open| !open.has_worked && open.lists.is_empty());
+        note(&pool.draining, |open| !open.lists.is_empty());
+        *pool.contents(self.slot) = open;
+        if self.is_suspended {
+            pool.suspended.fetch_or(bit, SeqCst);
+        } else {
+            pool.free.give_back(self.slot, &pool.queue);
+        }
+    }
+}
