@@ -17,6 +17,8 @@ pub(crate) struct Calls {
     pub(crate) pages: u64,
     /// The pages that they wrote and read back whole.
     pub(crate) bulk_pages: u64,
+    /// Their reads and writes that failed.
+    pub(crate) failed_transfers: u64,
     /// The processor time that workers spent inside reads and writes.
     pub(crate) transfer_cpu_ns: u64,
 }
@@ -31,6 +33,7 @@ impl Calls {
         self.late += other.late;
         self.pages += other.pages;
         self.bulk_pages += other.bulk_pages;
+        self.failed_transfers += other.failed_transfers;
         self.transfer_cpu_ns += other.transfer_cpu_ns;
     }
 

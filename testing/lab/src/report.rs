@@ -75,7 +75,7 @@ pub struct Report {
     /// The longest time for which a server's pages were still handed out after an outage began.
     pub silent_handout_s_max: Option<f64>,
     /// Those clients' grabs: `scheduled`, and of them `slow`, `refused`, `dropped`, `late`, and the
-    /// refusals that said `empty`.
+    /// refusals that said `empty`. Also their `failed_transfers`.
     pub calls: BTreeMap<String, u64>,
     /// Grabs that found the reserve empty.
     pub cold_grabs: u64,
@@ -222,6 +222,7 @@ impl Report {
             ("dropped", dropped),
             ("late", late),
             ("empty", empty),
+            ("failed_transfers", of_spared.failed_transfers),
         ];
         let geometry = workload.pool.geometry();
         Self {

@@ -126,6 +126,7 @@ impl<'a, A: Allocator> Contents<'a, A> {
         let cpu_ns = thread_cpu_ns();
         let result = self.site.call(notes, call);
         notes.calls.transfer_cpu_ns += thread_cpu_ns() - cpu_ns;
+        notes.calls.failed_transfers += u64::from(result.is_err());
         let (span, ()) = result.ok().filter(|_| A::IS_REAL)?;
         notes.times.push((Timed::Transfer, (span.seconds() * 1e9) as u64));
         Some(span)

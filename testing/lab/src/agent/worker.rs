@@ -251,7 +251,8 @@ impl<'a, A: Allocator> Worker<'a, A> {
     /// The timed loop. One reading of the clock ends a call and begins the next, so each time
     /// includes a reading and a turn of this loop.
     fn grab(&mut self, calls: usize, due: f64, first_call: Timed) {
-        let [late_at_ns, drop_at_ns] = [LATE_S, LATE_S_MAX].map(|s| ((due + s) * 1e9) as i64);
+        let [late_at_ns, miss_at_ns, drop_at_ns] =
+            [LATE_S, self.workload.load.miss_after_s, LATE_S_MAX].map(|s| ((due + s) * 1e9) as i64);
         let (sizes, first) = (self.sizes().take(calls), self.notes.grab_ns.len());
         self.card = (self.card + calls) % self.worker_pool.deck.len();
         self.notes.calls.scheduled += calls as u64;
@@ -270,6 +271,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
             let got = self.moving.len() - had;
             if result.is_ok() && got == size && after - before <= MISS_NS * size.div_ceil(64) as i64
             {
+                self.notes.calls.slow += u64::from(before > miss_at_ns);
                 before = after;
             } else {
                 if result.is_err() {

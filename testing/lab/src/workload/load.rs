@@ -17,6 +17,8 @@ pub struct Load {
     pub flat_out: bool,
     /// The pages that a thread grabs, call after call, each time that it wakes.
     pub run: u32,
+    /// A grab that begins this long after its due time is a miss, however fast it is.
+    pub miss_after_s: f64,
     /// For each size of grab in pages, its weight among the calls.
     pub sizes: BTreeMap<String, f64>,
     /// The least that a thread returns after a run, as a share of the pages that the run asked for.
@@ -124,6 +126,7 @@ impl Default for Load {
             pages_per_s: 1e6,
             flat_out: false,
             run: 256,
+            miss_after_s: 1.0,
             sizes: sizes.map(|(size, weight)| (size.into(), weight)).into(),
             returns_min: 0.5,
             short_lived_share: 0.5,
@@ -166,6 +169,7 @@ impl Load {
 
     pub(super) fn validate(&self, clients: u32) -> Result<()> {
         within("load.pages_per_s", self.pages_per_s, 0.0, 1e10)?;
+        within("load.miss_after_s", self.miss_after_s, 0.0, 1.0)?;
         within("load.run", self.run, 1.0, 65_536.0)?;
         ensure!(!self.sizes.is_empty(), "load.sizes is empty; try {{ 1 = 0.99, 64 = 0.01 }}");
         for (size, &weight) in &self.sizes {
