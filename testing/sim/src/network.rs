@@ -36,7 +36,7 @@ impl Network {
         self.node_free_at.get()
     }
 
-    /// What lost packets add to a round trip. Later packets never speed a repeat up, as on TCP they may.
+    /// What lost packets add to a round trip, if only the timer repeats them.
     pub fn retransmissions(&self, rng: &Rng, round_trip: Duration) -> Duration {
         let is_lost = || self.loss.get() > 0 && rng.percent(2 * self.loss.get());
         let repeats = (0..8).take_while(|_| is_lost()).count();

@@ -8,9 +8,11 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Poll, Waker};
 
+use futures_util::future::select;
 use keelring_protocol::layout::{LeaseWord, SlotState};
 use keelring_verbs::{InDoubt, KeepAliveToken, Op, Replies, Verb, WorkList};
 
@@ -28,6 +30,8 @@ struct Posted {
     verbs_left: Cell<usize>,
     /// Whether its channel has been revoked, so that its verbs have no effect.
     revoked: Option<Rc<Cell<bool>>>,
+    /// Until when its packet is lost, which holds up all behind it too.
+    lost_until: Cell<Time>,
     /// When the client has the replies, and the token that it has by then.
     answer: Cell<Option<(Time, KeepAliveToken)>>,
     waker: Cell<Option<Waker>>,
@@ -69,6 +73,7 @@ impl Pipeline {
             replies: RefCell::new(vec![0; work.reply_len()]),
             verbs_left: Cell::new(work.verbs().len()),
             revoked,
+            lost_until: Cell::default(),
             answer: Cell::new(None),
             waker: Cell::new(None),
             work,
@@ -120,13 +125,15 @@ impl Pipeline {
         let process = &ends.process;
         let held_until = process.requests_cut.until().max(self.held_until.get());
         let mut leaves_at = process.time().max(held_until);
-        if posted.revoked.is_none() {
-            // A channel's lists have crossed the shared link already.
-            let env = &process.env;
-            leaves_at = leaves_at.max(env.network.transmit(env.now(), 0))
-                + env.network.retransmissions(&env.rng, process.delay());
+        // A channel's lists have crossed the shared link already.
+        let is_on_session = posted.revoked.is_none();
+        if is_on_session {
+            leaves_at = leaves_at.max(process.env.network.transmit(process.env.now(), 0));
         }
         extend(&self.last_arrival, leaves_at + flight + process.delay_at(leaves_at) / 2);
+        if is_on_session && process.env.network.loss.get() > 0 {
+            self.risk_loss(ends, posted);
+        }
         let arrives_at = self.last_arrival.get();
         extend(&process.env.node.last_arrival, arrives_at);
         self.sent.borrow_mut().extend(verbs.map(|(verb, payload_at, reply_at)| Sent {
@@ -137,6 +144,20 @@ impl Pipeline {
             arrives_at,
         }));
         self.stirred.raise();
+    }
+
+    /// Loses a list's packet now and then. A packet that gets through shows the sender which earlier
+    /// ones were lost, so TCP repeats those a round trip later, without waiting for its timer.
+    fn risk_loss(&self, ends: &Endpoints, posted: &Posted) {
+        let (env, round_trip) = (&ends.process.env, ends.process.delay());
+        let arrives_at = self.last_arrival.get();
+        let retransmissions = || env.network.retransmissions(&env.rng, round_trip);
+        posted.lost_until.set(arrives_at + retransmissions());
+        if posted.lost_until.get() == arrives_at {
+            for earlier in self.outstanding.borrow().iter() {
+                earlier.lost_until.update(|at| at.min(arrives_at + round_trip + retransmissions()));
+            }
+        }
     }
 
     /// Since when the client has been waiting without news, if it is waiting.
@@ -166,8 +187,14 @@ impl Pipeline {
     pub async fn run(&self, ends: &Endpoints) {
         let world = &ends.world;
         loop {
-            let next = self.sent.borrow().front().map(|sent| sent.arrives_at);
+            let first =
+                self.sent.borrow().front().map(|at| (at.arrives_at, at.posted.lost_until.get()));
+            let (next, lost_until) = (first.map(|first| first.0), first.unwrap_or_default().1);
             match next {
+                Some(at) if lost_until > at.max(world.now()) => {
+                    select(pin!(self.stirred.wait()), pin!(world.executor.sleep_until(lost_until)))
+                        .await;
+                }
                 None if !ends.is_open() => return,
                 None => self.stirred.wait().await,
                 Some(at) if !admits(ends, at).await => break,
@@ -189,8 +216,9 @@ impl Pipeline {
 
     async fn orderly_step(&self, ends: &Endpoints) {
         let world = &ends.world;
-        let arrived = |sent: &Sent| sent.arrives_at <= world.now();
-        let count = self.sent.borrow().partition_point(arrived);
+        let arrived =
+            |sent: &&Sent| sent.arrives_at.max(sent.posted.lost_until.get()) <= world.now();
+        let count = self.sent.borrow().iter().take_while(arrived).count();
         if !world.scenario.atomic_gap.is_zero() {
             let is_atomic = |sent: &&Sent| sent.verb.op.is_atomic();
             let atomics = self.sent.borrow().iter().take(count).filter(is_atomic).count() as u32;
