@@ -134,6 +134,7 @@ impl Channel {
         for (address, len) in head.extents() {
             self.vectors.push(region.as_ptr().wrapping_add(address as usize), len);
         }
+        region.prefetch(head.extents().map(|(address, _)| address));
         self.phase = Phase::Storing;
     }
 
@@ -172,6 +173,7 @@ impl Channel {
         for (address, len) in head.extents() {
             region.sources(address, len, |first, len| self.vectors.push(first.cast_mut(), len));
         }
+        region.prefetch(head.extents().map(|(address, _)| address));
     }
 
     fn begin_reply(&mut self, outcome: Result<usize, Fault>) {

@@ -198,6 +198,20 @@ impl Region {
         }
     }
 
+    /// Has the processor translate these addresses now, all at once. A copy of scattered pages would
+    /// otherwise stop at each page to walk the page tables.
+    pub(crate) fn prefetch(&self, addresses: impl Iterator<Item = u64>) {
+        for byte in addresses.map(|address| self.as_ptr().wrapping_add(address as usize)) {
+            // SAFETY: a prefetch changes nothing, and cannot fault.
+            unsafe {
+                #[cfg(target_arch = "x86_64")]
+                std::arch::asm!("prefetcht0 [{}]", in(reg) byte, options(nostack, preserves_flags));
+                #[cfg(target_arch = "aarch64")]
+                std::arch::asm!("prfm pldl1keep, [{}]", in(reg) byte, options(nostack, preserves_flags));
+            }
+        }
+    }
+
     fn read_allocated(&self, address: u64, into: &mut [u8]) {
         let (head, rest) = into.split_at_mut(unaligned_len(address, into.len()));
         let (body, tail) = rest.as_chunks_mut::<8>();
