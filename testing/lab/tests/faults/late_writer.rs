@@ -66,7 +66,8 @@ fn inside_the_write_the_keep_alive_stops_it() {
 }
 
 /// The documented limit. It also shows that the test above aims at the right moment.
+/// Only the list that had passed its check lands, and a channel chooses how long its lists are.
 #[test]
 fn inside_the_write_nothing_else_does() {
-    assert_eq!(overwritten(false, Frozen::InsideTheWrite), BATCH);
+    assert!((1..=BATCH).contains(&overwritten(false, Frozen::InsideTheWrite)));
 }
