@@ -142,6 +142,20 @@ typedef void (*keelring_parcel_visitor)(void *context,
                                         size_t key_len,
                                         const struct keelring_parcel_ref *reference);
 
+// How a parcel gets its pages. Start from keelring_default_store_options().
+typedef struct keelring_store_options {
+  // The sizeof this struct.
+  size_t size;
+  // How long one call waits for a full pool, or for room under the client's limit. With zero, the
+  // call fails as soon as the client knows that there is no room.
+  uint64_t full_wait_us;
+  // How long one call may take, and so wait for a silent server; or zero, for the client's
+  // transfer deadline.
+  uint64_t deadline_us;
+  // Unless this is zero, the whole parcel goes to one server. keelring_parcel_server() names it.
+  uint64_t one_server;
+} keelring_store_options;
+
 // Bytes of one page, and the local memory that they are read into or written from. One list may
 // name a page many times. The buffers of a read must not overlap.
 typedef struct keelring_range {
@@ -327,6 +341,18 @@ enum keelring_status keelring_put_parcel(const struct keelring_group *group,
                                          size_t len,
                                          struct keelring_parcel_ref *reference);
 
+// Fills in the default options for storing a parcel.
+enum keelring_status keelring_default_store_options(struct keelring_store_options *options);
+
+// The same as keelring_put_parcel(), with options. They may be null, for the defaults.
+enum keelring_status keelring_put_parcel_with(const struct keelring_group *group,
+                                              const struct keelring_store_options *options,
+                                              const void *key,
+                                              size_t key_len,
+                                              const void *from,
+                                              size_t len,
+                                              struct keelring_parcel_ref *reference);
+
 // Seals the first `len` bytes of `count` pages that the caller has written. They must end in the
 // last page. No byte is copied.
 //
@@ -345,6 +371,11 @@ enum keelring_status keelring_seal_pages(const struct keelring_group *group,
 enum keelring_status keelring_begin_parcel(const struct keelring_group *group,
                                            struct keelring_parcel_writer **writer);
 
+// The same as keelring_begin_parcel(), with options. They may be null, for the defaults.
+enum keelring_status keelring_begin_parcel_with(const struct keelring_group *group,
+                                                const struct keelring_store_options *options,
+                                                struct keelring_parcel_writer **writer);
+
 // Appends bytes to a parcel that has been begun.
 enum keelring_status keelring_append_to_parcel(struct keelring_parcel_writer *writer,
                                                const void *from,
@@ -362,6 +393,11 @@ enum keelring_status keelring_discard_parcel(struct keelring_parcel_writer *writ
 // Gives a parcel's length in bytes. The reference alone says that, so the parcel may be gone.
 enum keelring_status keelring_parcel_len(const struct keelring_parcel_ref *reference,
                                          uint64_t *len);
+
+// Gives the number of the server that has a parcel's root. If the parcel was stored on one server,
+// this is that server. The reference alone says that, so the parcel may be gone.
+enum keelring_status keelring_parcel_server(const struct keelring_parcel_ref *reference,
+                                            uint32_t *server);
 
 // Reads exactly `len` sealed bytes of a parcel, from `offset` on. The client need not be a member
 // of the parcel's group. After a failure the buffer is unchanged or all zeros.

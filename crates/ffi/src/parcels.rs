@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use keelring::{Error, Invalid, LeaseId, PAGE_SIZE};
 
+use crate::Client;
+use crate::args::{self, Versioned};
 use crate::handle::{self, Handle};
 use crate::status::{Result, Status, call};
-use crate::{Client, args};
 
 /// The longest key of a parcel, in bytes.
 pub const KEELRING_KEY_MAX: usize = 64;
@@ -42,6 +43,52 @@ impl ParcelRef {
 impl From<keelring::ParcelRef> for ParcelRef {
     fn from(reference: keelring::ParcelRef) -> ParcelRef {
         ParcelRef { bytes: reference.to_bytes() }
+    }
+}
+
+/// How a parcel gets its pages. Start from keelring_default_store_options().
+#[repr(C)]
+#[derive(Clone, Copy, Debug)]
+pub struct StoreOptions {
+    /// The sizeof this struct.
+    pub size: usize,
+    /// How long one call waits for a full pool, or for room under the client's limit. With zero, the
+    /// call fails as soon as the client knows that there is no room.
+    pub full_wait_us: u64,
+    /// How long one call may take, and so wait for a silent server; or zero, for the client's
+    /// transfer deadline.
+    pub deadline_us: u64,
+    /// Unless this is zero, the whole parcel goes to one server. keelring_parcel_server() names it.
+    pub one_server: u64,
+}
+
+// SAFETY: it has only words.
+unsafe impl Versioned for StoreOptions {
+    const SIZE_MIN: usize = 32;
+}
+
+impl Default for StoreOptions {
+    fn default() -> StoreOptions {
+        let full_wait_us = keelring::StoreOptions::default().full_wait.as_micros() as u64;
+        StoreOptions { size: size_of::<Self>(), full_wait_us, deadline_us: 0, one_server: 0 }
+    }
+}
+
+impl StoreOptions {
+    /// # Safety
+    ///
+    /// `options` is null, or valid for the size that it gives.
+    unsafe fn load(options: *const StoreOptions) -> Result<keelring::StoreOptions> {
+        let mut chosen = keelring::StoreOptions::default();
+        if !options.is_null() {
+            // SAFETY: the caller's promise.
+            let options = unsafe { StoreOptions::default().overlay(options, "options") }?;
+            chosen.full_wait = Duration::from_micros(options.full_wait_us);
+            chosen.deadline =
+                Some(Duration::from_micros(options.deadline_us)).filter(|it| !it.is_zero());
+            chosen.one_server = options.one_server != 0;
+        }
+        Ok(chosen)
     }
 }
 
@@ -149,10 +196,32 @@ pub unsafe extern "C" fn keelring_put_parcel(
     reference: *mut ParcelRef,
 ) -> Status {
     // SAFETY: the header's rules for pointers.
+    unsafe { keelring_put_parcel_with(group, std::ptr::null(), key, key_len, from, len, reference) }
+}
+
+/// Fills in the default options for storing a parcel.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_default_store_options(options: *mut StoreOptions) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe { StoreOptions::default().store(options, "options") })
+}
+
+/// The same as keelring_put_parcel(), with options. They may be null, for the defaults.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_put_parcel_with(
+    group: *const Group,
+    options: *const StoreOptions,
+    key: *const c_void,
+    key_len: usize,
+    from: *const c_void,
+    len: usize,
+    reference: *mut ParcelRef,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
     call(|| unsafe {
         let (group, reference) = (borrow(group, "group")?, args::not_null(reference, "reference")?);
-        reference
-            .write(group.0.put(bytes(key, key_len, "key")?, bytes(from, len, "from")?)?.into());
+        let (key, from) = (bytes(key, key_len, "key")?, bytes(from, len, "from")?);
+        reference.write(group.0.put_with(key, from, StoreOptions::load(options)?)?.into());
         Ok(())
     })
 }
@@ -204,9 +273,21 @@ pub unsafe extern "C" fn keelring_begin_parcel(
     writer: *mut *mut ParcelWriter,
 ) -> Status {
     // SAFETY: the header's rules for pointers.
+    unsafe { keelring_begin_parcel_with(group, std::ptr::null(), writer) }
+}
+
+/// The same as keelring_begin_parcel(), with options. They may be null, for the defaults.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_begin_parcel_with(
+    group: *const Group,
+    options: *const StoreOptions,
+    writer: *mut *mut ParcelWriter,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
     call(|| unsafe {
         let (group, writer) = (borrow(group, "group")?, args::not_null(writer, "writer")?);
-        writer.write(Box::into_raw(Box::new(ParcelWriter(group.0.writer()))));
+        let begun = group.0.writer_with(StoreOptions::load(options)?);
+        writer.write(Box::into_raw(Box::new(ParcelWriter(begun))));
         Ok(())
     })
 }
@@ -254,6 +335,21 @@ pub unsafe extern "C" fn keelring_parcel_len(reference: *const ParcelRef, len: *
     // SAFETY: the header's rules for pointers.
     call(|| unsafe {
         args::not_null(len, "len")?.write(borrow(reference, "reference")?.decode()?.len());
+        Ok(())
+    })
+}
+
+/// Gives the number of the server that has a parcel's root. If the parcel was stored on one server,
+/// this is that server. The reference alone says that, so the parcel may be gone.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_parcel_server(
+    reference: *const ParcelRef,
+    server: *mut u32,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe {
+        let reference = borrow(reference, "reference")?.decode()?;
+        args::not_null(server, "server")?.write(reference.server() as u32);
         Ok(())
     })
 }

@@ -2,9 +2,8 @@
 
 use std::collections::VecDeque;
 use std::ffi::c_void;
-use std::pin::Pin;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
-use std::task::{Context, Poll, Wake, Waker};
+use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
 use keelring::Transfer;
@@ -45,8 +44,6 @@ struct State {
     transfers: Slab<(Transfer<PinGuard>, usize)>,
     /// The keys of those that have ended, oldest first.
     ended: VecDeque<usize>,
-    /// The outcomes of those that had ended before they could be put in the slab.
-    ended_at_once: VecDeque<((keelring::Result<()>, PinGuard), usize)>,
     sleepers: usize,
 }
 
@@ -77,31 +74,24 @@ impl Shared {
         }
     }
 
-    fn add(self: &Arc<Self>, mut transfer: Transfer<PinGuard>, user_data: *mut c_void) {
+    fn add(self: &Arc<Self>, transfer: Transfer<PinGuard>, user_data: *mut c_void) {
         let (mut state, user_data) = (self.lock(), user_data.expose_provenance());
-        let notifier = Notifier { shared: self.clone(), key: state.transfers.vacant_key() };
-        let waker = Waker::from(Arc::new(notifier));
-        match Pin::new(&mut transfer).poll(&mut Context::from_waker(&waker)) {
-            Poll::Pending => drop(state.transfers.insert((transfer, user_data))),
-            Poll::Ready(outcome) => {
-                state.ended_at_once.push_back((outcome, user_data));
-                self.notify(state);
-            }
+        let key = state.transfers.vacant_key();
+        let waker = Waker::from(Arc::new(Notifier { shared: self.clone(), key }));
+        let has_ended = transfer.poll_finished(&mut Context::from_waker(&waker)).is_ready();
+        state.transfers.insert((transfer, user_data));
+        if has_ended {
+            state.ended.push_back(key);
+            self.notify(state);
         }
     }
 }
 
 impl State {
-    fn has_ended(&self) -> bool {
-        !self.ended.is_empty() || !self.ended_at_once.is_empty()
-    }
-
     /// Collects one completion, which unpins the transfer's pages.
     fn collect(&mut self) -> Option<Completion> {
-        let ((result, _guard), user_data) = self.ended_at_once.pop_front().or_else(|| {
-            let (transfer, user_data) = self.transfers.remove(self.ended.pop_front()?);
-            Some((transfer.wait(), user_data))
-        })?;
+        let (transfer, user_data) = self.transfers.remove(self.ended.pop_front()?);
+        let (result, _guard) = transfer.wait();
         let user_data = std::ptr::with_exposed_provenance_mut(user_data);
         Some(Completion { user_data, status: call(|| Ok(result?)) })
     }
@@ -198,7 +188,8 @@ pub unsafe extern "C" fn keelring_complete(
         if count > 0 && wait_us > 0 {
             state.sleepers += 1;
             let limit = Duration::from_micros(wait_us);
-            let waited = queue.changed.wait_timeout_while(state, limit, |state| !state.has_ended());
+            let waited =
+                queue.changed.wait_timeout_while(state, limit, |state| state.ended.is_empty());
             state = waited.unwrap_or_else(PoisonError::into_inner).0;
             state.sleepers -= 1;
         }
@@ -215,7 +206,7 @@ pub unsafe extern "C" fn keelring_queue_close(queue: *mut Queue) -> Status {
     // SAFETY: the header's rules for pointers.
     call(|| unsafe {
         let state = std::mem::take(&mut *Queue::open(queue)?.lock());
-        state.transfers.into_iter().for_each(|(_, (transfer, _))| drop(transfer.wait()));
+        state.transfers.into_iter().for_each(|(_, (transfer, _))| drop(transfer.discard()));
         drop(Box::from_raw(queue));
         Ok(())
     })

@@ -92,7 +92,9 @@ impl From<Error> for Failure {
             Error::Parcel(ParcelError::TableFull { .. } | ParcelError::TooManyGroups { .. }) => {
                 Status::KEELRING_TABLE_FULL
             }
-            Error::Parcel(ParcelError::Corrupt { .. }) => Status::KEELRING_CORRUPT,
+            Error::Parcel(ParcelError::Corrupt { .. }) | Error::Corrupt { .. } => {
+                Status::KEELRING_CORRUPT
+            }
             Error::Evicted => Status::KEELRING_EVICTED,
             Error::LeaseLost { .. } => Status::KEELRING_LEASE_LOST,
             Error::Closed => Status::KEELRING_CLOSED,

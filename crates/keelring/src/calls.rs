@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::Thread;
 use std::time::Duration;
 
+use keelring_protocol::Instant;
 use keelring_protocol::cache::{Cache, Platform};
 use keelring_protocol::parcels::{Member, Parcels};
 use tokio::task::spawn_local;
@@ -66,12 +67,21 @@ impl Calls {
         &self,
         call: impl AsyncFnOnce(&Context) -> T + Send + 'static,
     ) -> Result<T> {
+        self.run_until(clock::now() + self.deadline, call)
+    }
+
+    /// The same, for a call that has a deadline of its own.
+    pub fn run_until<T: Send + 'static>(
+        &self,
+        until: Instant,
+        call: impl AsyncFnOnce(&Context) -> T + Send + 'static,
+    ) -> Result<T> {
         let (is_over, caller) = (AtomicBool::new(false), std::thread::current());
         let reply = Arc::new(Reply { result: Mutex::new(None), is_over, caller });
         let sender = Sender(reply.clone());
         self.post(async move |context| sender.send(call(context).await));
 
-        let until = clock::now() + self.deadline + GRACE;
+        let until = until + GRACE;
         while !reply.is_over.load(Acquire) {
             if clock::now() >= until {
                 return Err(Busy::TimedOut.into());

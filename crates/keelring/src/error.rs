@@ -61,6 +61,15 @@ pub enum Error {
         /// The server's place in the pool file.
         server: usize,
     },
+    /// The pages of a stream hold something other than what was written to them.
+    #[error(
+        "the pages at byte {offset} of this stream fail their checksum; run the job again, and \
+         check the servers' memory and that their keep-alive is on"
+    )]
+    Corrupt {
+        /// Where in the stream the corrupt chunk starts.
+        offset: u64,
+    },
     /// A call on a group or a parcel has failed for a reason of its own.
     #[error(transparent)]
     Parcel(#[from] ParcelError),
@@ -139,7 +148,7 @@ impl From<Error> for io::Error {
             Error::Closed | Error::Forked | Error::Evicted => Kind::NotConnected,
             Error::NoSpace { .. } => Kind::StorageFull,
             Error::Parcel(ParcelError::Gone | ParcelError::GroupEnded { .. }) => Kind::NotFound,
-            Error::Parcel(ParcelError::Corrupt { .. }) => Kind::InvalidData,
+            Error::Parcel(ParcelError::Corrupt { .. }) | Error::Corrupt { .. } => Kind::InvalidData,
             Error::Parcel(_) => Kind::OutOfMemory,
             Error::Invalid(_) => Kind::InvalidInput,
             Error::Io { source, .. } => source.kind(),
@@ -150,6 +159,18 @@ impl From<Error> for io::Error {
 }
 
 impl Error {
+    /// Whether the pool had no room, or a limit allowed no more. The data can then go elsewhere.
+    pub fn is_full(&self) -> bool {
+        use ParcelError::{OverLimit, TableFull, TooManyGroups};
+        matches!(
+            self,
+            Error::Empty
+                | Error::Busy(Busy::TooFew | Busy::OverLimit)
+                | Error::NoSpace { .. }
+                | Error::Parcel(OverLimit | TableFull { .. } | TooManyGroups { .. })
+        )
+    }
+
     pub(crate) fn io<E: Into<io::Error>>(action: impl Into<String>) -> impl FnOnce(E) -> Error {
         |error| Error::Io { action: action.into(), source: error.into() }
     }

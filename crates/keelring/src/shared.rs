@@ -96,7 +96,8 @@ impl Shared {
         platform::holds(&self.cache, lease)
     }
 
-    /// Says why the pages of a lease are not this client's, unless they are.
+    /// Says why the pages of a lease are not this client's, unless they are. The error clears the
+    /// notice of a lost lease, so it must reach the user. Use [`holds`](Self::holds) otherwise.
     pub fn check(&self, lease: LeaseId) -> Result<()> {
         if self.holds(lease) {
             return Ok(());
@@ -109,7 +110,7 @@ impl Shared {
         Err(Error::LeaseLost { server: lease.server(), lease })
     }
 
-    /// The error for a refusal. It allocates only if no server can be used at all.
+    /// The error for a refusal, which must reach the user. It allocates only if no server can be used at all.
     #[cold]
     pub fn explain(&self, refusal: Refusal) -> Error {
         match refusal {
@@ -128,6 +129,7 @@ impl Shared {
                 unusable.unwrap_or(Busy::Unreachable(servers).into())
             }
             Refusal::LeaseLost(lease) => {
+                self.cache.report_loss(lease);
                 Error::LeaseLost { server: LeaseId(lease).server(), lease: LeaseId(lease) }
             }
             Refusal::Evicted => Error::Evicted,

@@ -37,6 +37,7 @@
 //! | `policy` | how many pages a client takes from which server, and when it gives |
 //! | [`cache`] | the reserves and outboxes between the workers and the background thread |
 //! | [`parcels`] | groups, and the pages that are sealed into them |
+//! | [`store`] | how parcels and streams get pages, and wait for their servers |
 //! | [`transfer`] | reading and writing the contents of pages |
 //! | `driver`    | one client's whole life on one server |
 //! | `background` | the one constructor of a client, [`Background::new`] |
@@ -61,6 +62,7 @@ mod ring;
 mod round_trips;
 mod runtime;
 pub mod settings;
+pub mod store;
 pub mod timing;
 pub mod transfer;
 pub mod tuning;

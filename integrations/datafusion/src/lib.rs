@@ -26,31 +26,31 @@ use bytes::Bytes;
 use datafusion_common::{DataFusionError, Result};
 use datafusion_execution::{SpillFile, SpillWriter, TempFileFactory};
 use futures_util::stream::{self, BoxStream};
-use keelring::Client;
-use keelring::stream::{PATIENCE, Reader, Stream};
+use keelring::stream::{Reader, Stream};
+use keelring::{Client, StoreOptions};
 
 /// Makes spill files out of a pool's pages. Each returns its pages when DataFusion drops it.
 pub struct PoolSpill {
     client: Arc<Client>,
-    patience: Duration,
+    options: StoreOptions,
 }
 
 impl PoolSpill {
     /// Spills through `client`, which other parts of the process may use too.
     pub fn new(client: Arc<Client>) -> PoolSpill {
-        PoolSpill { client, patience: PATIENCE }
+        PoolSpill { client, options: StoreOptions::default() }
     }
 
     /// Sets how long a query waits for a busy or unreachable pool before it fails. The default
     /// is 30 s.
     pub fn with_patience(self, patience: Duration) -> PoolSpill {
-        PoolSpill { patience, ..self }
+        PoolSpill { options: self.options.with_deadline(patience), ..self }
     }
 }
 
 impl TempFileFactory for PoolSpill {
     fn create_temp_file(&self, _description: &str) -> Result<Arc<dyn SpillFile>> {
-        Ok(Arc::new(PoolFile(Stream::new(self.client.clone(), self.patience))))
+        Ok(Arc::new(PoolFile(Stream::new(self.client.clone(), self.options))))
     }
 }
 

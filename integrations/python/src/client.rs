@@ -1,5 +1,6 @@
 //! `keelring.Client`
 
+use std::io::BufReader;
 use std::panic::resume_unwind;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -11,13 +12,16 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 
 use crate::buffer::{Target, read_new};
-use crate::convert::{file_object, report, seconds};
+use crate::convert::{file_object, report, seconds, store_options};
 use crate::error::Failure;
 use crate::handle::{Dependents, Handle, SharedClient};
 use crate::pages::Pages;
 use crate::parcel::{Group, ParcelRef};
 use crate::reader::RawReader;
 use crate::stream::RawStream;
+
+/// A file's small reads come from a buffer of this size, which saves a round trip for each of them.
+const READ_BUFFER_LEN: usize = 256 * 1024;
 
 /// A connection to a pool, for all the threads of a process.
 #[pyclass(frozen, module = "keelring")]
@@ -56,8 +60,15 @@ impl Client {
     }
 
     /// Starts a temporary file that lives in the pool.
-    fn stream<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        let start = |client: &_| Ok(RawStream::new(client, self.timeout, &self.dependents));
+    #[pyo3(signature = (*, full_wait = 1.5, one_server = false))]
+    fn stream<'py>(
+        &self,
+        py: Python<'py>,
+        full_wait: f64,
+        one_server: bool,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let options = store_options(full_wait, one_server)?;
+        let start = |client: &_| Ok(RawStream::new(client, options, &self.dependents));
         file_object(py, "Stream", self.client.call(py, start)?)
     }
 
@@ -114,9 +125,13 @@ impl Client {
     ) -> PyResult<Bound<'py, PyAny>> {
         let reader = self.client.call(py, |client| {
             let parcel = client.open_parcel(&reference.0)?;
-            Ok(RawReader::new(parcel, Some(client.clone()), &self.dependents))
+            Ok(RawReader::new(
+                BufReader::with_capacity(READ_BUFFER_LEN, parcel),
+                Some(client.clone()),
+                &self.dependents,
+            ))
         })?;
-        file_object(py, "open_reader", reader)
+        file_object(py, "Reader", reader)
     }
 
     /// Frees parcels. Freeing one twice is harmless.

@@ -15,6 +15,12 @@ pub fn seconds(name: &str, value: f64) -> PyResult<Duration> {
     })
 }
 
+/// Converts the arguments that say how to get pages.
+pub fn store_options(full_wait: f64, one_server: bool) -> PyResult<keelring::StoreOptions> {
+    let options = keelring::StoreOptions::default().with_one_server(one_server);
+    Ok(options.with_full_wait(seconds("full_wait", full_wait)?))
+}
+
 /// Converts a report to dictionaries and lists, with the keys that the `keelring` command prints.
 pub fn report<'py>(py: Python<'py>, value: &impl serde::Serialize) -> PyResult<Bound<'py, PyAny>> {
     let text = serde_json::to_string(value).expect("a report is plain data");

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use keelring::{Busy, Error, ParcelError, stream};
+use keelring::{Busy, Error, ParcelError};
 use pyo3::exceptions::PyOSError;
 use pyo3::{PyErr, import_exception};
 
@@ -45,28 +45,10 @@ impl From<Error> for Failure {
     }
 }
 
-impl From<stream::Error> for Failure {
-    fn from(error: stream::Error) -> Failure {
-        let message = error.to_string();
-        Failure(match error {
-            stream::Error::Full => PoolFullError::new_err(message),
-            stream::Error::LeaseLost { .. } => LeaseLostError::new_err(message),
-            stream::Error::Stalled { why, .. } => busy(why, message),
-            stream::Error::Corrupt { .. } => CorruptError::new_err(message),
-            stream::Error::Pool(error) => exception(&error),
-            _ => KeelringError::new_err(message),
-        })
-    }
-}
-
 /// `Read` and `Write` wrap the library's errors, which keep their own exception types here.
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Failure {
-        match error.downcast::<Error>().map_err(io::Error::downcast::<stream::Error>) {
-            Ok(error) => error.into(),
-            Err(Ok(error)) => error.into(),
-            Err(Err(error)) => Failure(error.into()),
-        }
+        error.downcast::<Error>().map_or_else(|error| Failure(error.into()), Failure::from)
     }
 }
 
@@ -82,6 +64,7 @@ fn exception(error: &Error) -> PyErr {
         Error::Empty | Error::NoSpace { .. } => PoolFullError::new_err(message),
         Error::Busy(why) => busy(*why, message),
         Error::LeaseLost { .. } => LeaseLostError::new_err(message),
+        Error::Corrupt { .. } => CorruptError::new_err(message),
         Error::Evicted => EvictedError::new_err(message),
         Error::Closed => ClosedError::new_err(message),
         Error::Forked => ForkedError::new_err(message),

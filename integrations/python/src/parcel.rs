@@ -7,7 +7,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple, PyType};
 
 use crate::buffer::{Source, check_range};
-use crate::convert::file_object;
+use crate::convert::{file_object, store_options};
 use crate::error::InvalidError;
 use crate::handle::{Handle, SharedClient};
 use crate::pages::Pages;
@@ -39,6 +39,12 @@ impl ParcelRef {
     #[getter]
     fn nbytes(&self) -> u64 {
         self.0.len()
+    }
+
+    /// The number of the server that has the parcel's root, or the whole of a one-server parcel.
+    #[getter]
+    fn server(&self) -> usize {
+        self.0.server()
     }
 
     fn __bytes__<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
@@ -77,15 +83,31 @@ impl Group {
 #[pymethods]
 impl Group {
     /// Writes a buffer to the pool as a new parcel.
-    #[pyo3(signature = (data, *, key = &b""[..]), text_signature = "($self, data, *, key=b'')")]
-    fn put(&self, py: Python<'_>, data: Source<'_>, key: &[u8]) -> PyResult<ParcelRef> {
-        let bytes = data.bytes();
-        self.group.call(py, |group| Ok(ParcelRef(group.put(key, bytes)?)))
+    #[pyo3(signature = (data, *, key = &b""[..], full_wait = 1.5, one_server = false))]
+    #[pyo3(text_signature = "($self, data, *, key=b'', full_wait=1.5, one_server=False)")]
+    fn put(
+        &self,
+        py: Python<'_>,
+        data: Source<'_>,
+        key: &[u8],
+        full_wait: f64,
+        one_server: bool,
+    ) -> PyResult<ParcelRef> {
+        let (bytes, options) = (data.bytes(), store_options(full_wait, one_server)?);
+        self.group.call(py, |group| Ok(ParcelRef(group.put_with(key, bytes, options)?)))
     }
 
     /// Starts a binary file that becomes a parcel when it is sealed.
-    fn writer<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        let writer = Handle::new("writer", self.group.call(py, |group| Ok(group.writer()))?);
+    #[pyo3(signature = (*, full_wait = 1.5, one_server = false))]
+    fn writer<'py>(
+        &self,
+        py: Python<'py>,
+        full_wait: f64,
+        one_server: bool,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let options = store_options(full_wait, one_server)?;
+        let writer =
+            Handle::new("writer", self.group.call(py, |group| Ok(group.writer_with(options)))?);
         file_object(py, "ParcelWriter", RawParcelWriter { writer, _client: self.client.clone() })
     }
 

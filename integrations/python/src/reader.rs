@@ -1,17 +1,34 @@
 //! The native part of a file object that reads a stream or a parcel.
+//!
+//! A call that fails leaves the position where it was, so a program may simply call again.
+//! `io.BufferedReader` cannot be used for that reason: it drops what it has gathered when a read raises.
 
-use std::io::{Read, Seek, SeekFrom};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::sync::Arc;
 
+use keelring::{Parcel, stream};
 use pyo3::prelude::*;
+use pyo3::types::PyBytes;
 
 use crate::buffer::Target;
 use crate::error::InvalidError;
 use crate::handle::{Dependents, Handle};
 
-trait Seekable: Read + Seek + Send + Sync {}
+pub trait Seekable: BufRead + Seek + Send + Sync {
+    fn total_len(&self) -> u64;
+}
 
-impl<T: Read + Seek + Send + Sync> Seekable for T {}
+impl Seekable for BufReader<Parcel> {
+    fn total_len(&self) -> u64 {
+        self.get_ref().len()
+    }
+}
+
+impl Seekable for stream::Reader {
+    fn total_len(&self) -> u64 {
+        self.stream().len()
+    }
+}
 
 struct Open {
     source: Box<dyn Seekable>,
@@ -24,7 +41,7 @@ pub struct RawReader(Arc<Handle<Open>>);
 
 impl RawReader {
     pub fn new(
-        source: impl Read + Seek + Send + Sync + 'static,
+        source: impl Seekable + 'static,
         client: Option<Arc<keelring::Client>>,
         dependents: &Dependents,
     ) -> RawReader {
@@ -32,11 +49,62 @@ impl RawReader {
     }
 }
 
+impl RawReader {
+    /// Runs a read that may take several steps, and goes back to its start if one of them fails.
+    fn whole<T: Send>(
+        &self,
+        py: Python<'_>,
+        read: impl FnOnce(&mut dyn Seekable) -> io::Result<T> + Send,
+    ) -> PyResult<T> {
+        self.0.call_mut(py, |Open { source, .. }| {
+            let start = source.stream_position()?;
+            Ok(read(&mut **source)
+                .or_else(|error| source.seek(SeekFrom::Start(start)).and(Err(error)))?)
+        })
+    }
+}
+
+/// How many bytes follow the position. It leaves the position and the buffer as they were.
+fn remaining(source: &mut dyn Seekable) -> io::Result<u64> {
+    Ok(source.total_len().saturating_sub(source.stream_position()?))
+}
+
+fn fill(source: &mut dyn Seekable, into: &mut [u8]) -> io::Result<usize> {
+    let len = remaining(source)?.min(into.len() as u64) as usize;
+    source.read_exact(&mut into[..len]).map(|()| len)
+}
+
 #[pymethods]
 impl RawReader {
     fn readinto(&self, py: Python<'_>, mut buffer: Target<'_>) -> PyResult<usize> {
         let into = buffer.bytes_mut();
-        self.0.call_mut(py, |open| Ok(open.source.read(into)?))
+        self.whole(py, |source| fill(source, into))
+    }
+
+    /// A negative size means all that is left.
+    fn read<'py>(&self, py: Python<'py>, size: i64) -> PyResult<Bound<'py, PyBytes>> {
+        let (len, mut filled) = (self.whole(py, remaining)?.min(size.cast_unsigned()) as usize, 0);
+        let read =
+            |into: &mut [u8]| self.whole(py, |source| fill(source, into)).map(|len| filled = len);
+        let bytes = PyBytes::new_with(py, len, read)?;
+        // Another thread may have moved the position in between.
+        Ok(if filled == len { bytes } else { PyBytes::new(py, &bytes.as_bytes()[..filled]) })
+    }
+
+    fn readline(&self, py: Python<'_>, size: i64) -> PyResult<Vec<u8>> {
+        let mut line = Vec::new();
+        self.whole(py, |source| source.take(size.cast_unsigned()).read_until(b'\n', &mut line))?;
+        Ok(line)
+    }
+
+    fn peek(&self, py: Python<'_>, size: usize) -> PyResult<Vec<u8>> {
+        self.whole(py, |source| {
+            source.fill_buf().map(|bytes| bytes[..size.min(bytes.len())].into())
+        })
+    }
+
+    fn tell(&self, py: Python<'_>) -> PyResult<u64> {
+        self.whole(py, |source| source.stream_position())
     }
 
     fn seek(&self, py: Python<'_>, offset: i64, whence: i32) -> PyResult<u64> {
@@ -50,7 +118,20 @@ impl RawReader {
                 ));
             }
         };
-        self.0.call_mut(py, |open| Ok(open.source.seek(to)?))
+        self.whole(py, |source| {
+            // Only a relative seek keeps the buffer.
+            let distance = match to {
+                SeekFrom::Start(position) => {
+                    position.checked_signed_diff(source.stream_position()?)
+                }
+                SeekFrom::Current(distance) => Some(distance),
+                SeekFrom::End(_) => None,
+            };
+            match distance {
+                Some(distance) => source.seek_relative(distance).and(source.stream_position()),
+                None => source.seek(to),
+            }
+        })
     }
 
     fn close(&self, py: Python<'_>) -> PyResult<()> {

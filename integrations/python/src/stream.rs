@@ -1,8 +1,8 @@
 //! The native part of `keelring.Stream`.
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use keelring::StoreOptions;
 use keelring::stream::Stream;
 use pyo3::prelude::*;
 
@@ -19,10 +19,10 @@ pub struct RawStream {
 impl RawStream {
     pub fn new(
         client: &Arc<keelring::Client>,
-        patience: Duration,
+        options: StoreOptions,
         dependents: &Dependents,
     ) -> Self {
-        let stream = dependents.add("stream", Stream::new(client.clone(), patience));
+        let stream = dependents.add("stream", Stream::new(client.clone(), options));
         RawStream { stream, dependents: dependents.clone() }
     }
 }

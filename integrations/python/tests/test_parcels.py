@@ -147,3 +147,37 @@ def test_a_group_without_members_gives_its_pages_back(pool):
     eventually(lambda: is_all_free(pool))
     with pool.connect() as client, pytest.raises(keelring.ParcelGoneError):
         client.read_parcel(reference)
+
+
+@pytest.mark.parametrize(
+    "read",
+    [
+        lambda file: file.read(600_000),
+        lambda file: file.readinto(bytearray(600_000)),
+        lambda file: file.read(),
+        lambda file: file.readline(),
+        lambda file: file.readlines(),
+    ],
+)
+def test_a_read_that_raises_does_not_move_the_position(client, group, read):
+    data = b"first\nsecond\n" + bytes(2**20)
+    reference = group.put(data)
+    with client.open_parcel(reference) as file:
+        assert file.readline() + file.readline() == data[:13]
+        # The file has the next bytes in its buffer, and fails only when it needs more.
+        client.free_parcels(reference)
+        with pytest.raises(keelring.ParcelGoneError):
+            read(file)
+        assert file.tell() == 13
+
+
+def test_a_parcel_stays_on_one_server_and_a_full_pool_is_reported(group):
+    data = bytes(POOL_SIZE * 3 // 8)
+    with group.writer(one_server=True) as writer:
+        writer.write(data)
+        first = writer.seal()
+    assert {first.server, group.put(data, one_server=True).server} == {0, 1}
+    with pytest.raises(keelring.PoolFullError):
+        group.put(data, full_wait=0)
+    with pytest.raises(keelring.InvalidError):
+        group.put(data, full_wait=-1)

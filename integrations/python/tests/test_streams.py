@@ -56,12 +56,15 @@ def test_libraries_take_a_stream_for_a_file(client):
                 assert np.array_equal(read(reader), values)
 
 
-def test_a_full_pool_fails_the_stream_and_closing_frees_it(client):
-    with client.stream() as stream:
+def test_a_write_that_finds_the_pool_full_writes_nothing(client):
+    with client.stream(full_wait=0) as stream:
+        stream.write(b"first")
         with pytest.raises(keelring.PoolFullError):
             stream.write(bytes(2 * POOL_SIZE))
         with pytest.raises(keelring.PoolFullError):
-            stream.reader().read()
+            stream.writelines([b"lost", bytes(2 * POOL_SIZE)])
+        stream.write(b" second")
+        assert stream.reader().read() == b"first second"
     eventually(lambda: client.stats()["held"] == 0)
 
 

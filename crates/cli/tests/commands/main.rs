@@ -5,6 +5,7 @@ mod changing;
 mod exhaustion;
 mod fixture;
 mod memnode;
+mod restarting;
 mod setting_up;
 mod watching;
 

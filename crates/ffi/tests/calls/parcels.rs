@@ -114,3 +114,27 @@ fn a_call_with_another_clients_handle_changes_nothing() {
     assert_eq!((pages.map(read), bytes), ([Ok(1); 2], [2; _]));
     pages.into_iter().for_each(|page| ok(keelring_return(page)));
 }
+
+#[test]
+fn options_keep_a_parcel_on_one_server() {
+    let fixture = pool_of(2, 1_000);
+    let (client, rows) = (C::connect(&fixture), vec![7u8; 600 * 4096]);
+    let (mut group, mut begun, mut servers) = (null_mut(), null_mut(), [9; 2]);
+    let (mut options, mut reference) = (StoreOptions::default(), ParcelRef::default());
+    let (from, len) = (rows.as_ptr().cast(), rows.len());
+    unsafe {
+        ok(keelring_default_store_options(&mut options));
+        (options.one_server, options.full_wait_us) = (1, 0);
+        ok(keelring_join_group(client.0, c"job".as_ptr(), 0, &mut group));
+        ok(keelring_begin_parcel_with(group, &options, &mut begun));
+        ok(keelring_append_to_parcel(begun, from, len));
+        ok(keelring_seal_parcel(begun, null(), 0, &mut reference));
+        ok(keelring_parcel_server(&reference, &mut servers[0]));
+        ok(keelring_put_parcel_with(group, &options, null(), 0, from, len, &mut reference));
+        ok(keelring_parcel_server(&reference, &mut servers[1]));
+        assert!(servers == [0, 1] || servers == [1, 0]);
+        let third = keelring_put_parcel_with(group, &options, null(), 0, from, len, &mut reference);
+        assert_eq!(third, KEELRING_TOO_FEW);
+        ok(keelring_leave_group(group));
+    }
+}

@@ -138,3 +138,23 @@ fn a_failure_comes_as_a_completion_even_after_its_client_has_closed() {
     assert!(matches!(collect(queue, 1)[..], [(3, KEELRING_UNREACHABLE | KEELRING_CLOSED)]));
     ok(unsafe { keelring_queue_close(queue) });
 }
+
+#[test]
+fn a_queue_that_is_closed_leaves_the_news_of_a_lost_lease() {
+    let mut fixture = pool_of(1, 4);
+    let (client, queue) = (C::connect(&fixture), open_queue());
+    let (page, mut bytes) = (client.grab(1)[0], [0; 8]);
+    fixture.stop(0);
+    let range = range(page, 0, &mut bytes);
+    ok(unsafe { keelring_submit_read(client.0, queue, TIMEOUT_US, &range, 1, null_mut()) });
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    fixture.restart(0);
+    fixture.format(0, true).unwrap();
+    let mut stats = Stats { size: size_of::<Stats>(), ..Stats::default() };
+    while stats.leases_lost == 0 {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        ok(unsafe { keelring_get_stats(client.0, &mut stats) });
+    }
+    ok(unsafe { keelring_queue_close(queue) });
+    assert_eq!(client.try_grab().err(), Some(KEELRING_LEASE_LOST));
+}

@@ -7,13 +7,17 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use keelring_protocol::Instant;
 use keelring_protocol::cache::{Handle, Refusal};
 use keelring_protocol::layout::{NAME_LEN_MAX, Part};
 use keelring_protocol::parcels::{Failure, KEEP_MAX, Member, Parcels};
+use keelring_protocol::store::StoreError;
 
-use super::store::store;
-use super::{ClientRef, explain};
-use crate::{Client, Invalid, ListedParcel, PAGE_SIZE, Page, ParcelRef, Result, clock};
+use super::ClientRef;
+use crate::store::{Attempt, Store, explain};
+use crate::{
+    Client, Invalid, ListedParcel, PAGE_SIZE, Page, ParcelRef, Result, StoreOptions, clock,
+};
 
 /// A membership of a group: a named lease that holds the parcels of one job.
 ///
@@ -26,8 +30,8 @@ use crate::{Client, Invalid, ListedParcel, PAGE_SIZE, Page, ParcelRef, Result, c
 ///
 /// Clones are the same membership. Every call fails with [`Error::Closed`](crate::Error::Closed) once
 /// the client has closed, and with [`Error::Forked`](crate::Error::Forked) in a forked child. A call
-/// waits for up to [`Options::transfer_deadline`](crate::Options::transfer_deadline), but only a few
-/// seconds for a server that is silent.
+/// waits for up to [`Options::transfer_deadline`](crate::Options::transfer_deadline), and so outlasts
+/// the restart of a server. Only joining and closing give up on a silent server after a few seconds.
 ///
 /// # Examples
 ///
@@ -89,7 +93,7 @@ impl Client {
             if wanted.strong_count() > 0 {
                 context.members.borrow_mut().insert(number, member);
             }
-            Ok(())
+            Ok::<_, Failure>(())
         });
         joined?.map(|()| group).map_err(|failure| explain(shared, failure))
     }
@@ -111,9 +115,33 @@ impl Group {
     ///
     /// Fails as [`ParcelWriter::append`](crate::ParcelWriter::append) and [`seal`](Self::seal) do.
     pub fn put(&self, key: &[u8], bytes: &[u8]) -> Result<ParcelRef> {
+        self.put_with(key, bytes, StoreOptions::default())
+    }
+
+    /// The same as [`put`](Self::put), with a choice of how to get pages.
+    ///
+    /// ```
+    /// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+    /// use std::time::Duration;
+    ///
+    /// let client = keelring::Client::open(pool_file)?;
+    /// let group = client.join_group("query-17", Duration::from_secs(60))?;
+    /// let options = keelring::StoreOptions::default().with_full_wait(Duration::ZERO);
+    /// match group.put_with(b"map 3", b"sorted rows", options.with_one_server(true)) {
+    ///     Ok(reference) => println!("the rows are on server {}", reference.server()),
+    ///     Err(error) if error.is_full() => println!("the rows stay on disk"),
+    ///     Err(other) => return Err(other),
+    /// }
+    /// # Ok::<(), keelring::Error>(())
+    /// ```
+    ///
+    /// # Errors
+    ///
+    /// The same as for [`put`](Self::put).
+    pub fn put_with(&self, key: &[u8], bytes: &[u8], options: StoreOptions) -> Result<ParcelRef> {
         check_key(key)?;
-        let pages = store(self.client().get()?, bytes)?;
-        self.seal(key, pages, bytes.len() as u64)
+        let mut store = Store::new(self.client().get()?, options, None);
+        self.seal_until(key, store.write(bytes)?, bytes.len() as u64, store.until())
     }
 
     /// Whether the pages of a lease belong to this group's client, as far as that client knows. Only
@@ -127,7 +155,7 @@ impl Group {
     ///
     /// # Errors
     ///
-    /// The pages are returned after any error. Only if a server fell silent, a lease was lost or the
+    /// The pages are returned after any error. Only if a lease was lost or the
     /// deadline passed in the middle of the seal, may some stay with the group until it ends. The
     /// whole parcel may then exist all the same.
     ///
@@ -136,8 +164,18 @@ impl Group {
     /// - [`Error::Parcel`](crate::Error::Parcel): the group has ended or is at its limit, or a
     ///   server's parcel table is full.
     /// - [`Error::LeaseLost`](crate::Error::LeaseLost): some of the pages are no longer ours.
-    /// - [`Error::Busy`](crate::Error::Busy): a server is silent, or the deadline has passed.
+    /// - [`Error::Busy`](crate::Error::Busy): the deadline has passed.
     pub fn seal(&self, key: &[u8], pages: Vec<Page>, len: u64) -> Result<ParcelRef> {
+        self.seal_until(key, pages, len, clock::now() + self.client().get()?.io.deadline)
+    }
+
+    pub(super) fn seal_until(
+        &self,
+        key: &[u8],
+        pages: Vec<Page>,
+        len: u64,
+        until: Instant,
+    ) -> Result<ParcelRef> {
         let shared = self.client().get()?;
         check_key(key)?;
         if len.div_ceil(PAGE_SIZE as u64) != pages.len() as u64 {
@@ -145,10 +183,11 @@ impl Group {
         }
         pages.iter().try_for_each(|page| shared.check(page.lease()))?;
         let pages: Vec<Handle> = pages.into_iter().map(|page| Handle(page.into_raw())).collect();
-        let (key, until) = (key.to_vec(), clock::now() + shared.io.deadline);
-        self.call(async move |parcels, member| {
+        let key = key.to_vec();
+        let seal = async move |parcels: &Parcels, member: &Member| {
             parcels.seal(member, &key, (&pages, len), until).await
-        })
+        };
+        self.call(until, seal).map_err(|failure| explain(shared, failure))
     }
 
     /// Lists the group's parcels in the order of their keys, so that a process which has restarted
@@ -158,9 +197,11 @@ impl Group {
     ///
     /// # Errors
     ///
-    /// A server is silent, or the group has ended on one. A partial list is never given.
+    /// A server was silent until the deadline, or the group has ended on one. A partial list is never given.
     pub fn list(&self) -> Result<Vec<ListedParcel>> {
-        self.call(async |parcels, member| parcels.list(member).await)
+        let mut store = Store::new(self.client().get()?, StoreOptions::default(), None);
+        let until = store.until();
+        store.persist(async |_| self.call(until, async |at, member| at.list(member).await))
     }
 
     /// Ends the group for all its members, and gives every parcel's pages back. Closing it again
@@ -171,7 +212,10 @@ impl Group {
     /// [`Error::Busy`](crate::Error::Busy) if a server is silent. The group has then ended on the
     /// others. On that server it ends when this is called again, or else after its keep time.
     pub fn close(&self) -> Result<()> {
-        self.call(async |parcels, member| parcels.close(member).await)
+        let shared = self.client().get()?;
+        let until = clock::now() + shared.io.deadline;
+        let closed = self.call(until, async |parcels, member| parcels.close(member).await);
+        closed.map_err(|failure| explain(shared, failure))
     }
 
     pub(super) fn client(&self) -> &ClientRef {
@@ -180,18 +224,19 @@ impl Group {
 
     fn call<T: Send + 'static>(
         &self,
+        until: Instant,
         work: impl AsyncFnOnce(&Parcels, &Member) -> Result<T, Failure> + Send + 'static,
-    ) -> Result<T> {
-        let (shared, number) = (self.client().get()?, self.0.number);
-        let outcome = shared.calls.run(async move |context| {
+    ) -> Attempt<T> {
+        let (shared, number) = (self.client().get().map_err(StoreError::Final)?, self.0.number);
+        let outcome = shared.calls.run_until(until, async move |context| {
             let member: Option<Rc<Member>> = context.members.borrow().get(&number).cloned();
             work(&context.parcels, &*member.ok_or(Failure::Refused(Refusal::Closed))?).await
         });
-        outcome?.map_err(|failure| explain(shared, failure))
+        Ok(outcome.map_err(StoreError::Final)??)
     }
 }
 
-fn check_key(key: &[u8]) -> Result<()> {
+pub(super) fn check_key(key: &[u8]) -> Result<()> {
     match key.len() {
         ..=Group::KEY_LEN_MAX => Ok(()),
         len => Err(Invalid::ParcelKey { len }.into()),

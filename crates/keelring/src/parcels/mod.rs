@@ -5,19 +5,16 @@
 
 mod group;
 mod parcel;
-mod store;
 mod writer;
 
 use std::sync::Arc;
-
-use keelring_protocol::parcels::Failure;
 
 pub use group::Group;
 pub use parcel::Parcel;
 pub use writer::ParcelWriter;
 
 use crate::shared::Shared;
-use crate::{Busy, Error, Result, fork};
+use crate::{Error, Result, fork};
 
 /// A client, as a handle that may outlive it knows it.
 #[derive(Clone)]
@@ -31,13 +28,5 @@ impl ClientRef {
             return Err(Error::Closed);
         }
         fork::check(self.0.number()).map(|()| &*self.0)
-    }
-}
-
-fn explain(shared: &Shared, failure: Failure) -> Error {
-    match failure {
-        Failure::Parcel(error) => error.into(),
-        Failure::Refused(refusal) => shared.explain(refusal),
-        Failure::TimedOut => Busy::TimedOut.into(),
     }
 }

@@ -3,16 +3,18 @@
 use std::sync::Arc;
 use std::{fmt, io};
 
-use futures_util::FutureExt;
-use keelring_protocol::cache::SERVERS_MAX;
+use keelring_protocol::Instant;
+use keelring_protocol::cache::{Refusal, SERVERS_MAX};
 use keelring_protocol::layout::Layout;
 use keelring_protocol::parcels::{Manifest, Reads, Remote, Span};
+use keelring_protocol::store::StoreError;
 use keelring_verbs::channel::{Direction, Extent};
 
-use super::{ClientRef, explain};
+use super::ClientRef;
 use crate::shared::Shared;
-use crate::transfer::{Plan, run};
-use crate::{Busy, Client, Error, Invalid, LeaseId, ParcelRef, Result, ServerSet, clock};
+use crate::store::{Attempt, Store, classify};
+use crate::transfer::{Plan, attempt};
+use crate::{Client, Error, Invalid, LeaseId, ParcelRef, Result, ServerSet, StoreOptions, clock};
 
 /// A parcel that is open for reading. It remembers where the parcel's pages are, which saves each
 /// read a round trip or more.
@@ -33,7 +35,7 @@ impl Client {
     ///
     /// The same as for [`Parcel::read_at`].
     pub fn open_parcel(&self, reference: &ParcelRef) -> Result<Parcel> {
-        let manifest = at_once(Manifest::load(&Channels(self.shared()?), *reference))?;
+        let manifest = patiently(self.shared()?, async |at| Manifest::load(at, *reference).await)?;
         let client = ClientRef(self.shared_unchecked().clone());
         Ok(Parcel { client, manifest: Arc::new(manifest), position: 0 })
     }
@@ -44,7 +46,10 @@ impl Client {
     ///
     /// The same as for [`Parcel::read_at`].
     pub fn read_parcel(&self, reference: &ParcelRef, offset: u64, into: &mut [u8]) -> Result<()> {
-        self.open_parcel(reference)?.read_at(offset, into)
+        check_range(reference, offset, into.len())?;
+        patiently(self.shared()?, async |channels| {
+            Manifest::load(channels, *reference).await?.read(channels, offset, into).await
+        })
     }
 
     /// Frees parcels of any groups, and waits until that is committed. A parcel that is gone
@@ -55,14 +60,17 @@ impl Client {
     /// Some of the parcels may then be freed, or partly freed. Calling this again finishes the job,
     /// and so does the end of their group.
     ///
-    /// - [`Error::Busy`]: a server is silent, or the deadline passed. If another client has died in
+    /// - [`Error::Busy`]: the deadline passed, perhaps while a server was silent. If another client has died in
     ///   the middle of freeing the same parcel, this call waits for that client's lease to expire.
     /// - [`ParcelError::Corrupt`](crate::ParcelError::Corrupt): a parcel's list of pages is damaged.
     pub fn free_parcels(&self, references: &[ParcelRef]) -> Result<()> {
-        let shared = self.shared()?;
-        let (references, until) = (references.to_vec(), clock::now() + shared.io.deadline);
-        let freed = shared.calls.run(async move |at| at.parcels.free(&references, until).await);
-        freed?.map_err(|failure| explain(shared, failure))
+        patiently(self.shared()?, async |&Channels { shared, until }| {
+            let references = references.to_vec();
+            let freed = shared
+                .calls
+                .run_until(until, async move |at| at.parcels.free(&references, until).await);
+            Ok(freed.map_err(StoreError::Final)??)
+        })
     }
 }
 
@@ -75,6 +83,11 @@ impl Parcel {
     /// The key that the parcel was sealed with.
     pub fn key(&self) -> &[u8] {
         self.manifest.key()
+    }
+
+    /// The servers that the parcel is on. It is gone if any of them loses its memory.
+    pub fn servers(&self) -> ServerSet {
+        self.manifest.servers().collect()
     }
 
     /// The parcel's length in bytes.
@@ -96,15 +109,19 @@ impl Parcel {
     /// - [`ParcelError::Gone`](crate::ParcelError::Gone): the parcel was freed, before or during
     ///   the read, or its group has ended, or a server has been removed or formatted again.
     /// - [`Invalid::OutsideParcel`]: the range runs past the parcel's end.
-    /// - The errors of [`Client::read_ranges`], with
-    ///   [`Options::transfer_deadline`](crate::Options::transfer_deadline) as the deadline.
+    /// - [`Error::Busy`]: [`Options::transfer_deadline`](crate::Options::transfer_deadline) has
+    ///   passed. Until then the read waits for a silent server.
     pub fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
         let shared = self.client.get()?;
-        if offset.checked_add(into.len() as u64).is_none_or(|end| end > self.len()) {
-            let (len, parcel_len) = (into.len(), self.len());
-            return Err(Invalid::OutsideParcel { offset, len, parcel_len }.into());
-        }
-        at_once(self.manifest.read(&Channels(shared), offset, into))
+        check_range(&self.reference(), offset, into.len())?;
+        patiently(shared, async |channels| self.manifest.read(channels, offset, into).await)
+    }
+}
+
+fn check_range(reference: &ParcelRef, offset: u64, len: usize) -> Result<()> {
+    match offset.checked_add(len as u64).is_some_and(|end| end <= reference.len()) {
+        true => Ok(()),
+        false => Err(Invalid::OutsideParcel { offset, len, parcel_len: reference.len() }.into()),
     }
 }
 
@@ -140,44 +157,55 @@ impl fmt::Debug for Parcel {
 }
 
 /// READs that the calling thread posts and completes itself.
-struct Channels<'a>(&'a Shared);
+struct Channels<'a> {
+    shared: &'a Shared,
+    until: Instant,
+}
 
-/// Runs protocol code over [`Channels`], which block instead of yielding.
-fn at_once<T>(work: impl Future<Output = T>) -> T {
-    work.now_or_never().expect("a blocking read never yields")
+/// Repeats work on stored parcels until their servers answer, or the client's deadline has passed.
+fn patiently<T>(
+    shared: &Shared,
+    mut work: impl AsyncFnMut(&Channels<'_>) -> Attempt<T>,
+) -> Result<T> {
+    let mut store = Store::new(shared, StoreOptions::default(), None);
+    let channels = Channels { shared, until: store.until() };
+    store.persist(async |_| work(&channels).await)
 }
 
 impl Channels<'_> {
     /// The client's lease on a server, and that server's layout.
-    fn server(&self, server: usize) -> Result<(LeaseId, Layout)> {
-        let known = self.0.cache.lease(server).zip(self.0.io.path(server));
-        let (lease, path) = known.ok_or(Busy::Unreachable(ServerSet::only(server)))?;
+    fn server(&self, server: usize) -> Attempt<(LeaseId, Layout)> {
+        let known = self.shared.cache.lease(server).zip(self.shared.io.path(server));
+        let (lease, path) = known.ok_or(StoreError::Refused(Refusal::Unreachable(1 << server)))?;
         Ok((LeaseId(lease), *path.layout()))
     }
 }
 
 impl Remote for Channels<'_> {
-    type Error = Error;
+    type Error = StoreError<Error>;
 
-    async fn is_removed(&self, server: usize) -> Result<bool> {
-        if self.0.pool.load().address(server).is_some() {
+    async fn is_removed(&self, server: usize) -> Attempt<bool> {
+        if self.shared.pool.load().address(server).is_some() {
             return Ok(false);
         }
-        let answer = self.0.calls.run(async move |at| at.parcels.is_removed(server).await);
-        answer?.map_err(|failure| explain(self.0, failure))
+        let answer = self
+            .shared
+            .calls
+            .run_until(self.until, async move |at| at.parcels.is_removed(server).await);
+        Ok(answer.map_err(StoreError::Final)??)
     }
 
-    async fn layout(&self, server: usize) -> Result<Layout> {
+    async fn layout(&self, server: usize) -> Attempt<Layout> {
         self.server(server).map(|(_, layout)| layout)
     }
 
-    async fn read(&self, spans: &[Span], into: &mut [u8]) -> Result<()> {
+    async fn read(&self, spans: &[Span], into: &mut [u8]) -> Attempt<()> {
         self.read_in_turn((spans, into), (&[], &mut [])).await
     }
 
-    async fn read_in_turn(&self, first: Reads<'_>, second: Reads<'_>) -> Result<()> {
+    async fn read_in_turn(&self, first: Reads<'_>, second: Reads<'_>) -> Attempt<()> {
         let (mut plan, mut known) =
-            (Plan::new(Direction::Read, self.0.io.deadline), [None; SERVERS_MAX]);
+            (Plan::new(Direction::Read, self.until - clock::now()), [None; SERVERS_MAX]);
         for (is_second, (spans, mut into)) in [(false, first), (true, second)] {
             if is_second {
                 plan.fence();
@@ -197,7 +225,8 @@ impl Remote for Channels<'_> {
                 );
             }
         }
+        plan.wait_out_silence();
         // SAFETY: the extents are separate parts of buffers that are borrowed for the call.
-        unsafe { run(self.0, plan) }
+        unsafe { attempt(self.shared, &mut plan) }.map_err(classify)
     }
 }

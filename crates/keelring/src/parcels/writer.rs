@@ -2,12 +2,14 @@
 
 use std::{fmt, io};
 
-use super::group::Group;
-use super::store::{PART_LEN, store};
-use crate::{PAGE_SIZE, Page, ParcelRef, Result};
+use keelring_protocol::layout::Part;
+
+use super::group::{Group, check_key};
+use crate::store::Store;
+use crate::{PAGE_SIZE, Page, ParcelRef, Result, StoreOptions};
 
 /// Small appends are gathered until they fill a part.
-const BUFFER_LEN: usize = PART_LEN;
+const BUFFER_LEN: usize = Part::PAGES_MAX * PAGE_SIZE;
 
 /// A parcel that is being written. Its pages are this process's until it is sealed, and dropping it
 /// returns them. It keeps at most 1 MiB in local memory.
@@ -29,6 +31,7 @@ const BUFFER_LEN: usize = PART_LEN;
 /// ```
 pub struct ParcelWriter {
     group: Group,
+    options: StoreOptions,
     /// These are full, and `buffer` has the bytes that follow them.
     pages: Vec<Page>,
     buffer: Vec<u8>,
@@ -37,7 +40,12 @@ pub struct ParcelWriter {
 impl Group {
     /// Begins a parcel whose bytes come bit by bit.
     pub fn writer(&self) -> ParcelWriter {
-        ParcelWriter { group: self.clone(), pages: Vec::new(), buffer: Vec::new() }
+        self.writer_with(StoreOptions::default())
+    }
+
+    /// The same as [`writer`](Self::writer), with a choice of how to get pages.
+    pub fn writer_with(&self, options: StoreOptions) -> ParcelWriter {
+        ParcelWriter { group: self.clone(), options, pages: Vec::new(), buffer: Vec::new() }
     }
 }
 
@@ -48,10 +56,12 @@ impl ParcelWriter {
     ///
     /// Nothing has then been appended, and the writer can still be used.
     ///
-    /// - [`Error::Empty`](crate::Error::Empty), [`Busy::TooFew`](crate::Busy::TooFew),
-    ///   [`Busy::OverLimit`](crate::Busy::OverLimit): no pages came for 1.5 s.
-    /// - Any other error of a grab or a write, if it lasts until
-    ///   [`Options::transfer_deadline`](crate::Options::transfer_deadline).
+    /// - An error that [`is_full`](crate::Error::is_full): the pool had no room for
+    ///   [`StoreOptions::full_wait`].
+    /// - [`Error::Busy`](crate::Error::Busy): no server took the bytes before the deadline. Bytes
+    ///   that meet a silent server move to another.
+    /// - [`Error::LeaseLost`](crate::Error::LeaseLost): this is the one call that reports that loss.
+    ///   Trying again works, but earlier bytes may have been under that lease.
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
         let (shared, buffered) = (self.group.client().get()?, self.buffer.len());
         if buffered + bytes.len() < BUFFER_LEN {
@@ -61,7 +71,8 @@ impl ParcelWriter {
         let (first, rest) = bytes.split_at(buffered.next_multiple_of(PAGE_SIZE) - buffered);
         let (whole, last) = rest.split_at(rest.len() - rest.len() % PAGE_SIZE);
         self.buffer.extend_from_slice(first);
-        let stored = store(shared, &self.buffer).and_then(|at| Ok([at, store(shared, whole)?]));
+        let mut store = Store::new(shared, self.options, self.pages.first().map(Page::server));
+        let stored = store.write(&self.buffer).and_then(|at| Ok([at, store.write(whole)?]));
         self.pages
             .extend(stored.inspect_err(|_| self.buffer.truncate(buffered))?.into_iter().flatten());
         self.buffer.clear();
@@ -85,9 +96,11 @@ impl ParcelWriter {
     ///
     /// Fails as [`append`](Self::append) and [`Group::seal`] do.
     pub fn seal(mut self, key: &[u8]) -> Result<ParcelRef> {
-        let len = self.len();
-        self.pages.append(&mut store(self.group.client().get()?, &self.buffer)?);
-        self.group.seal(key, self.pages, len)
+        let (shared, len) = (self.group.client().get()?, self.len());
+        check_key(key)?;
+        let mut store = Store::new(shared, self.options, self.pages.first().map(Page::server));
+        self.pages.append(&mut store.write(&self.buffer)?);
+        self.group.seal_until(key, self.pages, len, store.until())
     }
 }
 

@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::store::{Chunk, Store, Writing};
-use super::{CHUNK_LEN, Error, IN_FLIGHT_MAX, Result};
-use crate::PAGE_SIZE;
+use super::chunk::{Chunk, Writing};
+use super::{CHUNK_LEN, IN_FLIGHT_MAX};
+use crate::store::Store;
+use crate::{Client, PAGE_SIZE, Result, StoreOptions};
 
-/// The three parts follow one another in the stream.
+/// The three parts follow one another in the stream. A byte leaves local memory only when it is in
+/// the pool, so no failure loses one.
 #[derive(Default)]
 pub(super) struct Contents {
     stored: Vec<Arc<Chunk>>,
@@ -17,59 +19,85 @@ pub(super) struct Contents {
     tail_start: u64,
     /// The buffer of a write that has ended, for the next tail.
     spare: Vec<u8>,
-    /// Why an append failed. Part of the stream is missing, so everything after that fails too.
-    pub failure: Option<Error>,
 }
 
 /// Where the byte at some offset is.
 pub(super) enum Found {
     Stored(Arc<Chunk>),
-    /// A copy of the bytes from that offset to the end. It is empty at the end.
+    /// A copy of some bytes from that offset on. It is empty at the end.
     Local(Vec<u8>),
 }
 
+/// Where a stream's chunks go.
+pub(super) struct Target {
+    pub client: Arc<Client>,
+    pub options: StoreOptions,
+}
+
+impl Target {
+    pub fn store(&self, first_server: Option<usize>) -> Result<Store<'_>> {
+        Ok(Store::new(self.client.shared()?, self.options, first_server))
+    }
+}
+
 impl Contents {
-    pub fn append(&mut self, mut bytes: &[u8], store: &Store) -> Result<()> {
-        while !bytes.is_empty() {
-            let part;
-            (part, bytes) = bytes.split_at(bytes.len().min(CHUNK_LEN - self.tail.len()));
-            self.tail.extend_from_slice(part);
-            if self.tail.len() == CHUNK_LEN {
-                self.write_tail(store)?;
-                self.tail.reserve_exact(CHUNK_LEN);
-            }
+    /// Appends all of the bytes, or none.
+    pub fn append(&mut self, bytes: &[u8], target: &Target) -> Result<()> {
+        if self.tail.len() + bytes.len() >= CHUNK_LEN {
+            self.write_tail(target)?;
         }
+        if self.tail.len() + bytes.len() < CHUNK_LEN {
+            self.tail.extend_from_slice(bytes);
+            return Ok(());
+        }
+        // The tail has less than a page now, and a chunk begins with it.
+        let (tail_start, tail) = (self.tail_start, self.tail.clone());
+        self.append_chunks(bytes, target).inspect_err(|_| {
+            let kept = self.writing.partition_point(|writing| writing.start < tail_start);
+            self.writing.drain(kept..).for_each(Writing::discard);
+            self.stored.truncate(self.stored.partition_point(|chunk| chunk.start < tail_start));
+            (self.tail_start, self.tail) = (tail_start, tail);
+        })
+    }
+
+    fn append_chunks(&mut self, mut bytes: &[u8], target: &Target) -> Result<()> {
+        while let Some(part) = bytes.split_off(..CHUNK_LEN - self.tail.len()) {
+            self.tail.extend_from_slice(part);
+            self.write_tail(target)?;
+        }
+        self.tail.extend_from_slice(bytes);
         Ok(())
     }
 
-    pub fn trim(&mut self, store: &Store) -> Result<()> {
-        self.write_tail(store)?;
-        self.settle(0, store)?;
+    pub fn trim(&mut self, target: &Target) -> Result<()> {
+        self.write_tail(target)?;
+        self.settle(0, target)?;
         self.tail.shrink_to_fit();
         self.spare = Vec::new();
         Ok(())
     }
 
     /// Waits until at most `in_flight` chunks are being written.
-    pub fn settle(&mut self, in_flight: usize, store: &Store) -> Result<()> {
+    pub fn settle(&mut self, in_flight: usize, target: &Target) -> Result<()> {
         while self.writing.len() > in_flight {
-            let oldest = self.writing.pop_front().expect("it was just counted");
-            let (chunk, buffer) = store.finish_write(oldest).inspect_err(|why| self.fail(why))?;
-            self.stored.push(Arc::new(chunk));
-            self.spare = buffer;
+            let mut store = target.store(self.first_server())?;
+            self.stored.push(Arc::new(self.writing[0].finish(&mut store)?));
+            let written = self.writing.pop_front().expect("it was just counted");
+            self.spare = Arc::into_inner(written.bytes).unwrap_or_default();
         }
         Ok(())
     }
 
-    /// Finds a byte. If its chunk is being written, this waits for that.
-    pub fn find(&mut self, offset: u64, store: &Store) -> Result<Found> {
-        if let Some(into_tail) = offset.checked_sub(self.tail_start) {
-            let rest = usize::try_from(into_tail).ok().and_then(|at| self.tail.get(at..));
-            return Ok(Found::Local(rest.unwrap_or_default().to_vec()));
+    pub fn find(&self, offset: u64) -> Found {
+        if let Some(chunk) = self.stored_from(offset).first() {
+            return Found::Stored(chunk.clone());
         }
-        let later = self.writing.iter().filter(|writing| writing.start > offset).count();
-        self.settle(later, store)?;
-        Ok(Found::Stored(self.stored_from(offset)[0].clone()))
+        let writing = self.writing.iter().map(|writing| (writing.start, &*writing.bytes));
+        let mut local = writing.chain([(self.tail_start, &self.tail)]);
+        let rest = local
+            .rfind(|&(start, _)| start <= offset)
+            .and_then(|(start, bytes)| bytes.get(usize::try_from(offset - start).ok()?..));
+        Found::Local(rest.unwrap_or_default().to_vec())
     }
 
     /// The chunks in the pool that end after `offset`.
@@ -77,26 +105,27 @@ impl Contents {
         &self.stored[self.stored.partition_point(|chunk| chunk.end() <= offset)..]
     }
 
+    fn first_server(&self) -> Option<usize> {
+        let stored = self.stored.first().map(|chunk| chunk.first_server());
+        stored.or(self.writing.front().map(|writing| writing.first_server))
+    }
+
     /// Starts to write the tail's whole pages.
-    fn write_tail(&mut self, store: &Store) -> Result<()> {
+    fn write_tail(&mut self, target: &Target) -> Result<()> {
         let whole = self.tail.len() - self.tail.len() % PAGE_SIZE;
         if whole == 0 {
             return Ok(());
         }
-        self.settle(IN_FLIGHT_MAX - 1, store)?;
+        self.settle(IN_FLIGHT_MAX - 1, target)?;
+        let mut store = target.store(self.first_server())?;
+        let pages = store.grab(whole / PAGE_SIZE)?;
         let mut bytes = std::mem::replace(&mut self.tail, std::mem::take(&mut self.spare));
         self.tail.clear();
+        self.tail.reserve_exact(CHUNK_LEN);
         self.tail.extend(bytes.drain(whole..));
-        let writing =
-            store.start_write(self.tail_start, bytes).inspect_err(|why| self.fail(why))?;
+        let writing = Writing::start(&target.client, &store, (self.tail_start, bytes), pages);
         self.writing.push_back(writing);
         self.tail_start += whole as u64;
         Ok(())
-    }
-
-    /// Lets go of all pages at once.
-    fn fail(&mut self, why: &Error) {
-        self.writing.drain(..).for_each(Writing::discard);
-        *self = Contents { failure: Some(why.clone()), ..Contents::default() };
     }
 }

@@ -5,10 +5,11 @@
 //! # let (_running, _, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
 //! use std::io::{Read, Seek, SeekFrom};
 //! use std::sync::Arc;
-//! use keelring::stream::{PATIENCE, Stream};
+//! use keelring::StoreOptions;
+//! use keelring::stream::Stream;
 //!
 //! let client = Arc::new(keelring::Client::open(pool_file)?);
-//! let stream = Stream::new(client, PATIENCE);
+//! let stream = Stream::new(client, StoreOptions::default());
 //! stream.append(b"spilled rows")?;
 //!
 //! let (mut reader, mut rows) = (stream.reader(), Vec::new());
@@ -22,29 +23,22 @@
 //! A stream is stored in chunks. An append returns while earlier chunks are still being written,
 //! and a reader that moves forward fetches the next chunks ahead of need.
 //!
-//! A reader gets exactly the bytes that were appended, or an error. It never gets other bytes, and
-//! never takes a failed stream for a short one.
+//! A reader gets exactly the bytes that were appended, or an error. An append that fails has
+//! appended nothing, so it can be repeated, or its bytes can be kept elsewhere.
 
+mod chunk;
 mod contents;
-mod error;
 mod reader;
-mod store;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 use std::{fmt, io};
 
-use contents::Contents;
-pub use error::{Error, Result};
+use contents::{Contents, Target};
 pub use reader::Reader;
-use store::Store;
 
-use crate::{Client, PAGE_SIZE};
-
-/// A patience that suits most streams: it outlasts the restart of a memory node.
-pub const PATIENCE: Duration = Duration::from_secs(30);
+use crate::{Client, PAGE_SIZE, Result, StoreOptions};
 
 /// The most bytes in one chunk. A stream that is being written keeps up to three chunks in local
 /// memory, and so does each reader.
@@ -62,24 +56,25 @@ struct Inner {
     contents: Mutex<Contents>,
     len: AtomicU64,
     /// Comes last, so that the pages are dropped while their client is open.
-    store: Store,
+    target: Target,
 }
 
 impl Stream {
-    /// An empty stream. Each transfer waits up to `patience` for a pool that is busy.
-    pub fn new(client: Arc<Client>, patience: Duration) -> Stream {
-        let store = Store { client, patience };
-        Stream(Arc::new(Inner { contents: Mutex::default(), len: 0.into(), store }))
+    /// An empty stream.
+    pub fn new(client: Arc<Client>, options: StoreOptions) -> Stream {
+        let target = Target { client, options };
+        Stream(Arc::new(Inner { contents: Mutex::default(), len: 0.into(), target }))
     }
 
     /// Appends bytes, which readers see at once.
     ///
     /// # Errors
     ///
-    /// These bytes or earlier ones could not be stored. All later use of the stream then fails too.
+    /// The same as for [`ParcelWriter::append`](crate::ParcelWriter::append). Nothing has then been
+    /// appended, and the stream can still be used.
     pub fn append(&self, bytes: &[u8]) -> Result<()> {
         let mut contents = self.contents()?;
-        contents.append(bytes, &self.0.store)?;
+        contents.append(bytes, &self.0.target)?;
         self.0.len.fetch_add(bytes.len() as u64, Relaxed);
         Ok(())
     }
@@ -91,7 +86,7 @@ impl Stream {
     ///
     /// The same as for [`append`](Self::append).
     pub fn trim(&self) -> Result<()> {
-        self.contents()?.trim(&self.0.store)
+        self.contents()?.trim(&self.0.target)
     }
 
     /// How many bytes have been appended.
@@ -110,8 +105,9 @@ impl Stream {
     }
 
     fn contents(&self) -> Result<MutexGuard<'_, Contents>> {
-        let contents = self.0.contents.lock().expect("nobody panics under this lock");
-        contents.failure.clone().map_or(Ok(contents), Err)
+        // In a forked child, the lock may belong to a thread of the parent.
+        self.0.target.client.shared()?;
+        Ok(self.0.contents.lock().expect("nobody panics under this lock"))
     }
 }
 
@@ -123,7 +119,7 @@ impl io::Write for Stream {
 
     /// Waits for the chunks that are being written. Readers see every append without this.
     fn flush(&mut self) -> io::Result<()> {
-        Ok(self.contents()?.settle(0, &self.0.store)?)
+        Ok(self.contents()?.settle(0, &self.0.target)?)
     }
 }
 

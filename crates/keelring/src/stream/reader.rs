@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::io::{self, BufRead, Read, Seek, SeekFrom};
 
+use super::chunk::Reading;
 use super::contents::{Contents, Found};
-use super::store::Reading;
-use super::{IN_FLIGHT_MAX, Result, Stream};
+use super::{IN_FLIGHT_MAX, Stream};
+use crate::Result;
 
 /// A position in a [`Stream`]. As with a file, the end is not final: a later call sees what has
 /// been appended since. A call that fails does not move the position.
@@ -29,12 +30,17 @@ impl Reader {
         Reader { ahead: VecDeque::new(), stream, position: 0, bytes: Vec::new(), start: 0 }
     }
 
+    /// The stream that this reads.
+    pub fn stream(&self) -> &Stream {
+        &self.stream
+    }
+
     /// The next bytes, at most [`CHUNK_LEN`](super::CHUNK_LEN), or `None` at the end. This saves
     /// the copy that [`Read`] makes.
     ///
     /// # Errors
     ///
-    /// The stream has failed, or these bytes are lost, corrupt, or out of reach for too long.
+    /// These bytes are lost or corrupt, or their server was silent until the deadline.
     pub fn next_chunk(&mut self) -> Result<Option<Vec<u8>>> {
         if self.unread().is_empty() {
             self.fetch()?;
@@ -47,7 +53,7 @@ impl Reader {
     pub fn try_next_chunk(&mut self) -> Option<Vec<u8>> {
         if self.unread().is_empty() {
             let stream = self.stream.clone();
-            let contents = stream.0.contents.try_lock().ok().filter(|at| at.failure.is_none())?;
+            let contents = stream.0.contents.try_lock().ok()?;
             let is_next = |next: &mut Reading| next.chunk.start == self.position;
             let next = self.ahead.pop_front_if(|next| is_next(next) && next.is_finished())?;
             self.read_ahead(&contents, next.chunk.end());
@@ -75,8 +81,9 @@ impl Reader {
     fn fetch(&mut self) -> Result<()> {
         let is_sequential = self.position == self.start + self.bytes.len() as u64;
         let stream = self.stream.clone();
-        let (mut contents, store) = (stream.contents()?, &stream.0.store);
-        let chunk = match contents.find(self.position, store)? {
+        let (contents, target) = (stream.contents()?, &stream.0.target);
+        let store = target.store(None)?;
+        let chunk = match contents.find(self.position) {
             Found::Stored(chunk) => chunk,
             Found::Local(bytes) => {
                 (self.bytes, self.start) = (bytes, self.position);
@@ -90,17 +97,20 @@ impl Reader {
         }
         drop(contents);
         // If the read ahead failed, reading again finds out why, and waits if that may help.
-        let bytes = prefetched.and_then(Reading::finish).map_or_else(|| store.read(&chunk), Ok)?;
+        let read = || chunk.read(&target.client, store);
+        let bytes = prefetched.and_then(Reading::finish).map_or_else(read, Ok)?;
         (self.bytes, self.start) = (bytes, chunk.start);
         Ok(())
     }
 
     /// Keeps the chunks from `offset` on in flight. The first new one reuses the spent buffer.
     fn read_ahead(&mut self, contents: &Contents, offset: u64) {
+        let target = &self.stream.0.target;
+        let Ok(store) = target.store(None) else { return };
         let wanted = contents.stored_from(offset).iter().take(IN_FLIGHT_MAX);
         for chunk in wanted.skip(self.ahead.len()) {
             let buffer = std::mem::take(&mut self.bytes);
-            self.ahead.push_back(self.stream.0.store.start_read(chunk.clone(), buffer));
+            self.ahead.push_back(Reading::start(&target.client, &store, chunk.clone(), buffer));
         }
     }
 }
@@ -132,9 +142,7 @@ impl Seek for Reader {
         let position = match to {
             SeekFrom::Start(offset) => Some(offset),
             SeekFrom::Current(by) => self.position.checked_add_signed(by),
-            SeekFrom::End(by) => {
-                self.stream.contents().map(|_| self.stream.len())?.checked_add_signed(by)
-            }
+            SeekFrom::End(by) => self.stream.len().checked_add_signed(by),
         };
         let why = "a seek to before the start of the stream; give a smaller distance";
         self.position = position.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidInput, why))?;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keelring_protocol::transfer::JobError;
 use keelring_verbs::channel::Direction;
 
 use super::plan::Plan;
@@ -174,12 +175,23 @@ unsafe fn whole_pages(
 /// # Safety
 ///
 /// The plan's local memory is the caller's to transfer in the plan's direction.
-pub(crate) unsafe fn run(shared: &Shared, mut plan: Plan) -> Result<()> {
-    plan.check(shared)?;
+unsafe fn run(shared: &Shared, mut plan: Plan) -> Result<()> {
+    // SAFETY: the caller's promise.
+    let outcome = unsafe { attempt(shared, &mut plan) };
+    // A lost lease or a closed client is the better reason, if there is one.
+    outcome.or_else(|(server, failure)| plan.check(shared).and(Err(io::explain(server, failure))))
+}
+
+/// Does what [`run`] does, for a caller that may try again. It leaves the notice of a lost lease.
+///
+/// # Safety
+///
+/// The same as for [`run`].
+pub(crate) unsafe fn attempt(shared: &Shared, plan: &mut Plan) -> Result<(), (usize, JobError)> {
+    plan.check_quietly(shared)?;
     // SAFETY: the caller's promise.
     let outcome = unsafe { shared.io.run(plan.class(), &mut plan.jobs) };
     let took = clock::now() - plan.began;
     shared.io.counters(plan.direction).record(outcome.is_ok(), plan.len, took);
-    // A lost lease or a closed client is the better reason, if there is one.
-    outcome.or_else(|(server, failure)| plan.check(shared).and(Err(io::explain(server, failure))))
+    outcome
 }

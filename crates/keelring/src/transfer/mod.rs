@@ -10,7 +10,7 @@ mod plan;
 mod range;
 mod submitted;
 
-pub(crate) use blocking::run;
+pub(crate) use blocking::attempt;
 pub use buffer::{Buffer, RegisteredMemory};
 pub(crate) use plan::Plan;
 pub use range::{ReadRange, WriteRange};

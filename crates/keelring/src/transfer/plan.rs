@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelring_protocol::Instant;
-use keelring_protocol::transfer::Job;
+use keelring_protocol::transfer::{Job, JobError};
 use keelring_verbs::channel::{Class, Direction, Extent, LIST_BYTES_MAX};
 
 use crate::shared::Shared;
@@ -80,6 +80,12 @@ impl Plan {
     /// Fails unless the client holds the lease of every job.
     pub(super) fn check(&self, shared: &Shared) -> Result<()> {
         self.jobs.iter().try_for_each(|job| shared.check(LeaseId(job.lease)))
+    }
+
+    /// Fails as [`check`](Self::check) does, but leaves the notice of a lost lease.
+    pub(super) fn check_quietly(&self, shared: &Shared) -> Result<(), (usize, JobError)> {
+        let lost = self.jobs.iter().find(|job| !shared.holds(LeaseId(job.lease)));
+        lost.map_or(Ok(()), |job| Err((LeaseId(job.lease).server(), JobError::Unreachable)))
     }
 
     pub(super) fn class(&self) -> Class {

@@ -205,10 +205,9 @@ impl<T: Send + 'static> Transfer<T> {
             ended: Condvar::new(),
             owned: Mutex::new(Some(owned)),
         });
-        let planned = client.shared().and_then(|_| {
-            let plan = plan(lock(&state.owned).as_mut().expect("it was just put there"))?;
-            plan.check(shared).map(|()| plan)
-        });
+        let planned = client
+            .shared()
+            .and_then(|_| plan(lock(&state.owned).as_mut().expect("it was just put there")));
         let client = shared.number();
         let mut plan = match planned {
             Ok(plan) => plan,
@@ -216,9 +215,13 @@ impl<T: Send + 'static> Transfer<T> {
                 return Transfer { state, refusal: Some(error), leases: Vec::new(), client };
             }
         };
-        plan.jobs.retain(|job| !job.extents.is_empty());
         let (leases, class) =
             (plan.jobs.iter().map(|job| LeaseId(job.lease)).collect(), plan.class());
+        if let Err(failure) = plan.check_quietly(shared) {
+            lock(&state.status).outcome = Err(failure);
+            return Transfer { state, refusal: None, leases, client };
+        }
+        plan.jobs.retain(|job| !job.extents.is_empty());
         {
             let mut status = lock(&state.status);
             status.jobs_left = plan.jobs.len();
@@ -241,12 +244,49 @@ impl<T> Transfer<T> {
     /// Blocks until the transfer has ended, which is by its deadline at the latest. It gives the
     /// result, and what the transfer owned.
     pub fn wait(mut self) -> (Result<()>, T) {
+        self.block();
+        self.conclude()
+    }
+
+    /// Waits as [`wait`](Self::wait) does, for a caller that ignores the result. If a lease was
+    /// lost, a later call still reports that.
+    pub fn discard(self) -> T {
+        self.end().1
+    }
+
+    /// Says whether the transfer has ended, and otherwise has the task woken when it does. Unlike
+    /// polling the transfer itself, this leaves the result for [`wait`](Self::wait).
+    pub fn poll_finished(&self, context: &mut Context<'_>) -> Poll<()> {
+        if !fork::is_inherited(self.client) {
+            let mut status = lock(&self.state.status);
+            if status.jobs_left > 0 {
+                status.waker = Some(context.waker().clone());
+                return Poll::Pending;
+            }
+        }
+        Poll::Ready(())
+    }
+
+    /// Waits, for a caller that may try again. It leaves the notice of a lost lease.
+    pub(crate) fn end(self) -> (Result<(), (usize, JobError)>, T) {
+        self.block();
+        let outcome = match self.refusal.is_some() || fork::is_inherited(self.client) {
+            true => Err((0, JobError::NoSuchPage)),
+            false => lock(&self.state.status).outcome,
+        };
+        (outcome, self.take_owned())
+    }
+
+    fn block(&self) {
         if !fork::is_inherited(self.client) {
             let mut status = lock(&self.state.status);
             status.has_sleeper = true;
             drop(self.state.ended.wait_while(status, |status| status.jobs_left > 0));
         }
-        self.conclude()
+    }
+
+    fn take_owned(&self) -> T {
+        lock(&self.state.owned).take().expect("a transfer is not polled after its end")
     }
 
     /// The leases are checked only now, because that counts as telling the caller of a loss.
@@ -257,7 +297,7 @@ impl<T> Transfer<T> {
             self.leases.iter().try_for_each(|&lease| self.state.shared.check(lease))?;
             Err(io::explain(server, failure))
         });
-        (result, lock(&self.state.owned).take().expect("a transfer is not polled after its end"))
+        (result, self.take_owned())
     }
 }
 
@@ -265,14 +305,7 @@ impl<T> Future for Transfer<T> {
     type Output = (Result<()>, T);
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        if !fork::is_inherited(self.client) {
-            let mut status = lock(&self.state.status);
-            if status.jobs_left > 0 {
-                status.waker = Some(context.waker().clone());
-                return Poll::Pending;
-            }
-        }
-        Poll::Ready(self.conclude())
+        self.poll_finished(context).map(|()| self.conclude())
     }
 }
 

@@ -7,7 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelring::admin::{self, Limit};
-use keelring::{Busy, Client, Error, Group, Invalid, PAGE_SIZE, ParcelError, ParcelRef};
+use keelring::{
+    Busy, Client, Error, Group, Invalid, Options, PAGE_SIZE, ParcelError, ParcelRef, StoreOptions,
+};
 
 use crate::small;
 use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
@@ -242,7 +244,8 @@ fn a_group_without_members_ends_and_one_with_a_member_does_not() {
 #[test]
 fn a_lost_server_gives_errors_and_a_member_carries_on_there_after_a_format() {
     let mut fixture = Fixture::new(1, small(1_000));
-    let client = fixture.client();
+    let options = Options::default().with_transfer_deadline(Duration::from_secs(2));
+    let client = Client::connect(&fixture.pool, options).unwrap();
     let group = client.join_group("job", HOUR).unwrap();
     let reference = group.put(b"", b"rows").unwrap();
     let opened = client.open_parcel(&reference).unwrap();
@@ -314,7 +317,7 @@ fn a_parcel_with_a_part_on_a_removed_server_is_gone_and_counts_as_freed() {
     admin::drain_server(&fixture.pool, 1).unwrap();
     let newer_file = admin::remove_lost_server(&fixture.pool, 1).unwrap().pool;
     eventually(|| is_gone(open.read_at(0, &mut [0])).then_some(()));
-    let newcomer = Client::connect(&newer_file, keelring::Options::default()).unwrap();
+    let newcomer = Client::connect(&newer_file, Options::default()).unwrap();
     for client in [&newcomer, &fixture.client(), &client] {
         assert!(is_gone(eventually(|| {
             Some(read(client, &half_there)).filter(|at| !matches!(at, Err(Error::Busy(_))))
@@ -324,4 +327,35 @@ fn a_parcel_with_a_part_on_a_removed_server_is_gone_and_counts_as_freed() {
         read(client, &kept).unwrap();
     }
     assert_eq!(fixture.audit(0).sealed, 1, "the free gives back the part that was left");
+}
+
+#[test]
+fn a_put_passes_on_the_news_of_a_lost_lease() {
+    let fixture = Fixture::new(1, small(1_000));
+    let client = fixture.client();
+    let group = client.join_group("job", HOUR).unwrap();
+    fixture.format(0, true).unwrap();
+    eventually(|| (client.stats().leases_lost == 1).then_some(()));
+    assert!(matches!(group.put(b"", b"rows"), Err(Error::LeaseLost { server: 0, .. })));
+    client.grab().unwrap();
+}
+
+#[test]
+fn parcels_that_stay_on_one_server_fill_each_server_and_then_find_the_pool_full() {
+    let fixture = Fixture::new(3, small(1_000));
+    let client = fixture.client();
+    let group = client.join_group("job", HOUR).unwrap();
+    let (options, all) = (StoreOptions::default().with_one_server(true), bytes(1, 600 * PAGE_SIZE));
+    let mut writer = group.writer_with(options);
+    all.chunks(100_000).for_each(|piece| writer.append(piece).unwrap());
+    let put = || group.put_with(b"", &all, options);
+    let references = [writer.seal(b"").unwrap(), put().unwrap(), put().unwrap()];
+    for reference in &references {
+        assert_eq!(client.open_parcel(reference).unwrap().servers(), [reference.server()]);
+        assert!(read(&client, reference).unwrap() == all);
+    }
+    // The pool has room for one more, but no single server has.
+    let hasty = options.with_full_wait(Duration::ZERO);
+    assert!(group.put_with(b"", &all, hasty).unwrap_err().is_full());
+    assert!(client.open_parcel(&group.put(b"", &all).unwrap()).unwrap().servers().len() > 1);
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelring::admin::Geometry;
-use keelring::stream::{CHUNK_LEN, Error, Stream};
-use keelring::{Client, PAGE_SIZE, Page};
+use keelring::stream::{CHUNK_LEN, Stream};
+use keelring::{Client, Error, PAGE_SIZE, Page, StoreOptions};
 use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
 
 const PAGES: u32 = 2048;
@@ -23,8 +23,8 @@ fn noise(len: usize) -> Vec<u8> {
     bytes
 }
 
-fn stream_of(client: &Arc<Client>, bytes: &[u8], patience: Duration) -> Stream {
-    let stream = Stream::new(client.clone(), patience);
+fn stream_of(client: &Arc<Client>, bytes: &[u8]) -> Stream {
+    let stream = Stream::new(client.clone(), StoreOptions::default());
     stream.append(bytes).unwrap();
     stream.trim().unwrap();
     stream
@@ -41,7 +41,7 @@ fn any_mix_of_calls_reads_like_a_vector() {
     let (_fixture, client) = pool(2);
     for seed in 0..20 {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let stream = Stream::new(client.clone(), TIMEOUT);
+        let stream = Stream::new(client.clone(), StoreOptions::default());
         let (mut reader, mut written, mut read) = (stream.reader(), Vec::new(), Vec::new());
         for _ in 0..40 {
             let scale = rng.choice([0, PAGE_SIZE, CHUNK_LEN]).unwrap();
@@ -69,7 +69,7 @@ fn any_mix_of_calls_reads_like_a_vector() {
 #[test]
 fn a_reader_seeks_anywhere_while_the_stream_grows() {
     let (_fixture, client) = pool(2);
-    let (stream, bytes) = (Stream::new(client, TIMEOUT), noise(12 * CHUNK_LEN));
+    let (stream, bytes) = (Stream::new(client, StoreOptions::default()), noise(12 * CHUNK_LEN));
     let (mut reader, mut rng, mut len) = (stream.reader(), fastrand::Rng::with_seed(1), 0);
     for part in bytes.chunks(70_001) {
         stream.append(part).unwrap();
@@ -94,7 +94,8 @@ fn a_reader_seeks_anywhere_while_the_stream_grows() {
 fn a_stream_writes_behind_and_reads_ahead() {
     let fixture = Fixture::new(1, Geometry::new(PAGES).with_seats(8));
     let (relay, client) = fixture.relayed_client(None);
-    let (stream, bytes) = (Stream::new(Arc::new(client), TIMEOUT), noise(2 * CHUNK_LEN));
+    let (stream, bytes) =
+        (Stream::new(Arc::new(client), StoreOptions::default()), noise(2 * CHUNK_LEN));
     // No channel gets through, so these appends cannot have waited for their writes.
     relay.hold(1..usize::MAX);
     stream.append(&bytes).unwrap();
@@ -109,7 +110,7 @@ fn a_stream_writes_behind_and_reads_ahead() {
 #[test]
 fn readers_follow_a_writer_on_another_thread() {
     let (_fixture, client) = pool(2);
-    let (stream, bytes) = (Stream::new(client, TIMEOUT), noise(10 * CHUNK_LEN + 7));
+    let (stream, bytes) = (Stream::new(client, StoreOptions::default()), noise(10 * CHUNK_LEN + 7));
     std::thread::scope(|scope| {
         for _ in 0..2 {
             scope.spawn(|| {
@@ -132,7 +133,7 @@ fn readers_follow_a_writer_on_another_thread() {
 fn the_pages_go_back_with_the_last_reader() {
     let (fixture, client) = pool(1);
     let bytes = noise(300 * PAGE_SIZE + 5);
-    let mut reader = stream_of(&client, &bytes, TIMEOUT).reader();
+    let mut reader = stream_of(&client, &bytes).reader();
     assert_eq!(drain(&fixture.client()).len(), PAGES as usize - 300);
 
     let mut read = Vec::new();
@@ -144,17 +145,25 @@ fn the_pages_go_back_with_the_last_reader() {
 }
 
 #[test]
-fn a_full_pool_fails_the_stream_for_good_and_gets_its_pages_back() {
+fn an_append_that_finds_the_pool_full_appends_nothing_and_keeps_no_page() {
     let (_fixture, client) = pool(1);
-    let mut stream = Stream::new(client.clone(), TIMEOUT);
+    let mut kept = noise(CHUNK_LEN + 5 * PAGE_SIZE + 7);
+    let mut stream = Stream::new(client.clone(), StoreOptions::default());
+    stream.append(&kept).unwrap();
     let too_much = noise(PAGES as usize * PAGE_SIZE + CHUNK_LEN);
-    assert_eq!(stream.write(&too_much).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+    assert_eq!(stream.write(&too_much).unwrap_err().kind(), std::io::ErrorKind::OutOfMemory);
 
     client.flush(TIMEOUT).unwrap();
-    assert_eq!(drain(&client).len(), PAGES as usize);
-    assert!(matches!(stream.append(b"more"), Err(Error::Full)));
-    assert!(matches!(contents(&stream), Err(Error::Full)));
-    assert!(stream.flush().is_err());
+    let others = drain(&client);
+    assert_eq!(others.len(), PAGES as usize - kept.len() / PAGE_SIZE);
+    assert!(stream.append(&noise(CHUNK_LEN)).unwrap_err().is_full());
+    assert!(stream.len() == kept.len() as u64 && contents(&stream).unwrap() == kept);
+
+    drop(others);
+    stream.append(&noise(CHUNK_LEN)).unwrap();
+    stream.trim().unwrap();
+    kept.extend(noise(CHUNK_LEN));
+    assert!(contents(&stream).unwrap() == kept);
 }
 
 #[test]
@@ -164,7 +173,7 @@ fn a_changed_byte_is_an_error() {
     let raw = others.pop().unwrap().into_raw();
     // SAFETY: this is the only page made from `raw` that is returned.
     client.return_confirmed([unsafe { Page::from_raw(raw) }], TIMEOUT).unwrap();
-    let stream = stream_of(&client, &[7; PAGE_SIZE], TIMEOUT);
+    let stream = stream_of(&client, &[7; PAGE_SIZE]);
 
     // SAFETY: it is never dropped.
     let mut stray = std::mem::ManuallyDrop::new(unsafe { Page::from_raw(raw) });
@@ -173,30 +182,36 @@ fn a_changed_byte_is_an_error() {
 }
 
 #[test]
-fn a_lost_lease_fails_its_streams_and_no_later_one() {
+fn a_lost_lease_fails_its_streams_and_is_reported_once_to_a_later_one() {
     let (fixture, client) = pool(1);
     let bytes = noise(2 * CHUNK_LEN);
-    let before = stream_of(&client, &bytes, TIMEOUT);
+    let before = stream_of(&client, &bytes);
     fixture.format(0, true).unwrap();
     eventually(|| (client.stats().leases_lost == 1).then_some(()));
 
-    let after = stream_of(&client, &bytes, TIMEOUT);
+    let after = Stream::new(client, StoreOptions::default());
+    assert!(matches!(after.append(&bytes), Err(Error::LeaseLost { server: 0, .. })));
+    after.append(&bytes).unwrap();
+    after.trim().unwrap();
     assert!(contents(&after).unwrap() == bytes);
-    assert!(matches!(contents(&before), Err(Error::LeaseLost { server: 0 })));
+    assert!(matches!(contents(&before), Err(Error::LeaseLost { server: 0, .. })));
 }
 
 #[test]
 fn an_outage_is_waited_out_but_only_for_so_long() {
     let (mut fixture, client) = pool(1);
     let bytes = noise(2 * CHUNK_LEN);
-    let patient = stream_of(&client, &bytes, TIMEOUT);
+    let patient = stream_of(&client, &bytes);
     fixture.stop(0);
 
-    let hasty = Stream::new(client.clone(), Duration::from_millis(700));
-    assert!(matches!(hasty.append(&bytes).and_then(|()| hasty.trim()), Err(Error::Stalled { .. })));
+    let hasty = Stream::new(
+        client.clone(),
+        StoreOptions::default().with_deadline(Duration::from_millis(700)),
+    );
+    assert!(matches!(hasty.append(&bytes).and_then(|()| hasty.trim()), Err(Error::Busy(_))));
     std::thread::scope(|scope| {
         scope.spawn(|| assert!(contents(&patient).unwrap() == bytes));
-        scope.spawn(|| assert!(contents(&stream_of(&client, &bytes, TIMEOUT)).unwrap() == bytes));
+        scope.spawn(|| assert!(contents(&stream_of(&client, &bytes)).unwrap() == bytes));
         std::thread::sleep(Duration::from_millis(300));
         fixture.restart(0);
     });
@@ -205,8 +220,21 @@ fn an_outage_is_waited_out_but_only_for_so_long() {
 #[test]
 fn appends_go_around_a_server_that_is_down() {
     let (mut fixture, client) = pool(2);
-    let _warm = stream_of(&client, &noise(2 * CHUNK_LEN), TIMEOUT);
+    let _warm = stream_of(&client, &noise(2 * CHUNK_LEN));
     fixture.stop(0);
     let bytes = noise(8 * CHUNK_LEN);
-    assert!(contents(&stream_of(&client, &bytes, TIMEOUT)).unwrap() == bytes);
+    assert!(contents(&stream_of(&client, &bytes)).unwrap() == bytes);
+}
+
+#[test]
+fn a_read_ahead_that_meets_a_lost_lease_leaves_the_notice() {
+    let (fixture, client) = pool(1);
+    let mut reader = stream_of(&client, &noise(6 * CHUNK_LEN)).reader();
+    reader.next_chunk().unwrap();
+    eventually(|| (client.stats().reads.completed == 3).then_some(()));
+    fixture.format(0, true).unwrap();
+    eventually(|| (client.stats().leases_lost == 1).then_some(()));
+
+    assert_eq!(std::iter::from_fn(|| reader.try_next_chunk()).count(), 2);
+    assert!(matches!(client.grab(), Err(Error::LeaseLost { server: 0, .. })));
 }

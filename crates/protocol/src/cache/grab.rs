@@ -1,7 +1,7 @@
 //! A grab that the fast path could not serve: it looks in every reserve, and then waits for the
 //! background thread or is refused.
 
-use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 use std::time::Duration;
 
 use super::handle::{Handle, SERVERS_MAX};
@@ -85,6 +85,8 @@ pub struct Grab<'a, P: Platform + ?Sized> {
     leases_lost: u64,
     /// This grab's part of the pages that the background thread sees as wanted.
     wanted: usize,
+    /// The only server whose pages will do, if there is one.
+    only: Option<usize>,
 }
 
 impl<'a, P: Platform + ?Sized> Grab<'a, P> {
@@ -92,8 +94,33 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     #[inline]
     pub fn new(cache: &'a Cache<P>, least: usize, most: usize, deadline: Duration) -> Self {
         let (began, got, sources, leases_lost, wanted) = (None, 0, 0, 0, 0);
-        let put_back_at = Instant::NEVER;
-        Grab { cache, least, most, deadline, began, got, put_back_at, sources, leases_lost, wanted }
+        let (put_back_at, only) = (Instant::NEVER, None);
+        Grab {
+            cache,
+            least,
+            most,
+            deadline,
+            began,
+            got,
+            put_back_at,
+            sources,
+            leases_lost,
+            wanted,
+            only,
+        }
+    }
+
+    /// Takes only this server's pages, if a server is given. `least` must then be one. A refusal
+    /// speaks of that server alone.
+    #[must_use]
+    pub fn on(mut self, server: Option<usize>) -> Self {
+        self.only = server;
+        self
+    }
+
+    /// A bit for each server of the pool whose pages will do.
+    fn servers(&self) -> u32 {
+        self.cache.members.load(Acquire) & self.only.map_or(u32::MAX, |server| 1 << server)
     }
 
     /// Does what can be done now. The result is the number of pages that were put in the sink.
@@ -195,7 +222,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     /// The servers of the pool, starting with the one that this thread used last.
     fn rotation(&self) -> impl Iterator<Item = usize> + use<P> {
         let first = usize::from(self.cache.choice().load(Relaxed));
-        let members = self.cache.members.load(Acquire).rotate_right(first as u32);
+        let members = self.servers().rotate_right(first as u32);
         bits(members).map(move |offset| (first + offset) % SERVERS_MAX)
     }
 
@@ -212,6 +239,10 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         let pages = pages.min(u32::MAX as usize);
         let before = std::mem::replace(&mut self.wanted, pages);
         if pages != before {
+            if let Some(server) = self.only {
+                let change = if pages > 0 { self.most } else { self.most.wrapping_neg() };
+                self.cache.servers[server].wanted.fetch_add(change, SeqCst);
+            }
             self.cache.shortage.waiters.change_wanted(before, pages);
         }
     }
@@ -231,10 +262,11 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
 
     /// When the oldest of the servers' findings was made, if all are recent and say "no pages".
     fn empty_since(&self, now: Instant) -> Option<Instant> {
-        let mut lenders = self.cache.members().filter(|(_, server)| server.lends.load(Relaxed));
+        let servers = bits(self.servers()).map(|number| &self.cache.servers[number]);
+        let mut lenders = servers.filter(|server| server.lends.load(Relaxed));
         // An operator cannot drain the last lender, so if we know of none, we are out of date.
-        lenders.clone().next()?;
-        lenders.try_fold(now, |oldest, (_, server)| match server.availability() {
+        self.cache.lenders().next()?;
+        lenders.try_fold(now, |oldest, server| match server.availability() {
             Availability::Empty(at) | Availability::Corrupt(at) => {
                 (now - at < EMPTY_AGE_MAX && server.is_valid(now)).then_some(oldest.min(at))
             }
@@ -248,12 +280,13 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         if self.least - self.got > cache.allowance() {
             return Refusal::OverLimit;
         } else if !are_rings_empty {
-            return match cache.unreachable_lenders(now) {
+            return match cache.unreachable_lenders(now) & self.servers() {
                 0 => Refusal::Contention,
                 servers => Refusal::Unreachable(servers),
             };
         }
-        let has_some = self.got > 0 || cache.reserved() > 0;
+        let has_some =
+            self.got > 0 || self.rotation().any(|at| cache.servers[at].reserve.len() > 0);
         let mut members = cache.members();
         match members.find(|(_, server)| matches!(server.availability(), Availability::Corrupt(_)))
         {

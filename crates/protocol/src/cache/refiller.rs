@@ -273,6 +273,7 @@ impl Refiller {
         Stock {
             popped: entry.reserve.popped(),
             pushed: entry.reserve.pushed(),
+            wanted: entry.wanted.load(SeqCst),
             outbox: outbox.pages.len(),
             outbox_since: outbox.since(0),
             is_flushing: outbox.is_flushing(),

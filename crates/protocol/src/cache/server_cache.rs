@@ -1,7 +1,7 @@
 //! One server's part of the cache.
 
 use std::sync::atomic::Ordering::{Acquire, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use super::counters::Counter;
 use super::cycles::CycleWindow;
@@ -42,6 +42,8 @@ pub(super) struct ServerCache {
     /// Whether the server is in the pool and is not being drained.
     pub lends: AtomicBool,
     pub flushes: Flushes,
+    /// The pages that waiting grabs would like, if they take only this server's.
+    pub wanted: AtomicUsize,
     /// The pages that the background thread itself took out of the reserve.
     pub trimmed: Counter,
     /// The pages that left the reserve for a worker, and are no longer with a worker.

@@ -229,6 +229,11 @@ impl<P: Platform + ?Sized> Cache<P> {
         self.is_closing.load(SeqCst)
     }
 
+    /// Whether an operator has evicted the client.
+    pub(crate) fn is_evicted(&self) -> bool {
+        self.is_evicted.load(Acquire)
+    }
+
     /// The servers that are in the pool, with their numbers.
     #[inline]
     pub(super) fn members(&self) -> impl Iterator<Item = (usize, &ServerCache)> + Clone {
@@ -274,7 +279,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     }
 
     /// How many more pages the client's limit lets workers have.
-    pub(super) fn allowance(&self) -> usize {
+    pub(crate) fn allowance(&self) -> usize {
         let held: u64 = self.members().map(|(_, server)| server.held()).sum();
         usize::try_from(self.limit.load(Relaxed).saturating_sub(held)).unwrap_or(usize::MAX)
     }

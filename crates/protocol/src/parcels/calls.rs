@@ -305,7 +305,10 @@ impl Parcels {
         until: Instant,
     ) -> Result<(u64, Link), Failure> {
         let server = Handle::server_of(lease);
-        let group = self.place(member, server).await;
+        let mut group = self.place(member, server).await;
+        while group == Err(Failure::unreachable(server)) && self.runtime.now() < until {
+            group = self.place(member, server).await;
+        }
         let group = group.inspect_err(|_| self.refiller.take_back(lease, &part.pages))?;
         match self.request(server, Work::Seal { lease, group, part }, until).await {
             Ok(Outcome::Sealed { format_id, link }) => Ok((format_id, link)),
@@ -328,7 +331,7 @@ impl Parcels {
     async fn request(&self, server: usize, work: Work, until: Instant) -> Result<Outcome, Failure> {
         let (request, queue, cache) =
             (Request::new(work), self.queue(server), self.refiller.cache());
-        let (mut pause, mut silence) = (RETRY, Duration::ZERO);
+        let mut pause = RETRY;
         queue.push(&request);
         loop {
             let look_at = self.runtime.now() + TICK;
@@ -337,17 +340,16 @@ impl Parcels {
                 Some(Outcome::Failed(failure)) => return Err(failure),
                 Some(Outcome::NotYet) => {
                     self.runtime.sleep_until(self.runtime.now() + pause).await;
-                    (pause, silence) = (TICK.min(2 * pause), Duration::ZERO);
+                    pause = TICK.min(2 * pause);
                     queue.push(&request);
                 }
                 Some(outcome) => return Ok(outcome),
-                None if cache.is_valid(server, self.runtime.now()) => silence = Duration::ZERO,
-                None => silence += TICK,
+                None => {}
             }
             let failure = match self.runtime.now() >= until {
                 _ if cache.is_closing() => Failure::Refused(Refusal::Closed),
-                _ if silence >= SILENCE_MAX => Failure::unreachable(server),
-                true => Failure::TimedOut,
+                true if cache.is_valid(server, self.runtime.now()) => Failure::TimedOut,
+                true => Failure::unreachable(server),
                 false => continue,
             };
             queue.abandon(&request, &self.refiller);

@@ -137,6 +137,11 @@ impl Manifest {
         &self.key
     }
 
+    /// The server of each of the parcel's parts.
+    pub fn servers(&self) -> impl Iterator<Item = usize> {
+        self.parts.iter().map(|part| part.link.server.into())
+    }
+
     /// Steps 2 and 3: fills `into` from `offset` on.
     ///
     /// # Errors

@@ -40,6 +40,12 @@ impl ParcelRef {
         self.len == 0
     }
 
+    /// The number of the server that has the parcel's root. If the parcel was stored on one server,
+    /// this is that server.
+    pub fn server(&self) -> usize {
+        self.root.server.into()
+    }
+
     /// The reference as bytes, which are the same on every machine.
     pub fn to_bytes(&self) -> [u8; ParcelRef::LEN] {
         let mut out = MAGIC.to_vec();

@@ -41,6 +41,8 @@ pub(crate) struct Stock {
     /// The pages that were ever pushed to the reserve, and popped from it.
     pub pushed: u64,
     pub popped: u64,
+    /// The pages that waiting grabs would like, if they take only this server's.
+    pub wanted: usize,
     /// The returned pages that no transaction has collected.
     pub outbox: usize,
     /// The oldest of those pages was returned no earlier than this.

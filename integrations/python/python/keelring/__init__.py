@@ -28,7 +28,7 @@ from keelring.errors import (
     UnreachableError,
     UnusableError,
 )
-from keelring.files import ParcelWriter, Stream
+from keelring.files import ParcelWriter, Reader, Stream
 
 __all__ = [
     "PAGE_SIZE",
@@ -51,6 +51,7 @@ __all__ = [
     "ParcelRef",
     "ParcelWriter",
     "PoolFullError",
+    "Reader",
     "Stream",
     "UnreachableError",
     "UnusableError",

@@ -1,4 +1,3 @@
-import io
 import os
 from collections.abc import Sequence
 from pathlib import Path
@@ -6,7 +5,7 @@ from typing import Any, Final, Protocol, Self, TypeAlias, final
 
 from typing_extensions import Buffer
 
-from keelring.files import ParcelWriter, Stream
+from keelring.files import ParcelWriter, Reader, Stream
 
 __all__ = [
     "PAGE_SIZE",
@@ -44,8 +43,8 @@ class Client:
     def grab(self, count: int = 1, *, timeout: float | None = None) -> Pages:
         """Borrows `count` pages of 4 KiB, or raises `PoolFullError` and borrows none."""
 
-    def stream(self) -> Stream:
-        """Starts a temporary file that lives in the pool."""
+    def stream(self, *, full_wait: float = 1.5, one_server: bool = False) -> Stream:
+        """Starts a temporary file that lives in the pool. The options are those of `Group.put`."""
 
     def join_group(self, name: str, *, keep: float = 0.0) -> Group:
         """Joins a group, and creates it if it does not exist.
@@ -67,7 +66,7 @@ class Client:
     def read_parcels_into(self, reads: Sequence[tuple[ParcelRef, _Buffer, int]]) -> None:
         """Fills a buffer for each `(reference, buffer, offset)`. Several reads run at once."""
 
-    def open_parcel(self, reference: ParcelRef) -> io.BufferedReader:
+    def open_parcel(self, reference: ParcelRef) -> Reader:
         """Opens a parcel as a seekable binary file."""
 
     def free_parcels(self, *references: ParcelRef) -> None:
@@ -122,11 +121,17 @@ class Group:
 
     @property
     def name(self) -> str: ...
-    def put(self, data: _Buffer, *, key: bytes = b"") -> ParcelRef:
-        """Writes a buffer to the pool as a new parcel. The key labels it in `parcels`."""
+    def put(
+        self, data: _Buffer, *, key: bytes = b"", full_wait: float = 1.5, one_server: bool = False
+    ) -> ParcelRef:
+        """Writes a buffer to the pool as a new parcel. The key labels it in `parcels`.
 
-    def writer(self) -> ParcelWriter:
-        """Starts a binary file that becomes a parcel when it is sealed."""
+        A full pool raises `PoolFullError` after `full_wait` seconds, which may be zero. With
+        `one_server`, the whole parcel goes to one server, which `ParcelRef.server` names.
+        """
+
+    def writer(self, *, full_wait: float = 1.5, one_server: bool = False) -> ParcelWriter:
+        """Starts a binary file that becomes a parcel when it is sealed, with `put`'s options."""
 
     def seal(self, pages: Pages, size: int, *, key: bytes = b"") -> ParcelRef:
         """Makes a parcel of the first `size` bytes of pages, without a copy, and uses them up."""
@@ -154,6 +159,10 @@ class ParcelRef:
     @property
     def nbytes(self) -> int:
         """How many bytes the parcel has."""
+
+    @property
+    def server(self) -> int:
+        """The server that has the parcel's root, or the whole of a one-server parcel."""
 
     def __bytes__(self) -> bytes: ...
     def __hash__(self) -> int: ...
@@ -218,5 +227,9 @@ class RawParcelWriter:
 @final
 class RawReader:
     def readinto(self, buffer: _Buffer) -> int: ...
+    def read(self, size: int) -> bytes: ...
+    def readline(self, size: int) -> bytes: ...
+    def peek(self, size: int) -> bytes: ...
+    def tell(self) -> int: ...
     def seek(self, offset: int, whence: int) -> int: ...
     def close(self) -> None: ...

@@ -6,14 +6,13 @@ import io
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from keelring._native import ParcelRef, RawParcelWriter, RawReader, RawStream, _Buffer
+    from collections.abc import Iterable
 
-# Small reads are served from a buffer of this size, which saves a round trip for each of them.
-_READ_BUFFER_SIZE = 256 * 1024
+    from keelring._native import ParcelRef, RawParcelWriter, RawReader, RawStream, _Buffer
 
 
 class _Writer(io.BufferedIOBase):
-    """A file that can only be appended to."""
+    """A file that can only be appended to. A call that raises has appended nothing."""
 
     def __init__(self, native: RawStream | RawParcelWriter) -> None:
         self._appender = native
@@ -24,6 +23,9 @@ class _Writer(io.BufferedIOBase):
     def write(self, data: _Buffer, /) -> int:
         """Appends all the bytes of a contiguous buffer, and returns how many there were."""
         return self._appender.write(data)
+
+    def writelines(self, lines: Iterable[_Buffer], /) -> None:
+        self.write(b"".join(lines))  # type: ignore[arg-type]
 
     def tell(self) -> int:
         """Returns how many bytes have been written."""
@@ -44,9 +46,9 @@ class Stream(_Writer):
         super().__init__(native)
         self._native = native
 
-    def reader(self) -> io.BufferedReader:
+    def reader(self) -> Reader:
         """Opens a seekable reader at the start. It also sees what is written later."""
-        return open_reader(self._native.reader())
+        return Reader(self._native.reader())
 
     def trim(self) -> None:
         """Moves all but the last partial page out of local memory, and waits for that."""
@@ -70,7 +72,12 @@ class ParcelWriter(_Writer):
         return reference
 
 
-class _Reader(io.RawIOBase):
+class Reader(io.BufferedIOBase):
+    """A seekable file that reads a parcel or a stream.
+
+    A call that raises leaves the position where it was, so it can simply be repeated.
+    """
+
     def __init__(self, native: RawReader) -> None:
         self._native = native
 
@@ -80,23 +87,32 @@ class _Reader(io.RawIOBase):
     def seekable(self) -> bool:
         return True
 
+    def read(self, size: int | None = -1, /) -> bytes:
+        return self._native.read(-1 if size is None else size)
+
+    def read1(self, size: int = -1, /) -> bytes:
+        return self.read(io.DEFAULT_BUFFER_SIZE if size < 0 else size)
+
     def readinto(self, buffer: _Buffer, /) -> int:
         return self._native.readinto(buffer)
 
-    def readall(self) -> bytes:
-        # The inherited method would make a round trip for every 8 KiB.
+    def readline(self, size: int | None = -1, /) -> bytes:
+        return self._native.readline(-1 if size is None else size)
+
+    def readlines(self, hint: int = -1, /) -> list[bytes]:
         start = self.tell()
-        size = self.seek(0, io.SEEK_END) - start
-        self.seek(start)
-        data = memoryview(bytearray(max(size, 0)))
-        filled = 0
         try:
-            while count := self.readinto(data[filled:]):
-                filled += count
+            return super().readlines(hint)
         except BaseException:
             self.seek(start)
             raise
-        return bytes(data[:filled])
+
+    def peek(self, size: int = 0, /) -> bytes:
+        """Returns some of the next bytes, and does not move the position."""
+        return self._native.peek(max(size, io.DEFAULT_BUFFER_SIZE))
+
+    def tell(self) -> int:
+        return self._native.tell()
 
     def seek(self, offset: int, whence: int = io.SEEK_SET, /) -> int:
         return self._native.seek(offset, whence)
@@ -104,8 +120,3 @@ class _Reader(io.RawIOBase):
     def close(self) -> None:
         self._native.close()
         super().close()
-
-
-def open_reader(native: RawReader) -> io.BufferedReader:
-    """Wraps a native reader of a stream or a parcel."""
-    return io.BufferedReader(_Reader(native), _READ_BUFFER_SIZE)

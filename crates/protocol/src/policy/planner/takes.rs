@@ -10,6 +10,7 @@ impl Planner {
     /// Plans to fill the reserves, if a tick has come or they cannot wait for one.
     pub(super) fn plan_takes(&mut self, review: &Review, outlook: &mut Outlook) {
         let Review { now, is_tick, marks, wanted, .. } = *review;
+        self.plan_for_one_server(review, outlook);
         let (reserved, level) = (self.reserved(), self.level());
         let is_hungry = level < wanted;
         let is_urgent = is_hungry || level < marks.low;
@@ -37,6 +38,24 @@ impl Planner {
         if is_urgent || !outlook.is_listening {
             let next = backoffs.filter(|&until| until > now).min();
             outlook.review_at = outlook.review_at.min(next.unwrap_or(Instant::NEVER));
+        }
+    }
+
+    /// Plans for the grabs that take only one server's pages, whatever the other reserves have.
+    fn plan_for_one_server(&mut self, review: &Review, outlook: &mut Outlook) {
+        let lacks = |source: &Source| source.stock.wanted > 0 && source.stock.reserved() == 0;
+        let is_crowded = self.reserved() >= review.allowance && self.sources().any(lacks);
+        for source in self.sources.iter_mut().flatten() {
+            if is_crowded && source.stock.wanted == 0 {
+                // The other reserves fill the client's limit, and must make room.
+                source.work.trim = source.stock.reserved();
+            } else if lacks(source) && review.now < source.backoff.until() {
+                outlook.review_at = outlook.review_at.min(source.backoff.until());
+            } else if lacks(source) && source.lends() {
+                let batches =
+                    source.stock.wanted.min(review.allowance).div_ceil(source.ring.batch());
+                source.work.quota = source.work.quota.max(batches.min(MOVES_MAX));
+            }
         }
     }
 

@@ -1,0 +1,49 @@
+//! What the caller chooses about storing bytes.
+
+use std::time::Duration;
+
+/// How a parcel or a stream gets its pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct StoreOptions {
+    /// How long one call waits for a full pool, or for room under the client's limit. The pool is
+    /// full when every server that answers has too few pages.
+    ///
+    /// The default is 1.5 s, because a returned page can take a second to become free. With zero,
+    /// the call fails as soon as the client knows that the pool is full.
+    pub full_wait: Duration,
+    /// How long one call may take, which is also how long it waits for a silent server. By default
+    /// this is the client's transfer deadline. A stream has this long for each chunk.
+    pub deadline: Option<Duration>,
+    /// Whether all the bytes go to one server, so that the loss of any other server spares them.
+    ///
+    /// The server is chosen at random among those that answer and have room. Once bytes are stored
+    /// there, later bytes must follow, and they wait if that server is full or silent.
+    pub one_server: bool,
+}
+
+impl StoreOptions {
+    /// Sets the [`full_wait`](Self::full_wait).
+    #[must_use]
+    pub fn with_full_wait(self, full_wait: Duration) -> StoreOptions {
+        StoreOptions { full_wait, ..self }
+    }
+
+    /// Sets the [`deadline`](Self::deadline).
+    #[must_use]
+    pub fn with_deadline(self, deadline: Duration) -> StoreOptions {
+        StoreOptions { deadline: Some(deadline), ..self }
+    }
+
+    /// Sets [`one_server`](Self::one_server).
+    #[must_use]
+    pub fn with_one_server(self, one_server: bool) -> StoreOptions {
+        StoreOptions { one_server, ..self }
+    }
+}
+
+impl Default for StoreOptions {
+    fn default() -> StoreOptions {
+        StoreOptions { full_wait: Duration::from_millis(1_500), deadline: None, one_server: false }
+    }
+}
