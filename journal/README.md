@@ -82,7 +82,10 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 23 | [A query engine spills to an append-only, checksummed stream](23-spill-to-a-checksummed-stream.md) | extended by 65 |
 | 63 | [The caller moves its own bytes](63-the-caller-moves-its-own-bytes.md) | stands |
 | 64 | [A failed write revokes its channel, and the session goes on](64-a-failed-write-revokes-its-channel.md) | stands |
-| 65 | [A stream writes behind and reads ahead](65-a-stream-writes-behind-and-reads-ahead.md) | stands |
+| 65 | [A stream writes behind and reads ahead](65-a-stream-writes-behind-and-reads-ahead.md) | stands; a failure is no longer final, by 145 |
+| 145 | [One store for parcels and streams: stored data waits, and new data goes elsewhere](145-one-store.md) | stands |
+| 146 | [Only an error that reaches the user clears the notice of a lost lease](146-who-clears-the-notice.md) | stands |
+| 147 | [A parcel on one server, and a wait for a full pool that may be zero](147-one-server-and-no-wait.md) | stands |
 | 130 | [One word for the free channels, and no destructor on an I/O thread](130-one-word-for-the-free-channels.md) | stands |
 
 ## Sharing pages between clients
