@@ -47,13 +47,16 @@ impl Chunk {
     }
 }
 
+/// What a write owns while it runs.
+type Owned = (Vec<Page>, Arc<Vec<u8>>);
+
 /// A chunk on its way to the pool. It keeps its bytes until they are there.
 pub(super) struct Writing {
     pub start: u64,
     pub bytes: Arc<Vec<u8>>,
     pub first_server: usize,
     /// The first attempt, until somebody has waited for it.
-    transfer: Option<Transfer<(Vec<Page>, Arc<Vec<u8>>)>>,
+    transfer: Option<Transfer<Owned>>,
 }
 
 impl Writing {
@@ -65,7 +68,7 @@ impl Writing {
         pages: Vec<Page>,
     ) -> Writing {
         let (bytes, first_server) = (Arc::new(bytes), pages[0].server());
-        let lay_out = |(pages, bytes): &mut (Vec<Page>, Arc<Vec<u8>>)| {
+        let lay_out = |(pages, bytes): &mut Owned| {
             let bytes = std::ptr::from_ref(bytes.as_slice()).cast_mut();
             plan(Direction::Write, &*pages, bytes, store.time_left())
         };
