@@ -1,4 +1,5 @@
-//! Lets Apache DataFusion spill into a Keelring pool instead of onto local disk.
+//! Lets Apache DataFusion spill into a Keelring pool, and onto local disk when the pool is full or
+//! absent.
 //!
 //! ```no_run
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -18,84 +19,57 @@
 
 #![warn(missing_docs)]
 
-use std::io::{self, Write};
+mod file;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use datafusion_common::{DataFusionError, Result};
-use datafusion_execution::{SpillFile, SpillWriter, TempFileFactory};
-use futures_util::stream::{self, BoxStream};
-use keelring::stream::{Reader, Stream};
+use datafusion_common::Result;
+use datafusion_execution::disk_manager::DiskManager;
+use datafusion_execution::{SpillFile, TempFileFactory};
+use keelring::stream::Stream;
 use keelring::{Client, StoreOptions};
 
+use file::PoolFile;
+
 /// Makes spill files out of a pool's pages. Each returns its pages when DataFusion drops it.
+///
+/// A file that the pool cannot take any more of continues on disk.
 pub struct PoolSpill {
     client: Arc<Client>,
     options: StoreOptions,
+    disk: Arc<DiskManager>,
 }
 
 impl PoolSpill {
     /// Spills through `client`, which other parts of the process may use too.
     pub fn new(client: Arc<Client>) -> PoolSpill {
-        PoolSpill { client, options: StoreOptions::default() }
+        let disk = DiskManager::builder().build().expect("the default touches no file yet");
+        let options = StoreOptions::default().with_full_wait(Duration::ZERO);
+        PoolSpill { client, options, disk: Arc::new(disk) }
     }
 
-    /// Sets how long a query waits for a busy or unreachable pool before it fails. The default
-    /// is 30 s.
-    pub fn with_patience(self, patience: Duration) -> PoolSpill {
-        PoolSpill { options: self.options.with_deadline(patience), ..self }
+    /// Sets how long a write waits for a full pool, and how long any call waits for a silent server.
+    /// By default a full pool is not waited for.
+    pub fn with_options(self, options: StoreOptions) -> PoolSpill {
+        PoolSpill { options, ..self }
+    }
+
+    /// Sets where the bytes go that the pool cannot take. The default is the system's temporary
+    /// directory. With a disabled disk manager, such a query fails.
+    pub fn with_disk(self, disk: Arc<DiskManager>) -> PoolSpill {
+        PoolSpill { disk, ..self }
     }
 }
 
 impl TempFileFactory for PoolSpill {
-    fn create_temp_file(&self, _description: &str) -> Result<Arc<dyn SpillFile>> {
-        Ok(Arc::new(PoolFile(Stream::new(self.client.clone(), self.options))))
-    }
-}
-
-/// A spill file, and also its writer.
-struct PoolFile(Stream);
-
-impl SpillFile for PoolFile {
-    fn size(&self) -> Option<u64> {
-        Some(self.0.len())
-    }
-
-    /// It looks for the end only when polled. DataFusion reads some files while it still writes
-    /// them, and a task that ran ahead would take the end so far for the end of the file.
-    fn read_stream(&self) -> Result<BoxStream<'static, Result<Bytes>>> {
-        let fetch = |mut reader: Reader| {
-            let chunk = reader.next_chunk().map_err(io::Error::from)?;
-            Ok(chunk.map(|chunk| (chunk.into(), reader)))
-        };
-        Ok(Box::pin(stream::try_unfold(self.0.reader(), move |mut reader| async move {
-            if let Some(chunk) = reader.try_next_chunk() {
-                return Ok(Some((chunk.into(), reader)));
-            }
-            let fetched = tokio::task::spawn_blocking(move || fetch(reader)).await;
-            fetched.map_err(|error| DataFusionError::ExecutionJoin(Box::new(error)))?
-        })))
-    }
-
-    fn open_writer(&self) -> Result<Box<dyn SpillWriter>> {
-        Ok(Box::new(PoolFile(self.0.clone())))
-    }
-}
-
-/// Writes block their thread, as those of DataFusion's own spill files do.
-impl Write for PoolFile {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
-    }
-}
-
-impl SpillWriter for PoolFile {
-    fn finish(&mut self) -> Result<()> {
-        Ok(self.0.trim().map_err(io::Error::from)?)
+    fn create_temp_file(&self, description: &str) -> Result<Arc<dyn SpillFile>> {
+        let is_absent = !self.client.stats().servers.iter().any(|server| server.reachable);
+        // Without a disk, the file can still wait for the pool to come back.
+        if is_absent && let Ok(file) = self.disk.create_tmp_file(description) {
+            return Ok(file);
+        }
+        let stream = Stream::new(self.client.clone(), self.options);
+        Ok(Arc::new(PoolFile::new(stream, self.disk.clone(), description)))
     }
 }

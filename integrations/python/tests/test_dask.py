@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import inspect
 import subprocess
 import sys
 
@@ -15,7 +16,7 @@ import pytest
 from conftest import eventually, sealed_pages
 
 import keelring
-from keelring.dask import Exchange, partitioning, tasks
+from keelring.dask import Exchange, FallbackWarning, partitioning, tasks
 
 
 @pytest.fixture(scope="module")
@@ -28,7 +29,7 @@ def cluster():
 
 @pytest.fixture
 def exchange(cluster, pool):
-    with Exchange(pool.pool_file) as exchange:
+    with Exchange(pool.pool_file, fall_back=False) as exchange:
         yield exchange
 
 
@@ -67,6 +68,77 @@ def test_a_join_equals_that_of_pandas(exchange, how):
     options = dict(how=how, on="key", suffixes=("_l", "_r"), indicator=True)
     joined = exchange.merge(dd.from_pandas(left, 4), dd.from_pandas(right, 3), **options)
     assert_same_rows(joined, left.merge(right, **options))
+
+
+def test_merge_has_the_parameters_of_dasks_own():
+    def parameters(function):
+        return [(at.name, at.default) for at in inspect.signature(function).parameters.values()]
+
+    assert parameters(Exchange.merge)[2:] == parameters(dd.DataFrame.merge)[1:]
+
+
+@pytest.mark.parametrize("how", ["inner", "left", "right", "outer"])
+@pytest.mark.parametrize(
+    "keys",
+    [
+        dict(left_index=True, right_index=True),
+        dict(left_on="key", right_index=True),
+        dict(left_index=True, right_on="key"),
+    ],
+    ids="-".join,
+)
+def test_a_join_on_unnamed_indexes_equals_that_of_pandas(exchange, how, keys):
+    left, right = sample(200, 300, 13), sample(300, 250, 14).iloc[50:]
+    joined = exchange.merge(dd.from_pandas(left, 3), dd.from_pandas(right, 2), how, **keys)
+    assert exchange.nbytes > 0
+    assert_same_rows(joined, left.merge(right, how, **keys))
+
+
+def test_a_series_and_a_tuple_of_keys_are_taken_as_dask_takes_them(exchange):
+    left = sample(90, 40, 15)
+    source = dd.from_pandas(left, 3)
+    assert_same_rows(exchange.merge(source, source, on=("key", "row")), left)
+    joined = exchange.merge(source[["key"]], source.row)
+    assert_same_rows(joined, left)
+
+
+def test_a_join_that_needs_no_shuffle_is_left_to_dask(exchange):
+    left, right = sample(90, 40, 16), sample(20, 40, 17)
+    source, expected = dd.from_pandas(left, 3), left.merge(right, on="key")
+    assert_same_rows(exchange.merge(source, right, on="key"), expected)
+    joined = exchange.merge(source, dd.from_pandas(right, 2), on="key", broadcast=True)
+    assert_same_rows(joined, expected)
+    assert exchange.nbytes == 0
+
+
+@pytest.mark.parametrize("state", ["full", "stopped", "without a file"])
+def test_dask_takes_over_from_a_pool_that_is(cluster, state):
+    left, right = sample(200_000, 300_000, 18), sample(1_000, 300_000, 19)
+    sources = dd.from_pandas(left, 8), dd.from_pandas(right, 2)
+    with keelring.LocalPool(2**21) as pool:
+        if state == "stopped":
+            pool.stop_server(0)
+        file = pool.pool_file.with_name("missing") if state == "without a file" else pool.pool_file
+        with Exchange(file) as exchange:
+            with pytest.warns(FallbackWarning):
+                joined = exchange.merge(*sources, "outer", "key")
+            with pytest.warns(FallbackWarning):
+                shuffled = exchange.shuffle(sources[0], "key", npartitions=3)
+            if state == "full":
+                # The failed calls have made room again.
+                small = exchange.shuffle(sources[1], "key")
+                assert exchange.nbytes > 0
+                assert_same_rows(small, right)
+        assert_same_rows(joined, left.merge(right, "outer", "key"))
+        assert_same_rows(shuffled, left)
+        assert shuffled.npartitions == 3
+
+
+def test_an_error_of_the_users_own_is_not_taken_for_the_pools(cluster, pool):
+    source = dd.from_pandas(sample(9, 9, 20), 2)
+    broken = source.map_partitions(lambda frame: open("/missing"), meta=source.head(0))
+    with Exchange(pool.pool_file) as exchange, pytest.raises(FileNotFoundError):
+        exchange.shuffle(broken, "key")
 
 
 def test_empty_inputs_and_outputs(exchange):
@@ -151,6 +223,8 @@ def test_keys_that_might_be_misplaced_are_refused(exchange):
         exchange.shuffle(numbers, "missing")
     with pytest.raises(ValueError, match="choose inner"):
         exchange.merge(numbers, numbers, how="cross")
+    with pytest.raises(TypeError, match="assign"):
+        exchange.merge(numbers, numbers, left_on=numbers.key + 1, right_on="key")
 
 
 def test_closing_frees_the_data_and_fails_later_use(pool, exchange):

@@ -2,9 +2,10 @@
 
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pandas as pd
-from harness import run_job, tpch_data
+from harness import pool_of_processes, run_job, tpch_data
 
 import keelring
 
@@ -92,6 +93,26 @@ class Checks:
             check(outcome.report.get("error") == "PoolFullError", "expected a full pool", outcome)
             return f"it raised PoolFullError, and {check_all_back(pool, LEASE_S + RECLAIM_S)}"
 
+    def dask_takes_over_from_a_full_pool(self):
+        with keelring.LocalPool(POOL_SIZE // 8, servers=2) as pool:
+            outcome = self.run(pool, "--fall-back", keep=600)
+            self.check_rows(outcome)
+            check("FallbackWarning" in outcome.log, "expected a warning", outcome)
+            return f"the rows are the same, and {check_all_back(pool, LEASE_S + RECLAIM_S)}"
+
+    def restarts_cost_no_task(self):
+        """The memory nodes are killed in turn, from before the first task until after the last."""
+        with pool_of_processes(POOL_SIZE, servers=2) as pool, ThreadPoolExecutor() as threads:
+            job, restarts = threads.submit(self.run, pool, keep=600), 0
+            while not job.done():
+                pool.restart(restarts % 2, downtime=0.3)
+                restarts += 1
+                time.sleep(0.3)
+            outcome = job.result()
+            self.check_rows(outcome)
+            check(outcome.repeated_scans == 0, f"files were read again: {outcome.scans}", outcome)
+            return f"after {restarts} of 0.3 s, {check_all_back(pool, LEASE_S + RECLAIM_S)}"
+
     def a_lost_server_fails_the_job(self):
         with keelring.LocalPool(POOL_SIZE, servers=2) as pool:
 
@@ -117,6 +138,8 @@ def main():
             checks.a_killed_worker_loses_no_finished_output,
             checks.a_killed_job_leaks_nothing,
             checks.a_full_pool_fails_the_job,
+            checks.dask_takes_over_from_a_full_pool,
+            checks.restarts_cost_no_task,
             checks.a_lost_server_fails_the_job,
         ):
             print(f"{case.__name__.replace('_', ' ')}: {case()}", flush=True)

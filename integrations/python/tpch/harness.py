@@ -8,10 +8,14 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
 import pandas as pd
+import psutil
+
+import keelring
 
 
 @dataclass
@@ -42,6 +46,45 @@ def tpch_data(scale, files):
                 [program, "parquet", *options.split(), "--output-dir", folder], check=True
             )
         yield Path(folder)
+
+
+@dataclass
+class ProcessPool:
+    """A pool whose memory nodes are processes, which can be killed and started again."""
+
+    program: str
+    pool_file: Path
+    nodes: list[psutil.Process]
+
+    def restart(self, server, downtime):
+        command = self.nodes[server].cmdline()
+        self.nodes[server].kill()
+        time.sleep(downtime)
+        quiet = dict(stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        self.nodes[server] = psutil.Popen(command, **quiet)
+
+    def audit(self):
+        command = [self.program, "audit", "--pool", self.pool_file, "--json"]
+        report = json.loads(subprocess.run(command, capture_output=True).stdout)
+        return [{**server, "sound": report["sound"]} for server in report["servers"]]
+
+
+@contextlib.contextmanager
+def pool_of_processes(size, servers):
+    """Yields a pool that `keelring up` has started. KEELRING_BIN names that program."""
+    program, pages = os.environ["KEELRING_BIN"], size // servers // keelring.PAGE_SIZE
+    with tempfile.TemporaryDirectory() as folder:
+        pool = ProcessPool(program, Path(folder, "pool.toml"), [])
+        command = [program, "up", f"--pool={pool.pool_file}", f"--servers={servers}"]
+        pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        with psutil.Popen([*command, f"--pages={pages}"], **pipes) as up:
+            try:
+                up.stdout.readline()
+                pool.nodes += [child for child in up.children() if "memnode" in child.cmdline()]
+                yield pool
+            finally:
+                for process in *pool.nodes, up:
+                    process.terminate()
 
 
 def run_job(data, *options, between_stages=None):

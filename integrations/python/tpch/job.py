@@ -102,7 +102,8 @@ def run_query(args, report):
     began = time.monotonic()
     with contextlib.ExitStack() as stack:
         if args.method == "keelring":
-            exchange = stack.enter_context(Exchange(args.pool, keep=args.keep))
+            exchange = Exchange(args.pool, keep=args.keep, fall_back=args.fall_back)
+            stack.enter_context(exchange)
             joined = exchange.merge(lineitem, orders, **KEYS)
             report["pool_bytes"] = exchange.nbytes
         else:
@@ -165,6 +166,7 @@ def main():
     add("--method", choices=["keelring", "p2p", "disk", "tasks"], default="keelring")
     add("--pool", help="the pool file")
     add("--keep", type=float, default=30.0)
+    add("--fall-back", action="store_true", help="use Dask's shuffle if the pool is full or absent")
     add("--workers", type=int, default=4)
     add("--scheduler", help="use this running cluster, whose machines all have the files")
     add("--memory", default="0", help="each worker's memory limit, such as 1GiB")

@@ -1,6 +1,7 @@
 //! Where each byte of a stream is: in the pool, on its way there, or still in local memory.
 
 use std::collections::VecDeque;
+use std::io::{self, Write};
 use std::sync::Arc;
 
 use super::chunk::{Chunk, Writing};
@@ -86,6 +87,16 @@ impl Contents {
             self.spare = Arc::into_inner(written.bytes).unwrap_or_default();
         }
         Ok(())
+    }
+
+    /// Moves out every byte that is not known to be in the pool, and says how many are left.
+    pub fn drain_local(&mut self, into: &mut impl Write) -> io::Result<u64> {
+        self.writing.iter().try_for_each(|writing| into.write_all(&writing.bytes))?;
+        into.write_all(&self.tail)?;
+        self.tail_start = self.writing.front().map_or(self.tail_start, |writing| writing.start);
+        self.writing.drain(..).for_each(Writing::discard);
+        (self.tail, self.spare) = Default::default();
+        Ok(self.tail_start)
     }
 
     pub fn find(&self, offset: u64) -> Found {

@@ -89,7 +89,20 @@ impl Stream {
         self.contents()?.trim(&self.0.target)
     }
 
-    /// How many bytes have been appended.
+    /// Moves the stream's last bytes, which are not in the pool yet, to `into`. A program that
+    /// carries on elsewhere after a failed append calls this to free its local memory. The stream
+    /// gets shorter, as a truncated file does, and a reader may have been served those bytes already.
+    ///
+    /// # Errors
+    ///
+    /// The writer has failed. The stream is then unchanged.
+    pub fn drain_local(&self, into: &mut impl io::Write) -> io::Result<()> {
+        let mut contents = self.contents()?;
+        self.0.len.store(contents.drain_local(into)?, Relaxed);
+        Ok(())
+    }
+
+    /// How many bytes the stream has.
     pub fn len(&self) -> u64 {
         self.0.len.load(Relaxed)
     }

@@ -167,6 +167,20 @@ fn an_append_that_finds_the_pool_full_appends_nothing_and_keeps_no_page() {
 }
 
 #[test]
+fn the_bytes_that_are_not_in_the_pool_can_be_moved_elsewhere() {
+    let (_fixture, client) = pool(1);
+    let (stream, bytes) = (Stream::new(client, StoreOptions::default()), noise(3 * CHUNK_LEN + 9));
+    stream.append(&bytes).unwrap();
+    stream.drain_local(&mut &mut [0; CHUNK_LEN + 1][..]).unwrap_err();
+    assert!(contents(&stream).unwrap() == bytes);
+
+    let mut rest = Vec::new();
+    stream.drain_local(&mut rest).unwrap();
+    assert_eq!(stream.len(), CHUNK_LEN as u64);
+    assert!([contents(&stream).unwrap(), rest].concat() == bytes);
+}
+
+#[test]
 fn a_changed_byte_is_an_error() {
     let (_fixture, client) = pool(1);
     let mut others = drain(&client);

@@ -7,6 +7,6 @@
 This needs the `dask` extra: `pip install 'keelring[dask]'`.
 """
 
-from keelring.dask.exchange import Exchange
+from keelring.dask.exchange import Exchange, FallbackWarning
 
-__all__ = ["Exchange"]
+__all__ = ["Exchange", "FallbackWarning"]

@@ -6,22 +6,32 @@ partition, and seals its blocks into one parcel. Each *reduce task* reads its bl
 Dask computes a task again when the worker that holds its result dies. The driver therefore collects
 each map task's result, a reference and some offsets, as soon as it exists, and has Dask forget the
 task. The reduce tasks then depend on no other task, and a dead worker takes no finished work along.
+
+If the pool cannot take the rows, the driver frees what was stored, and hands the call to Dask.
 """
 
+import contextlib
 import os
 import uuid
+import warnings
 from collections.abc import Hashable, Sequence
 from typing import Any, Self
 
 import dask
 import dask.dataframe as dd
 import distributed
+import pandas as pd
 from dask.dataframe.utils import make_meta
 
 import keelring
 from keelring.dask import partitioning, tasks
 
 Columns = Hashable | list[Hashable]
+
+
+class FallbackWarning(RuntimeWarning):
+    """The pool was full or absent, so Dask's own shuffle has taken its place."""
+
 
 # An exchange stays open until it is closed, because futures may still need its parcels after the
 # last name for the exchange has gone.
@@ -34,15 +44,26 @@ class Exchange:
     `pool_file` must have the same path on every worker. `client` is a `distributed.Client`, by
     default the current one. If this process dies, the pool frees the data after `keep` seconds, so
     this process must never be paused or cut off from the pool for that long.
+
+    If the pool is full or absent, a call gives a `FallbackWarning` and uses Dask's own shuffle.
+    With `fall_back=False` it raises the pool's error. A task waits `full_wait` seconds for room.
     """
 
     def __init__(
-        self, pool_file: str | os.PathLike[str], *, client: Any = None, keep: float = 30.0
+        self,
+        pool_file: str | os.PathLike[str],
+        *,
+        client: Any = None,
+        keep: float = 30.0,
+        fall_back: bool = True,
+        full_wait: float = 1.5,
     ) -> None:
+        if not (keep >= 0 and full_wait >= 0):
+            raise keelring.InvalidError("keep and full_wait are seconds; give zero or more")
         self._dask = client or distributed.get_client()
-        self._job = tasks.Job(os.path.abspath(pool_file), f"dask-{uuid.uuid4().hex}")
-        self._pool = keelring.Client(self._job.pool_file)
-        self._group = self._pool.join_group(self._job.group, keep=keep)
+        self._job = tasks.Job(os.path.abspath(pool_file), f"dask-{uuid.uuid4().hex}", full_wait)
+        self._keep, self._fall_back = keep, fall_back
+        self._membership: tuple[keelring.Client, keelring.Group] | None = None
         self._is_closed = False
         _open_exchanges.add(self)
 
@@ -54,8 +75,9 @@ class Exchange:
         """
         side = frame, _as_list(on)
         partitioning.check_keys(make_meta(frame), side[1])
-        (reader,), count = self._run_map_stage([side], npartitions)
-        return _from_reduce_tasks(reader, count, make_meta(frame))
+        if readers := self._store([side], npartitions):
+            return _from_reduce_tasks(readers[0], readers[0].npartitions, make_meta(frame))
+        return frame.shuffle(on, npartitions=npartitions)
 
     def merge(
         self,
@@ -63,50 +85,76 @@ class Exchange:
         right: Any,
         how: str = "inner",
         on: Columns = None,
-        *,
         left_on: Columns = None,
         right_on: Columns = None,
+        left_index: bool = False,
+        right_index: bool = False,
         suffixes: tuple[str, str] = ("_x", "_y"),
         indicator: bool | str = False,
+        shuffle_method: str | None = None,
         npartitions: int | None = None,
+        broadcast: bool | float | None = None,
     ) -> Any:
-        """Joins two data frames on columns or named indexes, as `DataFrame.merge` does.
+        """Joins two data frames. The arguments are those of Dask's `DataFrame.merge`.
 
         The call returns once the rows of both sides are in the pool. The joined data frame is lazy.
+        `shuffle_method` and `broadcast` tell Dask what to do if the pool is full or absent. A join
+        that shuffles nothing, because `broadcast` is true or a side is pandas', is left to Dask.
         """
         if how not in ("inner", "left", "right", "outer"):
-            raise ValueError(f"cannot join with how={how!r}; choose inner, left, right or outer")
-        if on is None and left_on is None and right_on is None:
-            on = [column for column in left.columns if column in right.columns]
-        options = dict(how=how, on=on, left_on=left_on, right_on=right_on)
+            raise ValueError(
+                f"cannot join with how={how!r}; choose inner, left, right or outer, "
+                "or call Dask's own merge"
+            )
+        left, right = (side.to_frame() if side.ndim == 1 else side for side in (left, right))
+        if all(keys is None for keys in (on, left_on, right_on)) and not (
+            left_index or right_index
+        ):
+            on = [column for column in left.columns if column in right.columns] or None
+            left_index = right_index = on is None
+        on, left_on, right_on = (
+            at if at is None else _as_list(at) for at in (on, left_on, right_on)
+        )
+        options: dict[str, Any] = dict(how=how, on=on, left_on=left_on, right_on=right_on)
+        options.update(left_index=left_index, right_index=right_index)
         options.update(suffixes=suffixes, indicator=indicator)
-        # pandas checks the arguments here, before any work is done.
-        meta = make_meta(left).merge(make_meta(right), **options)
 
-        left_keys = _as_list(left_on if on is None else on)
-        right_keys = _as_list(right_on if on is None else on)
-        partitioning.check_join_keys(make_meta(left), left_keys, make_meta(right), right_keys)
-        readers, count = self._run_map_stage([(left, left_keys), (right, right_keys)], npartitions)
-        return _from_reduce_tasks(tasks.Joiner(readers[0], readers[1], options), count, meta)
+        def with_dask() -> Any:
+            own = dict(shuffle_method=shuffle_method, npartitions=npartitions, broadcast=broadcast)
+            return dd.merge(left, right, **options, **own)
+
+        # pandas checks the arguments here, before any work is done.
+        metas = make_meta(left), make_meta(right)
+        meta = metas[0].merge(metas[1], **options)
+        if broadcast is True or isinstance(left, pd.DataFrame) or isinstance(right, pd.DataFrame):
+            return with_dask()
+        left_keys = partitioning.levels(metas[0]) if left_index else _as_list(on or left_on)
+        right_keys = partitioning.levels(metas[1]) if right_index else _as_list(on or right_on)
+        partitioning.check_join_keys(metas[0], left_keys, metas[1], right_keys)
+        if readers := self._store([(left, left_keys), (right, right_keys)], npartitions):
+            joiner = tasks.Joiner(readers[0], readers[1], options)
+            return _from_reduce_tasks(joiner, readers[0].npartitions, meta)
+        return with_dask()
 
     @property
     def nbytes(self) -> int:
         """How many bytes this exchange has in the pool."""
-        return sum(reference.nbytes for _, reference in self._group.parcels())
+        parcels = self._membership[1].parcels() if self._membership else []
+        return sum(reference.nbytes for _, reference in parcels)
 
     def close(self) -> None:
-        """Frees the shuffled data. Computing a data frame of this exchange then fails."""
+        """Frees the shuffled data. Computing a data frame that was in the pool then fails."""
         if self._is_closed:
             return
         self._is_closed = True
         _open_exchanges.discard(self)
-        try:
-            with self._pool:
-                self._group.close()
-        except (keelring.BusyError, keelring.LostError, keelring.UnusableError):
-            # The results are complete, or the caller has a better error than this. What a silent
+        if self._membership:
+            pool, group = self._membership
+            # The results are complete, or the caller has a better error than these. What a silent
             # server holds is freed when the group expires there.
-            pass
+            harmless = keelring.BusyError, keelring.LostError, keelring.UnusableError
+            with contextlib.suppress(*harmless), pool:
+                group.close()
 
     def __enter__(self) -> Self:
         return self
@@ -114,15 +162,43 @@ class Exchange:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _run_map_stage(
+    def _store(
         self, sides: Sequence[tuple[Any, list[Hashable]]], npartitions: int | None
-    ) -> tuple[list[tasks.PartitionReader], int]:
-        """Writes data frames to the pool. Returns a reader for each, and the partition count."""
+    ) -> list[tasks.PartitionReader] | None:
+        """Writes data frames to the pool. Returns a reader for each, or `None` to fall back."""
         if self._is_closed:
             raise keelring.ClosedError("the exchange has been closed; open another")
         count = max(frame.npartitions for frame, _ in sides) if npartitions is None else npartitions
         if count < 1:
             raise ValueError(f"npartitions is {count}; give at least 1")
+
+        stored: list[keelring.ParcelRef] = []
+        try:
+            return self._run_map_stage(sides, count, stored)
+        except tasks.NotStored as failure:
+            (error,) = failure.args
+        # Others may need the room now. What this leaves behind goes when the exchange is closed.
+        if self._membership and isinstance(error, keelring.PoolFullError):
+            with contextlib.suppress(keelring.KeelringError):
+                self._membership[0].free_parcels(*stored)
+        if not self._fall_back:
+            raise error
+        message = f"using Dask's own shuffle, because the pool cannot take the rows: {error}"
+        warnings.warn(message, FallbackWarning, stacklevel=3)
+        return None
+
+    def _run_map_stage(
+        self,
+        sides: Sequence[tuple[Any, list[Hashable]]],
+        count: int,
+        stored: list[keelring.ParcelRef],
+    ) -> list[tasks.PartitionReader]:
+        """Returns a reader for each data frame. `stored` gains each parcel that is known of."""
+        with tasks.storing():
+            if not self._membership:
+                pool = keelring.Client(self._job.pool_file)
+                self._membership = pool, pool.join_group(self._job.group, keep=self._keep)
+        group = self._membership[1]
 
         # The name makes the tasks new to Dask, which might otherwise reuse an earlier attempt's.
         stage = uuid.uuid4().hex
@@ -132,15 +208,18 @@ class Exchange:
             ).to_delayed()
             for frame, keys in sides
         ]
-        outputs = iter(self._collect([task for side in partitions for task in side]))
+        outputs = iter(self._collect([task for side in partitions for task in side], stored))
 
         readers = []
         for (frame, _), side in zip(sides, partitions, strict=True):
-            index = self._group.put(tasks.make_index([next(outputs) for _ in side]))
-            readers.append(tasks.PartitionReader(self._job, index, len(side), make_meta(frame)))
-        return readers, count
+            with tasks.storing():
+                index = self._job.put(group, tasks.make_index([next(outputs) for _ in side]))
+            stored.append(index)
+            meta = make_meta(frame)
+            readers.append(tasks.PartitionReader(self._job, index, len(side), count, meta))
+        return readers
 
-    def _collect(self, map_tasks: list[Any]) -> list[Any]:
+    def _collect(self, map_tasks: list[Any], stored: list[keelring.ParcelRef]) -> list[Any]:
         """Runs tasks, and releases each one as soon as its result has reached this process."""
         futures = self._dask.compute(map_tasks)
         results = {}
@@ -148,6 +227,7 @@ class Exchange:
             arrivals = distributed.as_completed(futures, loop=self._dask.loop, with_results=True)
             for future, result in arrivals:
                 results[future.key] = result
+                stored += tasks.parcels_of(result)
                 future.release()
         finally:
             # After a failure, this cancels the tasks that have not run.
@@ -156,8 +236,12 @@ class Exchange:
         return [results[future.key] for future in futures]
 
 
-def _as_list(columns: Columns) -> list[Hashable]:
-    return columns if isinstance(columns, list) else [columns]
+def _as_list(columns: Any) -> list[Hashable]:
+    """Dask takes a tuple for several columns, where pandas takes it for one column's name."""
+    names = list(columns) if isinstance(columns, list | tuple | pd.Index) else [columns]
+    if any(dask.is_dask_collection(name) or not isinstance(name, Hashable) for name in names):
+        raise TypeError("keys must be names of columns or indexes; `assign` other keys first")
+    return names
 
 
 def _from_reduce_tasks(task: Any, count: int, meta: Any) -> Any:

@@ -6,6 +6,7 @@ brought to one form for its *kind*. Keys for which that cannot be guaranteed are
 """
 
 from collections.abc import Hashable, Iterator
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -14,6 +15,18 @@ from pandas.api import types
 
 # Equal Python objects of these types have equal text, and pandas hashes objects by their text.
 _HASHABLE_OBJECTS = ("string", "bytes", "date", "empty")
+
+
+@dataclass(frozen=True)
+class Level:
+    """A key that is a level of the index, which need not have a name."""
+
+    number: int
+
+
+def levels(frame: Any) -> list[Hashable]:
+    """The keys of a join on the index."""
+    return [Level(number) for number in range(frame.index.nlevels)]
 
 
 def split(frame: Any, keys: list[Hashable], npartitions: int) -> Iterator[tuple[int, Any]]:
@@ -52,6 +65,8 @@ def check_join_keys(
 
 
 def _column(frame: Any, key: Hashable) -> Any:
+    if isinstance(key, Level):
+        return pd.Series(frame.index.get_level_values(key.number))
     if key in frame.columns:
         return frame[key]
     if key is not None and key in frame.index.names:

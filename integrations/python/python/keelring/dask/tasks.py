@@ -1,10 +1,11 @@
 """The map and reduce tasks, which run on Dask's workers."""
 
+import contextlib
 import functools
 import io
 import os
 import pickle
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -20,16 +21,37 @@ from keelring.dask import partitioning
 _LOCATION = np.dtype([("parcel", "V32"), ("offset", "<u8"), ("size", "<u8")])
 
 
+class NotStored(Exception):
+    """The pool did not take some rows, for the reason that is this exception's argument."""
+
+
+@contextlib.contextmanager
+def storing() -> Iterator[None]:
+    """Sets the pool's errors apart from those of the user's tasks, which may be of any type."""
+    try:
+        yield
+    except (keelring.KeelringError, OSError) as error:
+        raise NotStored(error) from error
+
+
 @dataclass(frozen=True)
 class Job:
     """What a task must know of its exchange. The pool's key is not part of that."""
 
     pool_file: str
     group: str
+    full_wait: float
 
     def client(self) -> keelring.Client:
         """Returns the client that all tasks of this process share."""
         return _connect(self.pool_file, Path(self.pool_file).read_bytes(), os.getpid())
+
+    def put(self, group: keelring.Group, data: Any) -> keelring.ParcelRef:
+        """Stores a parcel. A lost lease is old news to tasks, which keep no pages of their own."""
+        while True:
+            # Each lost lease is reported only once.
+            with contextlib.suppress(keelring.LeaseLostError):
+                return group.put(data, full_wait=self.full_wait)
 
 
 @functools.lru_cache(maxsize=4)
@@ -61,9 +83,15 @@ class PartitionWriter:
             # Only the driver keeps the group alive, because workers outlive jobs. A worker is a
             # member just while it writes, and asks for no keep time. If this task runs after the
             # exchange has closed, it therefore makes a new group that expires after one lease.
-            with self.job.client().join_group(self.job.group) as group:
-                locations["parcel"] = bytes(group.put(file.getbuffer()))
+            with storing(), self.job.client().join_group(self.job.group) as group:
+                locations["parcel"] = bytes(self.job.put(group, file.getbuffer()))
         return pd.Series(locations.view(np.uint8))
+
+
+def parcels_of(output: Any) -> list[keelring.ParcelRef]:
+    """The parcel that a map task has sealed, if it had any rows."""
+    locations = output.to_numpy().view(_LOCATION)
+    return [keelring.ParcelRef(locations["parcel"][0].tobytes())] if locations["size"].any() else []
 
 
 def make_index(outputs: list[Any]) -> Any:
@@ -81,6 +109,7 @@ class PartitionReader:
     job: Job
     index: keelring.ParcelRef
     map_count: int
+    npartitions: int
     meta: Any
 
     def __call__(self, partition: int) -> Any:
