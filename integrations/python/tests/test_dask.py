@@ -33,6 +33,16 @@ def exchange(cluster, pool):
         yield exchange
 
 
+@pytest.fixture(params=["through the pool", "through Dask"])
+def either(request, exchange):
+    """An exchange that has a pool, and then one that has none."""
+    if request.param == "through the pool":
+        yield exchange
+        return
+    with Exchange("/missing/pool.toml") as without, pytest.warns(FallbackWarning):
+        yield without
+
+
 def assert_same_rows(actual, expected):
     def ordered(frame):
         return frame.sort_values(list(frame.filter(like="row")), ignore_index=True)
@@ -45,7 +55,7 @@ def sample(rows, keys, seed):
     return pd.DataFrame({"key": rng.integers(0, keys, rows), "row": np.arange(rows, dtype=float)})
 
 
-def test_a_shuffle_keeps_every_value_and_brings_equal_keys_together(exchange):
+def test_a_shuffle_keeps_every_value_and_brings_equal_keys_together(either):
     frame = sample(600, 40, 1).set_index(pd.Index(range(1000, 1600), name="id"))
     frame["text"] = pd.array(["a", None, "ü"] * 200, "string")
     frame["objects"] = [decimal.Decimal("1.10"), None, (1, "x")] * 200
@@ -55,7 +65,7 @@ def test_a_shuffle_keeps_every_value_and_brings_equal_keys_together(exchange):
     frame["list"] = pd.array([[1], [], None] * 200, pd.ArrowDtype(pa.list_(pa.int8())))
     source = dd.from_pandas(frame, 5)
     with dask.config.set({"dataframe.convert-string": True}):
-        shuffled = exchange.shuffle(source, "key", npartitions=7)
+        shuffled = either.shuffle(source, "key", npartitions=7)
     parts = dask.compute(*shuffled.to_delayed())
     assert len(parts) == 7 and sum(part.key.nunique() for part in parts) == frame.key.nunique()
     assert max(map(len, parts)) < 300
@@ -63,10 +73,10 @@ def test_a_shuffle_keeps_every_value_and_brings_equal_keys_together(exchange):
 
 
 @pytest.mark.parametrize("how", ["inner", "left", "right", "outer"])
-def test_a_join_equals_that_of_pandas(exchange, how):
+def test_a_join_equals_that_of_pandas(either, how):
     left, right = sample(500, 300, 2), sample(400, 400, 3)
     options = dict(how=how, on="key", suffixes=("_l", "_r"), indicator=True)
-    joined = exchange.merge(dd.from_pandas(left, 4), dd.from_pandas(right, 3), **options)
+    joined = either.merge(dd.from_pandas(left, 4), dd.from_pandas(right, 3), **options)
     assert_same_rows(joined, left.merge(right, **options))
 
 
@@ -87,28 +97,35 @@ def test_merge_has_the_parameters_of_dasks_own():
     ],
     ids="-".join,
 )
-def test_a_join_on_unnamed_indexes_equals_that_of_pandas(exchange, how, keys):
+def test_a_join_on_unnamed_indexes_equals_that_of_pandas(either, how, keys):
     left, right = sample(200, 300, 13), sample(300, 250, 14).iloc[50:]
-    joined = exchange.merge(dd.from_pandas(left, 3), dd.from_pandas(right, 2), how, **keys)
-    assert exchange.nbytes > 0
+    joined = either.merge(dd.from_pandas(left, 3), dd.from_pandas(right, 2), how, **keys)
     assert_same_rows(joined, left.merge(right, how, **keys))
 
 
-def test_a_series_and_a_tuple_of_keys_are_taken_as_dask_takes_them(exchange):
+def test_a_series_and_a_tuple_of_keys_are_taken_as_dask_takes_them(either):
     left = sample(90, 40, 15)
     source = dd.from_pandas(left, 3)
-    assert_same_rows(exchange.merge(source, source, on=("key", "row")), left)
-    joined = exchange.merge(source[["key"]], source.row)
+    assert_same_rows(either.merge(source, source, on=("key", "row")), left)
+    joined = either.merge(source[["key"]], source.row)
     assert_same_rows(joined, left)
 
 
-def test_a_join_that_needs_no_shuffle_is_left_to_dask(exchange):
-    left, right = sample(90, 40, 16), sample(20, 40, 17)
-    source, expected = dd.from_pandas(left, 3), left.merge(right, on="key")
-    assert_same_rows(exchange.merge(source, right, on="key"), expected)
-    joined = exchange.merge(source, dd.from_pandas(right, 2), on="key", broadcast=True)
-    assert_same_rows(joined, expected)
-    assert exchange.nbytes == 0
+@pytest.mark.parametrize("npartitions", [1, 5])
+def test_a_side_may_be_pandas_and_have_its_times_in_another_unit(either, npartitions):
+    left = pd.DataFrame({"key": TIMES.dt.as_unit("s"), "row": range(len(TIMES))})
+    right = left.assign(key=TIMES.dt.as_unit("ns"))
+    joined = either.merge(dd.from_pandas(left, 3), right, on="key", npartitions=npartitions)
+    assert_same_rows(joined, left.merge(right, on="key"))
+
+
+def test_rows_go_to_the_same_partitions_without_a_pool(exchange):
+    def placement(exchange):
+        shuffled = exchange.shuffle(dd.from_pandas(sample(300, 99, 16), 9), "key", npartitions=4)
+        return [set(part.row) for part in dask.compute(*shuffled.to_delayed())]
+
+    with Exchange("/missing/pool.toml") as without, pytest.warns(FallbackWarning):
+        assert placement(without) == placement(exchange)
 
 
 @pytest.mark.parametrize("state", ["full", "stopped", "without a file"])
@@ -141,25 +158,25 @@ def test_an_error_of_the_users_own_is_not_taken_for_the_pools(cluster, pool):
         exchange.shuffle(broken, "key")
 
 
-def test_empty_inputs_and_outputs(exchange):
+def test_empty_inputs_and_outputs(either):
     left, right = sample(6, 3, 4), sample(6, 3, 5)
     source = dd.from_pandas(right, 3)
-    joined = exchange.merge(dd.from_pandas(left, 2), source, on="key", npartitions=9)
+    joined = either.merge(dd.from_pandas(left, 2), source, on="key", npartitions=9)
     assert_same_rows(joined, left.merge(right, on="key"))
-    joined = exchange.merge(dd.from_pandas(left, 2), source[source.key < 0], "left", "key")
+    joined = either.merge(dd.from_pandas(left, 2), source[source.key < 0], "left", "key")
     assert_same_rows(joined, left.merge(right[right.key < 0], "left", "key"))
 
 
-def test_joins_chain_and_take_several_keys_and_named_indexes(exchange):
+def test_joins_chain_and_take_several_keys_and_named_indexes(either):
     first = sample(300, 20, 6).assign(other=lambda frame: frame.row % 3)
     third = sample(30, 20, 7).set_index("key").sort_index()
     source = dd.from_pandas(first, 3)
-    joined = exchange.merge(source, source, on=["key", "other"])
-    joined = exchange.merge(joined, dd.from_pandas(third, 2), on="key")
+    joined = either.merge(source, source, on=["key", "other"])
+    joined = either.merge(joined, dd.from_pandas(third, 2), on="key")
     assert_same_rows(joined, first.merge(first, on=["key", "other"]).merge(third, on="key"))
 
 
-def test_parquet_files_that_dask_fuses_into_fewer_partitions(exchange, tmp_path):
+def test_parquet_files_that_dask_fuses_into_fewer_partitions(either, tmp_path):
     frame = sample(800, 50, 11).assign(unused="x" * 100)
     dd.from_pandas(frame, 8).to_parquet(tmp_path, write_index=False, compression=None)
     source, expected = (
@@ -167,7 +184,7 @@ def test_parquet_files_that_dask_fuses_into_fewer_partitions(exchange, tmp_path)
         frame[["key", "row"]],
     )
     assert len(source.map_partitions(len).to_delayed()) < source.npartitions
-    joined = exchange.merge(source, source[source.row < 99], on="key")
+    joined = either.merge(source, source[source.row < 99], on="key")
     expected = expected.merge(expected[expected.row < 99], on="key")
     assert_same_rows(joined, expected)
     totals = joined.groupby("key").row_y.sum().compute().sort_index()
@@ -223,6 +240,8 @@ def test_keys_that_might_be_misplaced_are_refused(exchange):
         exchange.shuffle(numbers, "missing")
     with pytest.raises(ValueError, match="choose inner"):
         exchange.merge(numbers, numbers, how="cross")
+    with pytest.raises(ValueError, match="Dask's own merge"):
+        exchange.merge(numbers, numbers, broadcast=True)
     with pytest.raises(TypeError, match="assign"):
         exchange.merge(numbers, numbers, left_on=numbers.key + 1, right_on="key")
 

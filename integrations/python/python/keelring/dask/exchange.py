@@ -7,7 +7,7 @@ Dask computes a task again when the worker that holds its result dies. The drive
 each map task's result, a reference and some offsets, as soon as it exists, and has Dask forget the
 task. The reduce tasks then depend on no other task, and a dead worker takes no finished work along.
 
-If the pool cannot take the rows, the driver frees what was stored, and hands the call to Dask.
+If the pool cannot take the rows, the driver frees what was stored, and `fallback` takes over.
 """
 
 import contextlib
@@ -24,7 +24,7 @@ import pandas as pd
 from dask.dataframe.utils import make_meta
 
 import keelring
-from keelring.dask import partitioning, tasks
+from keelring.dask import fallback, partitioning, tasks
 
 Columns = Hashable | list[Hashable]
 
@@ -73,11 +73,11 @@ class Exchange:
         The call computes `frame`, and returns once all its rows are in the pool. The data frame
         that it returns is lazy, and can be computed any number of times.
         """
-        side = frame, _as_list(on)
-        partitioning.check_keys(make_meta(frame), side[1])
-        if readers := self._store([side], npartitions):
-            return _from_reduce_tasks(readers[0], readers[0].npartitions, make_meta(frame))
-        return frame.shuffle(on, npartitions=npartitions)
+        keys, count = _as_list(on), _count(npartitions, frame)
+        partitioning.check_keys(make_meta(frame), keys)
+        if readers := self._store([(frame, keys)], count):
+            return _from_reduce_tasks(readers[0], count, make_meta(frame))
+        return fallback.shuffle(frame, keys, count, None)
 
     def merge(
         self,
@@ -98,43 +98,32 @@ class Exchange:
         """Joins two data frames. The arguments are those of Dask's `DataFrame.merge`.
 
         The call returns once the rows of both sides are in the pool. The joined data frame is lazy.
-        `shuffle_method` and `broadcast` tell Dask what to do if the pool is full or absent. A join
-        that shuffles nothing, because `broadcast` is true or a side is pandas', is left to Dask.
+        `shuffle_method` counts only if the pool is full or absent. No side is ever broadcast.
         """
         if how not in ("inner", "left", "right", "outer"):
-            raise ValueError(
-                f"cannot join with how={how!r}; choose inner, left, right or outer, "
-                "or call Dask's own merge"
-            )
-        left, right = (side.to_frame() if side.ndim == 1 else side for side in (left, right))
-        if all(keys is None for keys in (on, left_on, right_on)) and not (
-            left_index or right_index
-        ):
+            raise ValueError(f"cannot join with how={how!r}; choose inner, left, right or outer")
+        if broadcast is True:
+            raise ValueError("a broadcast join shuffles nothing; call Dask's own merge for it")
+        left, right = _as_frame(left), _as_frame(right)
+        if on is None and left_on is None and right_on is None and not (left_index or right_index):
             on = [column for column in left.columns if column in right.columns] or None
             left_index = right_index = on is None
-        on, left_on, right_on = (
-            at if at is None else _as_list(at) for at in (on, left_on, right_on)
-        )
-        options: dict[str, Any] = dict(how=how, on=on, left_on=left_on, right_on=right_on)
+        named = dict(on=on, left_on=left_on, right_on=right_on)
+        keys = {name: _as_list(given) for name, given in named.items() if given is not None}
+        options: dict[str, Any] = dict(keys, how=how, suffixes=suffixes, indicator=indicator)
         options.update(left_index=left_index, right_index=right_index)
-        options.update(suffixes=suffixes, indicator=indicator)
-
-        def with_dask() -> Any:
-            own = dict(shuffle_method=shuffle_method, npartitions=npartitions, broadcast=broadcast)
-            return dd.merge(left, right, **options, **own)
-
         # pandas checks the arguments here, before any work is done.
         metas = make_meta(left), make_meta(right)
         meta = metas[0].merge(metas[1], **options)
-        if broadcast is True or isinstance(left, pd.DataFrame) or isinstance(right, pd.DataFrame):
-            return with_dask()
-        left_keys = partitioning.levels(metas[0]) if left_index else _as_list(on or left_on)
-        right_keys = partitioning.levels(metas[1]) if right_index else _as_list(on or right_on)
+
+        left_keys = keys.get("on") or keys.get("left_on") or partitioning.levels(metas[0])
+        right_keys = keys.get("on") or keys.get("right_on") or partitioning.levels(metas[1])
         partitioning.check_join_keys(metas[0], left_keys, metas[1], right_keys)
-        if readers := self._store([(left, left_keys), (right, right_keys)], npartitions):
-            joiner = tasks.Joiner(readers[0], readers[1], options)
-            return _from_reduce_tasks(joiner, readers[0].npartitions, meta)
-        return with_dask()
+        sides, count = [(left, left_keys), (right, right_keys)], _count(npartitions, left, right)
+        if readers := self._store(sides, count):
+            return _from_reduce_tasks(tasks.Joiner(readers[0], readers[1], options), count, meta)
+        shuffled = (fallback.shuffle(*side, count, shuffle_method) for side in sides)
+        return fallback.join(*shuffled, options=options, meta=meta)
 
     @property
     def nbytes(self) -> int:
@@ -163,15 +152,11 @@ class Exchange:
         self.close()
 
     def _store(
-        self, sides: Sequence[tuple[Any, list[Hashable]]], npartitions: int | None
+        self, sides: Sequence[tuple[Any, list[Hashable]]], count: int
     ) -> list[tasks.PartitionReader] | None:
         """Writes data frames to the pool. Returns a reader for each, or `None` to fall back."""
         if self._is_closed:
             raise keelring.ClosedError("the exchange has been closed; open another")
-        count = max(frame.npartitions for frame, _ in sides) if npartitions is None else npartitions
-        if count < 1:
-            raise ValueError(f"npartitions is {count}; give at least 1")
-
         stored: list[keelring.ParcelRef] = []
         try:
             return self._run_map_stage(sides, count, stored)
@@ -215,8 +200,7 @@ class Exchange:
             with tasks.storing():
                 index = self._job.put(group, tasks.make_index([next(outputs) for _ in side]))
             stored.append(index)
-            meta = make_meta(frame)
-            readers.append(tasks.PartitionReader(self._job, index, len(side), count, meta))
+            readers.append(tasks.PartitionReader(self._job, index, len(side), make_meta(frame)))
         return readers
 
     def _collect(self, map_tasks: list[Any], stored: list[keelring.ParcelRef]) -> list[Any]:
@@ -234,6 +218,19 @@ class Exchange:
             for future in futures:
                 future.release()
         return [results[future.key] for future in futures]
+
+
+def _count(npartitions: int | None, *frames: Any) -> int:
+    count = max(frame.npartitions for frame in frames) if npartitions is None else npartitions
+    if count < 1:
+        raise ValueError(f"npartitions is {count}; give at least 1")
+    return count
+
+
+def _as_frame(side: Any) -> Any:
+    """Dask joins a series too, and the data frames of pandas."""
+    side = side.to_frame() if side.ndim == 1 else side
+    return side if dask.is_dask_collection(side) else dd.from_pandas(side, 1, sort=False)
 
 
 def _as_list(columns: Any) -> list[Hashable]:

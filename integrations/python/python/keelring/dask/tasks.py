@@ -109,7 +109,6 @@ class PartitionReader:
     job: Job
     index: keelring.ParcelRef
     map_count: int
-    npartitions: int
     meta: Any
 
     def __call__(self, partition: int) -> Any:
