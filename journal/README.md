@@ -86,6 +86,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 145 | [One store for parcels and streams: stored data waits, and new data goes elsewhere](145-one-store.md) | stands |
 | 146 | [Only an error that reaches the user clears the notice of a lost lease](146-who-clears-the-notice.md) | stands |
 | 147 | [A parcel on one server, and a wait for a full pool that may be zero](147-one-server-and-no-wait.md) | stands |
+| 148 | [DataFusion and Dask carry on without the pool](148-engines-without-the-pool.md) | stands |
 | 130 | [One word for the free channels, and no destructor on an I/O thread](130-one-word-for-the-free-channels.md) | stands |
 
 ## Sharing pages between clients
