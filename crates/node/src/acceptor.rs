@@ -1,7 +1,9 @@
 //! Turns TCP connections that have proved the key into sessions and channels, and hands each to a
 //! worker.
 
+use std::cell::Cell;
 use std::io;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -69,7 +71,11 @@ impl Acceptor {
     }
 
     pub(crate) async fn serve(&mut self) {
-        spawn_local(keep_checking_in(self.machine.clone(), self.workers.len() / 2));
+        spawn_local(keep_checking_in(
+            self.machine.clone(),
+            self.workers.len() / 2,
+            self.listener.refusals(),
+        ));
         loop {
             let client = self.listener.next(&self.machine.region).await;
             if let Err(error) = self.admit(client).await {
@@ -134,9 +140,13 @@ impl Acceptor {
 }
 
 /// Shows the lag monitor how far behind the listener is. This task queues with the handshakes.
-async fn keep_checking_in(machine: Arc<Machine>, thread: usize) {
+/// A listener that cannot accept is behind too.
+async fn keep_checking_in(machine: Arc<Machine>, thread: usize, refusals: Rc<Cell<bool>>) {
     loop {
         let time = now();
+        if refusals.take() {
+            machine.lag.fall_behind(time);
+        }
         let due = machine.lag.check_in(thread, time);
         tokio::time::sleep(Duration::from_nanos(due - time)).await;
     }

@@ -39,7 +39,7 @@ impl LagMonitor {
     pub(crate) fn check_in(&self, thread: usize, now: u64) -> u64 {
         let lag = now.saturating_sub(self.due[thread].load(Relaxed));
         if lag > LAG_NS_MAX {
-            self.behind_until.fetch_max(now + REMEMBERED_NS, Relaxed);
+            self.fall_behind(now);
             log::info!(
                 "thread {} was {} ms late, so dead clients are timed more slowly; see \"Sizing\" in the operations guide",
                 std::thread::current().name().unwrap_or_default(),
@@ -48,6 +48,11 @@ impl LagMonitor {
         }
         self.due[thread].store(now + PERIOD_NS, Relaxed);
         now + PERIOD_NS
+    }
+
+    /// Notes that the node has just kept a client waiting.
+    pub(crate) fn fall_behind(&self, now: u64) {
+        self.behind_until.fetch_max(now + REMEMBERED_NS, Relaxed);
     }
 
     /// Whether some thread is behind now, or was a moment ago.
