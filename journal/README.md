@@ -112,6 +112,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 70 | [A NIC's reset is an error, not an abort](70-a-reset-is-an-error-not-an-abort.md) | stands |
 | 71 | [The cold grab is measured in real time, and the control queue polls before it sleeps](71-the-cold-grab-is-measured.md) | stands |
 | 72 | [A region on huge pages](72-a-region-on-huge-pages.md) | stands |
+| 140 | [An RDMA lease outlasts a stopped node, a lack of files and a node that admits nobody](140-an-rdma-lease-outlasts-a-stopped-node.md) | stands |
+| 141 | [One driver thread for each server, and a table of keys for each domain](141-one-driver-thread-and-tables-of-keys.md) | stands |
 
 ## Running a pool
 
