@@ -18,6 +18,7 @@ All of these were compared on paper.
 | Call an empty method of the platform between the reads, and step the executor from inside that call. | Chosen. The library's method compiles to nothing. |
 
 The simulated platform also preempts after each reading of the clock or the counter, and before the choice of a reserve. Its counter runs at 2.7 GHz, through the shipped conversion.
+At first only the fast grab and the pop had such places. The slow grab now has them too: between servers, and between the reads that decide a refusal.
 A preemption lasts up to 8 s, in which the background thread, the faults and all other clients go on.
 
 With the old defect planted, the suite `preemptions` first failed at its 346th seed. That margin is thin, so the script `grabs_at_a_dead_server` aims at the defect as well.

@@ -143,6 +143,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         if is_first {
             cache.counters.cold_grabs.add(1);
         }
+        cache.platform().preemption_point();
         let deferral = cache.shortage.deferral();
         let is_deferred = deferral.covers(self.least, now);
         if is_deferred {
@@ -151,7 +152,9 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         let lacking = if is_deferred { 0 } else { self.least - self.got };
 
         // A finding that every server is empty ends the wait, if it was made during this very call.
+        cache.platform().preemption_point();
         let empty_since = self.empty_since(now);
+        cache.platform().preemption_point();
         if now >= began + self.deadline
             || empty_since.is_some_and(|since| since >= began)
             || is_first && cache.shortage.should_fail_fast(now, self.deadline)
@@ -160,6 +163,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             return self.refuse(self.explain(now, empty_since.is_some()), sink);
         }
         self.want(lacking);
+        cache.platform().preemption_point();
         if lacking > 0 && cache.shortage.waiters.claim_wake_up() {
             cache.platform().wake_background();
         }
@@ -181,6 +185,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             self.put_back(sink);
         }
         self.leases_lost = leases_lost;
+        cache.platform().preemption_point();
         if !self.has_enough(now) {
             return;
         }
@@ -190,6 +195,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         for is_answering in [true, false] {
             for number in self.rotation() {
                 let server = &cache.servers[number];
+                cache.platform().preemption_point();
                 if server.is_valid(now) && server.is_answering(cycles) == is_answering {
                     self.pop_from(number, sink);
                 }
@@ -229,6 +235,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     fn has_enough(&self, now: Instant) -> bool {
         let mut pages = self.got;
         self.rotation().map(|number| &self.cache.servers[number]).any(|server| {
+            self.cache.platform().preemption_point();
             pages += if server.is_valid(now) { server.reserve.len() } else { 0 };
             pages >= self.least
         })
@@ -268,6 +275,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         self.cache.lenders().next()?;
         lenders.try_fold(now, |oldest, server| match server.availability() {
             Availability::Empty(at) | Availability::Corrupt(at) => {
+                self.cache.platform().preemption_point();
                 (now - at < EMPTY_AGE_MAX && server.is_valid(now)).then_some(oldest.min(at))
             }
             Availability::Unknown => None,
@@ -287,6 +295,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         }
         let has_some =
             self.got > 0 || self.rotation().any(|at| cache.servers[at].reserve.len() > 0);
+        cache.platform().preemption_point();
         let mut members = cache.members();
         match members.find(|(_, server)| matches!(server.availability(), Availability::Corrupt(_)))
         {

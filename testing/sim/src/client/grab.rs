@@ -18,6 +18,9 @@ use crate::trace::trace;
 /// The longest times for which workers are preempted. The last outlasts a lease and its reclaim.
 const PREEMPTIONS: [Duration; 4] = [ms(1), ms(100), ms(1_000), ms(8_000)];
 
+/// Bounds on the places at which a worker can be preempted: in a fast grab, and in a slow grab.
+const PREEMPTION_POINTS: [u64; 2] = [9, 32];
+
 impl Client {
     /// Grabs at least one page and up to `count`, or says why not. The client has one server.
     pub async fn grab(&self, count: usize, patience: Duration) -> Result<Vec<u32>, Refusal> {
@@ -134,7 +137,7 @@ impl Client {
         if may && chance > 0 && world.rng.percent(chance) {
             let (cache, grabbed) = (self.cache.clone(), self.cache.grabbed());
             let span = world.rng.up_to(world.rng.pick(&PREEMPTIONS));
-            let mut points = 0..world.rng.below(9);
+            let mut points = 0..world.rng.below(world.rng.pick(&PREEMPTION_POINTS));
             platform.preemption.set(Some(Box::new(move || {
                 let is_due = points.next().is_none();
                 if is_due && cache.grabbed() == grabbed {
