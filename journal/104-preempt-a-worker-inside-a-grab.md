@@ -23,6 +23,12 @@ A preemption lasts up to 8 s, in which the background thread, the faults and all
 
 With the old defect planted, the suite `preemptions` first failed at its 346th seed. That margin is thin, so the script `grabs_at_a_dead_server` aims at the defect as well.
 
+## What it found
+
+The slow grab looked first at the servers that were answering, and then at those that were not. A suspect server that answered between the two passes was left out of both.
+The grab then slept until its deadline beside a full reserve, because nothing woke the worker. One of 25,000 seeds showed this (`preemptions` 310010523, once the slow grab had its places).
+The second pass now takes any valid server. The script `grabs_at_a_suspect` aims at this defect.
+
 ## What the checker allows
 
 A worker can always be preempted just before its grab returns. So a preempted grab is judged as of the moment at which it began to look. It must not give a page if the outage was

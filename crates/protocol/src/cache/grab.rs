@@ -190,13 +190,14 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             return;
         }
 
-        // A suspect server's pages are still good, but are a last resort.
+        // A suspect server's pages are still good, but are a last resort. That pass leaves out no
+        // valid server, since a suspect may have answered after the first pass.
         let cycles = cache.platform().cycles();
-        for is_answering in [true, false] {
+        for is_last_resort in [false, true] {
             for number in self.rotation() {
                 let server = &cache.servers[number];
                 cache.platform().preemption_point();
-                if server.is_valid(now) && server.is_answering(cycles) == is_answering {
+                if server.is_valid(now) && (is_last_resort || server.is_answering(cycles)) {
                     self.pop_from(number, sink);
                 }
                 if self.got == self.most {

@@ -22,7 +22,7 @@ use crate::world::World;
 use crate::{Outcome, faults, fleet, lifecycle, operator};
 
 /// The seeds after which the scripts repeat, with other details.
-pub(super) const COUNT: u64 = 11;
+pub(super) const COUNT: u64 = 12;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let pool = |pages, wardens, seats| Scenario {
@@ -48,7 +48,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         7 => ordeal(unguarded(pool(8, 1, 8)), traced, stray_claim_and_a_death),
         8 => ordeal(unguarded(pool(8, 1, 1)), traced, frozen_joiner),
         9 => ordeal(Scenario { preemptions: 100, ..pool(8, 0, 4) }, traced, grabs_at_a_dead_server),
-        _ => ordeal(pool(2, 0, 4), traced, empty_after_a_failed_grab),
+        10 => ordeal(pool(2, 0, 4), traced, empty_after_a_failed_grab),
+        _ => ordeal(Scenario { preemptions: 100, ..pool(64, 0, 4) }, traced, grabs_at_a_suspect),
     }
 }
 
@@ -237,6 +238,23 @@ async fn grabs_at_a_dead_server(world: &Rc<World>) {
         while worker.world().now() < until {
             _ = worker.grab(1, ms(5)).await;
             worker.world().sleep(ms(1)).await;
+        }
+    });
+    world.executor.sleep_until(until + ms(20_000)).await;
+}
+
+/// A client keeps being paused, so its server is often suspect when the worker wakes. The server
+/// then answers while the worker is preempted. The grab must still find the reserve.
+async fn grabs_at_a_suspect(world: &Rc<World>) {
+    let (client, until) = (Client::start(world, Policy::default()), world.now() + ms(600_000));
+    let worker = client.clone();
+    client.process.spawn(async move {
+        let world = worker.world();
+        while world.now() < until {
+            world.sleep(ms(1_000) + world.rng.up_to(ms(450))).await;
+            inject(world, Kind::Pause, 200, &worker.process);
+            world.sleep(ms(1)).await;
+            worker.give_back(&worker.grab(1, ms(5)).await.unwrap_or_default());
         }
     });
     world.executor.sleep_until(until + ms(20_000)).await;
