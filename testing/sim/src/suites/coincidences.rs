@@ -33,6 +33,11 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         ..Scenario::calm(seed, pages, 1, 1, seats)
     };
     let unguarded = |scenario| Scenario { keep_alive: false, ..scenario };
+    let preempting = Scenario {
+        preemptions: 100,
+        geometry: Scenario::calm(seed, 256, 16, 1, 4).geometry,
+        ..pool(256, 0, 4)
+    };
     match seed % COUNT {
         0 => ordeal(pool(8, 0, 1), traced, sleeper_from_the_lost_time),
         1 => ordeal(pool(8, 0, 1), traced, async |world| silence_of_the_lost_time(world, 0).await),
@@ -47,9 +52,9 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         6 => ordeal(unguarded(pool(8, 1, 8)), traced, stray_claim),
         7 => ordeal(unguarded(pool(8, 1, 8)), traced, stray_claim_and_a_death),
         8 => ordeal(unguarded(pool(8, 1, 1)), traced, frozen_joiner),
-        9 => ordeal(Scenario { preemptions: 100, ..pool(8, 0, 4) }, traced, grabs_at_a_dead_server),
+        9 => ordeal(preempting, traced, grabs_at_a_dead_server),
         10 => ordeal(pool(2, 0, 4), traced, empty_after_a_failed_grab),
-        _ => ordeal(Scenario { preemptions: 100, ..pool(64, 0, 4) }, traced, grabs_at_a_suspect),
+        _ => ordeal(preempting, traced, grabs_at_a_suspect),
     }
 }
 
@@ -230,12 +235,18 @@ async fn empty_after_a_failed_grab(world: &Rc<World>) {
 /// preempted in every grab, and must get nothing.
 async fn grabs_at_a_dead_server(world: &Rc<World>) {
     let client = Client::start(world, Policy::default());
-    world.sleep(ms(1_000)).await;
+    while client.cache.levels(0).reserved == 0 {
+        _ = client.grab(1, ms(0)).await;
+        world.sleep(ms(1)).await;
+    }
     inject(world, Kind::ServerRestart, 300_000, &client.process);
     world.sleep(ms(1_100)).await;
     let (worker, until) = (client.clone(), world.node.away.until());
     client.process.spawn(async move {
         while worker.world().now() < until {
+            if worker.cache.levels(0).reserved > 0 {
+                worker.world().count_fault("grab_beside_dead_reserve");
+            }
             _ = worker.grab(1, ms(5)).await;
             worker.world().sleep(ms(1)).await;
         }
