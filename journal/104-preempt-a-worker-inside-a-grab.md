@@ -22,12 +22,13 @@ At first only the fast grab and the pop had such places. The slow grab now has t
 A preemption lasts up to 8 s, in which the background thread, the faults and all other clients go on.
 
 With the old defect planted, the suite `preemptions` first failed at its 346th seed. That margin is thin, so the script `grabs_at_a_dead_server` aims at the defect as well.
+The script's first version could not fail, because its idle client had no reserve, and the planted bug survived it. It now catches the bug in 10 of 10 seeds, and the test asserts that the reserve exists.
 
 ## What it found
 
 The slow grab looked first at the servers that were answering, and then at those that were not. A suspect server that answered between the two passes was left out of both.
 The grab then slept until its deadline beside a full reserve, because nothing woke the worker. One of 25,000 seeds showed this (`preemptions` 310010523, once the slow grab had its places).
-The second pass now takes any valid server. The script `grabs_at_a_suspect` aims at this defect.
+The second pass now takes any valid server. The script `grabs_at_a_suspect` aims at this defect, and catches it in 9 of 10 seeds.
 
 ## What the checker allows
 

@@ -81,6 +81,11 @@ fn coincidences_that_take_millions_of_seeds_break_no_promise() {
 }
 
 #[test]
+fn distances_from_microseconds_to_200_ms_break_no_promise() {
+    passes("distances");
+}
+
+#[test]
 fn preemptions_inside_grabs_give_no_page_of_a_dead_server() {
     let report = passes("preemptions");
     assert!(report.faults["worker_preempted"] >= report.seeds);

@@ -46,6 +46,8 @@ pub enum Suite {
     Garbage,
     /// Storms with slow links, slow and crash-looping servers, and long retransmissions on top.
     Delays,
+    /// Storms on a server whose round trips take anything from microseconds to 200 ms.
+    Distances,
     /// Stale clients, troubled servers and deaths in waves: who keeps a lease, and who loses it.
     Leases,
     /// Storms on several servers, while an operator who is often killed sets limits, evicts
@@ -71,7 +73,7 @@ pub enum Suite {
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 20] = [
+    pub const ALL: [(&str, Suite); 21] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("coincidences", Suite::Coincidences),
@@ -82,6 +84,7 @@ impl Suite {
         ("pools", Suite::Pools),
         ("garbage", Suite::Garbage),
         ("delays", Suite::Delays),
+        ("distances", Suite::Distances),
         ("leases", Suite::Leases),
         ("operations", Suite::Operations),
         ("transfers", Suite::Transfers),
@@ -108,6 +111,7 @@ impl Suite {
             Suite::Operations => 400,
             Suite::Garbage => 2_000,
             Suite::Delays => 2_000,
+            Suite::Distances => 1_000,
             Suite::Leases => leases::COUNT,
             Suite::Parcels => 2_000,
             Suite::Handovers => parcels::count_crash_points(),
@@ -137,6 +141,7 @@ impl Suite {
             Suite::Pools => pools::run(seed, traced),
             Suite::Garbage => garbage::run(seed, traced),
             Suite::Delays => storms::run_with_delays(seed, traced),
+            Suite::Distances => storms::run_at_a_distance(seed, traced),
             Suite::Leases => leases::run(seed, traced),
             Suite::Removals => removals::run(seed, traced),
             Suite::Operators => operators::run(seed, traced),

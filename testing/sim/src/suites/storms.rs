@@ -64,6 +64,24 @@ pub(super) fn run_with_delays(seed: u64, traced: bool) -> Outcome {
     unleash(storm, scenario, traced)
 }
 
+/// A storm throughout which the server is far away. Each doubling of the round trip, from 6 us to
+/// 200 ms, is equally likely.
+pub(super) fn run_at_a_distance(seed: u64, traced: bool) -> Outcome {
+    let rng = Rng::new(seed);
+    let (mut scenario, mut storm) = (scenario(seed, &rng), storm(&rng));
+    storm.targeted = targeted(&rng, &mut scenario, &mut storm);
+    let half = ms(100) / (1 << rng.below(15));
+    let round_trip = half + rng.up_to(half);
+    World::run(scenario, traced, async move |world| {
+        trace!(world, "", "{storm:?}, with {round_trip:?} more in each round trip");
+        world.count_fault("slow_server");
+        world.node.slow.begin(world.now(), round_trip, storm.length);
+        lifecycle::supervise(world);
+        storm.rage(world).await;
+        lifecycle::conclude(world).await;
+    })
+}
+
 /// A storm of the faults that matter most to a transfer under way, on pages that soon change hands.
 pub(super) fn run_with_stalled_workers(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
