@@ -1,4 +1,4 @@
-//! Checks what clients saw against promises 1 to 5 of `docs/promises.md`.
+//! Checks what clients saw against promises 1 to 5 of `docs/promises.md`. [`parcels`] checks promise 6.
 //!
 //! The input is a [`History`]: the answers that clients got, and the faults that struck. Nothing
 //! here knows the protocol or reads the allocator's records. A violation is counted only if the
@@ -14,6 +14,7 @@ mod history;
 mod holds;
 mod leases;
 mod owners;
+pub mod parcels;
 mod silences;
 mod starvation;
 mod timeliness;

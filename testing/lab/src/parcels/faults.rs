@@ -13,10 +13,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use keelring::{Client, Error, Group, ParcelError, ParcelRef};
+use keelring_check::parcels::{Outcome, Seen, Violations, judge};
 use keelring_check::terms;
 use serde::{Deserialize, Serialize};
 
-use super::judge::{Outcome, Seen, Violations, judge};
 use super::{Role, contents, spawn};
 use crate::clock::Clock;
 use crate::workload::PoolSpec;

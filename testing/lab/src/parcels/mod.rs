@@ -1,9 +1,8 @@
 //! Groups and parcels with real processes: a [benchmark](mod@bench), and a [run under faults](faults)
-//! whose record is [judged](judge) against promise 6.
+//! whose record is [judged](keelring_check::parcels) against promise 6.
 
 pub mod bench;
 pub mod faults;
-pub mod judge;
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};

@@ -1,8 +1,8 @@
 //! Clients pass parcels to each other, while they, the whole fleet and the servers are killed and
 //! paused. No warden runs.
 
+use keelring_check::parcels::Violations;
 use keelring_lab::parcels::faults::{Plan, run};
-use keelring_lab::parcels::judge::Violations;
 use keelring_lab::workload::PoolSpec;
 
 use crate::KEELRING;

@@ -1,8 +1,8 @@
 //! `keelring-lab parcels`
 
 use anyhow::{Result, ensure};
+use keelring_check::parcels::Violations;
 use keelring_lab::Percentiles;
-use keelring_lab::parcels::judge::Violations;
 use keelring_lab::parcels::{bench, faults};
 use keelring_lab::workload::PoolSpec;
 
