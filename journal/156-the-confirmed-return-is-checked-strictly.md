@@ -20,6 +20,10 @@ Those pages must still be back within 9 s.
 At a41b433, on a busy machine, **5 of 48 kills failed**: one of 16 after `return_confirmed`, and four of 16 after a flush among eight busy clients. All five were later kills, which the old trial never made.
 All 12 controls, which confirm nothing, failed as they must.
 
+`scripts/test` runs the trial as the step `confirmed-returns`, on the tests' build and on four to eight cores. We checked that the trial can still fail there.
+At a41b433, 3 kills failed on four cores and 4 on eight, and four of these seven were kills at once. The tests' build of the same refill policy had 0, 1 and 3 failures in three runs on four cores.
+So one run can miss the defect, and the simulator's check below is the surer one.
+
 ## The simulator
 
 | Check | At a41b433 |

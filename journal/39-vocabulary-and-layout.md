@@ -33,6 +33,8 @@ The times come from a busy machine, and are only hints.
 
 ## No files import each other in a circle
 
+[A rule against circles between folders](157-one-launcher-and-one-relay.md#circles) has replaced this rule.
+
 Transfers, parcels and the simulator's growth brought thirteen circles of imports. Most ended when one shared type moved
 into a file below its users. Two circles needed a choice.
 

@@ -153,6 +153,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 94 | [Find the cause of every rare failure of the fault tests](94-why-the-fault-tests-failed.md) | stands |
 | 155 | [Check for starvation, at the size of the real fleet](155-check-for-starvation.md) | stands |
 | 156 | [The confirmed return is checked strictly again](156-the-confirmed-return-is-checked-strictly.md) | stands |
+| 157 | [One launcher and one relay, and a test against circles between folders](157-one-launcher-and-one-relay.md) | stands |
+| 158 | [Build first, then give each timed step cores of its own](158-the-tests-take-about-ten-minutes.md) | stands |
 
 ## Benchmarks
 
