@@ -91,13 +91,15 @@ impl Handle {
     pub(crate) fn give_back(&self) -> Result {
         let lease = LeaseId::from_raw(self.lease);
         if let Some(table) = Table::of(lease)
-            && let Some(slot) = table.slot(self.entry, 0)
+            && let Some(word) = table.early_word(self.entry)
         {
-            slot.word.prefetch_for_write();
-            let claim = || {
-                let slot = Slots { generation: self.generation(table), ..slot };
-                self.is_plausible() && slot.claim(State::Vacant).is_ok()
+            word.prefetch_for_write();
+            let slot = || Slots {
+                word,
+                generation: self.generation(table),
+                mask: 1 << (self.entry % SLOTS),
             };
+            let claim = || self.is_plausible() && slot().claim(State::Vacant).is_ok();
             // SAFETY: `issue` gave up this page, and only one call can vacate its slot.
             if unsafe { keelring::parts::return_if(self.raw(), claim) } {
                 return Ok(());

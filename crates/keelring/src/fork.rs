@@ -3,8 +3,8 @@
 //! The child gets a copy of each client's reserves, but not its background thread. A grab there
 //! would give out a page that the parent also gives out, and a read would wait for ever. So a
 //! handler that runs in the child marks every open client as inherited, and each call first looks
-//! at that mark. The fast grab is spared even that: the handler stops the cache's fast grabs, and only
-//! a background thread could allow them again.
+//! at that mark. The fast paths are spared even that. The handler stops the cache's fast grabs and ends
+//! the child's copies of the leases, and only a background thread could undo either.
 //!
 //! An inherited client is never stopped or freed. Its descriptors are shared with the parent, and
 //! its locks may belong to threads that the child does not have. It keeps its number, so that its
@@ -74,6 +74,8 @@ extern "C" fn mark_inherited() {
     for (state, cache) in STATES.iter().zip(&CACHES).filter(|it| it.0.load(Acquire) == OPEN) {
         state.store(INHERITED, Relaxed);
         // SAFETY: the client was open at the fork, so its cache lives, as `opened` demands.
-        unsafe { &*cache.load(Relaxed) }.stop_fast_grabs();
+        let cache = unsafe { &*cache.load(Relaxed) };
+        cache.stop_fast_grabs();
+        cache.platform().registration.end_leases();
     }
 }

@@ -58,7 +58,7 @@ impl Page {
 
     /// Whether the page's client is open, and has not learnt that the lease is lost.
     pub fn is_held(&self) -> bool {
-        !fork::is_inherited(self.lease().client()) && registry::is_current(self.lease())
+        registry::is_current(self.lease())
     }
 
     pub(crate) fn shared(&self) -> Result<std::sync::Arc<Shared>> {
@@ -102,9 +102,7 @@ impl Drop for Page {
 /// `claim` may succeed only if it gives the caller the right to [`Page::from_raw`].
 #[inline(always)]
 pub unsafe fn return_if(raw: u64, claim: impl FnOnce() -> bool) -> bool {
-    let lease = LeaseId(Handle(raw).lease());
-    let returns = registry::return_set(lease);
-    let returns = returns.filter(|_| !fork::is_inherited(lease.client()) && claim());
+    let returns = registry::return_set(LeaseId(Handle(raw).lease())).filter(|_| claim());
     returns.map(|returns| push(returns, Handle(raw))).is_some()
 }
 
@@ -116,8 +114,7 @@ fn push(returns: &ReturnSet, page: Handle) {
     }
 }
 
-/// Does what a return needs the client for. In a forked child the page has gone to a copy of the
-/// return set, which nobody reads.
+/// Does what a return needs the client for.
 #[cold]
 fn finish_return(page: Handle, pushed: Pushed) {
     match ManuallyDrop::new(Page(page)).shared() {

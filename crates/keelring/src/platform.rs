@@ -55,15 +55,15 @@ pub(crate) fn holds(cache: &Cache<Os>, lease: LeaseId) -> bool {
     lease.client() == cache.platform().registration.number && cache.holds(lease.0)
 }
 
-/// A hash of the address of the calling thread's stack.
+/// A hash, of six bits, of the address of the calling thread's stack.
 ///
 /// A thread-local variable will not do. In a library that was loaded with `dlopen`, a thread's first
 /// access to any such variable allocates, and on full cores that can take seconds.
 #[inline]
 pub fn thread_hint() -> usize {
     let marker = 0u8;
-    let stack = (&raw const marker).addr() as u64 >> 16;
-    (stack.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as usize
+    let stack = ((&raw const marker).addr() >> 16) as u32;
+    (stack.wrapping_mul(0x9e37_79b9) >> 26) as usize
 }
 
 /// Polls a grab or a flush until it ends, and sleeps on `events` in between.

@@ -3,6 +3,7 @@
 //! A return reads only what is here, and that memory is never freed. So a return needs no reference
 //! count, no lock and no thread-local variable, and is harmless while its client closes.
 
+use std::ptr::null_mut;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
@@ -12,27 +13,31 @@ use keelring_protocol::cache::{ReturnSet, SERVERS_MAX};
 use crate::{Invalid, LeaseId, Result};
 
 /// What is known of the client that has one number.
-#[repr(C, align(64))]
 struct Entry {
-    /// The one of [`RETURN_SETS`] that the client uses. It is set before any lease is.
-    return_set: AtomicPtr<ReturnSet>,
-    /// For each server, [`HELD`] plus the id of the current lease; or zero.
-    leases: [AtomicU64; SERVERS_MAX],
     /// The serial number of the last lease that any client with this number had.
     serial: AtomicU32,
     is_taken: AtomicBool,
 }
 
-const HELD: u64 = 1 << 32;
+static ENTRIES: [Entry; LeaseId::CLIENTS_MAX] =
+    [const { Entry { serial: AtomicU32::new(0), is_taken: AtomicBool::new(false) } }; _];
 
-static ENTRIES: [Entry; LeaseId::CLIENTS_MAX] = [const {
-    Entry {
-        return_set: AtomicPtr::new(std::ptr::null_mut()),
-        leases: [const { AtomicU64::new(0) }; _],
-        serial: AtomicU32::new(0),
-        is_taken: AtomicBool::new(false),
-    }
+/// All that a return needs to know of one client number and one server.
+struct Current {
+    /// One more than the id of the current lease; or zero.
+    lease: AtomicU64,
+    /// The one of [`RETURN_SETS`] that the client uses. It is set before `lease` is.
+    return_set: AtomicPtr<ReturnSet>,
+}
+
+static CURRENT: [[Current; SERVERS_MAX]; LeaseId::CLIENTS_MAX] = [const {
+    [const { Current { lease: AtomicU64::new(0), return_set: AtomicPtr::new(null_mut()) } }; _]
 }; _];
+
+#[inline]
+fn current(lease: LeaseId) -> &'static Current {
+    &CURRENT.as_flattened()[lease.client() * SERVERS_MAX + lease.server()]
+}
 
 /// A client takes the first set that is free, so only as many exist as were ever in use at once.
 static RETURN_SETS: [(AtomicBool, OnceLock<Arc<ReturnSet>>); LeaseId::CLIENTS_MAX] =
@@ -41,13 +46,13 @@ static RETURN_SETS: [(AtomicBool, OnceLock<Arc<ReturnSet>>); LeaseId::CLIENTS_MA
 /// Whether a lease is the current one of an open client.
 #[inline]
 pub(crate) fn is_current(lease: LeaseId) -> bool {
-    ENTRIES[lease.client()].leases[lease.server()].load(Acquire) == HELD | u64::from(lease.0)
+    current(lease).lease.load(Acquire) == u64::from(lease.0) + 1
 }
 
 /// Where the pages of a lease are returned to, if that lease is current.
 #[inline]
 pub(crate) fn return_set(lease: LeaseId) -> Option<&'static ReturnSet> {
-    let set = is_current(lease).then(|| ENTRIES[lease.client()].return_set.load(Acquire))?;
+    let set = is_current(lease).then(|| current(lease).return_set.load(Acquire))?;
     // SAFETY: a lease is current, so the pointer is set, and `RETURN_SETS` keeps each set for ever.
     Some(unsafe { &*set })
 }
@@ -77,7 +82,9 @@ impl ClientNumber {
         let set = sets.find(|&set| take(&RETURN_SETS[set].0)).expect("the search is endless");
         let returns = RETURN_SETS[set].1.get_or_init(Arc::default);
         // Pairs with the load in `return_set`, which may be for a lease of this number's last client.
-        ENTRIES[number].return_set.store(Arc::as_ptr(returns).cast_mut(), Release);
+        for Current { return_set, .. } in &CURRENT[number] {
+            return_set.store(Arc::as_ptr(returns).cast_mut(), Release);
+        }
         let registration =
             ClientNumber { number, set, serial_before: ENTRIES[number].serial.load(Relaxed) };
         Ok((registration, returns.clone()))
@@ -88,7 +95,7 @@ impl ClientNumber {
         let entry = &ENTRIES[self.number];
         let serial = entry.serial.fetch_add(1, Relaxed).wrapping_add(1);
         let lease = LeaseId::new(self.number, server, serial);
-        entry.leases[server].store(HELD | u64::from(lease.0), Release);
+        current(lease).lease.store(u64::from(lease.0) + 1, Release);
         lease
     }
 
@@ -100,7 +107,7 @@ impl ClientNumber {
 
     /// Ends all of the client's leases. Its pages do nothing from now on.
     pub fn end_leases(&self) {
-        ENTRIES[self.number].leases.iter().for_each(|lease| lease.store(0, Release));
+        CURRENT[self.number].iter().for_each(|current| current.lease.store(0, Release));
     }
 }
 

@@ -53,18 +53,20 @@ impl Memory {
     /// The word with a number, if it is mapped.
     #[inline]
     pub fn word(&self, number: u32) -> Option<&'static Word> {
-        // Most tables have one chunk, and need no search for it.
+        self.first_word(number).or_else(|| {
+            std::hint::cold_path();
+            let (block, at) = (self.block(number / BLOCK_LEN)?, number % BLOCK_LEN);
+            Some(&block.words[at as usize])
+        })
+    }
+
+    /// The same, if the word is in the first chunk. Most tables have no other.
+    #[inline(always)]
+    pub fn first_word(&self, number: u32) -> Option<&'static Word> {
         const FIRST_LEN: u32 = FIRST_BLOCK * BLOCK_LEN;
-        let (words, at) = match number.wrapping_sub(FIRST_LEN) {
-            at @ ..FIRST_LEN => (self.chunks[0].load(Acquire), at),
-            _ => {
-                std::hint::cold_path();
-                let (chunk, first) = self.chunk_of(number / BLOCK_LEN)?;
-                (chunk.load(Acquire), number - first * BLOCK_LEN)
-            }
-        };
+        let (words, at) = (self.chunks[0].load(Acquire), number.wrapping_sub(FIRST_LEN));
         // SAFETY: the chunk stays mapped and has this word, and any bytes are a valid `Word`.
-        (!words.is_null()).then(|| unsafe { &*words.add(at as usize) })
+        (at < FIRST_LEN && !words.is_null()).then(|| unsafe { &*words.add(at as usize) })
     }
 
     /// The block with a number, if it is mapped.

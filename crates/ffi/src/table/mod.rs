@@ -106,6 +106,12 @@ impl Table {
         Some(Slots { word, generation, mask: 1 << (entry % SLOTS) })
     }
 
+    /// The word of an entry number, unless that is beyond the table's first 64 million.
+    #[inline(always)]
+    pub fn early_word(&self, entry: u32) -> Option<&'static word::Word> {
+        self.memory.first_word(entry / SLOTS)
+    }
+
     fn prepare(&self, lease: LeaseId, reserved: usize) {
         let mut upkeep = self.upkeep();
         // No page of the new lease can be grabbed yet, so every slot is the old lease's.
