@@ -139,6 +139,20 @@ fn samples_show_every_process_and_the_ledgers() {
     assert!(servers.any(|server| server["ledger_segments"].as_u64() > Some(0)), "{sample}");
 }
 
+/// A slow grab is excused only for as long as its thread waited for a core during that grab.
+#[test]
+fn no_grab_hangs_beside_48_threads_that_never_sleep() {
+    for via in [String::new(), via_c()] {
+        let busy = "--set clients.threads=48 --set clients.busy={clients=1,cores=4}";
+        let load = "--set clients.count=2 --set load.pages_per_s=80000 --set load.run=256";
+        let pool = "--set pool.pages_per_server=400000 --set data.bulk_share=0";
+        let args = format!("small.toml {busy} {load} {pool} {via}");
+        let (report, is_clean) = Fixture::new("").report(&args);
+        assert!(is_clean, "{}", report["findings"]);
+        assert_checked(&report, "hung");
+    }
+}
+
 #[test]
 fn scheduled_faults_strike_and_are_counted() {
     let faults = "fault = [
