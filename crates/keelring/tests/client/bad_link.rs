@@ -1,7 +1,7 @@
 //! Links that make a close difficult.
 
 use std::cell::Cell;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use keelring::Options;
@@ -13,10 +13,34 @@ use tokio::time::sleep;
 const SLOW_CLOSE: Duration = Duration::from_millis(1_200);
 const OUTAGE: Duration = Duration::from_millis(200);
 
+thread_local! {
+    /// Whether this is a background thread that has met [`Trouble::LastReplyLost`].
+    static HAS_LOST_REPLY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Collects what such threads log from then on.
+pub struct Aftermath(pub Mutex<Vec<String>>);
+
+impl log::Log for Aftermath {
+    fn enabled(&self, _: &log::Metadata) -> bool {
+        HAS_LOST_REPLY.get()
+    }
+
+    fn log(&self, record: &log::Record) {
+        if HAS_LOST_REPLY.get() {
+            self.0.lock().unwrap().push(record.args().to_string());
+        }
+    }
+
+    fn flush(&self) {}
+}
+
 #[derive(Clone, Copy)]
 pub enum Trouble {
     /// The link breaks once, late in a close, and is soon back.
     Hiccup,
+    /// The CAS with which a close leaves the seat is executed, and then the link breaks.
+    LastReplyLost,
     /// Everything works, but each commit of a give is held up for this long.
     Crawl(Duration),
 }
@@ -56,6 +80,14 @@ impl Interceptor for BadLink {
                 Box::pin(async {
                     sleep(SLOW_CLOSE).await;
                     Err(InDoubt("a hiccup".into()))
+                })
+            }
+            // The first such step ends the ledger, and the second ends the lease.
+            Trouble::LastReplyLost if is_at("vacate") && self.has_broken.replace(true) => {
+                Box::pin(async {
+                    inner.post(work).await?;
+                    HAS_LOST_REPLY.set(true);
+                    Err(InDoubt("the reply was lost".into()))
                 })
             }
             Trouble::Crawl(delay) if is_at("give.commit") => Box::pin(async move {

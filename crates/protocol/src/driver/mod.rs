@@ -206,7 +206,12 @@ impl Driver {
         let kept = seat;
         let Some(seat) = kept else { return Ok(()) };
         if resumes {
-            seat.resume(conn).await?;
+            let may_have_left = seat.may_have_left();
+            match seat.resume(conn).await {
+                // Our own CAS has ended the lease, or else the seat was reclaimed with nothing in it.
+                Err(Fault::Fenced) if may_have_left => return Ok(()),
+                outcome => outcome?,
+            }
         }
         conn.own_seat.set(Some(seat.index()));
 

@@ -42,6 +42,11 @@ impl Seat {
         self.cas_lease_word(conn, WorkList::labelled("vacate"), left).await.map(drop)
     }
 
+    /// Whether the seat is empty, and the CAS that leaves it went unanswered.
+    pub fn may_have_left(&self) -> bool {
+        self.lease.may_have_left()
+    }
+
     async fn give_pages(&mut self, conn: &Connection) -> Result<(), Fault> {
         self.arrived.clear();
         self.has_spare = true;

@@ -224,6 +224,11 @@ impl Lease {
         self.proposals.clear();
     }
 
+    /// Whether an unanswered CAS of ours may have freed the seat.
+    pub fn may_have_left(&self) -> bool {
+        self.proposals.iter().any(|word| !word.state.is_leased())
+    }
+
     fn has_proposed(&self, word: LeaseWord) -> bool {
         self.proposals.contains(&LeaseWord { suspected: false, ..word })
     }
