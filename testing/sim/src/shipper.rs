@@ -78,13 +78,19 @@ impl Shipper {
     }
 
     /// Grabs about so many pages, writes them and seals them.
-    pub async fn seal(
+    pub async fn seal(&self, group: &Joined, count: usize) -> Result<(), Failure> {
+        let written = self.write_pages(count).await.ok_or(Failure::TimedOut)?;
+        self.seal_pages(group, written, None).await
+    }
+
+    /// Seals pages that have been written. The deadline is random unless one is given.
+    pub async fn seal_pages(
         &self,
         Joined(member, attendance): &Joined,
-        count: usize,
+        (pages, words): (Vec<Handle>, Vec<u64>),
+        until: Option<keelring_protocol::Instant>,
     ) -> Result<(), Failure> {
         let (world, first) = (self.world(), &self.0[0]);
-        let (pages, words) = self.write_pages(count).await.ok_or(Failure::TimedOut)?;
         for page in &pages {
             self.0[page.server()].offer(*page);
         }
@@ -92,7 +98,8 @@ impl Shipper {
         key.fill_with(|| world.rng.below(256) as u8);
         world.parcels.borrow_mut().sealing(attendance, &pages);
         let len = (pages.len() * PAGE_SIZE) as u64;
-        let outcome = first.parcels.seal(member, &key, (&pages, len), self.deadline()).await;
+        let until = until.unwrap_or_else(|| self.deadline());
+        let outcome = first.parcels.seal(member, &key, (&pages, len), until).await;
         trace!(world, first.process, "seals {pages:x?} into job {}: {outcome:?}", attendance.job);
         let reference = outcome.inspect_err(|&failure| self.note(attendance, failure))?;
         if pages.iter().any(|page| page.server() != pages[0].server()) {

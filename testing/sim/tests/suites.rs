@@ -223,6 +223,14 @@ fn parcels_are_read_exactly_or_refused_under_any_faults() {
 }
 
 #[test]
+fn stores_wait_for_stored_data_and_move_new_data() {
+    let report = passes("stores");
+    for what in ["chunk_stored", "chunk_write_failed"] {
+        assert!(report.faults[what] >= report.seeds / 4, "few seeds had {what}");
+    }
+}
+
+#[test]
 fn handovers_break_no_promise_in_any_step() {
     let report = passes("handovers");
     for step in PARCEL_STEPS {

@@ -196,7 +196,7 @@ impl Client {
         self.checker(|checker, this| checker.waits_with(this, &indices));
     }
 
-    fn tell_of_pages(&self, pages: &[Handle]) {
+    pub(super) fn tell_of_pages(&self, pages: &[Handle]) {
         let (world, who) = (self.world(), &self.process);
         let own = pages.iter().filter(|page| page.server() == world.index);
         let indices: Vec<u32> = own.clone().map(|page| page.index()).collect();

@@ -4,6 +4,7 @@
 mod grab;
 mod limits;
 mod listener;
+mod store;
 
 use std::cell::{Cell, RefCell};
 use std::ops::Deref;
@@ -15,6 +16,7 @@ use keelring_protocol::parcels::Parcels;
 use keelring_protocol::{Background, ClientConfig, Instant, Policy};
 
 use listener::Sessions;
+pub(crate) use store::{Chunk, Storer};
 
 use crate::checker::{Checker, Verdict};
 use crate::client_view::ClientView;

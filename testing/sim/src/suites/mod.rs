@@ -15,6 +15,7 @@ mod parcels;
 mod pools;
 mod reboots;
 mod removals;
+mod stores;
 mod storms;
 
 use std::ops::Range;
@@ -69,6 +70,8 @@ pub enum Suite {
     Operators,
     /// Wardens that race to format a server after a reboot, and that must not in any other case.
     Reboots,
+    /// The store behind parcels and streams: outages, full pools, limits and lost leases.
+    Stores,
 }
 
 impl Suite {
@@ -95,6 +98,7 @@ impl Suite {
         ("removals", Suite::Removals),
         ("operators", Suite::Operators),
         ("reboots", Suite::Reboots),
+        ("stores", Suite::Stores),
     ];
 
     /// How many seeds the tests run. Those of the crash points are all that there are.
@@ -118,6 +122,7 @@ impl Suite {
             Suite::Removals => 500,
             Suite::Operators => operators::SCRIPTED.end,
             Suite::Reboots => 300,
+            Suite::Stores => 50 * stores::COUNT,
             Suite::Transfers => 1_500,
             Suite::Links => 8 * links::COUNT,
             Suite::Grabs => 50 * grabs::COUNT,
@@ -147,6 +152,7 @@ impl Suite {
             Suite::Operators => operators::run(seed, traced),
             Suite::Reboots => reboots::run(seed, traced),
             Suite::Links => links::run(seed, traced),
+            Suite::Stores => stores::run(seed, traced),
             Suite::Grabs => grabs::run(seed, traced),
         }
     }

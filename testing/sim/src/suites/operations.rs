@@ -48,7 +48,7 @@ async fn operate(pool: &[Rc<World>], length: Duration) {
     set_limit(pool, None).await;
 }
 
-async fn set_limit(pool: &[Rc<World>], pages: Option<usize>) {
+pub(super) async fn set_limit(pool: &[Rc<World>], pages: Option<usize>) {
     let (world, limit) = (&pool[0], pages.map(|pages| Limit::Pages(pages as u64)));
     trace!(world, "operator", "sets the limit {limit:?}");
     world.orders.limit.take();

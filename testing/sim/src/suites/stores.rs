@@ -1,0 +1,223 @@
+//! The store behind parcels and streams: scripts for each of its rules, and storms.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join;
+use keelring_protocol::Policy;
+use keelring_protocol::cache::Refusal;
+use keelring_protocol::layout::Geometry;
+use keelring_protocol::parcels::{Failure, Manifest};
+use keelring_protocol::store::{StoreError, StoreOptions};
+
+use super::operations::set_limit;
+use super::{pools, storms};
+use crate::client::{Chunk, Client, Storer};
+use crate::executor::ms;
+use crate::failpoints::Failpoint;
+use crate::injection::{Injection, Kind};
+use crate::link::Queue;
+use crate::rng::Rng;
+use crate::scenario::Scenario;
+use crate::shipper::Shipper;
+use crate::world::World;
+use crate::{Outcome, fleet, lifecycle};
+
+/// The seeds after which the scripts repeat, with other details.
+pub(super) const COUNT: u64 = 10;
+
+/// The pages of each server.
+const PAGES: usize = 64;
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let (rng, script) = (Rng::new(seed), seed % COUNT);
+    if script > 5 {
+        return storms::run_beside(pools::scenarios(seed, &rng), &rng, traced, store_at_random);
+    }
+    let calm = Scenario::calm(seed, PAGES as u32, rng.pick(&[1, 4, 8]), rng.pick(&[1, 2]), 8);
+    let geometry = Geometry { parcel_slots: if script == 0 { 24 } else { 0 }, ..calm.geometry };
+    let scenario = Scenario { geometry, drift: rng.percent(50), ..calm };
+    World::run_pool(vec![scenario; 3], traced, async move |pool| {
+        pool.iter().for_each(lifecycle::supervise);
+        let policy = pool[0].rng.pick(&[Policy::default(), Policy::PLAIN]);
+        let storer = Storer::new(&Client::start_on(pool, policy));
+        pool[0].sleep(ms(1_000) + pool[0].rng.up_to(ms(500))).await;
+        match script {
+            0 => rolling_restart(pool, &storer).await,
+            1 => silent_channels(pool, &storer).await,
+            2 => full_pool(pool, &storer).await,
+            3 => at_the_limit(pool, &storer).await,
+            4 => one_server_each(pool, &storer).await,
+            _ => lost_lease(pool, &storer).await,
+        }
+        lifecycle::conclude_pool(pool).await;
+    })
+}
+
+/// Ends the run unless a call succeeds within so many milliseconds.
+async fn succeeds<T, E: std::fmt::Debug>(
+    world: &World,
+    limit: u64,
+    call: impl Future<Output = Result<T, E>>,
+) -> T {
+    let (began, outcome) = (world.now(), call.await);
+    let took = world.now() - began;
+    match outcome {
+        Ok(outcome) if took <= ms(limit) => return outcome,
+        _ => world.fail("hung", format!("after {took:?}, a call got {:?}", outcome.err())),
+    }
+    std::future::pending().await
+}
+
+/// Ends the run unless a chunk is refused for lack of room, no sooner than the caller has chosen and
+/// hardly later.
+async fn is_refused(storer: &Storer, count: usize, options: StoreOptions, slack: Duration) {
+    use Refusal::{Empty, OverLimit, TooFew};
+    let (world, wait) = (storer.servers[0].world(), options.full_wait);
+    let (began, outcome) = (world.now(), storer.write(count, options, None).await);
+    let is_full = matches!(outcome, Err(StoreError::Refused(Empty | TooFew | OverLimit)));
+    let took = world.now() - began;
+    if !is_full || took < wait.mul_f64(0.98) || took > wait + slack {
+        world.fail("hung", format!("{options:?} at a full pool: {outcome:x?} after {took:?}"));
+    }
+}
+
+fn hasty() -> StoreOptions {
+    StoreOptions::default().with_full_wait(Duration::ZERO)
+}
+
+/// Each server restarts in turn: in the middle of a seal, just before one, or just before a read.
+async fn rolling_restart(pool: &[Rc<World>], storer: &Storer) {
+    let (world, shipper) = (&pool[0], Shipper(storer.servers.clone()));
+    let job = world.parcels.borrow_mut().new_job(world, world.scenario.geometry.lease);
+    let group = succeeds(world, 100, async { shipper.join(job).await.ok_or(()) }).await;
+    let options = StoreOptions::default().with_one_server(true);
+    for (number, server) in pool.iter().enumerate() {
+        let span = ms(world.rng.pick(&[300, 3_000, 8_000]));
+        let restart = Injection { kind: Kind::ServerRestart, span };
+        let restart_now = || server.inject(restart, &storer.servers[number].process);
+        let chunk = succeeds(world, 2_000, storer.write(4, options, Some(number))).await;
+        let moment = world.rng.below(3);
+        match moment {
+            0 => server.failpoints.arm(Failpoint::at_step("seal.commit", 0, restart)),
+            1 => restart_now(),
+            _ => {}
+        }
+        let mut store = storer.store(options);
+        succeeds(world, 10_000, shipper.seal_pages(&group, chunk, Some(store.until()))).await;
+        if moment == 2 {
+            restart_now();
+        }
+        let reference = world.parcels.borrow().sealed[number].reference;
+        let open = store.persist(async |_| Ok(Manifest::load(&shipper, reference).await?));
+        let write = storer.write(4, StoreOptions::default(), None);
+        let (_, other) = join(succeeds(world, 10_000, open), succeeds(world, 500, write)).await;
+        storer.release(other.0);
+        shipper.read(number).await;
+    }
+}
+
+/// One server renews leases and lends pages, but no byte of a page reaches it.
+async fn silent_channels(pool: &[Rc<World>], storer: &Storer) {
+    let (world, silent) = (&pool[0], pool[0].rng.within(0..=2));
+    let (process, until) = (&storer.servers[silent].process, world.now() + ms(20_000));
+    for connection in process.connections.borrow().iter().filter_map(|at| at.upgrade()) {
+        connection.hold(Queue::Data, until);
+    }
+    while world.now() + ms(4_000) < until {
+        let options = StoreOptions::default().with_one_server(world.rng.percent(50));
+        let chunk = succeeds(world, 3_500, storer.write(12, options, None)).await;
+        succeeds(world, 100, storer.read(&chunk)).await;
+        storer.release(chunk.0);
+        world.sleep(ms(300)).await;
+    }
+    world.executor.sleep_until(until).await;
+}
+
+/// Another client holds the whole pool, and then returns a part of it.
+async fn full_pool(pool: &[Rc<World>], storer: &Storer) {
+    let (world, holder) = (&pool[0], Storer::new(&Client::start_on(pool, Policy::PLAIN)));
+    let patient = StoreOptions::default().with_full_wait(ms(5_000));
+    let (mut all, _) = succeeds(world, 6_000, holder.write(3 * PAGES, patient, None)).await;
+    for one_server in [false, true] {
+        is_refused(storer, 4, StoreOptions::default().with_one_server(one_server), ms(500)).await;
+        is_refused(storer, 4, hasty().with_one_server(one_server), ms(500)).await;
+        is_refused(storer, 4, hasty().with_one_server(one_server), ms(1)).await;
+    }
+    let returns = async {
+        world.sleep(ms(3_000)).await;
+        holder.release(all.split_off(8));
+    };
+    join(succeeds(world, 4_000, storer.write(4, patient, None)), returns).await;
+}
+
+/// A chunk beyond the client's limit meets a full pool. One within it succeeds on any server, even
+/// if the other servers' reserves take up the limit.
+async fn at_the_limit(pool: &[Rc<World>], storer: &Storer) {
+    let world = &pool[0];
+    set_limit(pool, Some(8)).await;
+    world.sleep(ms(2_000)).await;
+    is_refused(storer, 9, StoreOptions::default(), ms(200)).await;
+    is_refused(storer, 9, hasty(), ms(1)).await;
+    for _ in 0..12 {
+        let (options, server) = (StoreOptions::default(), world.rng.within(0..=2));
+        let write = storer.write(8, options.with_one_server(true), Some(server));
+        storer.release(succeeds(world, 1_000, write).await.0);
+        world.sleep(world.rng.up_to(ms(300))).await;
+    }
+    set_limit(pool, None).await;
+}
+
+/// Each chunk needs most of a server, so the later ones must find the servers that are left.
+async fn one_server_each(pool: &[Rc<World>], storer: &Storer) {
+    for _ in pool {
+        let write = storer.write(PAGES * 3 / 4, hasty().with_one_server(true), None);
+        succeeds(&pool[0], 1_000, write).await;
+    }
+    is_refused(storer, PAGES / 2, hasty().with_one_server(true), ms(1_000)).await;
+    succeeds(&pool[0], 2_000, storer.write(PAGES / 2, StoreOptions::default(), None)).await;
+}
+
+/// The client sleeps through its leases. The checker sees to it that no chunk is stored on a server
+/// before some call has reported that server's loss.
+async fn lost_lease(pool: &[Rc<World>], storer: &Storer) {
+    let (world, options) = (&pool[0], StoreOptions::default());
+    pool.iter().for_each(|world| drop(fleet::start_warden(world)));
+    let pause = Injection { kind: Kind::Pause, span: ms(9_000) };
+    world.inject(pause, &storer.servers[0].process);
+    world.sleep(pause.span + ms(2_000)).await;
+    for _ in pool {
+        let outcome = storer.write(4, options, None).await;
+        if !matches!(outcome, Err(StoreError::Refused(Refusal::LeaseLost(_)))) {
+            world.fail("double_hold", format!("a store hid a lost lease: {outcome:x?}"));
+        }
+    }
+    succeeds(world, 2_000, storer.write(4, options, None)).await;
+}
+
+/// Clients store chunks with any options, and read them back, while faults strike.
+async fn store_at_random(pool: &[Rc<World>], length: Duration) {
+    for _ in 0..2 {
+        let storer = Storer::new(&Client::start_on(pool, Policy::default()));
+        let (process, world) = (storer.servers[0].process.clone(), pool[0].clone());
+        process.spawn(async move {
+            while world.now() < length && !storer.servers[0].is_closing() {
+                if let Ok(chunk) = store_once(&world, &storer).await {
+                    world.count_fault("chunk_stored");
+                    _ = storer.read(&chunk).await;
+                    storer.release(chunk.0);
+                }
+                world.sleep(world.rng.up_to(ms(500))).await;
+            }
+        });
+    }
+}
+
+async fn store_once(world: &World, storer: &Storer) -> Result<Chunk, StoreError<Failure>> {
+    let rng = &world.rng;
+    let options = StoreOptions::default()
+        .with_full_wait(ms(rng.pick(&[0, 300, 1_500])))
+        .with_deadline(ms(rng.pick(&[50, 700, 3_000])))
+        .with_one_server(rng.percent(50));
+    storer.write(rng.within(1..=6), options, None).await
+}
