@@ -37,3 +37,8 @@ At a41b433 the test fails with `Busy(Unreachable)` at the first restart. Now no 
 ## What failed
 
 The first version spun when a grab was refused without waiting, as it is near its deadline. Real time hid that, and the simulator hung at once. The store now pauses after such a refusal.
+
+The simulator then found two waits below the store. While a transfer took a second to find its server silent, 10 of 500 runs stored a chunk too late. The quicker
+finding of silence cured those. But the new pipeline replaces a stuck channel for as long as the server renews leases, so in all 50 runs with such a server a chunk waited for up to 20 s.
+A job now says whether it `can_move`, and such a job fails at its first stuck channel. A shorter deadline for each attempt would have done that too, but would abandon a large
+write on a link that is merely full.

@@ -75,20 +75,23 @@ fn own(pages: Vec<Handle>) -> Vec<Page> {
     pages.into_iter().map(Page).collect()
 }
 
-/// A transfer of consecutive parts of `bytes`, to or from the starts of the pages. A read waits
-/// for a silent server.
+/// A transfer of consecutive parts of `bytes`, to or from the starts of the pages. Unless it
+/// `waits` for its servers, it fails early, so that the bytes can go elsewhere.
 pub(crate) fn plan<'a>(
     direction: Direction,
     pages: impl IntoIterator<Item = &'a Page>,
     bytes: *mut [u8],
     deadline: Duration,
+    waits: bool,
 ) -> Result<Plan> {
     let mut plan = Plan::new(direction, deadline);
     for (page, at) in pages.into_iter().zip((0..bytes.len()).step_by(PAGE_SIZE)) {
         plan.add(page, 0, bytes.cast::<u8>().wrapping_add(at), PAGE_SIZE.min(bytes.len() - at))?;
     }
-    if direction == Direction::Read {
+    if waits {
         plan.wait_out_silence();
+    } else {
+        plan.give_up_when_stuck();
     }
     Ok(plan)
 }
@@ -142,11 +145,8 @@ impl Host for &Shared {
     ) -> Attempt<()> {
         let pages: Vec<_> = pages.iter().map(|&page| ManuallyDrop::new(Page(page))).collect();
         let (pages, bytes) = (pages.iter().map(|page| &**page), std::ptr::from_ref(bytes));
-        let mut plan =
-            plan(Direction::Write, pages, bytes.cast_mut(), deadline).map_err(StoreError::Final)?;
-        if waits {
-            plan.wait_out_silence();
-        }
+        let mut plan = plan(Direction::Write, pages, bytes.cast_mut(), deadline, waits)
+            .map_err(StoreError::Final)?;
         // SAFETY: `bytes` is borrowed for the call, and a write only reads it.
         unsafe { attempt(self, &mut plan) }.map_err(classify)
     }

@@ -147,7 +147,7 @@ impl Route {
             Direction::Read => "parcel.read",
         };
         self.memory.borrow_mut().insert(key, Buffer { bytes, page, step, began: self.world.now() });
-        (Job { lease, direction, extents, fence: None, deadline, is_patient }, key)
+        (Job { lease, direction, extents, fence: None, deadline, is_patient, can_move: false }, key)
     }
 
     /// Frees the buffer of a job that has ended.

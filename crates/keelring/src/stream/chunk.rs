@@ -36,7 +36,7 @@ impl Chunk {
         store.persist(async |deadline| {
             let held = self.pages.iter().try_for_each(|page| shared.check(page.lease()));
             let plan =
-                held.and_then(|()| plan(Direction::Read, &self.pages, &mut *bytes, deadline));
+                held.and_then(|()| plan(Direction::Read, &self.pages, &mut *bytes, deadline, true));
             // SAFETY: `bytes` is borrowed for the call.
             unsafe { attempt(shared, &mut plan.map_err(StoreError::Final)?) }.map_err(classify)
         })?;
@@ -70,7 +70,7 @@ impl Writing {
         let (bytes, first_server) = (Arc::new(bytes), pages[0].server());
         let lay_out = |(pages, bytes): &mut Owned| {
             let bytes = std::ptr::from_ref(bytes.as_slice()).cast_mut();
-            plan(Direction::Write, &*pages, bytes, store.time_left())
+            plan(Direction::Write, &*pages, bytes, store.time_left(), false)
         };
         // SAFETY: the plan's memory is borrowed from what the transfer owns, and is only read.
         let transfer = unsafe { Transfer::start(client, (pages, bytes.clone()), lay_out) };
@@ -114,7 +114,7 @@ impl Reading {
     ) -> Self {
         buffer.resize(chunk.len(), 0);
         let lay_out = |(chunk, buffer): &mut (Arc<Chunk>, Vec<u8>)| {
-            plan(Direction::Read, &chunk.pages, buffer.as_mut_slice(), store.time_left())
+            plan(Direction::Read, &chunk.pages, buffer.as_mut_slice(), store.time_left(), true)
         };
         // SAFETY: the plan's memory is borrowed from what the transfer owns.
         let transfer = unsafe { Transfer::start(client, (chunk.clone(), buffer), lay_out) };

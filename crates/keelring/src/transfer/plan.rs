@@ -51,6 +51,7 @@ impl Plan {
                 fence: None,
                 deadline,
                 is_patient: false,
+                can_move: false,
             });
             self.jobs.len() - 1
         });
@@ -75,6 +76,11 @@ impl Plan {
     #[allow(dead_code, reason = "streams and parcels are about to use this")]
     pub fn wait_out_silence(&mut self) {
         self.jobs.iter_mut().for_each(|job| job.is_patient = true);
+    }
+
+    /// Makes the transfer fail when a channel is stuck, because other servers can take the bytes.
+    pub fn give_up_when_stuck(&mut self) {
+        self.jobs.iter_mut().for_each(|job| job.can_move = true);
     }
 
     /// Fails unless the client holds the lease of every job.

@@ -62,8 +62,8 @@ pub trait Host {
     fn give_back(&self, pages: Vec<Handle>);
 
     /// Writes consecutive parts of `bytes` to the pages. After a failure no part can still land.
-    /// A silent server fails the write at once, unless `waits` is set. A lost lease counts as an
-    /// unreachable server, and its notice is left for a grab to find.
+    /// A silent server or a stuck channel fails the write, unless `waits` is set. A lost lease
+    /// counts as an unreachable server, and its notice is left for a grab to find.
     fn write(
         &self,
         pages: &[Handle],

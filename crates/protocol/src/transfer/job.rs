@@ -19,6 +19,9 @@ pub struct Job {
     pub deadline: Instant,
     /// Whether the job waits for a silent server until its deadline.
     pub is_patient: bool,
+    /// Whether the bytes can go to another server instead. The job then fails when its channel is
+    /// stuck, although its server answers. Other jobs get a new channel.
+    pub can_move: bool,
 }
 
 impl Job {

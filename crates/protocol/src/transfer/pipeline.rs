@@ -250,7 +250,7 @@ impl<'a, H: Host, T> Pipeline<'a, H, T> {
         }
         let is_busy = self.open().is_some_and(|at| !at.lists.is_empty() || !at.wire.is_connected());
         let waiting = if is_busy { Waiting::Channel } else { Waiting::Renewal };
-        self.watch(&path, is_busy, now).then_some(waiting)
+        self.watch(&path, is_busy, now, finish).then_some(waiting)
     }
 
     fn open(&mut self) -> Option<&mut Open<H::Wire>> {
@@ -287,7 +287,13 @@ impl<'a, H: Host, T> Pipeline<'a, H, T> {
     }
 
     /// Looks into a lack of progress when that is due, and says whether to go on waiting.
-    fn watch(&mut self, path: &Arc<DataPath>, is_busy: bool, now: Instant) -> bool {
+    fn watch(
+        &mut self,
+        path: &Arc<DataPath>,
+        is_busy: bool,
+        now: Instant,
+        finish: &mut impl Finish<T>,
+    ) -> bool {
         self.moved_at = self.moved_at.min(now);
         let first = self.moved_at + path.probe_after();
         self.look_at = self.looked_at.map_or(first, |at| at + TRANSFER_LOOK);
@@ -303,6 +309,7 @@ impl<'a, H: Host, T> Pipeline<'a, H, T> {
                 return true;
             } else if open.silence.look(now) >= limit {
                 self.drop_channel();
+                self.fail(finish, |queued| queued.job.can_move.then_some(JobError::Unreachable));
                 return false;
             }
         }

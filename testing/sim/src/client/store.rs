@@ -10,12 +10,14 @@ use keelring_protocol::cache::{Cache, Grab, Handle, Refusal};
 use keelring_protocol::layout::PAGE_SIZE;
 use keelring_protocol::parcels::Failure;
 use keelring_protocol::store::{Host, Store, StoreError, StoreOptions};
-use keelring_protocol::transfer::JobError;
+use keelring_protocol::transfer::{Job, JobError, Pipeline, Waiting};
 use keelring_protocol::{Instant, Runtime};
+use keelring_verbs::channel::Direction;
 
 use super::{Client, limits};
 use crate::executor::ms;
 use crate::platform::Simulated;
+use crate::route::Request;
 use crate::trace::trace;
 
 /// The library's default deadline.
@@ -79,7 +81,8 @@ impl Storer {
                 if !client.cache.holds(page.lease()) {
                     return Err(StoreError::Refused(Refusal::LeaseLost(page.lease())));
                 }
-                let found = self.transfer(page, None, deadline, true).await?;
+                let read = client.route.touch((page.lease(), page.index()), None, deadline, true);
+                let found = read.await.map_err(|why| classify(page.server(), why))?;
                 client.checker(|checker, this| checker.read(this, page.index(), found == word));
             }
             Ok(())
@@ -93,20 +96,44 @@ impl Storer {
         self.servers[0].give_back_anywhere(&pages);
     }
 
-    async fn transfer(
+    /// Writes the first words of those of the pages that are on one server, over one channel.
+    async fn write_to(
         &self,
-        page: Handle,
-        word: Option<u64>,
+        server: usize,
+        parts: impl Iterator<Item = (Handle, u64)>,
         deadline: Duration,
         waits: bool,
-    ) -> Result<u64, StoreError<Failure>> {
-        let client = &self.servers[page.server()];
-        let silent = StoreError::Refused(Refusal::Unreachable(1 << page.server()));
-        if !client.cache.holds(page.lease()) {
-            return Err(silent);
+    ) -> Result<(), StoreError<Failure>> {
+        let route = &self.servers[server].route;
+        let (mut pipeline, mut outcome) = (Pipeline::new(route, &route.pool), Ok(()));
+        for (page, value) in parts.filter(|(page, _)| page.server() == server) {
+            let (job, buffer) = route.prepare(Request {
+                lease: page.lease(),
+                direction: Direction::Write,
+                spans: &[(u64::from(page.index()) * PAGE_SIZE as u64, 8)],
+                value,
+                page: Some(page.index()),
+                deadline,
+                is_patient: waits,
+            });
+            pipeline.push(Job { can_move: !waits, ..job }, buffer);
         }
-        let touched = client.route.touch((page.lease(), page.index()), word, deadline, waits).await;
-        touched.map_err(|why| if why == JobError::TimedOut { StoreError::TimedOut } else { silent })
+        loop {
+            pipeline.advance(&mut |buffer, result| {
+                outcome = outcome.and(route.conclude(buffer, result).map(drop));
+            });
+            if pipeline.waiting() == Waiting::Idle {
+                return outcome.map_err(|why| classify(server, why));
+            }
+            route.sleep(&mut pipeline).await;
+        }
+    }
+}
+
+fn classify(server: usize, failure: JobError) -> StoreError<Failure> {
+    match failure {
+        JobError::TimedOut => StoreError::TimedOut,
+        _ => StoreError::Refused(Refusal::Unreachable(1 << server)),
     }
 }
 
@@ -153,10 +180,13 @@ impl Host for &Storer {
         deadline: Duration,
         waits: bool,
     ) -> Result<(), StoreError<Failure>> {
-        let word = |page: &[u8]| page.first_chunk().copied().map(u64::from_le_bytes);
-        let parts = pages.iter().zip(bytes.chunks(PAGE_SIZE));
-        let writes = parts.map(|(&page, bytes)| self.transfer(page, word(bytes), deadline, waits));
-        let outcome = join_all(writes).await.into_iter().try_for_each(|at| at.map(drop));
+        let word = |page: &[u8]| u64::from_le_bytes(*page.first_chunk().expect("pages are whole"));
+        let parts = pages.iter().copied().zip(bytes.chunks(PAGE_SIZE).map(word));
+        let write = |server| self.write_to(server, parts.clone(), deadline, waits);
+        let outcome = join_all((0..self.servers.len()).map(write))
+            .await
+            .into_iter()
+            .collect::<Result<(), _>>();
         outcome.inspect_err(|_| self.servers[0].world().count_fault("chunk_write_failed"))
     }
 }
