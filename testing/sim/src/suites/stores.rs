@@ -86,7 +86,8 @@ fn hasty() -> StoreOptions {
     StoreOptions::default().with_full_wait(Duration::ZERO)
 }
 
-/// Each server restarts in turn: in the middle of a seal, just before one, or just before a read.
+/// Each server restarts in turn: in the middle of a seal, just before one, just before a read, or so
+/// long before a seal that the client knows of it.
 async fn rolling_restart(pool: &[Rc<World>], storer: &Storer) {
     let (world, shipper) = (&pool[0], Shipper(storer.servers.clone()));
     let job = world.parcels.borrow_mut().new_job(world, world.scenario.geometry.lease);
@@ -97,11 +98,15 @@ async fn rolling_restart(pool: &[Rc<World>], storer: &Storer) {
         let restart = Injection { kind: Kind::ServerRestart, span };
         let restart_now = || server.inject(restart, &storer.servers[number].process);
         let chunk = succeeds(world, 2_000, storer.write(4, options, Some(number))).await;
-        let moment = world.rng.below(3);
+        let moment = world.rng.below(4);
         match moment {
             0 => server.failpoints.arm(Failpoint::at_step("seal.commit", 0, restart)),
             1 => restart_now(),
-            _ => {}
+            2 => {}
+            _ => {
+                restart_now();
+                world.sleep(ms(200)).await;
+            }
         }
         let mut store = storer.store(options);
         succeeds(world, 10_000, shipper.seal_pages(&group, chunk, Some(store.until()))).await;
