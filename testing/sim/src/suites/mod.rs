@@ -76,7 +76,7 @@ pub enum Suite {
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 21] = [
+    pub const ALL: [(&str, Suite); 22] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("coincidences", Suite::Coincidences),
