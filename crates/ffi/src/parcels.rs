@@ -259,8 +259,8 @@ pub unsafe extern "C" fn keelring_seal_pages(
                 page.server, page.index
             )));
         }
-        let pages = handle::redeem_all(None, handles.as_ref())?.collect();
-        reference.write(group.0.seal(key, pages, len)?.into());
+        let mut pages = handle::redeem_all(None, handles.as_ref())?.collect();
+        reference.write(group.0.seal(key, &mut pages, len)?.into());
         Ok(())
     })
 }

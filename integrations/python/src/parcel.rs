@@ -115,7 +115,7 @@ impl Group {
     #[pyo3(signature = (pages, size, *, key = &b""[..]))]
     #[pyo3(text_signature = "($self, pages, size, *, key=b'')")]
     fn seal(&self, py: Python<'_>, pages: &Pages, size: u64, key: &[u8]) -> PyResult<ParcelRef> {
-        // The library consumes the pages even when it refuses them, so mistakes are caught here.
+        // The pages are used up even if the library refuses them, so mistakes are caught here.
         check_range(0, size, pages.nbytes())?;
         check_key(key)?;
         if !Arc::ptr_eq(&pages.client, &self.client) {
@@ -126,7 +126,7 @@ impl Group {
         let group = self.group.call(py, |group| Ok(group.clone()))?;
         pages.pages.consume(py, move |mut pages| {
             pages.truncate((size as usize).div_ceil(keelring::PAGE_SIZE));
-            Ok(ParcelRef(group.seal(key, pages, size)?))
+            Ok(ParcelRef(group.seal(key, &mut pages, size)?))
         })
     }
 

@@ -141,7 +141,7 @@ impl Group {
     pub fn put_with(&self, key: &[u8], bytes: &[u8], options: StoreOptions) -> Result<ParcelRef> {
         check_key(key)?;
         let mut store = Store::new(self.client().get()?, options, None);
-        self.seal_until(key, store.write(bytes)?, bytes.len() as u64, store.until())
+        self.seal_until(key, &mut store.write(bytes)?, bytes.len() as u64, store.until())
     }
 
     /// Whether the pages of a lease belong to this group's client, as far as that client knows. Only
@@ -151,13 +151,14 @@ impl Group {
     }
 
     /// Seals the first `len` bytes of pages that the caller has written. No byte is copied. From
-    /// now on the group holds the pages, and they outlive this process.
+    /// now on the group holds the pages, and they outlive this process. `pages` is left empty.
     ///
     /// # Errors
     ///
-    /// The pages are returned after any error. Only if a lease was lost or the
-    /// deadline passed in the middle of the seal, may some stay with the group until it ends. The
-    /// whole parcel may then exist all the same.
+    /// Bad input, and a loss of lease that is known already, leave `pages` as they were. The pages
+    /// are returned after any other error. Only if a lease was lost or the deadline passed in the
+    /// middle of the seal, may some stay with the group until it ends. The whole parcel may then
+    /// exist all the same.
     ///
     /// - [`Invalid`]: the key is too long, `len` does not end in the last page, or a page is
     ///   another client's.
@@ -165,14 +166,14 @@ impl Group {
     ///   server's parcel table is full.
     /// - [`Error::LeaseLost`](crate::Error::LeaseLost): some of the pages are no longer ours.
     /// - [`Error::Busy`](crate::Error::Busy): the deadline has passed.
-    pub fn seal(&self, key: &[u8], pages: Vec<Page>, len: u64) -> Result<ParcelRef> {
+    pub fn seal(&self, key: &[u8], pages: &mut Vec<Page>, len: u64) -> Result<ParcelRef> {
         self.seal_until(key, pages, len, clock::now() + self.client().get()?.io.deadline)
     }
 
     pub(super) fn seal_until(
         &self,
         key: &[u8],
-        pages: Vec<Page>,
+        pages: &mut Vec<Page>,
         len: u64,
         until: Instant,
     ) -> Result<ParcelRef> {
@@ -182,7 +183,7 @@ impl Group {
             return Err(Invalid::ParcelLength { len, pages: pages.len() }.into());
         }
         pages.iter().try_for_each(|page| shared.check(page.lease()))?;
-        let pages: Vec<Handle> = pages.into_iter().map(|page| Handle(page.into_raw())).collect();
+        let pages: Vec<Handle> = pages.drain(..).map(|page| Handle(page.into_raw())).collect();
         let key = key.to_vec();
         let seal = async move |parcels: &Parcels, member: &Member| {
             parcels.seal(member, &key, (&pages, len), until).await

@@ -100,7 +100,7 @@ impl ParcelWriter {
         check_key(key)?;
         let mut store = Store::new(shared, self.options, self.pages.first().map(Page::server));
         self.pages.append(&mut store.write(&self.buffer)?);
-        self.group.seal_until(key, self.pages, len, store.until())
+        self.group.seal_until(key, &mut self.pages, len, store.until())
     }
 }
 

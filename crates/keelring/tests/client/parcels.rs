@@ -106,7 +106,7 @@ fn a_writer_takes_pieces_of_any_size_and_pages_may_lie_in_any_order() {
     let mut pages: Vec<_> = first.into_iter().zip(second).flat_map(<[_; 2]>::from).collect();
     let all = bytes(2, pages.len() * PAGE_SIZE);
     client.write_pages(&mut pages, &all).unwrap();
-    let reference = group.seal(b"", pages, all.len() as u64).unwrap();
+    let reference = group.seal(b"", &mut pages, all.len() as u64).unwrap();
     assert!(read(&client, &reference).unwrap() == all);
     client.free_parcels(&[reference]).unwrap();
     client.close().unwrap();
@@ -122,12 +122,32 @@ fn a_parcel_of_very_many_parts_has_links_in_several_levels() {
     let mut pages = drain(&client);
     pages.last_mut().unwrap().write(0, b"last").unwrap();
     let len = (pages.len() - 1) as u64 * PAGE_SIZE as u64 + 4;
-    let (reference, mut last) = (group.seal(b"", pages, len).unwrap(), [0; 4]);
+    let (reference, mut last) = (group.seal(b"", &mut pages, len).unwrap(), [0; 4]);
     client.read_parcel(&reference, len - 4, &mut last).unwrap();
     assert_eq!(&last, b"last");
     client.free_parcels(&[reference]).unwrap();
     client.close().unwrap();
     fixture.assert_all_free();
+}
+
+#[test]
+fn a_seal_with_another_clients_page_leaves_every_page_with_the_caller() {
+    let fixture = Fixture::new(1, small(2_000));
+    let (ours, theirs) = (fixture.client(), fixture.client());
+    let group = ours.join_group("job", HOUR).unwrap();
+    let mut pages = Vec::new();
+    for client in [&ours, &theirs] {
+        client.grab_exact(1, TIMEOUT, &mut pages).unwrap();
+    }
+    pages.iter_mut().for_each(|page| page.write(0, b"rows").unwrap());
+    let refusal = group.seal(b"", &mut pages, PAGE_SIZE as u64 + 4);
+    assert!(matches!(refusal, Err(Error::Invalid(Invalid::ForeignPage))));
+
+    let (foreign, mut read) = (pages.pop().unwrap(), [[0; 4]; 2]);
+    foreign.read(0, &mut read[0]).unwrap();
+    let reference = group.seal(b"", &mut pages, 4).unwrap();
+    theirs.open_parcel(&reference).unwrap().read_at(0, &mut read[1]).unwrap();
+    assert_eq!((read, pages.len()), ([*b"rows"; 2], 0));
 }
 
 #[test]
@@ -142,7 +162,7 @@ fn bad_input_and_a_full_table_are_refused_and_lose_no_page() {
     assert!(is(client.join_group("job", 169 * HOUR).unwrap_err(), Invalid::KeepTime));
     let group = client.join_group("job", HOUR).unwrap();
     assert!(is(group.put(&[0; 65], b"").unwrap_err(), Invalid::ParcelKey { len: 65 }));
-    let short = group.seal(b"", vec![client.grab().unwrap()], 0).unwrap_err();
+    let short = group.seal(b"", &mut vec![client.grab().unwrap()], 0).unwrap_err();
     assert!(is(short, Invalid::ParcelLength { len: 0, pages: 1 }));
     let other = client.join_group("other", HOUR);
     assert!(matches!(other, Err(Error::Parcel(ParcelError::TooManyGroups { server: 0 }))));
@@ -284,7 +304,7 @@ fn a_draining_server_serves_its_parcels_and_is_removed_only_without_them() {
     pages.retain(|page| page.server() == 1);
     pages.truncate(1);
     pages[0].write(0, b"rows").unwrap();
-    let reference = group.seal(b"", pages, 4).unwrap();
+    let reference = group.seal(b"", &mut pages, 4).unwrap();
     writer.close().unwrap();
     admin::drain_server(&fixture.pool, 1).unwrap();
     let refusal = admin::remove_server(&fixture.pool, 1).unwrap_err();
@@ -307,7 +327,7 @@ fn a_parcel_with_a_part_on_a_removed_server_is_gone_and_counts_as_freed() {
             pages.swap_remove(pages.iter().position(|page| page.server() == server).unwrap())
         };
         let len = (servers.len() * PAGE_SIZE) as u64;
-        group.seal(b"", servers.iter().map(take).collect(), len).unwrap()
+        group.seal(b"", &mut servers.iter().map(take).collect(), len).unwrap()
     };
     let (kept, rooted_there, half_there) = (seal(&[0]), seal(&[1]), seal(&[0, 1]));
     drop(pages);

@@ -166,7 +166,7 @@ fn compare_reads(client: &Client, group: &Group, len: usize) -> Result<Reads> {
     }
     client.write_pages(&mut own, &bytes)?;
     client.write_pages(&mut sealed, &bytes)?;
-    let reference = group.seal(b"", sealed, len as u64)?;
+    let reference = group.seal(b"", &mut sealed, len as u64)?;
     let parcel = client.open_parcel(&reference)?;
 
     let (mut times, began) = ([const { Vec::new() }; 3], Instant::now());

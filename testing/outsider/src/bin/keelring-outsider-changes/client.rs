@@ -234,9 +234,9 @@ impl<'a> Worker<'a> {
         self.note(Call::WillSeal, object, number);
         let asked = now();
         let result = match run {
-            Some(run) => {
+            Some(mut run) => {
                 let len = run.pages.len() * PAGE_SIZE - fastrand::usize(..PAGE_SIZE);
-                group.seal(&key, run.pages, len as u64)
+                group.seal(&key, &mut run.pages, len as u64)
             }
             None if fastrand::bool() => group.put(&key, &bytes),
             None => {
