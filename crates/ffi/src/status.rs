@@ -87,7 +87,9 @@ impl From<Error> for Failure {
             Error::Busy(Busy::TooFew) => Status::KEELRING_TOO_FEW,
             Error::Busy(Busy::OverLimit) => Status::KEELRING_OVER_LIMIT,
             Error::Parcel(ParcelError::OverLimit) => Status::KEELRING_OVER_LIMIT,
-            Error::Parcel(ParcelError::Gone) => Status::KEELRING_GONE,
+            Error::Parcel(ParcelError::Gone | ParcelError::PartlyLost { .. }) => {
+                Status::KEELRING_GONE
+            }
             Error::Parcel(ParcelError::GroupEnded { .. }) => Status::KEELRING_GROUP_ENDED,
             Error::Parcel(ParcelError::TableFull { .. } | ParcelError::TooManyGroups { .. }) => {
                 Status::KEELRING_TABLE_FULL

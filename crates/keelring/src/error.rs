@@ -147,7 +147,9 @@ impl From<Error> for io::Error {
             Error::LeaseLost { .. } => Kind::StaleNetworkFileHandle,
             Error::Closed | Error::Forked | Error::Evicted => Kind::NotConnected,
             Error::NoSpace { .. } => Kind::StorageFull,
-            Error::Parcel(ParcelError::Gone | ParcelError::GroupEnded { .. }) => Kind::NotFound,
+            Error::Parcel(
+                ParcelError::Gone | ParcelError::GroupEnded { .. } | ParcelError::PartlyLost { .. },
+            ) => Kind::NotFound,
             Error::Parcel(ParcelError::Corrupt { .. }) | Error::Corrupt { .. } => Kind::InvalidData,
             Error::Parcel(_) => Kind::OutOfMemory,
             Error::Invalid(_) => Kind::InvalidInput,

@@ -72,7 +72,7 @@ fn exception(error: &Error) -> PyErr {
         Error::NoAnswer { .. } => UnreachableError::new_err(message),
         Error::Invalid(_) => InvalidError::new_err(message),
         Error::Parcel(why) => match why {
-            ParcelError::Gone => ParcelGoneError::new_err(message),
+            ParcelError::Gone | ParcelError::PartlyLost { .. } => ParcelGoneError::new_err(message),
             ParcelError::GroupEnded { .. } => GroupEndedError::new_err(message),
             ParcelError::TableFull { .. } => PoolFullError::new_err(message),
             ParcelError::TooManyGroups { .. } => PoolFullError::new_err(message),

@@ -37,8 +37,9 @@ pub const STEPS: [&str; 21] = [
 ];
 
 /// The same for groups and parcels.
-pub const PARCEL_STEPS: [&str; 13] = [
+pub const PARCEL_STEPS: [&str; 14] = [
     "group.claim",
+    "group.link",
     "group.name",
     "group.create",
     "group.renew",

@@ -6,7 +6,7 @@ use std::time::Duration;
 use keelring_protocol::Runtime;
 use keelring_protocol::cache::Handle;
 use keelring_protocol::layout::{Layout, PAGE_SIZE};
-use keelring_protocol::parcels::{Failure, Manifest, Member, ParcelError, Remote, Span};
+use keelring_protocol::parcels::{Failure, Listing, Manifest, Member, ParcelError, Remote, Span};
 use keelring_verbs::channel::Direction;
 
 use crate::checker::{Attendance, CheckedServer, ParcelLog, REFUSAL_LIMIT, Verdict};
@@ -181,7 +181,10 @@ impl Shipper {
     pub async fn list(&self, Joined(member, attendance): &Joined) {
         let began = self.world().now();
         match self.0[0].parcels.list(member).await {
-            Ok(list) => self.log(|log, pool| log.listed(pool, attendance, began, &list)),
+            Ok(Listing { loss: Some(_), .. }) => {
+                self.log(|log, pool| log.group_ended(pool, attendance))
+            }
+            Ok(list) => self.log(|log, pool| log.listed(pool, attendance, began, &list.parcels)),
             Err(failure) => self.note(attendance, failure),
         }
     }
@@ -222,8 +225,8 @@ impl Shipper {
 impl Remote for Shipper {
     type Error = Failure;
 
-    async fn is_removed(&self, server: usize) -> Result<bool, Failure> {
-        self.0[0].parcels.is_removed(server).await
+    async fn is_absent(&self, server: usize) -> Result<bool, Failure> {
+        self.0[0].parcels.is_absent(server).await
     }
 
     async fn layout(&self, server: usize) -> Result<Layout, Failure> {

@@ -37,12 +37,13 @@ type Show = fn(u64) -> String;
 /// What is at an address, and how to show a word from there.
 fn locate(layout: &Layout, address: u64) -> (String, Show) {
     let plain = |word: u64| word.to_string();
-    let parts: [(_, _, _, Show); 14] = [
+    let parts: [(_, _, _, Show); 15] = [
         ("page", layout.page(0), layout.page(1), plain),
         ("segment", layout.segment(0), layout.segment(1), plain),
         ("group name", layout.group_name(0), layout.group_name(1), plain),
         ("part", layout.part(layout.slots()), layout.part(layout.slots() + 1), plain),
         ("body", layout.body(0), layout.body(1), plain),
+        ("group record", layout.group_record(0), layout.group_record(1), plain),
         ("group", layout.group_word(0), layout.group_word(1), group_word),
         ("owner", layout.owner(0), layout.owner(1), owner),
         ("slot", layout.slot(0), layout.slot(1), slot),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use keelring_protocol::Instant;
 use keelring_protocol::cache::{Handle, Refusal};
 use keelring_protocol::layout::{NAME_LEN_MAX, Part};
-use keelring_protocol::parcels::{Failure, KEEP_MAX, Member, Parcels};
+use keelring_protocol::parcels::{Failure, KEEP_MAX, Listing, Member, Parcels};
 use keelring_protocol::store::StoreError;
 
 use super::ClientRef;
@@ -25,8 +25,9 @@ use crate::{
 /// last has been dropped or has died. Then its pages go back to the pool. Dropping a `Group`
 /// therefore frees nothing at once; [`close`](Self::close) does.
 ///
-/// A group lives on each server separately. It loses its pages on a server that loses its memory, or
-/// that no member reaches for the keep time while other clients do.
+/// A group loses its pages on a server that loses its memory, and goes on without them. It ends on a
+/// server that no member reaches for the keep time while other clients do. Joining the name after
+/// that, or after a close, makes another group, which the old group's members cannot touch.
 ///
 /// Clones are the same membership. Every call fails with [`Error::Closed`](crate::Error::Closed) once
 /// the client has closed, and with [`Error::Forked`](crate::Error::Forked) in a forked child. A call
@@ -72,7 +73,7 @@ impl Client {
     /// # Errors
     ///
     /// - [`Invalid::GroupName`], [`Invalid::KeepTime`]: an argument is out of range.
-    /// - [`ParcelError::TooManyGroups`](crate::ParcelError::TooManyGroups): a server has no room.
+    /// - [`ParcelError::TooManyGroups`](crate::ParcelError::TooManyGroups): no server has room.
     /// - [`Error::Busy`](crate::Error::Busy): no server answers. If only some do not, the group is
     ///   joined there when they come back.
     pub fn join_group(&self, name: &str, keep: Duration) -> Result<Group> {
@@ -198,8 +199,24 @@ impl Group {
     ///
     /// # Errors
     ///
-    /// A server was silent until the deadline, or the group has ended on one. A partial list is never given.
+    /// A partial list is never given. So this fails if a server is silent until the deadline, if the group has ended on
+    /// one, and with [`ParcelError::PartlyLost`](crate::ParcelError::PartlyLost) once a server has lost
+    /// its share of the group.
     pub fn list(&self) -> Result<Vec<ListedParcel>> {
+        let listing = self.listing()?;
+        listing.loss.map_or(Ok(listing.parcels), |loss| Err(loss.into()))
+    }
+
+    /// Lists as [`list`](Self::list) does, but leaves out the parcels that were lost with a server.
+    ///
+    /// # Errors
+    ///
+    /// A server is silent, or the group has ended on one.
+    pub fn list_surviving(&self) -> Result<Vec<ListedParcel>> {
+        Ok(self.listing()?.parcels)
+    }
+
+    fn listing(&self) -> Result<Listing> {
         let mut store = Store::new(self.client().get()?, StoreOptions::default(), None);
         let until = store.until();
         store.persist(async |_| self.call(until, async |at, member| at.list(member).await))

@@ -184,14 +184,14 @@ impl Channels<'_> {
 impl Remote for Channels<'_> {
     type Error = StoreError<Error>;
 
-    async fn is_removed(&self, server: usize) -> Attempt<bool> {
+    async fn is_absent(&self, server: usize) -> Attempt<bool> {
         if self.shared.pool.load().address(server).is_some() {
             return Ok(false);
         }
         let answer = self
             .shared
             .calls
-            .run_until(self.until, async move |at| at.parcels.is_removed(server).await);
+            .run_until(self.until, async move |at| at.parcels.is_absent(server).await);
         Ok(answer.map_err(StoreError::Final)??)
     }
 

@@ -11,8 +11,8 @@ use keelring_verbs::{ServerHello, Session, WorkList};
 use super::claim::FormatClaim;
 use crate::connection::decode_header;
 use crate::layout::{
-    FORMAT_WORD, FormatWord, Geometry, GroupWord, HEADER_LEN, Header, LeaseWord, SETTINGS_WORD,
-    SeatState, Slot, SlotState, Stamp,
+    FORMAT_WORD, FormatWord, Geometry, GroupWord, HEADER_LEN, Header, LeaseWord, RECORD_LEN,
+    SETTINGS_WORD, SeatState, Slot, SlotState, Stamp,
 };
 use crate::parcels::read_entries;
 use crate::settings::{self, Revision, Settings};
@@ -225,6 +225,8 @@ async fn fill(
     claim.write_words(layout.head(0), &words).await?;
     let groups = vec![[GroupWord::FORMATTED.word(), 0]; layout.groups as usize];
     claim.write_words(layout.group_word(0), groups.as_flattened()).await?;
+    let records = vec![0; layout.groups as usize * RECORD_LEN / 8];
+    claim.write_words(layout.group_record(0), &records).await?;
     let lease_words = vec![LeaseWord::FORMATTED.word(); seats as usize];
     claim.write_words(layout.lease_word(0), &lease_words).await?;
     // Like every field that wraps, the sequence numbers start just short of that.

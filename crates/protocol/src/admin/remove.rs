@@ -48,6 +48,7 @@ pub(super) async fn remove(conn: &Connection, clock: u64) -> Result<Removal, Fau
         }
         // The CAS expects the very word that we read, so the drain was not undone in between.
         settings.set_server_state(conn.server, ServerState::Removed, settings.next_revision(clock));
+        settings.retire_format(conn.server, conn.layout.format_id);
         if settings::try_store(conn, word, &settings).await? {
             return Ok(Removal::Done(settings));
         }

@@ -5,10 +5,13 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use crate::connection::CHUNK;
 use crate::layout::{
-    ClientId, ClientInfo, Geometry, GroupState, OwnerTag, SeatState, ServerState, Slot, SlotState,
+    ClientId, ClientInfo, Geometry, GroupState, OwnerTag, Part, SeatState, ServerState, Slot,
+    SlotState,
 };
 use crate::parcels::{Entry, read_entries, read_names};
+use crate::ring::SlotRef;
 use crate::{Connection, Fault};
 
 /// The state of one server.
@@ -82,7 +85,7 @@ pub struct SeatSnapshot {
     pub gave: u64,
 }
 
-/// Reads a server's words and client infos, but no batches or ledgers.
+/// Reads a server's words and client infos, and the parts of groups that are ending, but no batches or ledgers.
 pub async fn snapshot(conn: &Connection) -> Result<Snapshot, Fault> {
     let (layout, geometry) = (&conn.layout, conn.layout.geometry);
     let slots = conn.read_words("survey", layout.slot(0), conn.slots_in_use()).await?;
@@ -121,8 +124,9 @@ pub async fn snapshot(conn: &Connection) -> Result<Snapshot, Fault> {
     };
     let slots = slots.into_iter().map(Slot::from_word);
     let owners = owners.into_iter().filter_map(OwnerTag::from_owner);
-    let table = slots.clone().skip(layout.slots() as usize);
-    let table: Vec<Slot> = table.filter(|slot| slot.state != SlotState::Empty).collect();
+    let table = (0..).zip(slots.clone()).skip(layout.slots() as usize);
+    let table = table.filter(|(_, word)| word.state != SlotState::Empty);
+    let table: Vec<_> = table.map(|(slot, word)| SlotRef { slot, word }).collect();
     let groups = groups(conn, &table).await?;
     let sealed = groups.iter().map(|group| group.pages).sum();
     let held = seats.iter().map(|seat| seat.held).sum();
@@ -142,16 +146,31 @@ pub async fn snapshot(conn: &Connection) -> Result<Snapshot, Fault> {
 }
 
 /// The groups of a server whose parcel table has these slots in use.
-async fn groups(conn: &Connection, table: &[Slot]) -> Result<Vec<GroupSnapshot>, Fault> {
+async fn groups(conn: &Connection, table: &[SlotRef]) -> Result<Vec<GroupSnapshot>, Fault> {
     let mut parts = BTreeMap::<u16, u32>::new();
-    table.iter().for_each(|slot| *parts.entry(slot.stamp.group()).or_default() += 1);
+    table.iter().for_each(|slot| *parts.entry(slot.word.stamp.group()).or_default() += 1);
     let mut entries = read_entries(conn).await?;
     entries.retain(|entry| entry.word.may_have_parts());
+    // A free lowers a group's count before its commit, which may lose. So the pages of a group that is
+    // ending are counted in its parts.
+    let ending = entries.iter().filter(|entry| entry.word.state == GroupState::Ending);
+    let mut left: BTreeMap<u16, u64> = ending.map(|entry| (entry.number, 0)).collect();
+    let ending = table.iter().filter(|at| left.contains_key(&at.word.stamp.group()));
+    for slots in Vec::from_iter(ending.copied()).chunks(CHUNK / Part::LEN) {
+        for (at, part) in slots.iter().zip(conn.read_parts("survey", slots).await?) {
+            let pages = part.map_or(0, |part| part.pages.len() as u64);
+            *left.entry(at.word.stamp.group()).or_default() += pages;
+        }
+    }
     let group = |(entry, name): (&Entry, Option<String>)| GroupSnapshot {
         name: name.unwrap_or_default(),
         state: entry.word.state,
         parts: parts.get(&entry.number).copied().unwrap_or(0),
-        pages: entry.pages().min(conn.layout.geometry.pages.into()),
+        pages: left
+            .get(&entry.number)
+            .copied()
+            .unwrap_or(entry.pages())
+            .min(conn.layout.geometry.pages.into()),
         seconds_left: entry.word.time_left().as_secs(),
     };
     Ok(entries.iter().zip(read_names(conn, &entries).await?).map(group).collect())

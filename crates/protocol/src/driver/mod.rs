@@ -124,6 +124,7 @@ impl Driver {
         if seat.as_ref().is_some_and(|seat| seat.format_id() != conn.layout.format_id) {
             self.lose(seat);
         }
+        watch.begin(conn).await?;
         // A failure detector without a seat reads every lease word, so we try to join first.
         let resumes = seat.is_some();
         let (mut copy_read, catch_up) = (None, CatchUp::new(conn));
@@ -134,7 +135,7 @@ impl Driver {
         }
         conn.own_seat.set(seat.as_ref().map(Seat::index));
         let holding = pin!(self.hold(conn, seat, resumes, &catch_up));
-        let watching = pin!(watch.run(conn, &self.membership.parcels.members));
+        let watching = pin!(watch.run(conn, Some(&self.membership.parcels.groups)));
         let following = pin!(async {
             // A client that resumes its seat catches the node up only for the sake of later clients.
             let on_delay = |why: &Fault| {

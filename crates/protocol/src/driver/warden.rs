@@ -7,7 +7,6 @@ use futures_util::future::{Either, select};
 
 use super::pause_after;
 use super::watch::Watch;
-use crate::parcels::Members;
 use crate::settings::{self, Settings};
 use crate::timing::RENEWAL;
 use crate::{Connection, Fault, Server};
@@ -22,14 +21,14 @@ pub async fn run_warden(
     exchange: impl Fn(&Settings) -> Settings,
     on_change: impl Fn(Option<&Fault>),
 ) -> Infallible {
-    let (mut watch, no_members) = (Watch::default(), Members::default());
+    let mut watch = Watch::default();
     loop {
         let fault = match server.open().await {
             Err(fault) => fault,
             Ok(conn) => {
                 on_change(None);
                 let (watching, mending) =
-                    (pin!(watch.run(&conn, &no_members)), pin!(mend(&conn, &exchange)));
+                    (pin!(watch.run(&conn, None)), pin!(mend(&conn, &exchange)));
                 let (Either::Left((Err(fault), _)) | Either::Right((Err(fault), _))) =
                     select(watching, mending).await;
                 conn.session.end();

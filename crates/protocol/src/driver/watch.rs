@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use futures_util::future::try_join;
 
 use crate::lease::FailureDetector;
-use crate::parcels::{GroupWatcher, Members};
+use crate::parcels::{GroupWatcher, Groups};
 use crate::{Connection, Fault};
 
 /// The watch over a server's seats and groups. It outlives sessions.
@@ -16,8 +16,17 @@ pub(super) struct Watch {
 }
 
 impl Watch {
-    /// Watches, and keeps the groups of `members` alive, until the session fails.
-    pub async fn run(&mut self, conn: &Connection, members: &Members) -> Result<Infallible, Fault> {
-        try_join(self.seats.run(conn), self.groups.run(conn, members)).await.map(|(never, _)| never)
+    /// Begins a session. A client then knows whether a draining server has parts, and so needs a seat.
+    pub async fn begin(&mut self, conn: &Connection) -> Result<(), Fault> {
+        self.groups.begin(conn).await
+    }
+
+    /// Watches, and keeps `groups` alive, until the session fails.
+    pub async fn run(
+        &mut self,
+        conn: &Connection,
+        groups: Option<&Groups>,
+    ) -> Result<Infallible, Fault> {
+        try_join(self.seats.run(conn), self.groups.run(conn, groups)).await.map(|(never, _)| never)
     }
 }

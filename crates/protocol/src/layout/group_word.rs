@@ -36,13 +36,13 @@ pub enum GroupState {
     Live,
     /// The group is over, and its parts are being freed.
     Ending,
-    /// The entry has no part, but a late WRITE could still hit its name.
+    /// The entry has no part, and rests. If it never was live, a late WRITE could still hit its name.
     Quarantined,
 }
 
 /// One life of one entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct GroupId {
+pub struct EntryId {
     /// The entry's number.
     pub entry: u16,
     /// The entry's generation.
@@ -58,7 +58,7 @@ pub struct GroupId {
 pub struct GroupWord {
     /// Where the entry is in its life.
     pub state: GroupState,
-    /// Rises with each group that the entry holds. It wraps after two years of quarantines.
+    /// Rises with each group that the entry holds. It takes at least 24 days to wrap.
     pub generation: u32,
     /// Rises with each renewal.
     pub heartbeat: u16,
@@ -98,7 +98,7 @@ impl GroupWord {
     }
 
     /// Whether this is the word of the group `id`, in this state.
-    pub fn is(self, id: GroupId, state: GroupState) -> bool {
+    pub fn is(self, id: EntryId, state: GroupState) -> bool {
         (self.generation, self.state) == (id.generation, state)
     }
 
@@ -133,7 +133,7 @@ impl GroupWord {
 
 impl Layout {
     /// The bytes that give one group its name.
-    pub(crate) fn encode_group_name(&self, id: GroupId, name: &str) -> Vec<u8> {
+    pub(crate) fn encode_group_name(&self, id: EntryId, name: &str) -> Vec<u8> {
         let mut out = vec![0; 8];
         put_name(&mut out, name, NAME_LEN_MAX);
         let sum = checksum([self.format_id, id.entry.into(), id.generation.into()], &out[8..]);
@@ -142,7 +142,7 @@ impl Layout {
     }
 
     /// A group's name, or `None` if these bytes were not written whole for that group.
-    pub(crate) fn decode_group_name(&self, id: GroupId, bytes: &[u8]) -> Option<String> {
+    pub(crate) fn decode_group_name(&self, id: EntryId, bytes: &[u8]) -> Option<String> {
         let name = Reader(bytes.get(8..)?).name(NAME_LEN_MAX)?;
         (self.encode_group_name(id, &name) == bytes).then_some(name)
     }
@@ -167,9 +167,9 @@ mod tests {
 
     #[test]
     fn a_name_is_valid_only_for_its_own_generation() {
-        let (layout, id) = (Layout::new(Geometry::new(64), 7), GroupId { entry: 1, generation: 2 });
+        let (layout, id) = (Layout::new(Geometry::new(64), 7), EntryId { entry: 1, generation: 2 });
         let bytes = layout.encode_group_name(id, "shuffle");
         assert_eq!(layout.decode_group_name(id, &bytes).as_deref(), Some("shuffle"));
-        assert_eq!(layout.decode_group_name(GroupId { generation: 3, ..id }, &bytes), None);
+        assert_eq!(layout.decode_group_name(EntryId { generation: 3, ..id }, &bytes), None);
     }
 }

@@ -7,7 +7,7 @@
 //! | format word      | one [`FormatWord`]                         | CAS |
 //! | settings word    | one [`SettingsWord`]                       | CAS |
 //! | lanes            | a head and a tail each                     | FAA, CAS |
-//! | groups used      | how many group entries were ever used      | CAS |
+//! | groups used      | how many group entries have been opened    | CAS |
 //! | caught up        | the node's incarnation, once that has caught up | format; CAS |
 //! | absences         | the milliseconds that resumed clients were away, in all | FAA |
 //! | scan starts      | how far each lane is settled, for sweeps   | CAS |
@@ -18,6 +18,7 @@
 //! | slot words       | a [`Slot`] for each slot: the ring's, then the parcel table's | CAS |
 //! | owner words      | an [`OwnerTag`] or zero for each segment   | CAS |
 //! | group words      | a [`GroupWord`] and a count of pages for each entry | CAS; FAA |
+//! | group records    | for each entry, a token for each server    | CAS |
 //! | slot bodies      | a batch of page ids                        | WRITE, by the FILLING claimer |
 //! | parts            | a [`Part`] for each slot of the table      | WRITE, by the FILLING claimer |
 //! | group names      | a name for each entry                      | WRITE, by the creator |
@@ -32,6 +33,7 @@ mod client_info;
 mod codec;
 mod format_word;
 mod geometry;
+mod group_record;
 mod group_word;
 mod header;
 mod part;
@@ -44,8 +46,9 @@ pub use client_info::{ClientId, ClientInfo, HolderWord};
 pub(crate) use codec::{Reader, checksum, put_ids};
 pub use format_word::FormatWord;
 pub use geometry::{Geometry, PAGE_SIZE};
+pub(crate) use group_record::{GroupRecord, RECORD_LEN, Token};
 pub(crate) use group_word::GROUP_NAME_LEN;
-pub use group_word::{GroupId, GroupState, GroupWord};
+pub use group_word::{EntryId, GroupState, GroupWord};
 pub use header::{HEADER_LEN, Header, NAME_LEN_MAX};
 pub use part::{Link, Part};
 pub use settings_word::{ServerState, SettingsWord};
@@ -85,6 +88,7 @@ pub struct Layout {
     slot_words: u64,
     owner_words: u64,
     group_words: u64,
+    group_records: u64,
     bodies: u64,
     parts: u64,
     group_names: u64,
@@ -113,7 +117,8 @@ impl Layout {
         let slot_words = client_infos + ClientInfo::LEN as u64 * u64::from(seats);
         let owner_words = slot_words + 8 * (slots + u64::from(parcel_slots));
         let group_words = owner_words + 8 * u64::from(segments);
-        let bodies = group_words + group_word::WORDS_LEN as u64 * u64::from(groups);
+        let group_records = group_words + group_word::WORDS_LEN as u64 * u64::from(groups);
+        let bodies = group_records + RECORD_LEN as u64 * u64::from(groups);
         let parts = bodies + body::len(batch) as u64 * slots;
         let group_names = parts + Part::LEN as u64 * u64::from(parcel_slots);
         let ledgers = group_names + GROUP_NAME_LEN as u64 * u64::from(groups);
@@ -131,6 +136,7 @@ impl Layout {
             slot_words,
             owner_words,
             group_words,
+            group_records,
             bodies,
             parts,
             group_names,
@@ -182,7 +188,7 @@ impl Layout {
         self.head(lane) + 8
     }
 
-    /// The address of the number of group entries that were ever used. It follows the last lane.
+    /// The address of the number of group entries that have been opened. It follows the last lane.
     pub fn groups_used(&self) -> u64 {
         self.head(self.geometry.lanes)
     }
@@ -247,6 +253,11 @@ impl Layout {
     /// The address of the count of a group's pages.
     pub fn group_pages(&self, entry: u16) -> u64 {
         self.group_word(entry) + 8
+    }
+
+    /// The address of an entry's copy of its group's record.
+    pub fn group_record(&self, entry: u16) -> u64 {
+        self.group_records + RECORD_LEN as u64 * u64::from(entry)
     }
 
     /// The address of a group's name.

@@ -17,7 +17,7 @@ const LINK_LEN: usize = 9;
 
 /// The low bits of a table slot's stamp name the group's entry, and the others count the slot's
 /// uses. So the slots' words alone say which parts are a group's, even while they are being sealed.
-const ENTRY_BITS: u32 = 10;
+const ENTRY_BITS: u32 = 14;
 
 impl Stamp {
     /// The most groups that stamps can tell apart.

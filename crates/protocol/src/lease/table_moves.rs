@@ -14,7 +14,7 @@ use keelring_verbs::WorkList;
 
 use super::seat::{Seal, Seat};
 use crate::connection::CasOp;
-use crate::layout::{GroupId, GroupState, GroupWord, MOVES_MAX, Part, Slot, SlotState};
+use crate::layout::{EntryId, GroupState, GroupWord, MOVES_MAX, Part, Slot, SlotState};
 use crate::ring::{SlotRef, closed_claims};
 use crate::{Branch, Connection, Fault};
 
@@ -54,7 +54,7 @@ impl Seat {
     pub async fn claim_for_parts(
         &mut self,
         conn: &Connection,
-        group: GroupId,
+        group: EntryId,
         count: usize,
     ) -> Result<Claimed, Fault> {
         let empty = self.keep_during(conn, find_empty_slots(conn, count)).await?;
@@ -99,7 +99,7 @@ impl Seat {
     pub async fn seal(
         &mut self,
         conn: &Connection,
-        group: GroupId,
+        group: EntryId,
         parts: &[&Part],
     ) -> Result<(), Fault> {
         let (layout, mut work) = (&conn.layout, WorkList::labelled("seal.commit"));

@@ -4,68 +4,49 @@
 //! and freed in the same order. The root is what makes a parcel exist. If a client dies on the way,
 //! the parts that it leaves are the group's like any others, and go when the group ends.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, select};
-use keelring_verbs::WorkList;
+use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::ending::{ending, give_back};
-use super::entries::{find, read_entry, update};
-use super::manifest::{Remote, Span, walk};
-use super::member::{Member, Members};
+use super::entries::read_each;
+use super::groups::{Groups, Listing};
+use super::manifest::{LEVELS_MAX, Remote, read_parts};
+use super::member::Member;
 use super::queue::{Outcome, Queue, Request, Work};
+use super::sessions::{READS_MAX, Sessions};
 use super::{Failure, ParcelError, ParcelRef};
 use crate::cache::{Handle, Refiller, Refusal, SERVERS_MAX};
-use crate::layout::{GroupId, GroupState, Layout, Link, Part, ServerState, SlotState};
-use crate::settings::{self, Settings};
-use crate::timing::{PAUSE, RECONNECT, TICK};
-use crate::{Branch, Connection, Fault, Instant, Runtime};
+use crate::layout::{Link, Part, ServerState};
+use crate::settings::Settings;
+use crate::timing::TICK;
+use crate::{Branch, Connection, Instant, Runtime};
 
 /// The longest time for which a group can be kept after its last member has stopped.
 pub const KEEP_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 
-/// For how long a call waits for a server that cannot be used. That outlasts a reconnect.
-const SILENCE_MAX: Duration = PAUSE;
-
 /// The first pause before a move is tried again. It doubles up to a tick.
 const RETRY: Duration = Duration::from_millis(1);
 
-/// The most READs of parts in one work list, and the most parcels that are freed at a time.
-const READS_MAX: usize = 512;
-
-/// A parcel that a group has.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-#[non_exhaustive]
-pub struct ListedParcel {
-    /// The key that it was sealed with.
-    pub key: Vec<u8>,
-    /// Its reference.
-    pub reference: ParcelRef,
-}
+/// The most parts that one call has waiting for the drivers. That fills the commits of eight servers.
+const WINDOW: usize = 256;
 
 /// One client's groups and parcels. All of its drivers share this.
 pub struct Parcels {
     refiller: Rc<Refiller>,
     runtime: Rc<dyn Runtime>,
-    servers: [ServerSide; SERVERS_MAX],
-    pub(crate) members: Members,
-    settings: RefCell<Settings>,
-}
-
-#[derive(Default)]
-struct ServerSide {
-    is_in_pool: Cell<bool>,
-    /// The driver's session, while it has one.
-    conn: RefCell<Option<Rc<Connection>>>,
-    queue: Queue,
+    sessions: Rc<Sessions>,
+    queues: [Queue; SERVERS_MAX],
+    pub(crate) groups: Groups,
 }
 
 impl std::fmt::Debug for Parcels {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        out.debug_struct("Parcels").field("members", &self.members).finish_non_exhaustive()
+        out.debug_struct("Parcels").finish_non_exhaustive()
     }
 }
 
@@ -73,8 +54,9 @@ impl std::fmt::Debug for Parcels {
 impl Parcels {
     /// For the client that has this refiller.
     pub(crate) fn new(refiller: Rc<Refiller>, runtime: Rc<dyn Runtime>) -> Parcels {
-        let (servers, members, settings) = Default::default();
-        Parcels { refiller, runtime, servers, members, settings }
+        let sessions = Rc::new(Sessions::new(refiller.clone(), runtime.clone()));
+        let (groups, queues) = (Groups::new(sessions.clone()), Default::default());
+        Parcels { refiller, runtime, sessions, queues, groups }
     }
 
     /// Joins a group, or creates it, on every server that answers. The others follow when they do.
@@ -82,17 +64,9 @@ impl Parcels {
     ///
     /// # Errors
     ///
-    /// No server answers, or one has no room for another group.
+    /// No server answers, or none that answers has room for another group.
     pub async fn join(&self, name: &str, keep: Duration) -> Result<Rc<Member>, Failure> {
-        let member = self.members.add(name, keep);
-        let mut servers: Vec<_> = self.pool().filter(|&at| self.conn(at).is_some()).collect();
-        if servers.is_empty() {
-            servers.extend(self.pool());
-        }
-        let outcomes = join_all(servers.into_iter().map(|at| self.place(&member, at))).await;
-        let refusal = outcomes.iter().find(|outcome| matches!(outcome, Err(Failure::Parcel(_))));
-        let outcome = refusal.or(outcomes.iter().find(|at| at.is_ok())).or(outcomes.first());
-        outcome.map_or(Err(Failure::Refused(Refusal::Closed)), |at| at.map(|_| member))
+        self.groups.join(name, keep).await
     }
 
     /// Seals pages that workers held into a parcel of `len` bytes, which just needs them all. No
@@ -110,11 +84,11 @@ impl Parcels {
         until: Instant,
     ) -> Result<ParcelRef, Failure> {
         let nonce = self.runtime.random(u64::MAX);
-        let mut level = cut_into_parts(pages, Part::new(nonce, len, &[]));
+        let mut level = self.cut_into_parts(pages, Part::new(nonce, len, &[])).await;
         if level.is_empty() {
             level.push((self.lease_of_lender()?, Part::new(nonce, len, &[])));
         }
-        if let Err(failure) = self.check_limit(member, pages.len()).await {
+        if let Err(failure) = self.admit(member, &level, until).await {
             level.iter().for_each(|(lease, part)| self.refiller.take_back(*lease, &part.pages));
             return Err(failure);
         }
@@ -125,8 +99,17 @@ impl Parcels {
                 root.key = Some(key.to_vec());
             }
             let leases: Vec<u32> = level.iter().map(|(lease, _)| *lease).collect();
-            let seals = level.into_iter().map(|(at, part)| self.seal_part(member, at, part, until));
-            let outcomes = join_all(seals).await;
+            // After one failure, the parts that have not been begun only return their pages.
+            let failed = Cell::new(None);
+            let seals = stream::iter(level).map(async |(lease, part)| {
+                if let Some(failure) = failed.get() {
+                    self.refiller.take_back(lease, &part.pages);
+                    return Err(failure);
+                }
+                let outcome = self.seal_part(member, lease, part, until).await;
+                outcome.inspect_err(|&failure| failed.set(Some(failure)))
+            });
+            let outcomes: Vec<_> = seals.buffered(WINDOW).collect().await;
             sealed.extend(outcomes.iter().flatten());
             let links: Vec<Link> = match outcomes.into_iter().collect::<Result<Vec<_>, _>>() {
                 Ok(parts) => parts.into_iter().map(|(_, link)| link).collect(),
@@ -155,35 +138,16 @@ impl Parcels {
     ///
     /// Some of the parcels may then be partly freed. Calling this again finishes the job.
     pub async fn free(&self, references: &[ParcelRef], until: Instant) -> Result<(), Failure> {
-        for references in references.chunks(READS_MAX) {
-            // The walk compares nonces, so a stale reference claims no slot of another parcel.
-            let (levels, _) = walk(self, references).await?;
-            for level in levels.into_iter().rev() {
-                let parts = level.into_iter().map(|at| (at.layout.format_id, at.link));
-                self.free_parts(parts.collect(), until).await?;
-            }
-        }
-        Ok(())
+        self.free_trees(references, LEVELS_MAX, until).await
     }
 
     /// Lists a group's parcels, in the order of their keys.
     ///
     /// # Errors
     ///
-    /// A server is silent, or the group has ended on one. A list is never passed off as complete.
-    pub async fn list(&self, member: &Member) -> Result<Vec<ListedParcel>, Failure> {
-        let lists = self.pool().map(|server| {
-            self.on_server(server, async move |conn| match member.place(conn).await? {
-                Ok(id) => Ok(list_roots(conn, id).await?.ok_or_else(|| member.ended(server))),
-                Err(error) => Ok(Err(error)),
-            })
-        });
-        let mut all = Vec::new();
-        for list in join_all(lists).await {
-            all.append(&mut list??);
-        }
-        all.sort_unstable();
-        Ok(all)
+    /// A server is silent, or the group has ended on one.
+    pub async fn list(&self, member: &Member) -> Result<Listing, Failure> {
+        self.groups.list(member).await
     }
 
     /// Ends a group for all its members, and gives its pages back.
@@ -192,21 +156,16 @@ impl Parcels {
     ///
     /// A server is silent. The group has then ended on the others.
     pub async fn close(&self, member: &Member) -> Result<(), Failure> {
-        let closes = self.pool().map(|server| {
-            self.on_server(server, async move |conn| {
-                let id = member.place_to_close(conn).await?;
-                member.ended(server);
-                if conn.groups_used() > 0 {
-                    update(conn, "group.end", (id, GroupState::Live), ending).await?;
-                }
-                // Another member may have been first to end the group, and may have died since.
-                for id in find(conn, &member.name, GroupState::Ending).await? {
-                    give_back(conn, id).await?;
-                }
-                Ok(())
-            })
-        });
-        join_all(closes).await.into_iter().collect()
+        self.groups.close(member).await
+    }
+
+    /// Whether the pool has no server of this number, as [`Remote::is_absent`] asks.
+    ///
+    /// # Errors
+    ///
+    /// A server that might know is silent.
+    pub async fn is_absent(&self, server: usize) -> Result<bool, Failure> {
+        self.sessions.is_absent(server).await
     }
 }
 
@@ -214,58 +173,25 @@ impl Parcels {
 impl Parcels {
     /// Hears the pool's settings, and its addresses by server number.
     pub(crate) fn follow(&self, settings: &Settings, addresses: &[String]) {
-        self.settings.borrow_mut().clone_from(settings);
-        for (number, server) in self.servers.iter().enumerate() {
-            server.is_in_pool.set(addresses.get(number).is_some_and(|at| !at.is_empty()));
-        }
+        self.sessions.follow(settings, addresses);
     }
 
     /// Hears that a session has begun or ended.
     pub(crate) fn set_session(&self, server: usize, conn: Option<Rc<Connection>>) {
-        self.servers[server].conn.replace(conn);
+        self.sessions.set(server, conn);
     }
 
     /// The session of a server's driver, while it has one.
     pub(crate) fn conn(&self, server: usize) -> Option<Rc<Connection>> {
-        self.servers[server].conn.borrow().clone()
+        self.sessions.conn(server)
     }
 
     pub(crate) fn queue(&self, server: usize) -> &Queue {
-        &self.servers[server].queue
+        &self.queues[server]
     }
 }
 
 impl Parcels {
-    fn pool(&self) -> impl Iterator<Item = usize> {
-        (0..SERVERS_MAX).filter(|&server| self.servers[server].is_in_pool.get())
-    }
-
-    /// Runs round trips that are harmless to repeat, in as many sessions as that takes.
-    async fn on_server<T>(
-        &self,
-        server: usize,
-        work: impl AsyncFn(&Connection) -> Result<T, Fault>,
-    ) -> Result<T, Failure> {
-        let mut waited = Duration::ZERO;
-        loop {
-            if let Some(conn) = self.conn(server)
-                && let Ok(outcome) = work(&conn).await
-            {
-                return Ok(outcome);
-            } else if self.refiller.cache().is_closing() {
-                return Err(Failure::Refused(Refusal::Closed));
-            } else if waited >= SILENCE_MAX {
-                return Err(Failure::unreachable(server));
-            }
-            self.runtime.sleep_until(self.runtime.now() + RECONNECT).await;
-            waited += RECONNECT;
-        }
-    }
-
-    async fn place(&self, member: &Member, server: usize) -> Result<GroupId, Failure> {
-        Ok(self.on_server(server, async |conn| member.place(conn).await).await??)
-    }
-
     /// The lease on some server that lends pages, for a parcel that has none.
     fn lease_of_lender(&self) -> Result<u32, Failure> {
         let (cache, now) = (self.refiller.cache(), self.runtime.now());
@@ -274,20 +200,54 @@ impl Parcels {
                 |conn: Rc<Connection>| conn.settings_word().state() == ServerState::Active;
             cache.is_valid(at, now) && self.conn(at).is_some_and(is_active)
         };
-        let leases: Vec<_> = self.pool().filter(lends).filter_map(|at| cache.lease(at)).collect();
+        let leases: Vec<_> =
+            self.sessions.pool().filter(lends).filter_map(|at| cache.lease(at)).collect();
         if leases.is_empty() {
-            let all = self.pool().fold(0, |set, server| set | 1 << server);
+            let all = self.sessions.pool().fold(0, |set, server| set | 1 << server);
             return Err(Failure::Refused(Refusal::Unreachable(all)));
         }
         Ok(leases[self.runtime.random(leases.len() as u64) as usize])
     }
 
+    /// Cuts a parcel's pages into copies of `empty`, each with the pages of one lease.
+    async fn cut_into_parts(&self, pages: &[Handle], empty: Part) -> Vec<(u32, Part)> {
+        let (mut parts, mut newest) = (Vec::<(u32, Part)>::new(), [None::<usize>; SERVERS_MAX]);
+        for (position, page) in (0..).zip(pages) {
+            let open = newest[page.server()].map(|at| &mut parts[at]);
+            let open = open.filter(|(lease, _)| *lease == page.lease());
+            if !open.is_some_and(|(_, part)| part.push(position, page.index())) {
+                let mut part = empty.clone();
+                part.push(position, page.index());
+                newest[page.server()] = Some(parts.len());
+                parts.push((page.lease(), part));
+                if parts.len() % WINDOW == 0 {
+                    self.runtime.yield_now().await;
+                }
+            }
+        }
+        parts
+    }
+
+    /// Checks that the group has room for these parts, and an entry on each of their servers.
+    async fn admit(
+        &self,
+        member: &Member,
+        parts: &[(u32, Part)],
+        until: Instant,
+    ) -> Result<(), Failure> {
+        self.check_limit(member, parts.iter().map(|(_, part)| part.pages.len()).sum()).await?;
+        for server in BTreeSet::from_iter(parts.iter().map(|(at, _)| Handle::server_of(*at))) {
+            self.groups.entry(member, server, until - self.runtime.now()).await?;
+        }
+        Ok(())
+    }
+
     /// A group counts as one holder, under its own name. Seals that race may all pass this check.
     async fn check_limit(&self, member: &Member, pages: usize) -> Result<(), Failure> {
-        let Some(limit) = self.settings.borrow().limit_of(&member.name) else { return Ok(()) };
-        let counts = self.pool().map(async |server| {
+        let Some(limit) = self.sessions.settings().limit_of(&member.name) else { return Ok(()) };
+        let counts = self.sessions.pool().map(async |server| {
             let conn = self.conn(server)?;
-            Some(read_entry(&conn, member.id_on(&conn)?.entry).await.ok()?.pages())
+            Some(read_each(&conn, &[member.entry_on(&conn)?]).await.ok()?[0].pages())
         });
         let held = join_all(counts).await.into_iter().flatten().fold(0, u64::saturating_add);
         match held.saturating_add(pages as u64) > limit {
@@ -305,10 +265,7 @@ impl Parcels {
         until: Instant,
     ) -> Result<(u64, Link), Failure> {
         let server = Handle::server_of(lease);
-        let mut group = self.place(member, server).await;
-        while group == Err(Failure::unreachable(server)) && self.runtime.now() < until {
-            group = self.place(member, server).await;
-        }
+        let group = self.groups.entry(member, server, until - self.runtime.now()).await;
         let group = group.inspect_err(|_| self.refiller.take_back(lease, &part.pages))?;
         match self.request(server, Work::Seal { lease, group, part }, until).await {
             Ok(Outcome::Sealed { format_id, link }) => Ok((format_id, link)),
@@ -320,11 +277,42 @@ impl Parcels {
         }
     }
 
-    async fn free_parts(&self, parts: Vec<(u64, Link)>, until: Instant) -> Result<(), Failure> {
-        let frees = parts.into_iter().map(|(format_id, link)| {
-            self.request(link.server.into(), Work::Free { format_id, link }, until)
-        });
-        join_all(frees).await.into_iter().try_for_each(|outcome| outcome.map(drop))
+    /// Frees parts, each after the parts that it links to. Only a few hundred are in hand at a time.
+    async fn free_trees(
+        &self,
+        tops: &[ParcelRef],
+        levels: usize,
+        until: Instant,
+    ) -> Result<(), Failure> {
+        for tops in tops.chunks(READS_MAX) {
+            if levels == 0 {
+                return Err(ParcelError::Corrupt { server: tops[0].root.server.into() }.into());
+            }
+            // The READ compares nonces, so a stale reference claims no slot of another parcel.
+            let found = read_parts(&*self.sessions, tops).await?;
+            let below = BTreeSet::from_iter(found.iter().flat_map(|at| at.linked()));
+            Box::pin(self.free_trees(&Vec::from_iter(below), levels - 1, until)).await?;
+            let parts = BTreeSet::from_iter(found.iter().map(|at| (at.layout.format_id, at.link)));
+            self.free_parts(parts.into_iter().collect(), until).await?;
+        }
+        Ok(())
+    }
+
+    async fn free_parts(&self, mut parts: Vec<(u64, Link)>, until: Instant) -> Result<(), Failure> {
+        // Each server has its own window, so a silent server keeps no other from freeing its parts.
+        parts.sort_unstable_by_key(|(_, link)| *link);
+        let servers =
+            parts.chunk_by(|(_, one), (_, other)| one.server == other.server).map(|parts| {
+                stream::iter(parts).map(Ok).try_for_each_concurrent(
+                    WINDOW,
+                    async |&(format_id, link)| {
+                        self.request(link.server.into(), Work::Free { format_id, link }, until)
+                            .await
+                            .map(drop)
+                    },
+                )
+            });
+        join_all(servers).await.into_iter().collect()
     }
 
     /// Has a server's driver do some work, and asks again for as long as the answer is "not yet".
@@ -356,87 +344,4 @@ impl Parcels {
             return Err(failure);
         }
     }
-}
-
-impl Remote for Parcels {
-    type Error = Failure;
-
-    /// A new server may have taken the number since we last heard, and may have parcels already.
-    /// Any one server may be alone in knowing that, so each of them is asked.
-    async fn is_removed(&self, server: usize) -> Result<bool, Failure> {
-        if self.servers[server].is_in_pool.get() {
-            return Ok(false);
-        }
-        let copies = self.pool().map(|other| {
-            self.on_server(other, async |conn| {
-                conn.read_counters().await?;
-                settings::load(conn).await
-            })
-        });
-        let copies = join_all(copies).await;
-        let mut known = self.settings.borrow().clone();
-        for copy in copies {
-            known.merge(&copy?.settings);
-        }
-        Ok(known.server_state(server) == ServerState::Removed)
-    }
-
-    async fn layout(&self, server: usize) -> Result<Layout, Failure> {
-        self.on_server(server, async |conn| Ok(conn.layout)).await
-    }
-
-    async fn read(&self, spans: &[Span], mut into: &mut [u8]) -> Result<(), Failure> {
-        let mut by_server: [Vec<(u64, &mut [u8])>; SERVERS_MAX] = Default::default();
-        for span in spans {
-            let bytes = into.split_off_mut(..span.len).expect("`into` has room for the spans");
-            by_server[span.server].push((span.address, bytes));
-        }
-        let reads = by_server.iter_mut().enumerate().map(async |(server, reads)| {
-            for reads in reads.chunks_mut(READS_MAX) {
-                let mut work = WorkList::labelled("parcel.read");
-                let places: Vec<_> =
-                    reads.iter().map(|(at, into)| work.read(*at, into.len())).collect();
-                let replies =
-                    self.on_server(server, async |conn| conn.post(work.clone()).await).await?;
-                for ((_, into), place) in reads.iter_mut().zip(places) {
-                    into.copy_from_slice(replies.bytes(place));
-                }
-            }
-            Ok(())
-        });
-        join_all(reads).await.into_iter().collect()
-    }
-}
-
-/// Cuts a parcel's pages into copies of `empty`, each with the pages of one lease.
-fn cut_into_parts(pages: &[Handle], empty: Part) -> Vec<(u32, Part)> {
-    let (mut parts, mut newest): (Vec<(u32, Part)>, _) = (Vec::new(), [None::<usize>; SERVERS_MAX]);
-    for (position, page) in (0..).zip(pages) {
-        let open = newest[page.server()].map(|at| &mut parts[at]).filter(|at| at.0 == page.lease());
-        if !open.is_some_and(|(_, part)| part.push(position, page.index())) {
-            let mut part = empty.clone();
-            part.push(position, page.index());
-            newest[page.server()] = Some(parts.len());
-            parts.push((page.lease(), part));
-        }
-    }
-    parts
-}
-
-/// The parcels whose roots a group has on one server, or `None` if it has ended there.
-async fn list_roots(conn: &Connection, id: GroupId) -> Result<Option<Vec<ListedParcel>>, Fault> {
-    let (layout, mut listed) = (&conn.layout, Vec::new());
-    let mut slots = conn.read_slots("parcel.read", layout.table()).await?;
-    slots.retain(|at| at.word.state == SlotState::Full && at.word.stamp.group() == id.entry);
-    for slots in slots.chunks(READS_MAX) {
-        for (at, part) in slots.iter().zip(conn.read_parts("parcel.read", slots).await?) {
-            if let Some(Part { nonce, len, key: Some(key), .. }) = part {
-                let root =
-                    Link { server: conn.server as u8, slot: at.slot, stamp: at.word.stamp.0 };
-                listed.push(ListedParcel { key, reference: ParcelRef { root, nonce, len } });
-            }
-        }
-    }
-    // Had the group ended meanwhile, these might be the parcels of the entry's next group.
-    Ok(read_entry(conn, id.entry).await?.word.is(id, GroupState::Live).then_some(listed))
 }

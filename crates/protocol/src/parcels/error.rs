@@ -19,6 +19,16 @@ pub enum ParcelError {
         /// The server's place in the pool file.
         server: usize,
     },
+    /// The group lives, but a server has lost its memory or was removed by force since the group had
+    /// an entry there. So a list could lack parcels.
+    #[error(
+        "server {server} has lost its share of the group, so a list could lack parcels; list the \
+         surviving ones, or close the group and start again"
+    )]
+    PartlyLost {
+        /// The server's place in the pool file.
+        server: usize,
+    },
     /// Every slot of a server's parcel table is in use.
     #[error(
         "server {server} has no room for another parcel; free some, make larger ones, or format \
@@ -28,8 +38,10 @@ pub enum ParcelError {
         /// The server's place in the pool file.
         server: usize,
     },
-    /// Every group entry of a server is in use, or in the quarantine that follows a group's end.
-    #[error("server {server} has no room for another group; close some, and wait for a minute")]
+    /// No group entry is free for the name. A join gets this only if that is so on every server.
+    #[error(
+        "server {server} has no room for another group; close some, or format with more --parcel-slots"
+    )]
     TooManyGroups {
         /// The server's place in the pool file.
         server: usize,

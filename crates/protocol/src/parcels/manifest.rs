@@ -18,7 +18,7 @@ use crate::cache::SERVERS_MAX;
 use crate::layout::{Layout, Link, PAGE_SIZE, Part, Slot, SlotState};
 
 /// No parcel has more levels of links than this, since that many would name more pages than exist.
-const LEVELS_MAX: usize = 6;
+pub(super) const LEVELS_MAX: usize = 6;
 
 /// Bytes of one server's region.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,8 +39,8 @@ pub trait Remote {
     /// Why a READ fails.
     type Error: From<ParcelError>;
 
-    /// Whether a server has been removed from the pool, so that no part is on it.
-    fn is_removed(&self, server: usize) -> impl Future<Output = Result<bool, Self::Error>>;
+    /// Whether the pool has no such server, so that no part is on it.
+    fn is_absent(&self, server: usize) -> impl Future<Output = Result<bool, Self::Error>>;
 
     /// The layout that a server has now.
     fn layout(&self, server: usize) -> impl Future<Output = Result<Layout, Self::Error>>;
@@ -94,6 +94,14 @@ pub(super) struct Found {
     /// FULL, unless somebody has begun to free the part.
     pub state: SlotState,
     pub part: Part,
+}
+
+impl Found {
+    /// The parts that this part links to. A part is looked for under the same kind of name as a parcel.
+    pub fn linked(&self) -> impl Iterator<Item = ParcelRef> {
+        let Part { nonce, len, ref links, .. } = self.part;
+        links.iter().map(move |&root| ParcelRef { root, nonce, len })
+    }
 }
 
 impl Manifest {
@@ -199,8 +207,7 @@ impl Manifest {
 async fn check_formats<R: Remote>(remote: &R, parts: &[Located]) -> Result<(), R::Error> {
     for at in parts {
         let server = at.link.server.into();
-        if remote.is_removed(server).await?
-            || remote.layout(server).await?.format_id != at.format_id
+        if remote.is_absent(server).await? || remote.layout(server).await?.format_id != at.format_id
         {
             return Err(ParcelError::Gone.into());
         }
@@ -209,11 +216,10 @@ async fn check_formats<R: Remote>(remote: &R, parts: &[Located]) -> Result<(), R
 }
 
 /// Reads what is left of some parcels, level by level from their roots, and says whether that is all.
-pub(super) async fn walk<R: Remote>(
+async fn walk<R: Remote>(
     remote: &R,
     references: &[ParcelRef],
 ) -> Result<(Vec<Vec<Found>>, bool), R::Error> {
-    // A part is looked for under the same kind of name as a whole parcel.
     let (mut wanted, mut levels, mut is_whole) = (references.to_vec(), Vec::new(), true);
     while let Some(first) = wanted.first() {
         if levels.len() == LEVELS_MAX {
@@ -221,10 +227,7 @@ pub(super) async fn walk<R: Remote>(
         }
         let level = read_parts(remote, &wanted).await?;
         is_whole &= level.len() == wanted.len();
-        wanted.clear();
-        for Part { nonce, len, links, .. } in level.iter().map(|at| &at.part) {
-            wanted.extend(links.iter().map(|&root| ParcelRef { root, nonce: *nonce, len: *len }));
-        }
+        wanted = level.iter().flat_map(Found::linked).collect();
         wanted.sort_unstable();
         wanted.dedup();
         levels.push(level);
@@ -233,12 +236,15 @@ pub(super) async fn walk<R: Remote>(
 }
 
 /// Reads those of the parts that exist.
-async fn read_parts<R: Remote>(remote: &R, wanted: &[ParcelRef]) -> Result<Vec<Found>, R::Error> {
-    let (mut spans, mut plausible, mut is_removed) = (Vec::new(), Vec::new(), [false; SERVERS_MAX]);
+pub(super) async fn read_parts<R: Remote>(
+    remote: &R,
+    wanted: &[ParcelRef],
+) -> Result<Vec<Found>, R::Error> {
+    let (mut spans, mut plausible, mut is_absent) = (Vec::new(), Vec::new(), [false; SERVERS_MAX]);
     for at in wanted.iter().filter(|at| usize::from(at.root.server) < SERVERS_MAX) {
         let (server, slot) = (usize::from(at.root.server), at.root.slot);
-        if is_removed[server] || remote.is_removed(server).await? {
-            is_removed[server] = true;
+        if is_absent[server] || remote.is_absent(server).await? {
+            is_absent[server] = true;
             continue;
         }
         let layout = remote.layout(server).await?;
@@ -334,7 +340,7 @@ mod tests {
     impl Remote for Servers {
         type Error = ParcelError;
 
-        async fn is_removed(&self, _: usize) -> Result<bool, ParcelError> {
+        async fn is_absent(&self, _: usize) -> Result<bool, ParcelError> {
             Ok(false)
         }
 

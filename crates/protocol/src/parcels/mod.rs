@@ -8,31 +8,40 @@
 //! |-------------|------|
 //! | `reference` | the 32 bytes that name a parcel |
 //! | `manifest`  | reading a parcel, and knowing that the bytes are the sealed ones |
-//! | `entries`   | one server's groups, and joining one by its name |
-//! | `member`    | one client's membership, on all servers |
+//! | `entries`   | the words of one server's group entries |
+//! | `directory` | finding and creating the entries of one name on one server |
+//! | `survey`    | telling apart the groups that have one name |
+//! | `member`    | one membership, and the renewal of its entries |
+//! | `groups`    | joining, listing and closing a group across all servers |
 //! | `ending`    | giving back the pages of a group that has ended |
-//! | `watcher`   | renewing groups, and finding those whose time is up |
+//! | `watcher`   | finding the groups whose time is up |
 //! | `queue`     | the seals and frees that wait for a driver |
+//! | `sessions`  | the drivers' sessions, which the calls share |
 //! | `calls`     | a client's calls, which span servers |
 //!
 //! The moves themselves are the seat's, in `lease::table_moves`.
 
 mod calls;
+mod directory;
 mod ending;
 mod entries;
 mod error;
+mod groups;
 mod manifest;
 mod member;
 mod queue;
 mod reference;
+mod sessions;
+mod survey;
 mod watcher;
 
-pub use calls::{KEEP_MAX, ListedParcel, Parcels};
+pub use calls::{KEEP_MAX, Parcels};
 pub(crate) use entries::{Entry, read_entries, read_names};
 pub use error::{Failure, ParcelError};
+pub(crate) use groups::Groups;
+pub use groups::{ListedParcel, Listing};
 pub use manifest::{Manifest, Reads, Remote, Span};
 pub use member::Member;
-pub(crate) use member::Members;
 pub(crate) use queue::Queue;
 pub use reference::{BadReference, ParcelRef};
 pub(crate) use watcher::GroupWatcher;

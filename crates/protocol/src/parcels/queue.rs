@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use super::{Failure, ParcelError};
 use crate::cache::{Refiller, Refusal};
-use crate::layout::{GroupId, Link, Part};
+use crate::layout::{EntryId, Link, Part};
 use crate::lease::{Claimed, Freed, Seat, parts_per_commit};
 use crate::notify::Notify;
 use crate::ring::SlotRef;
@@ -17,7 +17,7 @@ use crate::{Branch, Connection, Fault};
 pub(super) enum Work {
     /// The part's pages are held under `lease`. Unless the outcome is "not yet", they are sealed,
     /// returned or lost with that lease.
-    Seal { lease: u32, group: GroupId, part: Part },
+    Seal { lease: u32, group: EntryId, part: Part },
     /// The link is valid under this format.
     Free { format_id: u64, link: Link },
 }
@@ -67,7 +67,7 @@ impl Request {
     }
 
     /// The group to seal into, or `None` for a free.
-    fn group(&self) -> Option<GroupId> {
+    fn group(&self) -> Option<EntryId> {
         match self.work {
             Work::Seal { group, .. } => Some(group),
             Work::Free { .. } => None,
@@ -185,7 +185,7 @@ impl Queue {
         conn: &Connection,
         seat: &mut Seat,
         refiller: &Refiller,
-        group: GroupId,
+        group: EntryId,
         begun: &[Rc<Request>],
     ) -> Result<(), Fault> {
         let parts = begun.iter().filter_map(|request| match &request.work {

@@ -1,26 +1,33 @@
-//! Renewing one's own groups on one server, and timing everybody else's.
+//! Timing the groups of one server, and ending those whose time is up.
 //!
 //! Every client and every warden runs a watcher for each server. On a server that has never had a
 //! group it posts nothing and sets no timer. Time counts against a group by the same evidence as
 //! against a seat, so a server's outage ends no group.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::try_join;
+use futures_util::future::{try_join, try_join3};
 
-use super::ending::{ending, give_back};
-use super::entries::{Entry, quarantined, read_entries};
-use super::member::Members;
-use crate::layout::{GroupState, GroupWord, ServerState, SlotState};
+use super::directory::quarantined;
+use super::ending::{ended, ending, give_back, handicap};
+use super::entries::{Change, Entry, change_all, read_entries, read_range};
+use super::groups::Groups;
+use crate::layout::{EntryId, GroupState, GroupWord, ServerState, SlotState};
 use crate::lease::{Evidence, Jobs, Scan, ServiceHistory, alongside};
 use crate::ring::SlotRef;
 use crate::timing::{LEASE, PAUSE, SCAN_PERIOD, with_drift};
 use crate::{Branch, Connection, Fault, Instant};
 
-/// The most groups whose pages one watcher gives back at once.
+/// The most seats through which one watcher gives pages back at once. Each seat serves all the groups
+/// that one scan has found ended.
 const ENDINGS_MAX: usize = 4;
+
+/// About how many clients watch each entry. A warden watches all entries.
+const WATCHERS: usize = 32;
 
 /// A heartbeat may have come round since a scan that is older than this.
 const HEARTBEAT_AGE_MAX: Duration = Duration::from_secs(60);
@@ -30,100 +37,139 @@ const HEARTBEAT_AGE_MAX: Duration = Duration::from_secs(60);
 pub(crate) struct GroupWatcher {
     format_id: u64,
     history: ServiceHistory,
-    /// For each entry, its word and for how long that has stood still.
-    observations: Vec<(GroupWord, Duration)>,
+    /// For each watched entry that is in use, its word and for how long that has stood still.
+    observations: BTreeMap<u16, (GroupWord, Duration)>,
     search: PartSearch,
 }
 
 impl GroupWatcher {
-    /// Watches until the session fails. A warden has no `members`.
-    pub async fn run(&mut self, conn: &Connection, members: &Members) -> Result<Infallible, Fault> {
+    /// Finds out whether the server may have parts, before the first scan does.
+    pub async fn begin(&mut self, conn: &Connection) -> Result<(), Fault> {
+        self.search = PartSearch::default();
+        self.search.may_have_parts(conn).await.map(|found| conn.may_have_parts.set(found))
+    }
+
+    /// Watches, and keeps `groups` alive, until the session fails. A warden has no groups.
+    pub async fn run(
+        &mut self,
+        conn: &Connection,
+        groups: Option<&Groups>,
+    ) -> Result<Infallible, Fault> {
         if self.format_id != conn.layout.format_id {
             *self = GroupWatcher { format_id: conn.layout.format_id, ..Self::default() };
         }
-        let mut jobs = Jobs::new();
-        jobs.push(Box::pin(members.join_all(conn)));
-        let first_group = async {
+        let first_group = async || {
             while conn.groups_used() == 0 {
                 conn.groups_changed.notified().await;
             }
-            Ok(())
         };
-        alongside(&mut jobs, first_group).await?;
+        let Some(groups) = groups else {
+            first_group().await;
+            return self.watch(conn).await;
+        };
+        let watching = async {
+            first_group().await;
+            try_join(self.watch(conn), groups.attend(conn)).await
+        };
+        try_join(watching, groups.extend_to(conn).map(Ok)).await.map(|((never, _), ())| never)
+    }
 
+    async fn watch(&mut self, conn: &Connection) -> Result<Infallible, Fault> {
         let unproven = self.history.begin_session(conn.now());
-        self.observations.iter_mut().for_each(|(_, time)| *time = time.saturating_sub(unproven));
+        self.observations.values_mut().for_each(|(_, time)| *time = time.saturating_sub(unproven));
+        let mut jobs = Jobs::new();
         loop {
-            let room = ENDINGS_MAX.saturating_sub(jobs.len());
-            for ended in alongside(&mut jobs, self.scan(conn, members, room)).await? {
-                jobs.push(Box::pin(give_back(conn, ended.id())));
+            let has_room = jobs.len() < ENDINGS_MAX;
+            let ended = alongside(&mut jobs, self.scan(conn, has_room)).await?;
+            if !ended.is_empty() {
+                jobs.push(Box::pin(give_back(conn, ended)));
             }
-            let next_scan =
-                conn.runtime.sleep_until(conn.runtime.next_tick(conn.now(), SCAN_PERIOD));
-            alongside(&mut jobs, next_scan.map(Ok)).await?;
+            let rest = async {
+                conn.may_have_parts.set(self.search.may_have_parts(conn).await?);
+                conn.runtime.sleep_until(conn.runtime.next_tick(conn.now(), SCAN_PERIOD)).await;
+                Ok(())
+            };
+            alongside(&mut jobs, rest).await?;
         }
     }
 
-    /// Reads the entries and acts on them. Gives up to `room` groups whose pages we must give back.
-    async fn scan(
-        &mut self,
-        conn: &Connection,
-        members: &Members,
-        room: usize,
-    ) -> Result<Vec<Entry>, Fault> {
+    /// Reads our share of the entries, and makes all the changes that are due with one work list.
+    /// Gives the groups whose pages we must give back, which needs `has_room`.
+    async fn scan(&mut self, conn: &Connection, has_room: bool) -> Result<Vec<EntryId>, Fault> {
         let (posted_at, lease) = (conn.now(), conn.layout.geometry.lease);
-        let joined = members.joined(conn);
+        let [first, wrapped] = share(conn).map(|range| read_range(conn, range));
         let absences = conn.read_words("group.read", conn.layout.absences(), 1);
-        let (entries, absences) = try_join(read_entries(conn), absences).await?;
+        let (mut entries, wrapped, absences) = try_join3(first, wrapped, absences).await?;
         let scan = Scan::answered(conn, posted_at, absences[0]);
         let evidence = self.history.record_scan(scan, conn.now(), lease);
+        entries.extend(wrapped);
+        entries.retain(|entry| entry.word.state != GroupState::Free);
         self.observe(&entries, &evidence, lease);
-        Members::renew(conn, &joined, &entries).await?;
 
-        let mut ended = Vec::new();
-        for (entry, (seen, silence)) in entries.iter().zip(&mut self.observations) {
-            let word = entry.word;
-            if *silence >= with_drift(word.time_left()) {
-                let (step, next) = match word.state {
-                    GroupState::Live | GroupState::Ending if ended.len() < room => {
-                        ("group.end", ending(word))
-                    }
-                    GroupState::Creating => ("group.clean", quarantined(conn, word)),
-                    GroupState::Quarantined => {
-                        ("group.clean", word.becoming(GroupState::Free, Duration::ZERO))
-                    }
-                    _ => continue,
-                };
-                if entry.cas(conn, step, next).await? && next.state == GroupState::Ending {
-                    conn.took(Branch::GroupExpired);
-                    ended.push(*entry);
-                }
-            } else if *silence >= PAUSE && conn.now() - conn.opened_at >= PAUSE {
-                // What we have counted goes into the word, so that it is not lost if we die. A
-                // session that may yet turn out too brief to count in full must not do that.
-                let aged = word.aged(*silence / 101 * 100);
-                if entry.cas(conn, "group.age", aged).await? {
-                    let written = with_drift(word.time_left() - aged.time_left());
-                    (*seen, *silence) = (aged, silence.saturating_sub(written));
-                }
+        let handicap = if has_room { handicap(scan.round_trip) } else { Duration::MAX };
+        let change =
+            |entry: &Entry| due(conn, *entry, self.observations[&entry.number].1, handicap);
+        let changes: Vec<_> = entries.iter().filter_map(change).collect();
+        let won = changes.iter().zip(change_all(conn, &changes).await?).filter(|(_, won)| *won);
+        let mut ours = Vec::new();
+        for (&Change { entry, to, .. }, _) in won {
+            if to.state == GroupState::Ending {
+                conn.took(Branch::GroupExpired);
+                ours.extend((to == ending(entry.word)).then_some(entry.id()));
+            } else if to.state == entry.word.state {
+                let written = with_drift(entry.word.time_left() - to.time_left());
+                let silence = self.observations[&entry.number].1.saturating_sub(written);
+                self.observations.insert(entry.number, (to, silence));
             }
         }
-        conn.may_have_parts.set(self.search.may_have_parts(conn, &entries).await?);
-        Ok(ended)
+        Ok(ours)
     }
 
     fn observe(&mut self, entries: &[Entry], evidence: &Evidence, lease: Duration) {
         let earlier = std::mem::take(&mut self.observations);
         let observation = |Entry { number, word, .. }: &Entry| {
-            let silence = match earlier.get(usize::from(*number)) {
+            let silence = match earlier.get(number) {
                 _ if evidence.elapsed > HEARTBEAT_AGE_MAX => Duration::ZERO,
                 Some((before, silence)) if before == word => *silence + evidence.silence(lease),
                 _ => Duration::ZERO,
             };
-            (*word, silence)
+            (*number, (*word, silence))
         };
         self.observations = entries.iter().map(observation).collect();
     }
+}
+
+/// The entries that we watch. A client's share starts as far into the entries as its seat is into the
+/// seats, and grows when the failure detector finds fewer clients on the seats that follow. So the
+/// shares cover all entries for the same reason as the detectors cover all seats.
+fn share(conn: &Connection) -> [Range<u32>; 2] {
+    let (opened, seats) = (conn.groups_used() as usize, conn.layout.geometry.seats as usize);
+    let Some(seat) = conn.own_seat.get() else { return [0..opened as u32, 0..0] };
+    let start = opened * usize::from(seat) / seats;
+    let end = start + opened.min(1 + (opened * WATCHERS).div_ceil(conn.clients.get().max(1)));
+    [start as u32..end.min(opened) as u32, 0..end.saturating_sub(opened) as u32]
+}
+
+/// The change that is due after an entry's word has stood still for so long. We leave the work of an
+/// ending to others for as long as `handicap`.
+fn due(conn: &Connection, entry: Entry, silence: Duration, handicap: Duration) -> Option<Change> {
+    let word = entry.word;
+    let (step, to) = match (word.state, silence.checked_sub(with_drift(word.time_left()))) {
+        (GroupState::Live, Some(_)) if !handicap.is_zero() => ("group.end", ended(word)),
+        (GroupState::Live | GroupState::Ending, Some(overdue)) if overdue >= handicap => {
+            ("group.end", ending(word))
+        }
+        (GroupState::Ending, _) => return None,
+        (GroupState::Creating, Some(_)) => ("group.clean", quarantined(conn, word)),
+        (_, Some(_)) => ("group.clean", word.becoming(GroupState::Free, Duration::ZERO)),
+        // What we have counted goes into the word, so that it is not lost if we die. A session that
+        // may yet turn out too brief to count in full must not do that.
+        (_, None) if silence >= PAUSE && conn.now() - conn.opened_at >= PAUSE => {
+            ("group.age", word.aged(silence / 101 * 100))
+        }
+        (_, None) => return None,
+    };
+    Some(Change { step, entry, to })
 }
 
 /// Finds out whether a draining server still has parts, for whose sake clients keep their seats.
@@ -136,20 +182,18 @@ struct PartSearch {
 }
 
 impl PartSearch {
-    async fn may_have_parts(
-        &mut self,
-        conn: &Connection,
-        entries: &[Entry],
-    ) -> Result<bool, Fault> {
-        let has_groups = entries.iter().any(|entry| entry.word.may_have_parts());
-        if !has_groups || conn.settings_word().state() == ServerState::Active {
-            return Ok(has_groups);
+    async fn may_have_parts(&mut self, conn: &Connection) -> Result<bool, Fault> {
+        if conn.groups_used() == 0 || conn.settings_word().state() == ServerState::Active {
+            return Ok(conn.groups_used() > 0);
         }
         let has_part = |at: &SlotRef| at.word.state != SlotState::Empty;
         let witness = conn.reread_slots("group.read", self.witness.as_slice()).await?;
         self.witness = witness.into_iter().find(has_part);
-        let counts: Vec<u64> = entries.iter().map(Entry::pages).collect();
-        if self.witness.is_none() && (counts != self.empty.0 || conn.now() >= self.empty.1) {
+        if self.witness.is_some() {
+            return Ok(true);
+        }
+        let counts: Vec<u64> = read_entries(conn).await?.iter().map(Entry::pages).collect();
+        if counts != self.empty.0 || conn.now() >= self.empty.1 {
             let table = conn.read_slots("group.read", conn.layout.table()).await?;
             self.witness = table.into_iter().find(has_part);
             if self.witness.is_none() {

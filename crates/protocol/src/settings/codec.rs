@@ -9,7 +9,7 @@ use crate::layout::{ClientId, HEADER_LEN, NAME_LEN_MAX, Reader, SettingsWord, ch
 // The largest settings fit their buffer.
 const _: () = assert!(
     4 * 2
-        + SERVERS_MAX * (19 + ADDRESS_LEN_MAX + 25 + HEADER_LEN)
+        + SERVERS_MAX * (27 + ADDRESS_LEN_MAX + 25 + HEADER_LEN)
         + LIMIT_ENTRIES_MAX * (18 + NAME_LEN_MAX)
         + EVICTIONS_MAX * 16
         + 3 * 8
@@ -26,6 +26,7 @@ impl Settings {
             out.extend([server, u8::from(entry.is_removed) << 1 | u8::from(entry.is_draining)]);
             out.extend([entry.added.0, entry.revised.0].map(u64::to_le_bytes).as_flattened());
             put_text(&mut out, &entry.address);
+            out.extend(entry.retired_format.to_le_bytes());
         }
         out.extend((self.formats.len() as u16).to_le_bytes());
         for (&server, FormatRecord { revision, boot, place, header }) in &self.formats {
@@ -70,6 +71,7 @@ impl Settings {
                 added: Revision(reader.u64()?),
                 revised: Revision(reader.u64()?),
                 address: text(reader, ADDRESS_LEN_MAX)?,
+                retired_format: reader.u64()?,
             };
             settings.servers.insert((usize::from(server) < SERVERS_MAX).then_some(server)?, entry);
         }

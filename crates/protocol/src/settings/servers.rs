@@ -19,6 +19,8 @@ pub(super) struct ServerEntry {
     pub is_draining: bool,
     /// Empty only in what is left of a corrupt copy.
     pub address: String,
+    /// The format of the last server of this number that was removed in good order, or zero.
+    pub retired_format: u64,
 }
 
 /// The latest format of a server. A warden needs this to repeat the format after a reboot.
@@ -95,7 +97,19 @@ impl Settings {
         assert!(address.len() <= ADDRESS_LEN_MAX);
         let (added, revised, address) = (revision, revision, address.into());
         let entry = self.server_entry(server);
-        *entry = ServerEntry { added, revised, address, ..Default::default() }.max(entry.clone());
+        let retired_format = entry.retired_format;
+        let new = ServerEntry { added, revised, address, retired_format, ..Default::default() };
+        *entry = new.max(entry.clone());
+    }
+
+    /// Notes that a server is being removed in good order, so that no group loses a part with it.
+    pub(crate) fn retire_format(&mut self, server: usize, format_id: u64) {
+        self.server_entry(server).retired_format = format_id;
+    }
+
+    /// The format of the last server of this number that was removed in good order.
+    pub(crate) fn retired_format(&self, server: usize) -> Option<u64> {
+        self.servers.get(&(server as u8)).map(|entry| entry.retired_format).filter(|id| *id != 0)
     }
 
     /// Whether an addition of the node at `address` wrote this header, and has not been undone.

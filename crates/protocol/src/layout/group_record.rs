@@ -1,0 +1,104 @@
+//! A group's record: the identity that ties its entries on different servers together.
+//!
+//! Each life of an entry has a [`Token`], which is as good as random. A group's record has, for each
+//! server, the token of the first entry that the group had there. Every entry of the group keeps a
+//! copy. A token is recorded once and never changes, so two records that have different tokens for
+//! one server belong to different groups, and a token whose entry is missing proves a loss.
+
+use super::{EntryId, Layout, checksum};
+use crate::cache::SERVERS_MAX;
+
+/// The bytes of an entry's copy of the record: a word for each server.
+pub(crate) const RECORD_LEN: usize = 8 * SERVERS_MAX;
+
+const ENTRY_HASH_BITS: u32 = 27;
+const TOKEN_BITS: u32 = ENTRY_HASH_BITS + 16;
+
+/// Names one life of one entry: a hash of the server's format, and a hash of the entry's id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Token(u64);
+
+impl Token {
+    /// Whether the entry was made under this format.
+    pub fn is_of_format(self, format_id: u64) -> bool {
+        self.0 >> ENTRY_HASH_BITS == format_hash(format_id)
+    }
+
+    /// The word that holds this token in the record of the entry `holder`. The holder's generation is
+    /// in bits 63..43, so a new life of the entry starts with an empty record and needs no WRITE.
+    pub fn word(self, holder: EntryId) -> u64 {
+        u64::from(holder.generation) << TOKEN_BITS | self.0
+    }
+
+    fn from_word(word: u64, holder: EntryId) -> Option<Token> {
+        let token = Token(word % (1 << TOKEN_BITS));
+        (token.0 != 0 && token.word(holder) == word).then_some(token)
+    }
+}
+
+/// Never zero, so that a formatted word holds no token.
+fn format_hash(format_id: u64) -> u64 {
+    u64::from(checksum([format_id], &[])) % 0xffff + 1
+}
+
+impl Layout {
+    /// The token of one life of one of this server's entries.
+    pub(crate) fn token(&self, id: EntryId) -> Token {
+        let hash = checksum([self.format_id, id.entry.into(), id.generation.into()], &[]);
+        let hash = u64::from(hash) % (1 << ENTRY_HASH_BITS);
+        Token(format_hash(self.format_id) << ENTRY_HASH_BITS | hash)
+    }
+}
+
+/// For each server, the first entry that a group had there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct GroupRecord(pub [Option<Token>; SERVERS_MAX]);
+
+impl GroupRecord {
+    /// The record in the words of the entry `holder`.
+    pub fn from_words(words: &[u64], holder: EntryId) -> GroupRecord {
+        GroupRecord(std::array::from_fn(|server| Token::from_word(words[server], holder)))
+    }
+
+    /// Each token, with its server.
+    pub fn tokens(&self) -> impl Iterator<Item = (usize, Token)> {
+        self.0.into_iter().enumerate().filter_map(|(server, token)| Some((server, token?)))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tokens().next().is_none()
+    }
+
+    /// Whether the two records are certainly those of different groups.
+    pub fn contradicts(&self, other: &GroupRecord) -> bool {
+        self.tokens().any(|(server, ours)| other.0[server].is_some_and(|theirs| theirs != ours))
+    }
+
+    /// Whether the two records are certainly those of one group.
+    pub fn is_linked_to(&self, other: &GroupRecord) -> bool {
+        let is_shared = |(server, token): (usize, Token)| other.0[server] == Some(token);
+        self.tokens().any(is_shared) && !self.contradicts(other)
+    }
+
+    /// Adds the other record's tokens for the servers for which this record has none.
+    pub fn absorb(&mut self, other: &GroupRecord) {
+        self.0.iter_mut().zip(other.0).for_each(|(ours, theirs)| *ours = ours.or(theirs));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::Geometry;
+
+    #[test]
+    fn a_record_is_empty_in_each_new_life_of_its_entry() {
+        let (layout, id) = (Layout::new(Geometry::new(64), 7), EntryId { entry: 1, generation: 0 });
+        let mut words = [0; SERVERS_MAX];
+        assert!(GroupRecord::from_words(&words, id).is_empty());
+        words[3] = layout.token(id).word(id);
+        assert!(GroupRecord::from_words(&words, id).tokens().eq([(3, layout.token(id))]));
+        assert!(GroupRecord::from_words(&words, EntryId { generation: 1, ..id }).is_empty());
+        assert!(layout.token(id).is_of_format(7) && !layout.token(id).is_of_format(8));
+    }
+}
