@@ -243,6 +243,11 @@ fn handovers_break_no_promise_in_any_step() {
 }
 
 #[test]
+fn groups_keep_their_identity_and_end_in_time_near_and_far() {
+    passes("groups");
+}
+
+#[test]
 fn garbage_causes_no_panic_and_no_wrong_page() {
     assert!(passes("garbage").faults["damage_repaired"] > 0);
 }

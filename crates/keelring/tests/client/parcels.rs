@@ -279,6 +279,8 @@ fn a_lost_server_gives_errors_and_a_member_carries_on_there_after_a_format() {
     let later = eventually(|| group.put(b"", b"more").ok());
     assert!(is_gone(read(&client, &reference)) && is_gone(opened.read_at(0, &mut [0; 4])));
     assert_eq!(read(&client, &later).unwrap(), b"more");
+    assert!(matches!(group.list(), Err(Error::Parcel(ParcelError::PartlyLost { server: 0 }))));
+    assert!(group.list_surviving().unwrap().iter().map(|at| at.reference).eq([later]));
 }
 
 #[test]
@@ -311,7 +313,7 @@ fn a_draining_server_serves_its_parcels_and_is_removed_only_without_them() {
     assert!(matches!(refusal, Error::Invalid(Invalid::ServerHasParcels { parts: 1 })));
 
     let reader = fixture.client();
-    assert_eq!(eventually(|| read(&reader, &reference).ok()), b"rows");
+    assert_eq!(read(&reader, &reference).unwrap(), b"rows");
     reader.free_parcels(&[reference]).unwrap();
     eventually(|| admin::remove_server(&fixture.pool, 1).ok());
 }

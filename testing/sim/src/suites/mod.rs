@@ -6,6 +6,7 @@ mod crowds;
 mod fleets;
 mod garbage;
 mod grabs;
+mod groups;
 mod leases;
 mod links;
 mod operations;
@@ -64,6 +65,8 @@ pub enum Suite {
     Parcels,
     /// One small script of those, with each fault between each two of its verbs.
     Handovers,
+    /// Namesakes, lost servers and distant members, and hundreds of groups at once.
+    Groups,
     /// Nodes that come back after their servers were removed by force, and clients with old pool files.
     Removals,
     /// Several operators' commands at once, format included, beside clients that join.
@@ -76,7 +79,7 @@ pub enum Suite {
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 22] = [
+    pub const ALL: [(&str, Suite); 23] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("coincidences", Suite::Coincidences),
@@ -95,6 +98,7 @@ impl Suite {
         ("grabs", Suite::Grabs),
         ("parcels", Suite::Parcels),
         ("handovers", Suite::Handovers),
+        ("groups", Suite::Groups),
         ("removals", Suite::Removals),
         ("operators", Suite::Operators),
         ("reboots", Suite::Reboots),
@@ -118,6 +122,7 @@ impl Suite {
             Suite::Distances => 1_000,
             Suite::Leases => leases::COUNT,
             Suite::Parcels => 2_000,
+            Suite::Groups => 12 * groups::COUNT,
             Suite::Handovers => parcels::count_crash_points(),
             Suite::Removals => 500,
             Suite::Operators => operators::SCRIPTED.end,
@@ -140,6 +145,7 @@ impl Suite {
             Suite::Transfers => storms::run_with_stalled_workers(seed, traced),
             Suite::Parcels => parcels::run(seed, traced),
             Suite::Handovers => parcels::run_crash_point(seed, traced),
+            Suite::Groups => groups::run(seed, traced),
             Suite::Crowds => crowds::run(seed, traced),
             Suite::Operations => operations::run(seed, traced),
             Suite::Fleets => fleets::run(seed, traced),

@@ -1,0 +1,387 @@
+//! Scripts about a group's identity and its end, and hundreds of groups at once. The log of parcels
+//! excuses a group that may have lost a server, so these scripts make their own demands.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use keelring_protocol::admin::{self, Operator};
+use keelring_protocol::layout::{GroupState, PAGE_SIZE};
+use keelring_protocol::parcels::{Failure, Manifest, Member, ParcelRef};
+use keelring_protocol::timing::LEASE;
+use keelring_protocol::{Policy, Runtime};
+
+use crate::checker::REFUSAL_LIMIT;
+use crate::client::Client;
+use crate::direct::{Direct, at_once};
+use crate::executor::{ms, us};
+use crate::failpoints::Failpoint;
+use crate::faults::{restart_blank, slow_link};
+use crate::injection::{Injection, Kind};
+use crate::scenario::Scenario;
+use crate::shipper::Shipper;
+use crate::world::World;
+use crate::{Outcome, fleet, lifecycle, operator};
+
+/// The number of scripts.
+pub(super) const COUNT: u64 = 10;
+
+const HOUR: Duration = Duration::from_secs(3_600);
+
+/// Pages must be back this long after their group's end.
+const RECLAIM: Duration = ms(5_000);
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let script = seed % COUNT;
+    let (servers, pages, batch, seats, parcel_slots) = match script {
+        4 | 5 => (1, 4_096, 16, 64, 256),
+        7 => (2, 64, 2, 16, 24),
+        9 => (2, 2_048, 4, 256, 4_096),
+        _ => (2, 16, 2, 16, 24),
+    };
+    // The checker takes time in proportion to the pool, and is not told of the drain.
+    let mut scenario =
+        Scenario { checked: pages == 16, ..Scenario::calm(seed, pages, batch, 1, seats) };
+    (scenario.geometry.parcel_slots, scenario.drift) = (parcel_slots, true);
+    World::run_pool(vec![scenario; servers], traced, async move |pool| {
+        if pool[0].scenario.checked {
+            pool.iter().for_each(lifecycle::supervise);
+        }
+        match script {
+            0 => close_late(pool).await,
+            1 => leave_a_remnant(pool).await,
+            2 => lose_a_server(pool).await,
+            3 => meet_a_twin(pool).await,
+            4 => close_from_afar(pool).await,
+            5 => slow_down_an_ender(pool).await,
+            6 => count_an_ending_group(pool).await,
+            7 => drain_a_server(pool).await,
+            8 => ask_for_an_unknown_server(pool).await,
+            _ => crowd(pool).await,
+        }
+    })
+}
+
+/// A client that runs jobs.
+#[derive(Clone)]
+struct Runner(Shipper);
+
+impl Runner {
+    /// Starts a client with this round trip, and waits until it has had time to take its seats.
+    async fn start(pool: &[Rc<World>], round_trip: Duration) -> Runner {
+        let clients = Client::start_on(pool, Policy::PLAIN);
+        if !round_trip.is_zero() {
+            clients.iter().for_each(|client| slow_link(&client.process, round_trip, HOUR));
+        }
+        pool[0].sleep(ms(1_000) + 12 * round_trip).await;
+        Runner(Shipper(clients))
+    }
+
+    fn client(&self) -> &Client {
+        &self.0.0[0]
+    }
+
+    async fn join(&self, name: &str, keep: Duration) -> Rc<Member> {
+        self.client().parcels.join(name, keep).await.expect("a server has room for the group")
+    }
+
+    /// Seals so many pages of one server.
+    async fn seal(&self, member: &Member, server: usize, count: usize) -> ParcelRef {
+        let (client, mut pages, mut others) = (self.client(), Vec::new(), Vec::new());
+        while pages.len() < count {
+            match client.grab_anywhere(1..=count - pages.len(), REFUSAL_LIMIT).await {
+                Ok(grabbed) => grabbed.into_iter().for_each(|page| {
+                    if page.server() == server { &mut pages } else { &mut others }.push(page)
+                }),
+                Err(_) => client.world().sleep(ms(100)).await,
+            }
+        }
+        client.give_back_anywhere(&others);
+        pages.iter().for_each(|page| self.0.0[server].offer(*page));
+        let (len, until) = ((count * PAGE_SIZE) as u64, client.process.now() + ms(30_000));
+        client.parcels.seal(member, &[], (&pages, len), until).await.expect("nothing is in its way")
+    }
+
+    async fn seal_on_both(&self, member: &Member) -> Vec<ParcelRef> {
+        vec![self.seal(member, 0, 1).await, self.seal(member, 1, 1).await]
+    }
+
+    async fn close(&self, member: &Member) -> Result<(), Failure> {
+        self.client().parcels.close(member).await
+    }
+
+    /// The group's parcels, unless the list comes with an error.
+    async fn list(&self, member: &Member) -> Option<Vec<ParcelRef>> {
+        let listing =
+            self.client().parcels.list(member).await.ok().filter(|at| at.loss.is_none())?;
+        Some(listing.parcels.iter().map(|at| at.reference).collect())
+    }
+
+    /// Demands that a group lists exactly these parcels, and that each can be opened.
+    async fn expect(&self, member: &Member, mut parcels: Vec<ParcelRef>) {
+        let (world, listed) = (self.client().world(), self.list(member).await);
+        parcels.sort_unstable();
+        if listed.as_ref() != Some(&parcels) {
+            world.fail("parcel_gone", format!("a group lists {listed:?}, and has {parcels:?}"));
+        }
+        for parcel in parcels {
+            if let Err(failure) = Manifest::load(&self.0, parcel).await {
+                world.fail("parcel_gone", format!("{parcel:?} cannot be opened: {failure:?}"));
+            }
+        }
+    }
+
+    fn suffer(&self, server: usize, kind: Kind, span: Duration) {
+        self.client().world().inject(Injection { kind, span }, &self.0.0[server].process);
+    }
+}
+
+fn start_wardens(pool: &[Rc<World>]) {
+    pool.iter().for_each(|world| drop(fleet::start_warden(world)));
+}
+
+fn snapshot(world: &World) -> admin::Snapshot {
+    let conn = at_once(Direct(world.env.clone()).server().open()).expect("it is formatted");
+    at_once(admin::snapshot(&conn)).expect("it is formatted")
+}
+
+/// Waits for so long, and demands that no group is left then, and no page on its way back.
+async fn expect_all_back(pool: &[Rc<World>], span: Duration) {
+    pool[0].sleep(span).await;
+    for (world, left) in pool.iter().map(|world| (world, snapshot(world))) {
+        let moving = left.seats.iter().filter(|at| !at.state.is_clients()).map(|at| at.held);
+        let (groups, pages) = (left.groups.len(), left.sealed + moving.sum::<u64>());
+        if groups > 0 || pages > 0 {
+            world.fail("late_reclaim", format!("{groups} groups and {pages} pages after {span:?}"));
+        }
+    }
+}
+
+/// A job's first run never reaches server 1. Its members close the group after the second run has
+/// sealed parcels there. One of them has slept through the first close.
+async fn close_late(pool: &[Rc<World>]) {
+    let (world, rng) = (&pool[0], &pool[0].rng);
+    let runners = join_all([(); 3].map(|()| Runner::start(pool, ms(0)))).await;
+    let [closer, sleeper, second] = &runners[..] else { unreachable!() };
+    pool[1].node.restart(world.now(), ms(4_000));
+    world.sleep(ms(100)).await;
+    let first = [closer.join("nightly", HOUR).await, sleeper.join("nightly", HOUR).await];
+    sleeper.suffer(0, Kind::CutBoth, ms(rng.pick(&[0, 3_000, 9_000])));
+    _ = closer.close(&first[0]).await;
+    let member = second.join("nightly", HOUR).await;
+    world.sleep(ms(3_000)).await;
+    let parcels = second.seal_on_both(&member).await;
+    for _ in 0..3 {
+        _ = (closer.close(&first[0]).await, sleeper.close(&first[1]).await);
+        world.sleep(ms(2_000)).await;
+    }
+    second.expect(&member, parcels).await;
+}
+
+/// A group is closed, or runs out of time, while one of its servers is down. The next run of the job
+/// gets a group of its own on both servers, whenever it starts.
+async fn leave_a_remnant(pool: &[Rc<World>]) {
+    let (world, rng) = (&pool[0], &pool[0].rng);
+    start_wardens(pool);
+    let (first, second) = (Runner::start(pool, ms(0)).await, Runner::start(pool, ms(0)).await);
+    let mut old = Some(first.join("job", LEASE).await);
+    first.seal_on_both(old.as_ref().expect("it has joined")).await;
+    pool[rng.within(0..=1)].node.restart(world.now(), ms(9_000));
+    match old.as_ref().filter(|_| rng.percent(50)) {
+        Some(old) => _ = first.close(old).await,
+        None => old = None,
+    }
+    world.sleep(ms(rng.pick(&[7_000, 10_000]))).await;
+    let member = second.join("job", LEASE).await;
+    world.sleep(ms(3_000)).await;
+    let parcels = second.seal_on_both(&member).await;
+    if let Some(old) = old {
+        first.close(&old).await.expect("both servers are back");
+    }
+    second.expect(&member, parcels).await;
+}
+
+/// A server loses its memory, which the group reached either at once or only later. Neither a running
+/// member nor a new one may then get a list that passes for complete.
+async fn lose_a_server(pool: &[Rc<World>]) {
+    let (world, rng) = (&pool[0], &pool[0].rng);
+    let (runner, lost) = (Runner::start(pool, ms(0)).await, rng.within(0..=1));
+    if rng.percent(70) {
+        pool[rng.within(0..=1)].node.restart(world.now(), ms(1_000));
+        world.sleep(ms(100)).await;
+    }
+    let member = runner.join("job", HOUR).await;
+    world.sleep(ms(2_500)).await;
+    let parcels = runner.seal_on_both(&member).await;
+    let running = rng.percent(50).then_some(member);
+    restart_blank(&pool[lost], ms(100));
+    world.sleep(ms(4_000)).await;
+    let newcomer = Runner::start(pool, ms(0)).await;
+    let member = newcomer.join("job", HOUR).await;
+    let later = newcomer.seal(&member, lost, 1).await;
+    for (runner, member) in running.iter().map(|at| (&runner, at)).chain([(&newcomer, &member)]) {
+        let listing = runner.client().parcels.list(member).await.expect("both servers answer");
+        let has = |parcel| listing.parcels.iter().any(|at| at.reference == parcel);
+        if listing.loss.is_none() || !has(later) || !has(parcels[1 - lost]) {
+            world.fail("parcel_gone", format!("server {lost} was lost, and a list is {listing:?}"));
+        }
+    }
+}
+
+/// Two members of one job start on the two sides of a partition. They have one group when it heals,
+/// and either of them keeps all of that alive.
+async fn meet_a_twin(pool: &[Rc<World>]) {
+    let world = &pool[0];
+    let runners = join_all([(); 2].map(|()| Runner::start(pool, ms(0)))).await;
+    (0..2).for_each(|at| runners[at].suffer(1 - at, Kind::CutBoth, ms(3_200)));
+    world.sleep(ms(2_000)).await;
+    let mut members = join_all(runners.iter().map(|at| at.join("job", LEASE))).await;
+    let parcels = join_all((0..2).map(|at| runners[at].seal(&members[at], at, 1))).await;
+    world.sleep(ms(3_000)).await;
+    let stays = world.rng.within(0..=1);
+    members.remove(1 - stays);
+    world.sleep(3 * LEASE).await;
+    runners[stays].expect(&members[0], parcels).await;
+}
+
+/// Seals some groups, and gives their names.
+async fn fill_groups(pool: &[Rc<World>], groups: usize, pages: usize) -> Vec<String> {
+    let writer = Runner::start(pool, ms(0)).await;
+    let names: Vec<_> = (0..groups).map(|number| format!("job {number}")).collect();
+    for name in &names {
+        let member = writer.join(name, HOUR).await;
+        for _ in 0..12 {
+            writer.seal(&member, 0, pages / 12).await;
+        }
+    }
+    writer.client().close();
+    names
+}
+
+/// Eight distant members each close a group, with a near warden or with nobody near.
+async fn close_from_afar(pool: &[Rc<World>]) {
+    let (world, rng) = (&pool[0], &pool[0].rng);
+    let (is_warded, round_trip) = (rng.percent(70), ms(rng.pick(&[100, 200, 210, 350])));
+    is_warded.then(|| start_wardens(pool));
+    let names = fill_groups(pool, 8, 480).await;
+    let joins = names.iter().map(async |name| {
+        let runner = Runner::start(pool, round_trip).await;
+        (runner.join(name, HOUR).await, runner)
+    });
+    for (member, runner) in join_all(joins).await {
+        runner.client().process.clone().spawn(async move { _ = runner.close(&member).await });
+        world.sleep(rng.up_to(ms(120))).await;
+    }
+    expect_all_back(pool, RECLAIM + if is_warded { 2 } else { 70 } * round_trip).await;
+}
+
+/// A member's link becomes slow just as it begins to give its group's pages back. The warden reclaims
+/// its seat, and must then get to do the work.
+async fn slow_down_an_ender(pool: &[Rc<World>]) {
+    let (world, rng) = (&pool[0], &pool[0].rng);
+    start_wardens(pool);
+    let names = fill_groups(pool, 4, 960).await;
+    for name in names {
+        let runner = Runner::start(pool, ms(0)).await;
+        let (member, process) = (runner.join(&name, HOUR).await, runner.client().process.clone());
+        let began = Failpoint::at_step("join", 0, Injection { kind: Kind::Pause, span: us(1) });
+        process.spawn(async move { _ = runner.close(&member).await });
+        world.failpoints.spring(began.only_for(&process)).await;
+        slow_link(&process, ms(rng.pick(&[190, 210, 230])), HOUR);
+    }
+    expect_all_back(pool, RECLAIM).await;
+}
+
+/// A closer dies somewhere in its commit. The pages that are still sealed must not count as free.
+async fn count_an_ending_group(pool: &[Rc<World>]) {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    let (member, process) = (runner.join("job", HOUR).await, runner.client().process.clone());
+    runner.seal(&member, 0, 3).await;
+    let crash = Injection { kind: Kind::Crash, span: ms(0) };
+    process.spawn(async move { _ = runner.close(&member).await });
+    let verbs = world.rng.within(1..=2);
+    world.failpoints.spring(Failpoint::at_step("free.commit", verbs, crash)).await;
+    world.sleep(ms(100)).await;
+    let left = snapshot(world);
+    if left.sealed < 3 || left.groups[0].state != GroupState::Ending {
+        world.fail("lost", format!("3 pages are still in their part, but {left:?}"));
+    }
+    start_wardens(pool);
+    expect_all_back(pool, LEASE + RECLAIM).await;
+}
+
+/// A new client takes a seat at once on a draining server that has a parcel. When the parcel is freed
+/// and the server removed, the group has lost nothing.
+async fn drain_a_server(pool: &[Rc<World>]) {
+    let (world, writer) = (&pool[0], Runner::start(pool, ms(0)).await);
+    let member = writer.join("job", HOUR).await;
+    let mut parcels = writer.seal_on_both(&member).await;
+    operator::insist(pool, async |it: &Operator| it.drain(1).await).await;
+    let reader = Shipper(Client::start_on(pool, Policy::PLAIN));
+    world.sleep(ms(5)).await;
+    if let Err(failure) = Manifest::load(&reader, parcels[1]).await {
+        world.fail("parcel_gone", format!("a new client's first read gets {failure:?}"));
+    }
+    let (freed, until) = (parcels.split_off(1), writer.client().process.now() + ms(30_000));
+    writer.client().parcels.free(&freed, until).await.expect("nothing is in its way");
+    operator::insist(pool, async |it: &Operator| it.remove(1, false).await).await;
+    world.sleep(ms(1_000)).await;
+    writer.expect(&member, parcels).await;
+}
+
+/// A reference of a larger pool names a server that this pool has never had.
+async fn ask_for_an_unknown_server(pool: &[Rc<World>]) {
+    let runner = Runner::start(pool, ms(0)).await;
+    if runner.client().parcels.is_absent(pool.len()).await != Ok(true) {
+        pool[0].fail("hung", "a server that never existed is waited for".into());
+    }
+}
+
+/// Hundreds of groups, whose members are from microseconds to 200 ms away. Some keep running beside
+/// many idle groups, some start and close jobs all the time, and then most die at once.
+async fn crowd(pool: &[Rc<World>]) {
+    let (world, rng) = (&pool[0], &pool[0].rng);
+    rng.percent(50).then(|| start_wardens(pool));
+    let round_trips = [ms(0), us(500), ms(5), ms(20), ms(80), ms(200)];
+    let round_trip = |number: usize| round_trips[number % round_trips.len()];
+    let runners = join_all((0..48).map(|number| Runner::start(pool, round_trip(number)))).await;
+    let (idler, jobs_run) = (&runners[0], Rc::new(Cell::new(0)));
+    let steady = join_all(runners.iter().enumerate().map(async |(number, runner)| {
+        let jobs = (0..4).map(async |job| {
+            let member = runner.join(&format!("steady {number} {job}"), LEASE).await;
+            (runner.seal(&member, job % 2, 1).await, member)
+        });
+        join_all(jobs).await
+    }))
+    .await;
+    let idle_keep = ms(20_000);
+    join_all((0..400).map(async |job| idler.join(&format!("idle {job}"), idle_keep).await)).await;
+
+    let until = world.now() + idle_keep - LEASE;
+    let churn = runners.iter().enumerate().map(async |(number, runner)| {
+        while world.now() < until {
+            let began = world.now();
+            let member = runner.join(&format!("brief {number}"), LEASE).await;
+            if world.now() - began > ms(100) + 30 * round_trip(number) {
+                world.fail("hung", format!("a join of {number} took {:?}", world.now() - began));
+            }
+            let parcel = runner.seal(&member, number % 2, 1).await;
+            runner.expect(&member, vec![parcel]).await;
+            runner.close(&member).await.expect("both servers answer");
+            jobs_run.update(|count| count + 1);
+            world.sleep(rng.up_to(ms(1_200))).await;
+        }
+    });
+    join_all(churn).await;
+    assert!(jobs_run.get() > 500, "only {} jobs ran", jobs_run.get());
+    let checks = runners.iter().zip(&steady).flat_map(|(runner, jobs)| {
+        jobs.iter().map(|(parcel, member)| runner.expect(member, vec![*parcel]))
+    });
+    join_all(checks).await;
+
+    // The survivor has been watching only its share of the entries.
+    drop(steady);
+    runners[1..].iter().for_each(|runner| runner.suffer(0, Kind::Crash, ms(0)));
+    expect_all_back(pool, LEASE + RECLAIM).await;
+}
