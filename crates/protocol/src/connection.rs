@@ -114,6 +114,8 @@ pub struct Connection {
     /// About how many clients the server has, as the failure detector last estimated.
     pub(crate) clients: Cell<usize>,
     pub(crate) round_trips: Cell<RoundTrips>,
+    /// How many seats after our own the failure detector watches.
+    pub(crate) watched_seats: Cell<u32>,
     lanes: RefCell<Vec<Lane>>,
 }
 
@@ -144,6 +146,7 @@ impl Connection {
             own_seat: Cell::new(None),
             clients: Cell::new(0),
             round_trips: Cell::default(),
+            watched_seats: Cell::new(header.geometry.seats),
             lanes: RefCell::new(vec![Lane::default(); header.geometry.lanes as usize]),
             runtime,
         })

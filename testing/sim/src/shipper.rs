@@ -181,10 +181,10 @@ impl Shipper {
     pub async fn list(&self, Joined(member, attendance): &Joined) {
         let began = self.world().now();
         match self.0[0].parcels.list(member).await {
-            Ok(Listing { loss: Some(_), .. }) => {
-                self.log(|log, pool| log.group_ended(pool, attendance))
-            }
-            Ok(list) => self.log(|log, pool| log.listed(pool, attendance, began, &list.parcels)),
+            Ok(Listing { parcels, loss }) => self.log(|log, pool| {
+                loss.map_or(Ok(()), |_| log.partly_lost(pool, attendance))?;
+                log.listed(pool, attendance, began, &parcels)
+            }),
             Err(failure) => self.note(attendance, failure),
         }
     }

@@ -21,9 +21,11 @@ use crate::{Branch, Connection, Fault};
 /// The entries in a bucket, and in the first level.
 const BUCKET: u32 = 32;
 
-/// A joiner waits for so long, and for so many of its own round trips, for another client that is
-/// creating the same group.
-const CREATION_WAIT: (Duration, u32) = (Duration::from_millis(500), 4);
+/// For how many of its own round trips a joiner waits for another client that has claimed an entry.
+const CREATION_ROUND_TRIPS: u32 = 4;
+
+/// How much longer it waits if that entry has the very name that it wants.
+const NAMESAKE_WAIT: Duration = Duration::from_millis(500);
 
 /// The longest pause between two attempts to create a group.
 const RETRY: Duration = Duration::from_millis(4);
@@ -166,16 +168,19 @@ pub(super) async fn find_or_create(
     time: Duration,
     will_do: impl Fn(&Namesake) -> bool,
 ) -> Result<Option<Namesake>, Fault> {
-    let (began, mut waits_until) = (conn.now(), None);
+    let mut waiting_since = conn.now();
     loop {
+        let posted_at = conn.now();
         let Lookup { namesakes, vacant, is_crowded, opened } = look_up(conn, name).await?;
         if let Some(found) = namesakes.iter().find(|at| at.is_live() && will_do(at)) {
             return Ok(Some(found.clone()));
         }
-        let wait = CREATION_WAIT.0 + CREATION_WAIT.1 * (conn.now() - began);
-        let is_patient = conn.now() < *waits_until.get_or_insert(began + wait);
-        let mut rivals = namesakes.iter().map(|at| &at.entry).chain(vacant.first());
-        if is_patient && rivals.any(|at| at.word.state == GroupState::Creating) {
+        let (waited, wait) =
+            (posted_at - waiting_since, RETRY + CREATION_ROUND_TRIPS * (conn.now() - posted_at));
+        let is_creating = |at: &Entry| at.word.state == GroupState::Creating;
+        if waited < wait && vacant.first().is_some_and(is_creating)
+            || waited < wait + NAMESAKE_WAIT && namesakes.iter().any(|at| is_creating(&at.entry))
+        {
             // Somebody may be creating this very group.
         } else if is_crowded && opened < conn.layout.groups {
             let (address, to) = (conn.layout.groups_used(), end_of_level(opened));
@@ -187,7 +192,7 @@ pub(super) async fn find_or_create(
                 continue;
             }
             conn.took(Branch::CreationRaceLost);
-            waits_until = Some(conn.now() + wait.min(conn.layout.geometry.lease));
+            waiting_since = conn.now();
         } else {
             return Ok(None);
         }

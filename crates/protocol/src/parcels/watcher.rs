@@ -26,9 +26,6 @@ use crate::{Branch, Connection, Fault, Instant};
 /// that one scan has found ended.
 const ENDINGS_MAX: usize = 4;
 
-/// About how many clients watch each entry. A warden watches all entries.
-const WATCHERS: usize = 32;
-
 /// A heartbeat may have come round since a scan that is older than this.
 const HEARTBEAT_AGE_MAX: Duration = Duration::from_secs(60);
 
@@ -106,7 +103,8 @@ impl GroupWatcher {
         entries.retain(|entry| entry.word.state != GroupState::Free);
         self.observe(&entries, &evidence, lease);
 
-        let handicap = if has_room { handicap(scan.round_trip) } else { Duration::MAX };
+        // Far closers go before far watchers, so that each does its own group and none does them all.
+        let handicap = if has_room { 2 * handicap(scan.round_trip) } else { Duration::MAX };
         let change =
             |entry: &Entry| due(conn, *entry, self.observations[&entry.number].1, handicap);
         let changes: Vec<_> = entries.iter().filter_map(change).collect();
@@ -139,15 +137,15 @@ impl GroupWatcher {
     }
 }
 
-/// The entries that we watch. A client's share starts as far into the entries as its seat is into the
-/// seats, and grows when the failure detector finds fewer clients on the seats that follow. So the
-/// shares cover all entries for the same reason as the detectors cover all seats.
+/// The entries that we watch. They lie among the entries as our failure detector's seats lie among
+/// the seats. So each entry has about sixteen watchers in a large fleet, and a lone survivor soon
+/// watches them all. A warden always does.
 fn share(conn: &Connection) -> [Range<u32>; 2] {
-    let (opened, seats) = (conn.groups_used() as usize, conn.layout.geometry.seats as usize);
-    let Some(seat) = conn.own_seat.get() else { return [0..opened as u32, 0..0] };
-    let start = opened * usize::from(seat) / seats;
-    let end = start + opened.min(1 + (opened * WATCHERS).div_ceil(conn.clients.get().max(1)));
-    [start as u32..end.min(opened) as u32, 0..end.saturating_sub(opened) as u32]
+    let (opened, seats) = (conn.groups_used(), conn.layout.geometry.seats);
+    let Some(seat) = conn.own_seat.get().map(u32::from) else { return [0..opened, 0..0] };
+    let start = opened * seat / seats;
+    let end = (opened * (seat + 1 + conn.watched_seats.get())).div_ceil(seats).min(start + opened);
+    [start..end.min(opened), 0..end.saturating_sub(opened)]
 }
 
 /// The change that is due after an entry's word has stood still for so long. We leave the work of an

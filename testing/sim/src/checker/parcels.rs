@@ -239,6 +239,14 @@ impl ParcelLog {
         }
     }
 
+    /// Hears that a member was told that its group has lost a server, perhaps before the member joined.
+    pub fn partly_lost(&self, pool: &[Rc<CheckedServer>], member: &Attendance) -> Verdict {
+        match is_judged(pool) && pool.iter().all(|world| world.ask(|at| at.amnesia_at.is_none())) {
+            true => Err(("parcel_gone", format!("job {} lost a server that is whole", member.job))),
+            false => Ok(()),
+        }
+    }
+
     /// Hears what a list that began at `began` has shown.
     pub fn listed(
         &mut self,

@@ -43,6 +43,7 @@ impl Window {
             return [0..0, 0..seats];
         };
         self.len = self.len.max(SUCCESSORS as u32).min(seats);
+        conn.watched_seats.set(self.len);
         let (first, end) = (u32::from(own) + 1, u32::from(own) + 1 + self.len);
         [0..end.saturating_sub(seats), first..end.min(seats)]
     }
