@@ -96,6 +96,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 83 | [Parcels are more slots](83-parcels-are-more-slots.md) | stands |
 | 84 | [A group's word counts down](84-a-group-word-counts-down.md) | stands |
 | 85 | [The second look travels behind the pages](85-the-second-look-travels-behind-the-pages.md) | stands |
+| 110 | [A group is its record](110-a-group-is-its-record.md) | stands |
+| 111 | [Thousands of groups](111-thousands-of-groups.md) | stands |
 | 86 | [What the simulator found in parcels](86-what-the-simulator-found-in-parcels.md) | stands |
 
 ## The memory node and RDMA

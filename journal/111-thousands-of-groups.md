@@ -1,0 +1,28 @@
+# Thousands of groups
+
+**Status:** adopted, in `parcels/{directory,watcher,ending,member}.rs`.
+
+## The problem
+
+A firm needs 5,000 groups alive and 50 new ones a second. A server had 1,024 entries, and each stayed in quarantine for 32 s. A join read every name, and every client read every entry twice a second. One task made a
+CAS for each idle group in turn and also renewed, so 500 idle groups ended a running member's group. A watcher ended four groups with each scan, so 200 took 27 s.
+
+## The choices
+
+The alternatives were compared on paper.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Where is a name's entry? | The lowest free one: a join reads 580 KB at 6,600 entries, and creators of all names race for one entry. One hash table: watchers read 16,384 entries for a single group. | Levels that double, with a bucket of 32 in each. A lookup reads at most 28 KB, and one group costs watchers 512 bytes. |
+| How long does an ended entry rest? | 32 s, against a late WRITE of the name. | 1 s. An entry that was live had that WRITE answered. Only a failed creation needs the quarantine. |
+| Who watches an entry? | Everybody: 640 clients would read 370 MB/s from each server. An elected watcher: each death costs a handover, out of the promised 5 s. | The share that the failure detector has of the seats, which already survives mass crashes. |
+| How are changes made? | A round trip for each. | One work list for each scan. All groups that a scan ends share one seat and one READ of the table. |
+| How are large calls made? | A future and a timer for each part. | A window of 256 parts. A free reads 512 parts at a time, depth first. |
+
+## Wrong guesses
+
+The script `crowd` of the suite `groups` has 48 clients from 40 us to 200 ms away, 600 standing groups and over 500 brief ones. It found both of these.
+
+- A joiner waited up to 500 ms for any claimed entry that had no name yet, in case that was its own group. Near joins then took 100 to 200 ms behind distant creators of other names. Safety never needed
+  that wait, so it is now four of the joiner's own round trips.
+- The share was first derived from the estimated number of clients. That estimate counts the dead until their seats are reclaimed. After a mass crash up to 182 groups were still there 9 s later.
