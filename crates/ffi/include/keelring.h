@@ -156,6 +156,20 @@ typedef struct keelring_store_options {
   uint64_t one_server;
 } keelring_store_options;
 
+// One range of one parcel, for keelring_read_parcels().
+typedef struct keelring_parcel_read {
+  // The parcel, unless `parcel` is given.
+  struct keelring_parcel_ref reference;
+  // Null, or the parcel if it is open. That saves the round trip that opens it.
+  const struct keelring_parcel *parcel;
+  // Where the range starts in the parcel.
+  uint64_t offset;
+  // The buffer. It must overlap no other read's.
+  void *into;
+  // The length of the range in bytes.
+  size_t len;
+} keelring_parcel_read;
+
 // Bytes of one page, and the local memory that they are read into or written from. One list may
 // name a page many times. The buffers of a read must not overlap.
 typedef struct keelring_range {
@@ -417,6 +431,24 @@ enum keelring_status keelring_read_open_parcel(const struct keelring_parcel *par
                                                uint64_t offset,
                                                void *into,
                                                size_t len);
+
+// Reads ranges of many parcels together: in one round trip if the parcels are open, and otherwise in
+// two, or a few for large parcels.
+//
+// `statuses` gets one code for each read, so a parcel that is gone, or a server that is silent,
+// fails only its own reads. The call returns the code of the last read that failed, if any did.
+enum keelring_status keelring_read_parcels(const struct keelring_client *client,
+                                           const struct keelring_parcel_read *reads,
+                                           size_t count,
+                                           enum keelring_status *statuses);
+
+// Opens many parcels, in as many round trips as the largest of them takes alone. `parcels` gets
+// null for each that was not opened. The codes are as for keelring_read_parcels().
+enum keelring_status keelring_open_parcels(const struct keelring_client *client,
+                                           const struct keelring_parcel_ref *references,
+                                           size_t count,
+                                           struct keelring_parcel **parcels,
+                                           enum keelring_status *statuses);
 
 // Frees `parcel`, and leaves the parcel itself in the pool.
 enum keelring_status keelring_close_parcel(struct keelring_parcel *parcel);

@@ -63,7 +63,7 @@ pub(crate) type Result<T = ()> = std::result::Result<T, Failure>;
 
 /// A code whose message has been left for `keelring_last_error`.
 #[derive(Debug)]
-pub(crate) struct Failure(Status);
+pub(crate) struct Failure(pub Status);
 
 impl Status {
     #[cold]

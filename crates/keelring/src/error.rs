@@ -161,6 +161,36 @@ impl From<Error> for io::Error {
 }
 
 impl Error {
+    /// The same error again, for a call that has many results. An [`io::Error`] cannot be cloned.
+    pub(crate) fn repeat(&self) -> Error {
+        match self {
+            Error::Empty => Error::Empty,
+            Error::Evicted => Error::Evicted,
+            Error::Closed => Error::Closed,
+            Error::Forked => Error::Forked,
+            &Error::Busy(why) => Error::Busy(why),
+            &Error::Parcel(why) => Error::Parcel(why),
+            &Error::Corrupt { offset } => Error::Corrupt { offset },
+            &Error::NoSpace { server } => Error::NoSpace { server },
+            &Error::LeaseLost { server, lease } => Error::LeaseLost { server, lease },
+            Error::Invalid(why) => Error::Invalid(why.clone()),
+            Error::Unusable { server, address, reason } => Error::Unusable {
+                server: *server,
+                address: address.clone(),
+                reason: reason.clone(),
+            },
+            Error::NoAnswer { server, address, detail } => Error::NoAnswer {
+                server: *server,
+                address: address.clone(),
+                detail: detail.clone(),
+            },
+            Error::Io { action, source } => {
+                let source = io::Error::new(source.kind(), source.to_string());
+                Error::Io { action: action.clone(), source }
+            }
+        }
+    }
+
     /// Whether the pool had no room, or a limit allowed no more. The data can then go elsewhere.
     pub fn is_full(&self) -> bool {
         use ParcelError::{OverLimit, TableFull, TooManyGroups};

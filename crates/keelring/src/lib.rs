@@ -85,7 +85,7 @@ pub use lease_id::LeaseId;
 pub use options::Intercept;
 pub use options::Options;
 pub use page::Page;
-pub use parcels::{Group, Parcel, ParcelWriter};
+pub use parcels::{Group, Parcel, ParcelRead, ParcelWriter};
 pub use pool::{Pool, Transport};
 pub use server_set::ServerSet;
 pub use stats::{ServerStats, Stats};

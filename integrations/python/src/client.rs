@@ -1,17 +1,15 @@
 //! `keelring.Client`
 
 use std::io::BufReader;
-use std::panic::resume_unwind;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
-use std::{iter, thread};
 
-use keelring::{Options, Pool};
+use keelring::{Options, ParcelRead, Pool};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 
-use crate::buffer::{Target, read_new};
+use crate::buffer::{Target, check_range, read_new};
 use crate::convert::{file_object, report, seconds, store_options};
 use crate::error::Failure;
 use crate::handle::{Dependents, Handle, SharedClient};
@@ -106,15 +104,41 @@ impl Client {
         self.read_parcels_into(py, vec![(reference, buffer, offset)])
     }
 
-    /// Fills a buffer for each `(reference, buffer, offset)`. Several reads run at once.
+    /// Fills a buffer for each `(reference, buffer, offset)`. The reads share their round trips.
     fn read_parcels_into(
         &self,
         py: Python<'_>,
         mut reads: Vec<(ParcelRef, Target<'_>, u64)>,
     ) -> PyResult<()> {
-        let reads = reads.iter_mut().map(|(parcel, into, at)| (parcel.0, *at, into.bytes_mut()));
-        let reads = reads.collect();
-        self.client.call(py, |client| Ok(read_together(client, reads)?))
+        let reads =
+            reads.iter_mut().map(|(it, into, at)| ParcelRead::new(it.0, *at, into.bytes_mut()));
+        let reads: Vec<_> = reads.collect();
+        let results = |client: &Arc<keelring::Client>| client.read_parcels(reads).into_iter();
+        self.client.call(py, |client| Ok(results(client).collect::<Result<(), _>>()?))
+    }
+
+    /// Reads each `(reference, offset, size)`. The reads share their round trips. With
+    /// `return_exceptions`, a read that fails gives its exception in place of its bytes.
+    #[pyo3(signature = (reads, *, return_exceptions = false))]
+    fn read_parcels(
+        &self,
+        py: Python<'_>,
+        reads: Vec<(ParcelRef, u64, u64)>,
+        return_exceptions: bool,
+    ) -> PyResult<Vec<Py<PyAny>>> {
+        reads.iter().try_for_each(|(it, offset, size)| check_range(*offset, *size, it.0.len()))?;
+        let mut buffers: Vec<_> = reads.iter().map(|(.., size)| vec![0; *size as usize]).collect();
+        let reads = reads.iter().zip(&mut buffers);
+        let reads = reads.map(|((it, offset, _), into)| ParcelRead::new(it.0, *offset, into));
+        let results = self.client.call(py, |client| Ok(client.read_parcels(reads)))?;
+        let object = |(result, bytes): (keelring::Result<()>, Vec<u8>)| match result
+            .map_err(|error| PyErr::from(Failure::from(error)))
+        {
+            Ok(()) => Ok(PyBytes::new(py, &bytes).into_any().unbind()),
+            Err(error) if return_exceptions => Ok(error.into_value(py).into_any()),
+            Err(error) => Err(error),
+        };
+        results.into_iter().zip(buffers).map(object).collect()
     }
 
     /// Opens a parcel as a seekable binary file.
@@ -163,31 +187,4 @@ impl Client {
     fn __exit__(&self, py: Python<'_>, _exception: &Bound<'_, PyTuple>) -> PyResult<()> {
         self.close(py)
     }
-}
-
-/// Does reads of parcels on a few threads, since each read waits for several round trips in a row.
-fn read_together(
-    client: &keelring::Client,
-    reads: Vec<(keelring::ParcelRef, u64, &mut [u8])>,
-) -> keelring::Result<()> {
-    // This is how many channels for large transfers a client opens to each server over TCP.
-    const THREADS_MAX: usize = 4;
-
-    let helpers = reads.len().min(THREADS_MAX).saturating_sub(1);
-    let queue = Mutex::new(reads.into_iter());
-    let next = || queue.lock().expect("nobody panics under this lock").next();
-    let work = || {
-        let read = |(parcel, offset, into)| client.read_parcel(&parcel, offset, into);
-        // After a failure, emptying the queue stops the other threads too.
-        iter::from_fn(next).try_for_each(read).inspect_err(|_| iter::from_fn(next).for_each(drop))
-    };
-    thread::scope(|scope| {
-        // If a thread cannot be started, the others do its share.
-        let start = |_| thread::Builder::new().spawn_scoped(scope, work).ok();
-        let helpers: Vec<_> = (0..helpers).filter_map(start).collect();
-        let ours = work();
-        let theirs =
-            helpers.into_iter().map(|it| it.join().unwrap_or_else(|why| resume_unwind(why)));
-        theirs.fold(ours, Result::and)
-    })
 }

@@ -52,6 +52,13 @@ def test_a_batch_fills_every_buffer(client, group):
     with pytest.raises(keelring.ParcelGoneError):
         client.read_parcels_into(reads)
 
+    ranges = [(reference, 8, 16) for reference, _, _ in reads]
+    results = client.read_parcels(ranges, return_exceptions=True)
+    assert isinstance(results.pop(7), keelring.ParcelGoneError)
+    assert results == [array[1:3].tobytes() for at, array in enumerate(arrays) if at != 7]
+    with pytest.raises(keelring.ParcelGoneError):
+        client.read_parcels(ranges)
+
 
 def test_a_reference_is_plain_data(group):
     reference = group.put(b"rows")

@@ -138,3 +138,40 @@ fn options_keep_a_parcel_on_one_server() {
         ok(keelring_leave_group(group));
     }
 }
+
+#[test]
+fn many_parcels_are_opened_and_read_together_and_each_has_its_own_code() {
+    let fixture = pool_of(2, 1_000);
+    let (client, mut group) = (C::connect(&fixture), null_mut());
+    let (mut references, mut statuses) = ([ParcelRef::default(); 3], [KEELRING_OK; 3]);
+    let (mut parcels, mut copies) = ([null_mut(); 3], [[1u8; 2]; 3]);
+    unsafe {
+        ok(keelring_join_group(client.0, c"job".as_ptr(), 0, &mut group));
+        for (rows, reference) in [b"aabb", b"ccdd", b"eeff"].iter().zip(&mut references) {
+            ok(keelring_put_parcel(group, null(), 0, rows.as_ptr().cast(), 4, reference));
+        }
+        ok(keelring_free_parcels(client.0, &references[1], 1));
+        let (first, codes) = (references.as_ptr(), statuses.as_mut_ptr());
+        let status = keelring_open_parcels(client.0, first, 3, parcels.as_mut_ptr(), codes);
+        assert_eq!((status, statuses), (KEELRING_GONE, [KEELRING_OK, KEELRING_GONE, KEELRING_OK]));
+        ok(keelring_close_parcel(std::mem::take(&mut parcels[2])));
+
+        let mut reads: Vec<_> = (copies.iter_mut().zip(references).zip(parcels))
+            .map(|((copy, reference), parcel)| ParcelRead {
+                reference,
+                parcel,
+                offset: 2,
+                into: copy.as_mut_ptr().cast(),
+                len: 2,
+            })
+            .collect();
+        let status = keelring_read_parcels(client.0, reads.as_ptr(), 3, statuses.as_mut_ptr());
+        assert_eq!((status, statuses), (KEELRING_GONE, [KEELRING_OK, KEELRING_GONE, KEELRING_OK]));
+        assert_eq!(copies, [*b"bb", [1; 2], *b"ff"]);
+        reads[2].reference = ParcelRef::default();
+        let status = keelring_read_parcels(client.0, reads.as_ptr(), 3, statuses.as_mut_ptr());
+        assert_eq!((status, statuses), (KEELRING_INVALID, [KEELRING_INVALID; 3]));
+        ok(keelring_close_parcel(parcels[0]));
+        ok(keelring_leave_group(group));
+    }
+}

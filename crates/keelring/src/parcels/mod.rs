@@ -3,13 +3,16 @@
 //! Writing and reading are transfers like any others, made by the calling thread. Joining, sealing,
 //! freeing, listing and closing are [calls](crate::calls::Calls) to the background thread.
 
+mod channels;
 mod group;
+mod many;
 mod parcel;
 mod writer;
 
 use std::sync::Arc;
 
 pub use group::Group;
+pub use many::ParcelRead;
 pub use parcel::Parcel;
 pub use writer::ParcelWriter;
 

@@ -3,18 +3,12 @@
 use std::sync::Arc;
 use std::{fmt, io};
 
-use keelring_protocol::Instant;
-use keelring_protocol::cache::{Refusal, SERVERS_MAX};
-use keelring_protocol::layout::Layout;
-use keelring_protocol::parcels::{Manifest, Reads, Remote, Span};
+use keelring_protocol::parcels::Manifest;
 use keelring_protocol::store::StoreError;
-use keelring_verbs::channel::{Direction, Extent};
 
 use super::ClientRef;
-use crate::shared::Shared;
-use crate::store::{Attempt, Store, classify};
-use crate::transfer::{Plan, attempt};
-use crate::{Client, Error, Invalid, LeaseId, ParcelRef, Result, ServerSet, StoreOptions, clock};
+use super::channels::{Channels, patiently};
+use crate::{Client, Invalid, ParcelRef, Result, ServerSet};
 
 /// A parcel that is open for reading. It remembers where the parcel's pages are, which saves each
 /// read a round trip or more.
@@ -24,7 +18,7 @@ use crate::{Client, Error, Invalid, LeaseId, ParcelRef, Result, ServerSet, Store
 #[derive(Clone)]
 pub struct Parcel {
     client: ClientRef,
-    manifest: Arc<Manifest>,
+    pub(super) manifest: Arc<Manifest>,
     position: u64,
 }
 
@@ -36,8 +30,7 @@ impl Client {
     /// The same as for [`Parcel::read_at`].
     pub fn open_parcel(&self, reference: &ParcelRef) -> Result<Parcel> {
         let manifest = patiently(self.shared()?, async |at| Manifest::load(at, *reference).await)?;
-        let client = ClientRef(self.shared_unchecked().clone());
-        Ok(Parcel { client, manifest: Arc::new(manifest), position: 0 })
+        Ok(Parcel::new(self, manifest))
     }
 
     /// Opens a parcel, and fills `into` from it, starting at `offset`.
@@ -60,11 +53,11 @@ impl Client {
     /// Some of the parcels may then be freed, or partly freed. Calling this again finishes the job,
     /// and so does the end of their group.
     ///
-    /// - [`Error::Busy`]: the deadline passed, perhaps while a server was silent. If another client has died in
+    /// - [`Error::Busy`](crate::Error::Busy): the deadline passed, perhaps while a server was silent. If another client has died in
     ///   the middle of freeing the same parcel, this call waits for that client's lease to expire.
     /// - [`ParcelError::Corrupt`](crate::ParcelError::Corrupt): a parcel's list of pages is damaged.
     pub fn free_parcels(&self, references: &[ParcelRef]) -> Result<()> {
-        patiently(self.shared()?, async |&Channels { shared, until }| {
+        patiently(self.shared()?, async |&Channels { shared, until, .. }| {
             let references = references.to_vec();
             let freed = shared
                 .calls
@@ -75,6 +68,11 @@ impl Client {
 }
 
 impl Parcel {
+    pub(super) fn new(client: &Client, manifest: Manifest) -> Parcel {
+        let client = ClientRef(client.shared_unchecked().clone());
+        Parcel { client, manifest: Arc::new(manifest), position: 0 }
+    }
+
     /// The parcel's reference.
     pub fn reference(&self) -> ParcelRef {
         self.manifest.reference()
@@ -109,7 +107,7 @@ impl Parcel {
     /// - [`ParcelError::Gone`](crate::ParcelError::Gone): the parcel was freed, before or during
     ///   the read, or its group has ended, or a server has been removed or formatted again.
     /// - [`Invalid::OutsideParcel`]: the range runs past the parcel's end.
-    /// - [`Error::Busy`]: [`Options::transfer_deadline`](crate::Options::transfer_deadline) has
+    /// - [`Error::Busy`](crate::Error::Busy): [`Options::transfer_deadline`](crate::Options::transfer_deadline) has
     ///   passed. Until then the read waits for a silent server.
     pub fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
         let shared = self.client.get()?;
@@ -118,7 +116,7 @@ impl Parcel {
     }
 }
 
-fn check_range(reference: &ParcelRef, offset: u64, len: usize) -> Result<()> {
+pub(super) fn check_range(reference: &ParcelRef, offset: u64, len: usize) -> Result<()> {
     match offset.checked_add(len as u64).is_some_and(|end| end <= reference.len()) {
         true => Ok(()),
         false => Err(Invalid::OutsideParcel { offset, len, parcel_len: reference.len() }.into()),
@@ -153,80 +151,5 @@ impl io::Seek for Parcel {
 impl fmt::Debug for Parcel {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.debug_struct("Parcel").field("reference", &self.reference()).finish_non_exhaustive()
-    }
-}
-
-/// READs that the calling thread posts and completes itself.
-struct Channels<'a> {
-    shared: &'a Shared,
-    until: Instant,
-}
-
-/// Repeats work on stored parcels until their servers answer, or the client's deadline has passed.
-fn patiently<T>(
-    shared: &Shared,
-    mut work: impl AsyncFnMut(&Channels<'_>) -> Attempt<T>,
-) -> Result<T> {
-    let mut store = Store::new(shared, StoreOptions::default(), None);
-    let channels = Channels { shared, until: store.until() };
-    store.persist(async |_| work(&channels).await)
-}
-
-impl Channels<'_> {
-    /// The client's lease on a server, and that server's layout.
-    fn server(&self, server: usize) -> Attempt<(LeaseId, Layout)> {
-        let known = self.shared.cache.lease(server).zip(self.shared.io.path(server));
-        let (lease, path) = known.ok_or(StoreError::Refused(Refusal::Unreachable(1 << server)))?;
-        Ok((LeaseId(lease), *path.layout()))
-    }
-}
-
-impl Remote for Channels<'_> {
-    type Error = StoreError<Error>;
-
-    async fn is_absent(&self, server: usize) -> Attempt<bool> {
-        if self.shared.pool.load().address(server).is_some() {
-            return Ok(false);
-        }
-        let answer = self
-            .shared
-            .calls
-            .run_until(self.until, async move |at| at.parcels.is_absent(server).await);
-        Ok(answer.map_err(StoreError::Final)??)
-    }
-
-    async fn layout(&self, server: usize) -> Attempt<Layout> {
-        self.server(server).map(|(_, layout)| layout)
-    }
-
-    async fn read(&self, spans: &[Span], into: &mut [u8]) -> Attempt<()> {
-        self.read_in_turn((spans, into), (&[], &mut [])).await
-    }
-
-    async fn read_in_turn(&self, first: Reads<'_>, second: Reads<'_>) -> Attempt<()> {
-        let (mut plan, mut known) =
-            (Plan::new(Direction::Read, self.until - clock::now()), [None; SERVERS_MAX]);
-        for (is_second, (spans, mut into)) in [(false, first), (true, second)] {
-            if is_second {
-                plan.fence();
-            }
-            for &Span { server, address, len } in spans {
-                let (lease, first_page) = match known[server] {
-                    Some(known) => known,
-                    None => {
-                        *known[server].insert(self.server(server).map(|(id, at)| (id, at.page(0)))?)
-                    }
-                };
-                let local =
-                    into.split_off_mut(..len).expect("`into` has room for the spans").as_mut_ptr();
-                plan.add_extent(
-                    lease,
-                    Extent { address: address.wrapping_sub(first_page), local, len },
-                );
-            }
-        }
-        plan.wait_out_silence();
-        // SAFETY: the extents are separate parts of buffers that are borrowed for the call.
-        unsafe { attempt(self.shared, &mut plan) }.map_err(classify)
     }
 }

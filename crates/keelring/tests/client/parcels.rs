@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use keelring::admin::{self, Limit};
 use keelring::{
-    Busy, Client, Error, Group, Invalid, Options, PAGE_SIZE, ParcelError, ParcelRef, StoreOptions,
+    Busy, Client, Error, Group, Invalid, Options, PAGE_SIZE, ParcelError, ParcelRead, ParcelRef,
+    StoreOptions,
 };
 
 use crate::small;
@@ -380,4 +381,45 @@ fn parcels_that_stay_on_one_server_fill_each_server_and_then_find_the_pool_full(
     let hasty = options.with_full_wait(Duration::ZERO);
     assert!(group.put_with(b"", &all, hasty).unwrap_err().is_full());
     assert!(client.open_parcel(&group.put(b"", &all).unwrap()).unwrap().servers().len() > 1);
+}
+
+#[test]
+fn many_ranges_are_read_together_and_each_fails_only_for_its_own_reason() {
+    let mut fixture = Fixture::new(3, small(4_000));
+    let options = Options::default().with_transfer_deadline(Duration::from_secs(4));
+    let (writer, reader) = (fixture.client(), Client::connect(&fixture.pool, options).unwrap());
+    let (group, one) = (writer.join_group("job", HOUR).unwrap(), StoreOptions::default());
+    let len = |seed: u64| if seed == 2 { 5 << 20 } else { 9_000 };
+    let put = |seed| group.put_with(b"", &bytes(seed, len(seed)), one.with_one_server(seed != 2));
+    let references: Vec<_> = (0..300).map(|seed| put(seed).unwrap()).collect();
+    let opened: Vec<_> = reader.open_parcels(&references).into_iter().map(Result::unwrap).collect();
+    writer.free_parcels(&references[..2]).unwrap();
+
+    let check = |silent: Option<usize>| {
+        let mut buffers = vec![vec![0; 5_000]; 2 * references.len()];
+        let offset = |number: usize| if number == 9 { u64::MAX } else { number as u64 };
+        let reads = buffers.iter_mut().enumerate().map(|(number, into)| match number % 3 {
+            0 => ParcelRead::of(&opened[number / 2], offset(number), into),
+            _ => ParcelRead::new(references[number / 2], offset(number), into),
+        });
+        let (results, mut unreachable) = (reader.read_parcels(reads), 0);
+        for (number, (result, buffer)) in results.into_iter().zip(buffers).enumerate() {
+            let is_affected = silent.is_some_and(|at| opened[number / 2].servers().contains(at));
+            match result {
+                Err(Error::Invalid(Invalid::OutsideParcel { .. })) if number == 9 => {}
+                Err(Error::Busy(Busy::Unreachable(_))) if is_affected => unreachable += 1,
+                _ if number < 4 => assert!(is_gone(result) && buffer == [0; 5_000]),
+                _ => {
+                    let seed = number as u64 / 2;
+                    result.unwrap();
+                    assert!(buffer == bytes(seed, len(seed))[number..][..5_000]);
+                }
+            }
+        }
+        unreachable
+    };
+    assert_eq!(check(None), 0);
+    let silent = references[100].server();
+    fixture.stop(silent);
+    assert!((1..590).contains(&check(Some(silent))));
 }

@@ -289,7 +289,9 @@ impl Parcels {
                 return Err(ParcelError::Corrupt { server: tops[0].root.server.into() }.into());
             }
             // The READ compares nonces, so a stale reference claims no slot of another parcel.
-            let found = read_parts(&*self.sessions, tops).await?;
+            let found = read_parts(&*self.sessions, tops).await?.into_iter();
+            let found = found.filter(|at| !matches!(at, Err(ParcelError::Gone)));
+            let found = found.collect::<Result<Vec<_>, _>>()?;
             let below = BTreeSet::from_iter(found.iter().flat_map(|at| at.linked()));
             Box::pin(self.free_trees(&Vec::from_iter(below), levels - 1, until)).await?;
             let parts = BTreeSet::from_iter(found.iter().map(|at| (at.layout.format_id, at.link)));

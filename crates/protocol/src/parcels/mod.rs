@@ -40,7 +40,7 @@ pub(crate) use entries::{Entry, read_entries, read_names};
 pub use error::{Failure, ParcelError};
 pub(crate) use groups::Groups;
 pub use groups::{ListedParcel, Listing};
-pub use manifest::{Manifest, Reads, Remote, Span};
+pub use manifest::{Manifest, Outcomes, RangeRead, Reads, Remote, Span};
 pub use member::Member;
 pub(crate) use queue::Queue;
 pub use reference::{BadReference, ParcelRef};

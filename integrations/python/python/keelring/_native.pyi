@@ -64,7 +64,15 @@ class Client:
         """
 
     def read_parcels_into(self, reads: Sequence[tuple[ParcelRef, _Buffer, int]]) -> None:
-        """Fills a buffer for each `(reference, buffer, offset)`. Several reads run at once."""
+        """Fills a buffer for each `(reference, buffer, offset)`. The reads share round trips."""
+
+    def read_parcels(
+        self, reads: Sequence[tuple[ParcelRef, int, int]], *, return_exceptions: bool = False
+    ) -> list[Any]:
+        """Reads each `(reference, offset, size)` as `bytes`. The reads share their round trips.
+
+        With `return_exceptions`, a read that fails gives its exception in place of its bytes.
+        """
 
     def open_parcel(self, reference: ParcelRef) -> Reader:
         """Opens a parcel as a seekable binary file."""
