@@ -243,12 +243,12 @@ impl Tally {
     }
 }
 
-fn timed<T>(call: impl FnOnce() -> keelring::Result<T>) -> Result<(T, Duration)> {
+pub(super) fn timed<T>(call: impl FnOnce() -> keelring::Result<T>) -> Result<(T, Duration)> {
     let began = Instant::now();
     Ok((call()?, began.elapsed()))
 }
 
-fn distribution(nanos: impl IntoIterator<Item = u64>) -> Distribution {
+pub(super) fn distribution(nanos: impl IntoIterator<Item = u64>) -> Distribution {
     let mut times = Distribution::default();
     nanos.into_iter().for_each(|nanos| *times.0.entry(nanos).or_default() += 1);
     times

@@ -1,8 +1,9 @@
-//! Groups and parcels with real processes: a [benchmark](mod@bench), and a [run under faults](faults)
-//! whose record is [judged](keelring_check::parcels) against promise 6.
+//! Groups and parcels with real processes: a [benchmark](mod@bench), another [at a firm's size](scale),
+//! and a [run under faults](faults) whose record is [judged](keelring_check::parcels) against promise 6.
 
 pub mod bench;
 pub mod faults;
+pub mod scale;
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};

@@ -20,3 +20,12 @@ fn parcels_are_read_exactly_outlive_their_writers_and_go_with_their_group() {
         "{report:?}"
     );
 }
+
+#[test]
+fn a_stream_of_jobs_runs_beside_two_thousand_groups_which_then_end_together() {
+    use keelring_lab::parcels::scale::{Plan, run};
+    let pool = PoolSpec { servers: 2, pages_per_server: 1 << 21, ..PoolSpec::default() };
+    let plan =
+        Plan { pool, clients: 4, groups: 2_000, jobs_per_s: 50.0, seconds: 2.0, huge_gib: 1 };
+    assert_eq!(run(KEELRING.as_ref(), &plan).unwrap().groups, 2_000);
+}

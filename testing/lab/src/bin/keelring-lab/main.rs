@@ -3,6 +3,7 @@
 mod bench;
 mod cold_grab;
 mod data;
+mod groups;
 mod model;
 mod parcels;
 mod plot;
@@ -24,6 +25,8 @@ enum Command {
     Data(data::Args),
     /// Time sealing, freeing and reading parcels, or check them under faults
     Parcels(parcels::Args),
+    /// Time thousands of groups, a stream of jobs, and a huge parcel
+    Groups(groups::Args),
     /// Time grabs that find nothing reserved
     ColdGrab(cold_grab::Args),
     /// Time how long a fleet takes to be served again after its server restarts
@@ -54,6 +57,7 @@ fn main() -> ExitCode {
         Command::Data(args) => data::run(args),
         Command::SocketServer => keelring_lab::data::sockets::serve(),
         Command::Parcels(args) => parcels::run(args),
+        Command::Groups(args) => groups::run(args),
         Command::ParcelClient { pool_file, role } => {
             keelring_lab::parcels::run_client(&pool_file, &role)
         }
@@ -73,7 +77,7 @@ fn main() -> ExitCode {
 fn run_operator_command(words: Vec<String>) -> anyhow::Result<()> {
     anyhow::ensure!(
         <keelring_cli::Command as clap::Subcommand>::has_subcommand(&words[0]),
-        "there is no command `{}`; choose bench, data, parcels, cold-grab, restart, sim or plot",
+        "there is no command `{}`; choose bench, data, parcels, groups, cold-grab, restart, sim or plot",
         words[0]
     );
     keelring_cli::Command::parse_from(["keelring".into()].into_iter().chain(words)).run()
