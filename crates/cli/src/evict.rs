@@ -63,7 +63,10 @@ pub fn run(args: Args) -> Result<()> {
         args.name.as_ref().is_none_or(|wanted| wanted == name)
             && args.id.as_ref().is_none_or(|wanted| *wanted == id.to_string())
     });
-    ensure!(!victims.is_empty(), "no such client has a seat; see `keelring status`");
+    ensure!(
+        !victims.is_empty(),
+        "no such client has a seat; see `keelring status`, or end a group with `keelring group end NAME`"
+    );
 
     let rows = victims.iter().map(|(id, (name, held))| {
         let servers: Vec<_> = held.keys().map(usize::to_string).collect();
@@ -76,7 +79,7 @@ pub fn run(args: Args) -> Result<()> {
     let count = victims.len();
     ensure!(count == 1 || args.all, "{count} processes have that name; add --id or --all");
     ensure!(
-        args.yes || is_confirmed()?,
+        args.yes || is_confirmed("Evict")?,
         "nothing was evicted; add --yes to go on without a question"
     );
 
@@ -98,11 +101,12 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn is_confirmed() -> Result<bool> {
+/// Asks whether to destroy the pages that have just been listed.
+pub fn is_confirmed(action: &str) -> Result<bool> {
     if !io::stdin().is_terminal() {
         return Ok(false);
     }
-    eprint!("The contents of these pages cannot be recovered. Evict? [y/N] ");
+    eprint!("The contents of these pages cannot be recovered. {action}? [y/N] ");
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;
     Ok(matches!(answer.trim(), "y" | "Y" | "yes"))

@@ -8,6 +8,7 @@ mod doctor;
 mod evict;
 mod flags;
 mod format;
+mod group;
 mod http;
 mod init;
 mod key;
@@ -60,6 +61,8 @@ pub enum Command {
     Limit(limit::Args),
     /// End a client's leases, and take its pages back
     Evict(evict::Args),
+    /// End a job's group, and take its parcels' pages back
+    Group(group::Args),
     /// Add a server to a running pool, drain one, or remove one
     Server(server::Args),
     /// Change the pool's key while it runs
@@ -85,6 +88,7 @@ impl Command {
             Command::Audit(args) => audit::run(args),
             Command::Limit(args) => limit::run(args),
             Command::Evict(args) => evict::run(args),
+            Command::Group(args) => group::run(args),
             Command::Server(args) => server::run(args),
             Command::Key(args) => key::run(args),
             Command::Completions(args) => reference::completions(args),

@@ -120,7 +120,7 @@ pub enum Invalid {
     /// A server that is to be removed still has pages of parcels.
     #[error(
         "the server still has {parts} parts of parcels; wait for their groups to end, which \
-         `keelring status` lists"
+         `keelring status` lists, or end each with `keelring group end NAME`"
     )]
     ServerHasParcels {
         /// How many slots of its parcel table are in use.

@@ -175,11 +175,16 @@ impl Watcher {
             _ = started.send(Ok(()));
             runtime.block_on(async {
                 let (counters, reachable) = &shared.servers[index];
+                let dial = |other| {
+                    let pool = Some(shared.pool()).filter(|pool| pool.address(other).is_some())?;
+                    Some(server(&pool, other, &shared.options, 0, Default::default()))
+                };
                 let server =
                     server(&pool, index, &shared.options, fastrand::u64(..), counters.clone());
                 let is_blank = Cell::new(false);
                 let watching = run_warden(
                     &server,
+                    dial,
                     |copy| shared.merge(copy),
                     |problem| {
                         reachable.store(problem.is_none(), Relaxed);

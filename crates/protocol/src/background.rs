@@ -49,7 +49,7 @@ impl Background {
             config;
         let (phase, seed) = (runtime.phase(), runtime.random(u64::MAX));
         let refiller = Rc::new(Refiller::new(cache, on_pages, policy, phase, seed));
-        let parcels = Rc::new(Parcels::new(refiller.clone(), runtime.clone()));
+        let parcels = Rc::new(Parcels::new(id, refiller.clone(), runtime.clone()));
         let membership =
             Membership::new(name, id, addresses, refiller.clone(), parcels.clone(), on_addresses);
         Background { runtime, refiller, parcels, membership: Rc::new(membership) }

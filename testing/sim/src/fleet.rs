@@ -17,7 +17,10 @@ use crate::world::World;
 pub(crate) fn start_warden(world: &Rc<World>) -> Rc<Process> {
     let process = world.new_process("warden");
     let server = fabric::server(world, &process);
-    process.start(async move { match run_warden(&server, Clone::clone, |_| {}).await {} });
+    let world = world.clone();
+    let dial =
+        move |other| world.pool().get(other).map(|at| fabric::server(at, &at.new_operator()));
+    process.start(async move { match run_warden(&server, dial, Clone::clone, |_| {}).await {} });
     process
 }
 

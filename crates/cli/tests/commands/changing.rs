@@ -195,6 +195,27 @@ fn evict_finishes_the_job_itself_and_a_victim_that_slept_through_it_stays_out() 
 }
 
 #[test]
+fn an_operator_ends_one_group_under_its_member_and_its_pages_come_back() {
+    let cluster = cluster(&spec(2));
+    let (file, week) = (cluster.pool_file(), Duration::from_secs(7 * 86_400));
+    let client = connect(&file, "engine");
+    let [job, other] = ["job", "other"].map(|name| client.join_group(name, week).unwrap());
+    let [lost, kept] = [&job, &other].map(|group| group.put(b"", &[7; 3 << 20]).unwrap());
+    fails(&file, "group end nobody --yes", "no such group");
+    fails(&file, "evict job --yes", "keelring group end");
+    fails(&file, "group end job", "add --yes");
+    client.read_parcel(&lost, 0, &mut [0; 8]).unwrap();
+
+    assert!(succeeds(&file, "group end job --yes").contains("its pages are back"));
+    assert!(matches!(job.put(b"", b"late"), Err(Error::Parcel(_))));
+    assert!(matches!(client.read_parcel(&lost, 0, &mut [0; 8]), Err(Error::Parcel(_))));
+    client.read_parcel(&kept, 0, &mut [0; 8]).unwrap();
+    let status = json(&file, "status");
+    let sealed = |server: usize| status["servers"][server]["sealed"].as_u64().unwrap();
+    assert_eq!(sealed(0) + sealed(1), 768);
+}
+
+#[test]
 fn a_running_client_follows_servers_that_come_and_go_and_keeps_its_pages() {
     let mut cluster = cluster(&spec(3));
     let (file, stale) = (cluster.pool_file(), copy_of(&cluster.pool_file(), "stale"));

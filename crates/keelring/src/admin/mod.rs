@@ -129,6 +129,20 @@ pub fn audit(pool: &Pool, server: usize) -> Result<Audit> {
     })
 }
 
+/// Ends every group of this name on one server, and waits until its pages are back. Says whether
+/// there was such a group. Call it for every server of the pool.
+///
+/// The group's parcels are gone, and its running members are told that it has ended.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](self#errors). It is harmless to repeat.
+pub fn end_group(pool: &Pool, server: usize, name: &str) -> Result<bool> {
+    BlockingConnection::new(pool, server)?.run(async |server| {
+        keelring_protocol::parcels::end_group(&server.open().await?, name).await
+    })
+}
+
 /// Frees the slots and ledger segments that a frozen client claimed after its seat had been freed,
 /// and says how many. That happens only without the keep-alive. Clients may be running.
 ///

@@ -1,12 +1,12 @@
 //! A warden's whole life on one server.
 
 use std::convert::Infallible;
-use std::pin::pin;
 
-use futures_util::future::{Either, select};
+use futures_util::future::try_join3;
 
 use super::pause_after;
 use super::watch::Watch;
+use crate::parcels::free_orphans;
 use crate::settings::{self, Settings};
 use crate::timing::RENEWAL;
 use crate::{Connection, Fault, Server};
@@ -15,9 +15,11 @@ use crate::{Connection, Fault, Server};
 ///
 /// It also keeps the server's settings up to date. `exchange` takes in this server's copy, and
 /// returns the merge of all copies that the warden has seen on any server. `on_change` hears each
-/// fault, and `None` each time that a session begins.
+/// fault, and `None` each time that a session begins. `dial` makes the way to another server, on which
+/// the warden looks for the roots of this server's parts.
 pub async fn run_warden(
     server: &Server,
+    dial: impl Fn(usize) -> Option<Server>,
     exchange: impl Fn(&Settings) -> Settings,
     on_change: impl Fn(Option<&Fault>),
 ) -> Infallible {
@@ -27,10 +29,8 @@ pub async fn run_warden(
             Err(fault) => fault,
             Ok(conn) => {
                 on_change(None);
-                let (watching, mending) =
-                    (pin!(watch.run(&conn, None)), pin!(mend(&conn, &exchange)));
-                let (Either::Left((Err(fault), _)) | Either::Right((Err(fault), _))) =
-                    select(watching, mending).await;
+                let (watching, mending) = (watch.run(&conn, None), mend(&conn, &exchange));
+                let Err(fault) = try_join3(watching, mending, free_orphans(&conn, &dial)).await;
                 conn.session.end();
                 fault
             }

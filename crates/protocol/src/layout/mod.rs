@@ -50,7 +50,8 @@ pub(crate) use group_record::{GroupRecord, RECORD_LEN, Token};
 pub(crate) use group_word::GROUP_NAME_LEN;
 pub use group_word::{EntryId, GroupState, GroupWord};
 pub use header::{HEADER_LEN, Header, NAME_LEN_MAX};
-pub use part::{Link, Part};
+pub(crate) use part::Head;
+pub use part::{Link, Origin, Part};
 pub use settings_word::{ServerState, SettingsWord};
 pub use words::{LeaseWord, OwnerTag, SeatState, Slot, SlotState, Stamp};
 

@@ -3,15 +3,16 @@
 //! ```text
 //! checksum u32, nonce u64, the parcel's length u64
 //! is the root u8, key length u8, runs u16, links u16, pages u16
-//! the key
+//! the key of a root, or in its place the origin of another part: sealer u64, format u64, server u8
 //! runs     (position u32, count u16) each: where the next pages lie in the parcel
 //! links    (server u8, slot u32, stamp u32) each: further parts
 //! pages    a page id u32 each
 //! ```
 
-use super::{Layout, Reader, Slot, SlotState, Stamp, checksum, put_ids};
+use super::{ClientId, Layout, Reader, Slot, SlotState, Stamp, checksum, put_ids};
 
 const HEADER_LEN: usize = 28;
+const ORIGIN_LEN: usize = 17;
 const RUN_LEN: usize = 6;
 const LINK_LEN: usize = 9;
 
@@ -61,6 +62,53 @@ impl Link {
     }
 }
 
+/// Who sealed a part that is not a root, and where that client meant to seal the root.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
+    /// The client.
+    pub sealer: ClientId,
+    /// The format of the root's server.
+    pub format_id: u64,
+    /// The root's server.
+    pub server: u8,
+}
+
+impl Origin {
+    fn encode(self) -> Vec<u8> {
+        [&self.sealer.0.to_le_bytes()[..], &self.format_id.to_le_bytes(), &[self.server]].concat()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Origin> {
+        let mut reader = Reader(bytes);
+        let (sealer, format_id) = (ClientId(reader.u64()?), reader.u64()?);
+        Some(Origin { sealer, format_id, server: reader.bytes(1)?[0] })
+    }
+}
+
+/// What the first bytes of a body say. The checksum has not been checked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Head {
+    pub nonce: u64,
+    pub is_root: bool,
+    pub origin: Option<Origin>,
+}
+
+impl Head {
+    pub const LEN: usize = HEADER_LEN + ORIGIN_LEN;
+
+    pub fn decode(body: &[u8]) -> Head {
+        let decode = || {
+            let mut reader = Reader(body);
+            let (_sum, nonce, _len) = (reader.u32()?, reader.u64()?, reader.u64()?);
+            let &[is_root, key_len] = reader.bytes(2)? else { return None };
+            let key = body.get(HEADER_LEN..HEADER_LEN + usize::from(key_len));
+            let origin = key.filter(|_| is_root == 0).and_then(Origin::decode);
+            Some(Head { nonce, is_root: is_root == 1, origin })
+        };
+        decode().unwrap_or_default()
+    }
+}
+
 /// Some of a parcel's pages on one server, or the way to further parts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Part {
@@ -70,6 +118,8 @@ pub struct Part {
     pub len: u64,
     /// The caller's key. Only the root, which the reference names, has one.
     pub key: Option<Vec<u8>>,
+    /// How to find the root. The root itself has none.
+    pub origin: Option<Origin>,
     /// Further parts.
     pub links: Vec<Link>,
     /// The pages that this part holds.
@@ -120,7 +170,7 @@ impl Part {
 impl Layout {
     /// The body that holds a part in one slot under one stamp.
     pub(crate) fn encode_part(&self, slot: u32, stamp: Stamp, part: &Part) -> Vec<u8> {
-        let key = part.key.as_deref().unwrap_or_default();
+        let key = part.key.clone().or(part.origin.map(Origin::encode)).unwrap_or_default();
         let mut body = vec![0; 4];
         body.extend([part.nonce, part.len].map(u64::to_le_bytes).as_flattened());
         body.extend([u8::from(part.key.is_some()), key.len() as u8]);
@@ -149,6 +199,7 @@ impl Layout {
             nonce,
             len,
             key: (is_root == 1).then(|| key.to_vec()),
+            origin: Head::decode(body).origin,
             runs: (0..runs).map(|_| reader.u32().zip(reader.u16())).collect::<Option<_>>()?,
             links: (0..links).map(|_| Link::decode(&mut reader)).collect::<Option<_>>()?,
             pages: reader.ids(pages.into(), self.geometry.pages)?,

@@ -2,7 +2,7 @@
 //!
 //! No move involves two servers, so a parcel of several parts is sealed from the leaves to the root
 //! and freed in the same order. The root is what makes a parcel exist. If a client dies on the way,
-//! the parts that it leaves are the group's like any others, and go when the group ends.
+//! the parts that it leaves are the group's like any others, until a warden finds that they have no root.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -21,7 +21,7 @@ use super::queue::{Outcome, Queue, Request, Work};
 use super::sessions::{READS_MAX, Sessions};
 use super::{Failure, ParcelError, ParcelRef};
 use crate::cache::{Handle, Refiller, Refusal, SERVERS_MAX};
-use crate::layout::{Link, Part, ServerState};
+use crate::layout::{ClientId, Link, Origin, Part, ServerState};
 use crate::settings::Settings;
 use crate::timing::TICK;
 use crate::{Branch, Connection, Instant, Runtime};
@@ -37,6 +37,7 @@ const WINDOW: usize = 256;
 
 /// One client's groups and parcels. All of its drivers share this.
 pub struct Parcels {
+    id: ClientId,
     refiller: Rc<Refiller>,
     runtime: Rc<dyn Runtime>,
     sessions: Rc<Sessions>,
@@ -53,10 +54,10 @@ impl std::fmt::Debug for Parcels {
 /// The calls of the client's runtime.
 impl Parcels {
     /// For the client that has this refiller.
-    pub(crate) fn new(refiller: Rc<Refiller>, runtime: Rc<dyn Runtime>) -> Parcels {
+    pub(crate) fn new(id: ClientId, refiller: Rc<Refiller>, runtime: Rc<dyn Runtime>) -> Parcels {
         let sessions = Rc::new(Sessions::new(refiller.clone(), runtime.clone()));
         let (groups, queues) = (Groups::new(sessions.clone()), Default::default());
-        Parcels { refiller, runtime, sessions, queues, groups }
+        Parcels { id, refiller, runtime, sessions, queues, groups }
     }
 
     /// Joins a group, or creates it, on every server that answers. The others follow when they do.
@@ -93,10 +94,15 @@ impl Parcels {
             return Err(failure);
         }
 
+        // Each level's first part has the lease of the first part below it, and so has the root.
+        let (sealer, server) = (self.id, Handle::server_of(level[0].0));
+        let origin = |format_id| Origin { sealer, server: server as u8, format_id };
+        let origin = member.format_of(server).map(origin);
         let mut sealed = Vec::new();
         loop {
-            if let [(_, root)] = &mut level[..] {
-                root.key = Some(key.to_vec());
+            match &mut level[..] {
+                [(_, root)] => root.key = Some(key.to_vec()),
+                parts => parts.iter_mut().for_each(|(_, part)| part.origin = origin),
             }
             let leases: Vec<u32> = level.iter().map(|(lease, _)| *lease).collect();
             // After one failure, the parts that have not been begun only return their pages.

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures_util::future::select;
 
+use super::directory::look_up;
 use super::entries::{Change, read_each, still_in, update};
 use crate::layout::{EntryId, GroupState, GroupWord, SlotState};
 use crate::lease::{Freed, Seat, parts_per_commit};
@@ -41,6 +42,21 @@ pub(super) fn ending(word: GroupWord) -> GroupWord {
 /// The word of a group that has ended, and whose pages any watcher may give back at once.
 pub(super) fn ended(word: GroupWord) -> GroupWord {
     word.becoming(GroupState::Ending, Duration::ZERO)
+}
+
+/// Ends every group of a name on one server, as an operator may, and waits until the pages are back.
+/// Says whether there was any. A member that finds its group ended on one server extends it to no other.
+///
+/// # Errors
+///
+/// The session has failed. The group may then have ended or not.
+pub async fn end_group(conn: &Connection, name: &str) -> Result<bool, Fault> {
+    let mut namesakes = look_up(conn, name).await?.namesakes;
+    namesakes.retain(|at| at.entry.word.may_have_parts());
+    for at in &namesakes {
+        end(conn, at.entry.id()).await?;
+    }
+    Ok(!namesakes.is_empty())
 }
 
 /// Ends a group on one server, and waits until its pages are back. A crash leaves that to a watcher.
@@ -123,7 +139,10 @@ async fn free_parts(conn: &Connection, ids: &[EntryId]) -> Result<(), Fault> {
 
 /// Moves the parts' pages through a seat of its own to the ring, and leaves in `parts` those that
 /// may remain. A crash leaves that seat to be reclaimed after a reclaimer's short lease.
-async fn free_from_own_seat(conn: &Connection, parts: &mut Vec<SlotRef>) -> Result<(), Fault> {
+pub(super) async fn free_from_own_seat(
+    conn: &Connection,
+    parts: &mut Vec<SlotRef>,
+) -> Result<(), Fault> {
     // A seat is of no use while every part is in the hands of a freer that may be running.
     let freeing: Vec<_> =
         parts.iter().filter(|at| at.word.owner_tag().is_some()).copied().collect();

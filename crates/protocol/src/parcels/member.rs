@@ -50,6 +50,11 @@ impl Member {
         self.place(conn).filter(|place| place.is_linked).map(|place| place.id)
     }
 
+    /// The format under which the member last had an entry on a server.
+    pub(super) fn format_of(&self, server: usize) -> Option<u64> {
+        self.places[server].get().map(|place| place.format_id)
+    }
+
     fn place(&self, conn: &Connection) -> Option<Place> {
         self.places[conn.server].get().filter(|place| place.format_id == conn.layout.format_id)
     }

@@ -15,6 +15,7 @@
 //! | `groups`    | joining, listing and closing a group across all servers |
 //! | `ending`    | giving back the pages of a group that has ended |
 //! | `watcher`   | finding the groups whose time is up |
+//! | `orphans`   | giving back the parts of seals that were cut off |
 //! | `queue`     | the seals and frees that wait for a driver |
 //! | `sessions`  | the drivers' sessions, which the calls share |
 //! | `calls`     | a client's calls, which span servers |
@@ -29,6 +30,7 @@ mod error;
 mod groups;
 mod manifest;
 mod member;
+mod orphans;
 mod queue;
 mod reference;
 mod sessions;
@@ -36,12 +38,14 @@ mod survey;
 mod watcher;
 
 pub use calls::{KEEP_MAX, Parcels};
+pub use ending::end_group;
 pub(crate) use entries::{Entry, read_entries, read_names};
 pub use error::{Failure, ParcelError};
 pub(crate) use groups::Groups;
 pub use groups::{ListedParcel, Listing};
 pub use manifest::{Manifest, Outcomes, RangeRead, Reads, Remote, Span};
 pub use member::Member;
+pub(crate) use orphans::free_orphans;
 pub(crate) use queue::Queue;
 pub use reference::{BadReference, ParcelRef};
 pub(crate) use watcher::GroupWatcher;

@@ -5,10 +5,11 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use keelring_protocol::admin::{self, Operator};
+use keelring_protocol::cache::Handle;
 use keelring_protocol::layout::{GroupState, PAGE_SIZE};
-use keelring_protocol::parcels::{Failure, Manifest, Member, ParcelRef};
+use keelring_protocol::parcels::{Failure, Manifest, Member, ParcelError, ParcelRef, end_group};
 use keelring_protocol::timing::LEASE;
 use keelring_protocol::{Policy, Runtime};
 
@@ -22,10 +23,10 @@ use crate::injection::{Injection, Kind};
 use crate::scenario::Scenario;
 use crate::shipper::Shipper;
 use crate::world::World;
-use crate::{Outcome, fleet, lifecycle, operator};
+use crate::{Outcome, fabric, fleet, lifecycle, operator};
 
 /// The number of scripts.
-pub(super) const COUNT: u64 = 10;
+pub(super) const COUNT: u64 = 13;
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -58,7 +59,10 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             6 => count_an_ending_group(pool).await,
             7 => drain_a_server(pool).await,
             8 => ask_for_an_unknown_server(pool).await,
-            _ => crowd(pool).await,
+            9 => crowd(pool).await,
+            10 => cut_off_a_seal(pool).await,
+            11 => delay_a_root(pool).await,
+            _ => end_by_name(pool).await,
         }
     })
 }
@@ -88,6 +92,15 @@ impl Runner {
 
     /// Seals so many pages of one server.
     async fn seal(&self, member: &Member, server: usize, count: usize) -> ParcelRef {
+        self.seal_pages(member, &self.grab(server, count).await).await
+    }
+
+    /// A page of each server. The root of their parcel is on the `first` server.
+    async fn grab_on_both(&self, first: usize) -> Vec<Handle> {
+        [self.grab(first, 1).await, self.grab(1 - first, 1).await].concat()
+    }
+
+    async fn grab(&self, server: usize, count: usize) -> Vec<Handle> {
         let (client, mut pages, mut others) = (self.client(), Vec::new(), Vec::new());
         while pages.len() < count {
             match client.grab_anywhere(1..=count - pages.len(), REFUSAL_LIMIT).await {
@@ -98,9 +111,14 @@ impl Runner {
             }
         }
         client.give_back_anywhere(&others);
-        pages.iter().for_each(|page| self.0.0[server].offer(*page));
-        let (len, until) = ((count * PAGE_SIZE) as u64, client.process.now() + ms(30_000));
-        client.parcels.seal(member, &[], (&pages, len), until).await.expect("nothing is in its way")
+        pages
+    }
+
+    async fn seal_pages(&self, member: &Member, pages: &[Handle]) -> ParcelRef {
+        let client = self.client();
+        pages.iter().for_each(|page| self.0.0[page.server()].offer(*page));
+        let (len, until) = ((pages.len() * PAGE_SIZE) as u64, client.process.now() + ms(30_000));
+        client.parcels.seal(member, &[], (pages, len), until).await.expect("nothing is in its way")
     }
 
     async fn seal_on_both(&self, member: &Member) -> Vec<ParcelRef> {
@@ -336,6 +354,77 @@ async fn ask_for_an_unknown_server(pool: &[Rc<World>]) {
     if runner.client().parcels.is_absent(pool.len()).await != Ok(true) {
         pool[0].fail("hung", "a server that never existed is waited for".into());
     }
+}
+
+/// A sealer dies somewhere in a seal of three parts. The group lives on, and must soon have only the
+/// parts of whole parcels.
+async fn cut_off_a_seal(pool: &[Rc<World>]) {
+    let (world, rng) = (&pool[0], &pool[0].rng);
+    let (sealer, survivor) = (Runner::start(pool, ms(0)).await, Runner::start(pool, ms(0)).await);
+    let (member, theirs) = (survivor.join("job", LEASE).await, sealer.join("job", LEASE).await);
+    let whole = sealer.seal_pages(&theirs, &sealer.grab_on_both(rng.within(0..=1)).await).await;
+    let (pages, process) = (sealer.grab_on_both(0).await, sealer.client().process.clone());
+    let crash = Injection { kind: Kind::Crash, span: ms(0) };
+    let crash = Failpoint::at_step("seal.claim", rng.within(0..=14), crash).only_for(&process);
+    process.spawn(async move { _ = sealer.seal_pages(&theirs, &pages).await });
+    world.failpoints.spring(crash).await;
+    world.sleep(ms(rng.pick(&[0, 10_000]))).await;
+    start_wardens(pool);
+    world.sleep(LEASE + RECLAIM).await;
+    let listed = survivor.list(&member).await.expect("both servers answer");
+    let pages: u64 = pool.iter().map(|at| sealed_pages(at)).sum();
+    if !listed.contains(&whole) {
+        world.fail("parcel_gone", format!("{listed:?} lacks {whole:?}"));
+    } else if pages > 2 * listed.len() as u64 {
+        world.fail("late_reclaim", format!("{pages} pages are sealed for {listed:?}"));
+    }
+    survivor.expect(&member, listed).await;
+}
+
+fn sealed_pages(world: &World) -> u64 {
+    let conn = at_once(Direct(world.env.clone()).server().open()).expect("it is formatted");
+    at_once(admin::audit(&conn, &mut |_, _| {})).expect("it is formatted").sealed
+}
+
+/// A sealer loses its seat on the server of a part that it has sealed, while it waits for the server of
+/// the root. That part has no root for a long time, and must stay.
+async fn delay_a_root(pool: &[Rc<World>]) {
+    let (world, sealer) = (&pool[0], Runner::start(pool, ms(0)).await);
+    start_wardens(pool);
+    let (member, pages) = (sealer.join("job", HOUR).await, sealer.grab_on_both(0).await);
+    let faults = async {
+        world.node.restart(world.now(), ms(9_000));
+        world.sleep(ms(500)).await;
+        sealer.suffer(1, Kind::CutBoth, ms(15_000));
+        world.sleep(ms(8_400)).await;
+        sealer.suffer(0, Kind::CutBoth, ms(2_000));
+    };
+    let (parcel, ()) = join(sealer.seal_pages(&member, &pages), faults).await;
+    world.sleep(ms(8_000)).await;
+    sealer.expect(&member, vec![parcel]).await;
+}
+
+/// An operator ends a group under its running member, one server at a time. The member must not bring
+/// it back, and another group is untouched.
+async fn end_by_name(pool: &[Rc<World>]) {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    let (member, other) = (runner.join("job", HOUR).await, runner.join("job 2", HOUR).await);
+    let (_, kept) = (runner.seal_on_both(&member).await, runner.seal_on_both(&other).await);
+    for at in pool {
+        let process = at.new_operator();
+        let conn = fabric::server(at, &process).open().await.expect("it answers");
+        assert_eq!(end_group(&conn, "job").await, Ok(true));
+        process.kill();
+        world.sleep(world.rng.up_to(ms(3_000))).await;
+    }
+    let outcome = runner.client().parcels.list(&member).await;
+    let pages: u64 = pool.iter().map(|at| sealed_pages(at)).sum();
+    if pages != 2 || !matches!(outcome, Err(Failure::Parcel(ParcelError::GroupEnded { .. }))) {
+        world.fail("late_reclaim", format!("{pages} pages are sealed, and a list is {outcome:?}"));
+    }
+    runner.expect(&other, kept).await;
+    runner.close(&other).await.expect("both servers answer");
+    expect_all_back(pool, RECLAIM).await;
 }
 
 /// Hundreds of groups, whose members are from microseconds to 200 ms away. Some keep running beside

@@ -1,0 +1,62 @@
+//! `keelring group end` ends a group, and gives its parcels' pages back.
+
+use anyhow::{Result, bail, ensure};
+use keelring::admin::{self, Observer};
+
+use crate::evict::is_confirmed;
+use crate::flags::PoolFile;
+use crate::output::{pages_text, say, table};
+use crate::parallel::at_once;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// End a group now, whatever its keep time
+    #[command(after_help = "The group's parcels are lost, and its members are told that it has \
+        ended. The command may be interrupted and run again.")]
+    End {
+        #[command(flatten)]
+        pool: PoolFile,
+        /// The group's name, as `keelring status` shows it
+        name: String,
+        /// Do not ask
+        #[arg(short, long)]
+        yes: bool,
+    },
+}
+
+pub fn run(Args { action: Action::End { pool, name, yes } }: Args) -> Result<()> {
+    let pool = pool.current()?;
+    let look =
+        |server| Ok::<_, keelring::Error>((server, Observer::connect(&pool, server)?.snapshot()?));
+    let (mut rows, mut problems) = (Vec::new(), Vec::new());
+    for outcome in at_once(pool.numbers(), look) {
+        let Ok((server, snapshot)) = outcome.map_err(|error| problems.push(error)) else {
+            continue;
+        };
+        let shares = snapshot.groups.into_iter().filter(|group| group.name == name);
+        rows.extend(shares.map(|it| vec![it.name, server.to_string(), pages_text(it.pages)]));
+    }
+    if rows.is_empty() {
+        ensure!(!problems.is_empty(), "there is no such group; see `keelring status`");
+        bail!("no server that answers has such a group, but {}", problems[0]);
+    }
+    say(table(&["GROUP", "SERVER", "WILL LOSE"], 2, rows.into_iter()));
+    ensure!(
+        yes || is_confirmed("End the group")?,
+        "the group was not ended; add --yes to go on without a question"
+    );
+
+    for outcome in at_once(pool.numbers(), |server| admin::end_group(&pool, server, &name)) {
+        if let Err(error) = outcome {
+            bail!("{error}. The group has ended on the servers that answer; run this again later");
+        }
+    }
+    say("The group has ended, and its pages are back.");
+    Ok(())
+}

@@ -1,0 +1,147 @@
+//! Giving back the parts of seals that were cut off, while their groups live.
+//!
+//! A part that is not a root has an [`Origin`]: its sealer, and the server on which the root is to be.
+//! The root is sealed under the lease that the sealer had there before it sealed any part. So once the
+//! sealer has no seat on that server, the root is either in the table or never will be. A part
+//! without a root is an *orphan*. No reference names it, and a warden frees it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
+
+use super::ending::free_from_own_seat;
+use crate::layout::{ClientId, Head, HolderWord, Origin, SeatState, SlotState};
+use crate::ring::SlotRef;
+use crate::{Connection, Fault, Server};
+
+/// How often a warden looks whether a client has left.
+const PERIOD: Duration = Duration::from_secs(1);
+
+/// After a search, the warden rests for so many times as long as that took.
+const REST_FACTOR: u32 = 10;
+
+/// Each seat's last client, and whether that seat may still commit a move or have one unfinished.
+#[derive(Default, PartialEq, Eq)]
+struct Seats(Vec<(HolderWord, bool)>);
+
+impl Seats {
+    async fn read(conn: &Connection) -> Result<Seats, Fault> {
+        let words = conn.read_lease_words("orphans").await?;
+        let holders = conn.read_holders("orphans", words.len()).await?;
+        let is_open = |state| !matches!(state, SeatState::Free | SeatState::Quarantined);
+        Ok(Seats(holders.into_iter().zip(words.iter().map(|word| is_open(word.state))).collect()))
+    }
+
+    /// Those of some clients that have no seat.
+    fn absent(&self, clients: impl Iterator<Item = ClientId>) -> BTreeSet<ClientId> {
+        let mut clients = BTreeSet::from_iter(clients);
+        clients.retain(|id| !self.0.iter().any(|(holder, is_open)| *is_open && holder.names(*id)));
+        clients
+    }
+}
+
+/// A part whose root we have not seen.
+#[derive(Clone, Copy)]
+struct Suspect {
+    at: SlotRef,
+    nonce: u64,
+    origin: Origin,
+}
+
+/// Frees one server's orphans until the session fails. `dial` makes the way to another server. A
+/// crash leaves at most a reclaimer's seat, and the next warden begins the search again.
+pub(crate) async fn free_orphans(
+    conn: &Connection,
+    dial: impl Fn(usize) -> Option<Server>,
+) -> Result<Infallible, Fault> {
+    let (mut seats, mut seen, mut suspects) = (Seats::default(), BTreeMap::new(), Vec::new());
+    let mut rest = PERIOD;
+    loop {
+        conn.runtime.sleep_until(conn.runtime.next_tick(conn.now() + rest, PERIOD)).await;
+        if conn.groups_used() == 0 {
+            continue;
+        }
+        let began = conn.now();
+        // A client can leave an orphan only by losing a seat, so the table is read only after that.
+        let before = std::mem::replace(&mut seats, Seats::read(conn).await?);
+        if before != seats {
+            let mut parts = read_table(conn).await?;
+            let now: BTreeMap<_, _> = parts.iter().map(|at| (at.slot, at.word.stamp)).collect();
+            parts.retain(|at| seen.get(&at.slot) != Some(&at.word.stamp));
+            seen = now;
+            suspects.retain(|it: &Suspect| seen.get(&it.at.slot) == Some(&it.at.word.stamp));
+            for (&at, Head { nonce, origin, .. }) in parts.iter().zip(heads(conn, &parts).await?) {
+                suspects.extend(origin.map(|origin| Suspect { at, nonce, origin }));
+            }
+        }
+
+        let gone = seats.absent(suspects.iter().map(|it| it.origin.sealer));
+        let mut by_root = BTreeMap::<usize, Vec<Suspect>>::new();
+        for it in suspects.extract_if(.., |it| gone.contains(&it.origin.sealer)) {
+            by_root.entry(it.origin.server.into()).or_default().push(it);
+        }
+        for (server, mut doubtful) in by_root {
+            let orphans = match server == conn.server {
+                true => judge(conn, &mut doubtful).await?,
+                false => judge_from_afar(dial(server), &mut doubtful).await,
+            };
+            let mut left: Vec<_> = orphans.iter().map(|it| it.at.as_full()).collect();
+            match free_from_own_seat(conn, &mut left).await {
+                Ok(()) | Err(Fault::Fenced) => {}
+                Err(fault) => return Err(fault),
+            }
+            let left = BTreeSet::from_iter(left.iter().map(|at| at.slot));
+            suspects.extend(orphans.into_iter().filter(|it| left.contains(&it.at.slot)));
+            suspects.append(&mut doubtful);
+        }
+        rest = REST_FACTOR * (conn.now() - began);
+    }
+}
+
+/// The same as [`judge`], on another server. One that cannot be used leaves every doubt.
+async fn judge_from_afar(server: Option<Server>, doubtful: &mut Vec<Suspect>) -> Vec<Suspect> {
+    let Some(server) = server else { return Vec::new() };
+    let Ok(conn) = server.open().await else { return Vec::new() };
+    let orphans = judge(&conn, doubtful).await;
+    conn.session.end();
+    orphans.unwrap_or_default()
+}
+
+/// Asks the server of some parts' roots. Gives the orphans, and leaves in `doubtful` the parts whose
+/// sealer still has a seat there.
+async fn judge(conn: &Connection, doubtful: &mut Vec<Suspect>) -> Result<Vec<Suspect>, Fault> {
+    let gone = Seats::read(conn).await?.absent(doubtful.iter().map(|it| it.origin.sealer));
+    if gone.is_empty() {
+        return Ok(Vec::new());
+    }
+    // The table is read after the seats, so it has every root that those sealers have committed.
+    let heads = heads(conn, &read_table(conn).await?).await?;
+    let roots = BTreeSet::from_iter(heads.iter().filter(|it| it.is_root).map(|it| it.nonce));
+    // Another format proves nothing, since our address for that server number may be out of date.
+    let is_orphan =
+        |it: &Suspect| it.origin.format_id == conn.layout.format_id && !roots.contains(&it.nonce);
+    Ok(doubtful.extract_if(.., |it| gone.contains(&it.origin.sealer)).filter(is_orphan).collect())
+}
+
+/// The slots that have parts.
+async fn read_table(conn: &Connection) -> Result<Vec<SlotRef>, Fault> {
+    let mut slots = conn.read_slots("orphans", conn.layout.table()).await?;
+    slots.retain(|at| matches!(at.word.state, SlotState::Full | SlotState::Taking(_)));
+    Ok(slots)
+}
+
+/// Reads the heads of parts. If a slot has got another part meanwhile, its head means nothing. That
+/// does no harm, because a free compares the stamp.
+async fn heads(conn: &Connection, parts: &[SlotRef]) -> Result<Vec<Head>, Fault> {
+    let mut heads = Vec::new();
+    for parts in parts.chunks(WORK_LIST_VERBS_MAX) {
+        let mut work = WorkList::labelled("orphans");
+        let reads: Vec<_> =
+            parts.iter().map(|at| work.read(conn.layout.part(at.slot), Head::LEN)).collect();
+        let replies = conn.post(work).await?;
+        heads.extend(reads.into_iter().map(|read| Head::decode(replies.bytes(read))));
+    }
+    Ok(heads)
+}
