@@ -12,12 +12,13 @@
 //! | `flight`      | the `Flight`: how many pages one transaction may move |
 //! | `seat`        | the `Seat`: those four and the ledger, and how a lease is renewed |
 //! | `moves`       | taking and giving batches |
-//! | `table_moves` | sealing and freeing the parts of parcels |
+//! | `direct_moves` | the same for slots that no ticket names |
 //! | `join`, `resume`, `release` | how a client begins, carries on in a new session, and ends |
 //! | `reclaim`     | giving a dead client's pages back |
 //! | `detector`    | deciding that a client is dead |
 
 mod detector;
+mod direct_moves;
 mod flight;
 mod join;
 mod moves;
@@ -26,11 +27,9 @@ mod reclaim;
 mod release;
 mod resume;
 mod seat;
-mod table_moves;
 mod transaction;
 mod word;
 
 pub(crate) use detector::{Evidence, FailureDetector, Jobs, Scan, ServiceHistory, alongside};
 pub use reclaim::free_stray_claims;
 pub(crate) use seat::Seat;
-pub(crate) use table_moves::{Claimed, Freed, parts_per_commit};

@@ -15,9 +15,33 @@
 use keelring_verbs::WorkList;
 
 use super::seat::Seat;
-use crate::layout::{ClientInfo, LeaseWord, MOVES_MAX, SeatState};
-use crate::ring::{Request, SlotRef, Tickets};
+use crate::layout::{ClientInfo, Layout, LeaseWord, MOVES_MAX, SeatState};
+use crate::ledger::{Draft, Ledger};
+use crate::ring::{Claims, Request, SlotRef, Tickets};
 use crate::{Branch, Connection, Fault};
+
+/// The ledger's record of one commit, and how many pages that moves each way.
+pub(super) struct Commit {
+    draft: Draft,
+    taken: usize,
+    given: usize,
+}
+
+impl Commit {
+    /// The commit that takes the pages of the TAKING slots and those `found`, and gives `gave`.
+    pub fn new(
+        layout: &Layout,
+        ledger: &mut Ledger,
+        claims: &Claims,
+        found: &[u32],
+        gave: &[u32],
+    ) -> Commit {
+        let took = claims.taking.iter().map(|(_, ids)| &ids[..]).chain([found]);
+        let took = took.collect::<Vec<_>>().concat();
+        let draft = ledger.draft(layout, &Vec::from_iter(claims.moves()), &took, gave);
+        Commit { draft, taken: took.len(), given: gave.len() }
+    }
+}
 
 impl Seat {
     /// Steps 1 to 3: takes up to `takes` batches by ticket, and the `skipped_batches`, and gives
@@ -73,31 +97,33 @@ impl Seat {
     /// Step 3: commits the claims, and puts `found` in the ledger as if it had been taken. If no
     /// ledger space is free, it withdraws the claims and says so.
     pub async fn commit(&mut self, conn: &Connection, found: &[u32]) -> Result<bool, Fault> {
-        self.commit_record(conn, WorkList::new(), found, None).await
+        let (layout, mut work) = (&conn.layout, WorkList::new());
+        let filling = &self.transaction.claims.filling;
+        let lens = batch_lens(self.leaving.len(), layout.geometry.batch as usize);
+        let lens = lens.take(filling.len());
+        let gave = &self.leaving[..lens.clone().sum()];
+        let commit = Commit::new(layout, &mut self.ledger, &self.transaction.claims, found, gave);
+        work.reserve((commit.draft.len() + 4 * gave.len()) * 33 / 32 + 256);
+        let mut rest = gave;
+        for (slot_ref, len) in filling.iter().zip(lens) {
+            work.label("give.commit");
+            let ids = rest.split_off(..len).expect("the lengths add up to `leaving`");
+            let body = layout.encode_body(slot_ref.slot, slot_ref.word.stamp, ids);
+            work.write(layout.body(slot_ref.slot), &body);
+        }
+        self.commit_behind(conn, work, commit).await
     }
 
-    /// The same, behind the verbs in `work`. If the FILLING slots are for the `sealed` pages, `work`
-    /// writes their bodies. Otherwise they get batches of `leaving`.
-    pub(super) async fn commit_record(
+    /// Posts a commit behind `work`, which writes the bodies of the FILLING slots.
+    pub(super) async fn commit_behind(
         &mut self,
         conn: &Connection,
         mut work: WorkList,
-        found: &[u32],
-        sealed: Option<&[u32]>,
+        Commit { draft, taken, given }: Commit,
     ) -> Result<bool, Fault> {
-        let state = self.lease.word().state;
+        let (layout, state) = (&conn.layout, self.lease.word().state);
         assert!(matches!(state, SeatState::Live | SeatState::Reclaiming), "a commit in {state:?}");
         assert!(self.is_finished(), "a record's moves are finished before the next commit");
-        let (layout, claims) = (&conn.layout, &self.transaction.claims);
-        let lens = batch_lens(self.leaving.len(), layout.geometry.batch as usize);
-        let lens = lens.take(if sealed.is_some() { 0 } else { claims.filling.len() });
-        let gave = sealed.unwrap_or_else(|| &self.leaving[..lens.clone().sum()]);
-        let given = gave.len();
-        let took = claims.taking.iter().map(|(_, ids)| &ids[..]).chain([found]);
-        let took = took.collect::<Vec<_>>().concat();
-        let moves: Vec<SlotRef> = claims.moves().collect();
-        let draft = self.ledger.draft(layout, &moves, &took, gave);
-
         let segments = self.ledger.segments_for(layout, &draft);
         if !self.prepare_to_write(conn, segments).await? {
             self.withdraw(conn, None);
@@ -106,31 +132,23 @@ impl Seat {
 
         // A crash before the CAS leaves bytes that nothing names, in memory that is quarantined
         // with the seat. A crash after it leaves committed moves, which our reclaimer finishes.
-        work.reserve((draft.len() + 4 * given) * 33 / 32 + 256);
-        let mut rest = &self.leaving[..];
-        for (slot_ref, len) in self.transaction.claims.filling.iter().zip(lens) {
-            work.label("give.commit");
-            let ids = rest.split_off(..len).expect("the lengths add up to `leaving`");
-            let body = layout.encode_body(slot_ref.slot, slot_ref.word.stamp, ids);
-            work.write(layout.body(slot_ref.slot), &body);
-        }
-        if !took.is_empty() {
+        if taken > 0 {
             work.label("take.commit");
         }
         let fresh = self.segment_cache.take(segments);
         let log_end = (self.lease.word().log_tail, self.lease.owner_tag().generation);
         let staged = self.ledger.stage(layout, &mut work, draft, fresh, log_end);
-        let counters = self.client_info.after(took.len(), given).encode();
+        let counters = self.client_info.after(taken, given).encode();
         work.write(layout.client_info(self.index()), &counters[..ClientInfo::COUNTERS_LEN]);
 
-        let has_spare = self.has_spare || !took.is_empty();
+        let has_spare = self.has_spare || taken > 0;
         let lease_word =
             LeaseWord { has_spare, log_tail: staged.log_tail, ..self.lease.word().renewed() };
         self.transaction.stage(staged, given);
         // A crash leaves these tickets unused: a few skipped batches and holes.
         let claims = &self.transaction.claims;
         let (takes, gives) = (claims.taking.len(), claims.filling.len());
-        let is_in_ring = moves.iter().all(|slot_ref| slot_ref.slot < layout.slots());
+        let is_in_ring = claims.moves().all(|slot_ref| slot_ref.slot < layout.slots());
         let ticket_requests = (self.prefetches_tickets && is_in_ring)
             .then(|| self.transaction.tickets.next_tickets(conn, &mut work, takes, gives));
         let replies = self.cas_lease_word(conn, work, lease_word).await?;

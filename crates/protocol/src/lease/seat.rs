@@ -16,15 +16,6 @@ use crate::{Branch, Connection, Fault, Instant};
 /// How long a task computes before it lets the thread's others run.
 const TIME_SLICE: Duration = Duration::from_millis(1);
 
-/// How far the commit of a seal has got. The pages that it gives are not those in `leaving`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Seal {
-    #[default]
-    None,
-    Begun,
-    Committed,
-}
-
 pub(crate) struct Seat {
     pub(super) lease: Lease,
     pub(super) transaction: Transaction,
@@ -35,7 +26,6 @@ pub(crate) struct Seat {
     /// The client info with which we joined, and when we last saw that it still has our name.
     pub(super) introduction: ClientInfo,
     pub(super) name_checked_at: Instant,
-    pub(super) seal: Seal,
     pub(super) flight: Flight,
     /// Whether the seat was taken over from a holder whose WRITEs may still land.
     pub(super) is_inherited: bool,
@@ -49,6 +39,8 @@ pub(crate) struct Seat {
     pub leaving: Vec<u32>,
     /// Pages whose take has committed.
     pub arrived: Vec<u32>,
+    /// Slots outside the ring whose give has committed. Their pages never were in `leaving`.
+    pub(super) filled: Vec<SlotRef>,
     /// Slots whose bodies failed their checksums.
     pub corrupt: Vec<SlotRef>,
 }
@@ -67,13 +59,13 @@ impl Seat {
             client_info: ClientInfo::default(),
             introduction: ClientInfo::default(),
             name_checked_at: conn.now(),
-            seal: Seal::None,
             flight: Flight::default(),
             yielded_at: conn.now(),
             has_spare: false,
             prefetches_tickets: false,
             leaving: Vec::new(),
             arrived: Vec::new(),
+            filled: Vec::new(),
             corrupt: Vec::new(),
         }
     }
@@ -224,12 +216,12 @@ impl Seat {
 
     /// Applies a commit that won, and gives back the segments that the ledger no longer needs.
     fn apply_commit(&mut self, conn: &Connection) -> Vec<Used> {
+        let filling = &self.transaction.claims.filling;
+        let is_to_ring = filling.iter().all(|at| at.slot < conn.layout.slots());
+        self.filled.extend(filling.iter().filter(|_| !is_to_ring));
         let (record, given) = self.transaction.commit(&conn.layout, &mut self.arrived);
         assert_eq!(record.log_tail, self.lease.word().log_tail, "another record was committed");
-        match self.seal {
-            Seal::Begun => self.seal = Seal::Committed,
-            _ => drop(self.leaving.drain(..given)),
-        }
+        self.leaving.drain(..if is_to_ring { given } else { 0 });
         let held = self.ledger.held();
         let unneeded = self.ledger.commit(&conn.layout, record);
         self.client_info =
@@ -246,9 +238,6 @@ impl Seat {
         if let Some(quiet_at) = quiet_at.filter(|_| self.transaction.is_staged()) {
             conn.took(Branch::Quarantined);
             self.ledger.close_segment(quiet_at);
-        }
-        if self.seal == Seal::Begun {
-            self.seal = Seal::None;
         }
         let segments = std::mem::take(&mut self.segment_cache.in_doubt);
         let quarantined = quiet_at.map(|until| (&mut self.quarantine, until));

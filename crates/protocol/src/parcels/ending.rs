@@ -13,8 +13,9 @@ use futures_util::future::select;
 
 use super::directory::look_up;
 use super::entries::{Change, read_each, still_in, update};
+use super::moves::{self, Freed, parts_per_commit};
 use crate::layout::{EntryId, GroupState, GroupWord, SlotState};
-use crate::lease::{Freed, Seat, parts_per_commit};
+use crate::lease::Seat;
 use crate::ring::{SlotRef, closed_claims};
 use crate::timing::{LEASE_ROUND_TRIPS, RECLAIMER_LEASE, SCAN_PERIOD, TICK};
 use crate::{Branch, Connection, Fault, Unusable};
@@ -157,7 +158,7 @@ pub(super) async fn free_from_own_seat(
         for _ in 0..2 {
             remaining.clear();
             for chunk in due.chunks(parts_per_commit(conn)) {
-                let outcomes = seat.free(conn, chunk).await?.into_iter().zip(chunk);
+                let outcomes = moves::free(&mut seat, conn, chunk).await?.into_iter().zip(chunk);
                 remaining
                     .extend(outcomes.filter(|(is, _)| *is == Freed::NotYet).map(|(_, at)| *at));
                 seat.arrived.clear();

@@ -16,11 +16,10 @@
 //! | `ending`    | giving back the pages of a group that has ended |
 //! | `watcher`   | finding the groups whose time is up |
 //! | `orphans`   | giving back the parts of seals that were cut off |
+//! | `moves`     | sealing parts, which is a give, and freeing them, which is a take |
 //! | `queue`     | the seals and frees that wait for a driver |
 //! | `sessions`  | the drivers' sessions, which the calls share |
 //! | `calls`     | a client's calls, which span servers |
-//!
-//! The moves themselves are the seat's, in `lease::table_moves`.
 
 mod calls;
 mod directory;
@@ -30,6 +29,7 @@ mod error;
 mod groups;
 mod manifest;
 mod member;
+mod moves;
 mod orphans;
 mod queue;
 mod reference;

@@ -5,10 +5,11 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 
+use super::moves::{self, Claimed, Freed, parts_per_commit};
 use super::{Failure, ParcelError};
 use crate::cache::{Refiller, Refusal};
 use crate::layout::{EntryId, Link, Part};
-use crate::lease::{Claimed, Freed, Seat, parts_per_commit};
+use crate::lease::Seat;
 use crate::notify::Notify;
 use crate::ring::SlotRef;
 use crate::{Branch, Connection, Fault};
@@ -81,8 +82,6 @@ pub(crate) struct Queue {
     waiting: RefCell<VecDeque<Rc<Request>>>,
     /// The requests that the driver has begun. They stay here while a session is broken.
     begun: RefCell<Vec<Rc<Request>>>,
-    /// The slots that the seals among those have claimed.
-    claims: RefCell<Vec<SlotRef>>,
     work: Notify,
 }
 
@@ -125,7 +124,7 @@ impl Queue {
         refiller: &Refiller,
     ) -> Result<(), Fault> {
         // If a broken session has left requests, the resume has decided them.
-        self.settle(conn, seat.take_seal(), refiller);
+        self.settle(conn, seat.take_filled(), refiller);
         self.begin(conn, refiller);
         let begun = self.begun.borrow().clone();
         match begun.first().map(|first| first.group()) {
@@ -136,7 +135,7 @@ impl Queue {
                 self.begun.take();
             }
         }
-        self.settle(conn, seat.take_seal(), refiller);
+        self.settle(conn, seat.take_filled(), refiller);
         if !self.is_idle() {
             self.work.notify();
         }
@@ -146,7 +145,6 @@ impl Queue {
     /// Hears that the seat is lost. A seal that was in doubt may have been committed all the same,
     /// so its pages are left alone. The cache has forgotten them.
     pub fn lose_lease(&self) {
-        self.claims.take();
         for request in self.begun.take().into_iter().chain(self.waiting.take()) {
             match request.work {
                 Work::Seal { lease, .. } => request.refuse(Refusal::LeaseLost(lease)),
@@ -193,12 +191,11 @@ impl Queue {
             Work::Free { .. } => None,
         });
         let server = conn.server;
-        let error = match seat.claim_for_parts(conn, group, begun.len()).await? {
+        let error = match moves::claim_for_parts(seat, conn, group, begun.len()).await? {
             Claimed::Slots(slots) if slots.is_empty() => return Ok(()),
             Claimed::Slots(slots) => {
-                let parts: Vec<_> = parts.take(slots.len()).collect();
-                self.claims.replace(slots);
-                return seat.seal(conn, group, &parts).await;
+                let parts: Vec<_> = slots.into_iter().zip(parts).collect();
+                return moves::seal(seat, conn, group, &parts).await;
             }
             Claimed::TableFull => ParcelError::TableFull { server },
             Claimed::GroupEnded => ParcelError::GroupEnded { server },
@@ -210,10 +207,10 @@ impl Queue {
         Ok(())
     }
 
-    /// Ends the requests that were begun. The first ones are sealed if their commit has won.
-    fn settle(&self, conn: &Connection, is_committed: bool, refiller: &Refiller) {
+    /// Ends the requests that were begun. The first ones are sealed in the `filled` slots.
+    fn settle(&self, conn: &Connection, filled: Vec<SlotRef>, refiller: &Refiller) {
         let (server, format_id) = (conn.server, conn.layout.format_id);
-        let mut sealed = self.claims.take().into_iter().filter(|_| is_committed);
+        let mut sealed = filled.into_iter();
         for request in self.begun.take() {
             match (&request.work, sealed.next()) {
                 (Work::Seal { part, .. }, Some(SlotRef { slot, word })) => {
@@ -233,7 +230,9 @@ async fn free(conn: &Connection, seat: &mut Seat, begun: &[Rc<Request>]) -> Resu
         Work::Free { link, .. } => Some(SlotRef { slot: link.slot, word: link.sealed() }),
         Work::Seal { .. } => None,
     });
-    for (request, freed) in begun.iter().zip(seat.free(conn, &parts.collect::<Vec<_>>()).await?) {
+    for (request, freed) in
+        begun.iter().zip(moves::free(seat, conn, &parts.collect::<Vec<_>>()).await?)
+    {
         request.end(match freed {
             Freed::Done => Outcome::Freed,
             Freed::NotYet => {

@@ -1,0 +1,76 @@
+//! Gives and takes of slots that no ticket names. The caller chooses the slots, and knows what their
+//! bodies look like. The steps are those of [`moves`](super::moves), and so is what a crash leaves.
+
+use keelring_verbs::{Replies, WorkList};
+
+use super::moves::Commit;
+use super::seat::Seat;
+use crate::layout::OwnerTag;
+use crate::ring::{Claims, SlotRef};
+use crate::{Connection, Fault};
+
+impl Seat {
+    /// Finishes the last transaction. Gives the tag for new claims, unless the seat may make none now.
+    pub async fn prepare_to_claim(&mut self, conn: &Connection) -> Result<Option<OwnerTag>, Fault> {
+        self.finish(conn).await?;
+        self.renew_or_yield(conn).await?;
+        let may_claim = self.may_commit(conn).await? && conn.now() <= self.lease.writable_until();
+        Ok(may_claim.then(|| self.lease.owner_tag()))
+    }
+
+    /// Step 2: posts `work`, whose CASes try to make these claims. The caller must add each claim
+    /// that has won to the [`Claims`] that this gives.
+    pub async fn claim(
+        &mut self,
+        conn: &Connection,
+        work: WorkList,
+        claims: &[SlotRef],
+    ) -> Result<(Replies, &mut Claims), Fault> {
+        self.transaction.claims.in_doubt = claims.to_vec();
+        let replies = self.keep_during(conn, conn.post(work)).await?;
+        self.transaction.claims.in_doubt.clear();
+        Ok((replies, &mut self.transaction.claims))
+    }
+
+    /// Gives up the claims that have won.
+    pub async fn unclaim(&mut self, conn: &Connection) -> Result<(), Fault> {
+        self.withdraw(conn, None);
+        self.finish(conn).await
+    }
+
+    /// Step 3: commits the claims behind `work`, which writes the pages `gave` into the FILLING
+    /// slots. Says whether anything moved.
+    pub async fn commit_claims(
+        &mut self,
+        conn: &Connection,
+        work: WorkList,
+        gave: &[u32],
+    ) -> Result<bool, Fault> {
+        self.transaction.let_go_of_unreadable(conn, &mut Vec::new()).await?;
+        if !self.transaction.has_claims() {
+            return Ok(false);
+        }
+        let commit =
+            Commit::new(&conn.layout, &mut self.ledger, &self.transaction.claims, &[], gave);
+        self.commit_behind(conn, work, commit).await
+    }
+
+    /// Step 4, behind the verbs in `work`.
+    pub async fn finish_behind(
+        &mut self,
+        conn: &Connection,
+        mut work: WorkList,
+    ) -> Result<(), Fault> {
+        self.transaction.due.iter().for_each(|cas_op| cas_op.add_to(&mut work));
+        conn.post(work).await?;
+        self.transaction.due.clear();
+        Ok(())
+    }
+
+    /// The slots whose gives have committed since the last call, so that their pages have left our
+    /// ledger. After a broken session, only the resume knows that.
+    pub fn take_filled(&mut self) -> Vec<SlotRef> {
+        assert!(!self.transaction.is_staged(), "a commit in doubt is settled by a resume");
+        std::mem::take(&mut self.filled)
+    }
+}
