@@ -26,3 +26,18 @@ The script `crowd` of the suite `groups` has 48 clients from 40 us to 200 ms awa
 - A joiner waited up to 500 ms for any claimed entry that had no name yet, in case that was its own group. Near joins then took 100 to 200 ms behind distant creators of other names. Safety never needed
   that wait, so it is now four of the joiner's own round trips.
 - The share was first derived from the estimated number of clients. That estimate counts the dead until their seats are reclaimed. After a mass crash up to 182 groups were still there 9 s later.
+
+## Measured
+
+`keelring-lab groups` runs 16 clients and a warden against four TCP servers of Tidewell's size. This run shared 32 cores with a load average of about 100, so the times are upper bounds.
+
+| What | Before, as an outside review found it | Now |
+|---|---|---|
+| Groups alive, and new ones a second | 1,024 in any 32 s | 5,000, and 50 for 40 s |
+| A join and a close, at the median and at p99 | | 3.8 and 14 ms; 18 and 35 ms |
+| Groups that end together | 200 in 27 s | 5,000 in 5.8 s, of which 4.9 s are the keep time |
+| Freeing 64 GiB with one call | no end in 30 s | 2.2 s; the seal took 2.0 s, and opening the parcel 2.5 s |
+
+The benchmark's first run ended with "some groups do not end". It had closed all its clients and started no warden, so nobody was watching.
+
+Opening a parcel reads all its parts, even for a small range. A reader of a huge parcel should therefore keep it open.

@@ -98,6 +98,9 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 85 | [The second look travels behind the pages](85-the-second-look-travels-behind-the-pages.md) | stands |
 | 110 | [A group is its record](110-a-group-is-its-record.md) | stands |
 | 111 | [Thousands of groups](111-thousands-of-groups.md) | stands |
+| 112 | [Many parcels in one call](112-many-parcels-in-one-call.md) | stands |
+| 113 | [A warden frees the parts of a seal that was cut off](113-a-warden-frees-orphans.md) | stands |
+| 114 | [A seal is an ordinary give](114-a-seal-is-an-ordinary-give.md) | stands |
 | 86 | [What the simulator found in parcels](86-what-the-simulator-found-in-parcels.md) | stands |
 
 ## The memory node and RDMA
