@@ -18,8 +18,7 @@ pub(crate) use store::{catch_up, initial, load_testimony, try_store};
 
 use crate::layout::{ClientId, NAME_LEN_MAX};
 
-/// The most servers in a pool. They are numbered from zero.
-pub const SERVERS_MAX: usize = 32;
+pub use crate::layout::SERVERS_MAX;
 
 /// The longest `host:port` of a server, in bytes.
 pub const ADDRESS_LEN_MAX: usize = 255;
