@@ -179,7 +179,7 @@ fn move_huge(client: &Client, len: u64) -> Result<[f64; 3]> {
         check_interrupt()?;
         client.grab_exact((count - pages.len()).min(1 << 16), PATIENCE, &mut pages)?;
     }
-    let (parcel, seal) = timed(|| group.seal(b"", pages, len))?;
+    let (parcel, seal) = timed(|| group.seal(b"", &mut pages, len))?;
     let (_, open) = timed(|| client.open_parcel(&parcel))?;
     let ((), free) = timed(|| client.free_parcels(&[parcel]))?;
     Ok([seal, open, free].map(|took| took.as_secs_f64()))
