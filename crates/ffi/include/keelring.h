@@ -338,10 +338,15 @@ enum keelring_status keelring_leave_group(struct keelring_group *group);
 enum keelring_status keelring_close_group(const struct keelring_group *group);
 
 // Calls `visit` for each of the group's parcels, in the order of their keys. It fails, and visits
-// none, unless every server answers.
+// none, unless every server answers. It gives KEELRING_GONE once a server has lost its share of the group.
 enum keelring_status keelring_list_parcels(const struct keelring_group *group,
                                            keelring_parcel_visitor visit,
                                            void *context);
+
+// The same, but leaves out the parcels that were lost with a server.
+enum keelring_status keelring_list_surviving_parcels(const struct keelring_group *group,
+                                                     keelring_parcel_visitor visit,
+                                                     void *context);
 
 // Makes a parcel of `len` bytes. The key is for keelring_list_parcels(), has up to
 // KEELRING_KEY_MAX bytes, and need not be unique.

@@ -165,7 +165,7 @@ pub unsafe extern "C" fn keelring_close_group(group: *const Group) -> Status {
 }
 
 /// Calls `visit` for each of the group's parcels, in the order of their keys. It fails, and visits
-/// none, unless every server answers.
+/// none, unless every server answers. It gives KEELRING_GONE once a server has lost its share of the group.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn keelring_list_parcels(
     group: *const Group,
@@ -173,13 +173,37 @@ pub unsafe extern "C" fn keelring_list_parcels(
     context: *mut c_void,
 ) -> Status {
     // SAFETY: the header's rules for pointers.
-    call(|| unsafe {
-        let visit = visit.ok_or_else(|| args::null("visit"))?;
-        for listed in borrow(group, "group")?.0.list()? {
+    call(|| unsafe { visit_all(group, keelring::Group::list, visit, context) })
+}
+
+/// The same, but leaves out the parcels that were lost with a server.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn keelring_list_surviving_parcels(
+    group: *const Group,
+    visit: ParcelVisitor,
+    context: *mut c_void,
+) -> Status {
+    // SAFETY: the header's rules for pointers.
+    call(|| unsafe { visit_all(group, keelring::Group::list_surviving, visit, context) })
+}
+
+/// # Safety
+///
+/// The header's rules for pointers hold.
+unsafe fn visit_all(
+    group: *const Group,
+    list: fn(&keelring::Group) -> keelring::Result<Vec<keelring::ListedParcel>>,
+    visit: ParcelVisitor,
+    context: *mut c_void,
+) -> Result {
+    let visit = visit.ok_or_else(|| args::null("visit"))?;
+    // SAFETY: the caller's promise.
+    unsafe {
+        for listed in list(&borrow(group, "group")?.0)? {
             visit(context, listed.key.as_ptr().cast(), listed.key.len(), &listed.reference.into());
         }
-        Ok(())
-    })
+    }
+    Ok(())
 }
 
 /// Makes a parcel of `len` bytes. The key is for keelring_list_parcels(), has up to

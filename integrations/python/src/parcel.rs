@@ -131,8 +131,10 @@ impl Group {
     }
 
     /// Lists the key and the reference of each parcel.
-    fn parcels(&self, py: Python<'_>) -> PyResult<Vec<(Vec<u8>, ParcelRef)>> {
-        let parcels = self.group.call(py, |group| Ok(group.list()?))?;
+    #[pyo3(signature = (*, surviving = false))]
+    fn parcels(&self, py: Python<'_>, surviving: bool) -> PyResult<Vec<(Vec<u8>, ParcelRef)>> {
+        let list = if surviving { keelring::Group::list_surviving } else { keelring::Group::list };
+        let parcels = self.group.call(py, |group| Ok(list(group)?))?;
         Ok(parcels.into_iter().map(|parcel| (parcel.key, ParcelRef(parcel.reference))).collect())
     }
 

@@ -52,6 +52,7 @@ def test_a_batch_fills_every_buffer(client, group):
     with pytest.raises(keelring.ParcelGoneError):
         client.read_parcels_into(reads)
 
+    assert group.parcels(surviving=True) == group.parcels()
     ranges = [(reference, 8, 16) for reference, _, _ in reads]
     results = client.read_parcels(ranges, return_exceptions=True)
     assert isinstance(results.pop(7), keelring.ParcelGoneError)

@@ -54,6 +54,9 @@ fn parcels_are_sealed_in_three_ways_and_read_by_another_client() {
         assert_eq!(keelring_list_parcels(group, None, null_mut()), KEELRING_INVALID);
         ok(keelring_list_parcels(group, Some(collect), (&raw mut listed).cast()));
         assert_eq!(listed, [(b"a".to_vec(), a), (b"b".to_vec(), b), (b"c".to_vec(), c)]);
+        let mut surviving = Vec::<(Vec<u8>, ParcelRef)>::new();
+        ok(keelring_list_surviving_parcels(group, Some(collect), (&raw mut surviving).cast()));
+        assert_eq!(surviving, listed);
         for reference in [a, b, c] {
             copy.fill(0);
             ok(keelring_parcel_len(&reference, &mut len));

@@ -144,8 +144,12 @@ class Group:
     def seal(self, pages: Pages, size: int, *, key: bytes = b"") -> ParcelRef:
         """Makes a parcel of the first `size` bytes of pages, without a copy, and uses them up."""
 
-    def parcels(self) -> list[tuple[bytes, ParcelRef]]:
-        """Lists the key and the reference of each parcel."""
+    def parcels(self, *, surviving: bool = False) -> list[tuple[bytes, ParcelRef]]:
+        """Lists the key and the reference of each parcel.
+
+        Once a server has lost its share of the group, this raises `ParcelGoneError`. With
+        `surviving`, it leaves out the lost parcels instead.
+        """
 
     def leave(self) -> None:
         """Stops keeping the group alive. This frees nothing."""
