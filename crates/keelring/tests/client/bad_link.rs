@@ -1,6 +1,7 @@
 //! Links that make a close difficult.
 
 use std::cell::Cell;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use tokio::time::sleep;
 
 /// Longer than a closing client waits for a silent server, as a close with many pages is.
 const SLOW_CLOSE: Duration = Duration::from_millis(1_200);
+const QUEUEING: Duration = Duration::from_millis(200);
 const OUTAGE: Duration = Duration::from_millis(200);
 
 thread_local! {
@@ -41,6 +43,8 @@ pub enum Trouble {
     Hiccup,
     /// The CAS with which a close leaves the seat is executed, and then the link breaks.
     LastReplyLost,
+    /// Every commit waits in a queue, and the most bytes that one of them wrote are noted here.
+    Queue(&'static AtomicUsize),
     /// Everything works, but each commit of a give is held up for this long.
     Crawl(Duration),
 }
@@ -88,6 +92,13 @@ impl Interceptor for BadLink {
                     inner.post(work).await?;
                     HAS_LOST_REPLY.set(true);
                     Err(InDoubt("the reply was lost".into()))
+                })
+            }
+            Trouble::Queue(largest) if is_at("give.commit") || is_at("take.commit") => {
+                largest.fetch_max(work.payload().len(), Relaxed);
+                Box::pin(async {
+                    sleep(QUEUEING).await;
+                    inner.post(work).await
                 })
             }
             Trouble::Crawl(delay) if is_at("give.commit") => Box::pin(async move {

@@ -9,8 +9,8 @@ mod transfers;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use bad_link::Trouble;
@@ -321,4 +321,18 @@ fn a_close_whose_last_reply_is_lost_reports_no_lost_lease() {
     fixture.assert_all_free();
     let log = LOG.0.lock().unwrap();
     assert!(log.len() == 1 && log[0].contains("the reply was lost"), "{log:?}");
+}
+
+/// A commit of 32 batches would write at least 128 KiB.
+#[test]
+fn a_client_that_fills_and_closes_behind_a_queue_keeps_its_commits_small() {
+    static LARGEST: AtomicUsize = AtomicUsize::new(0);
+    let fixture = Fixture::new(1, Geometry::new(1 << 20));
+    let options = bad_link::options(Trouble::Queue(&LARGEST));
+    let (client, mut held) = (Client::connect(&fixture.pool, options).unwrap(), Vec::new());
+    client.grab_exact(70_000, TIMEOUT, &mut held).unwrap();
+    client.close().unwrap();
+    fixture.assert_all_free();
+    let largest = LARGEST.load(Relaxed);
+    assert!((32 << 10..96 << 10).contains(&largest), "a commit wrote {largest} bytes");
 }
