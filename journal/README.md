@@ -26,6 +26,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 16 | [Draw tickets by FAA, and by CAS only in a shallow lane](16-draw-tickets-by-faa.md) | stands |
 | 17 | [Lists of ids with a ledger, in place of owner words](17-lists-of-ids-not-owner-words.md) | stands |
 | 19 | [Batches of 1,024 ids, eight lanes, and a long linger](19-the-default-geometry.md) | partly superseded by 41 |
+| 165 | [What the background thread pays for each page and each round trip](165-what-the-background-thread-pays-for.md) | stands |
 
 ## Leases, failure detection and recovery
 
@@ -40,6 +41,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 52 | [Each client watches as far as its sixteenth running successor](52-each-client-watches-sixteen-successors.md) | stands |
 | 53 | [An idle client renews every 450 ms, and the keep-alive is acknowledged sooner](53-an-idle-client-renews-every-450-ms.md) | stands |
 | 54 | [A lease is renewed beside long work, and a slow reclaimer gives way](54-renew-beside-long-work.md) | stands |
+| 168 | [A commit grows only while it meets no queue](168-a-commit-grows-only-while-it-meets-no-queue.md) | stands |
 | 95 | [A node that is behind says so, and a client keeps its place in the queue](95-a-node-that-is-behind-says-so.md) | stands |
 | 100 | [The fast grab's "closed" is a state, and never a time](100-a-closed-window-is-a-state.md) | stands |
 | 101 | [A holder word names each seat's client](101-a-holder-word-names-each-seats-client.md) | stands |
@@ -141,6 +143,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 73 | [A forked child is refused](73-a-forked-child-is-refused.md) | stands |
 | 74 | [Warm calls through C touch no fresh memory](74-warm-calls-touch-no-fresh-memory.md) | stands |
 | 75 | [Two bits for a handle](75-two-bits-for-a-handle.md) | stands |
+| 166 | [A warm grab touches few pages of memory](166-a-warm-grab-touches-five-pages.md) | stands; the target is missed through C |
+| 167 | [A scattered return is one cache miss, so it must be short](167-a-return-is-one-cache-miss.md) | stands; the aim is missed |
 | 87 | [Every Python object owns its value through one guarded handle](87-one-guarded-handle-for-python.md) | stands |
 | 88 | [Dask's driver keeps the references to a shuffle's parcels](88-the-dask-driver-keeps-the-references.md) | stands |
 
@@ -154,6 +158,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 25 | [Model-check the hand-offs between threads, with loom](25-model-check-the-hand-offs.md) | stands |
 | 33 | [Count lost pages only after every client has stopped](33-count-lost-pages-after-all-have-stopped.md) | stands |
 | 77 | [What the checkers excuse](77-what-the-checkers-excuse.md) | stands |
+| 169 | [A slow grab is excused only by its own wait for a core](169-a-slow-grab-is-excused-only-by-its-own-wait.md) | stands |
 | 78 | [Faults that leave a process running](78-faults-that-leave-a-process-running.md) | stands |
 | 94 | [Find the cause of every rare failure of the fault tests](94-why-the-fault-tests-failed.md) | stands |
 | 155 | [Check for starvation, at the size of the real fleet](155-check-for-starvation.md) | stands |
