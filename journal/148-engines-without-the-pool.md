@@ -21,7 +21,7 @@ DataFusion does not count. `Stream::drain_local` therefore moves those bytes to 
 
 ## Dask
 
-The first version handed the whole call to `DataFrame.merge` or `DataFrame.shuffle`. It passed its tests, and was wrong in two ways.
+The first version (`6abae0b`) handed the whole call to `DataFrame.merge` or `DataFrame.shuffle`. It passed its tests, and was wrong in two ways.
 
 - Dask's hash parts some keys that pandas matches. We joined 300 times in seconds with the same times in nanoseconds, and Dask's merge gave 49 rows of 300.
   A job's answer would have depended on how full the pool was.
@@ -29,6 +29,9 @@ The first version handed the whole call to `DataFrame.merge` or `DataFrame.shuff
 
 Now our own code always places the rows. Without the pool, the pickled blocks travel through `set_index` with fixed divisions, which is Dask's own shuffle.
 The tests of awkward data run both ways. The price is that Dask cannot broadcast a small side, or move a filter in front of such a join.
+
+The second version (`88c2a25`) shuffled each side on its own, and `scripts/dask` then failed in the `assign` after the join. Dask doubts that two columns of a
+frame belong together if that frame has two sources, and aligns them by their index. Both sides now travel in one shuffle.
 
 The whole stage starts again after the first refusal, and its parcels are freed. To keep the stored blocks and send only the rest through Dask would save work. But the job would then
 hold a full pool and depend on both paths. This was compared on paper only.

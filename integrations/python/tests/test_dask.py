@@ -119,6 +119,18 @@ def test_a_side_may_be_pandas_and_have_its_times_in_another_unit(either, npartit
     assert_same_rows(joined, left.merge(right, on="key"))
 
 
+def test_a_result_can_be_worked_on_like_any_data_frame(either):
+    def work(joined):
+        return joined.assign(row=joined.row_x * 1000 + joined.row_y, more=joined.row_x + 1)
+
+    left, right = sample(90, 40, 21), sample(80, 40, 22).rename_axis("id")
+    sources = dd.from_pandas(left, 3), dd.from_pandas(right, 4)
+    assert_same_rows(work(either.merge(*sources, on="key")), work(left.merge(right, on="key")))
+    shuffled = either.shuffle(sources[1], "key").reset_index()
+    assert list(shuffled.columns) == ["id", "key", "row"]
+    assert_same_rows(shuffled, right.reset_index())
+
+
 def test_rows_go_to_the_same_partitions_without_a_pool(exchange):
     def placement(exchange):
         shuffled = exchange.shuffle(dd.from_pandas(sample(300, 99, 16), 9), "key", npartitions=4)

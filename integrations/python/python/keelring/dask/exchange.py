@@ -11,6 +11,7 @@ If the pool cannot take the rows, the driver frees what was stored, and `fallbac
 """
 
 import contextlib
+import functools
 import os
 import uuid
 import warnings
@@ -77,7 +78,7 @@ class Exchange:
         partitioning.check_keys(make_meta(frame), keys)
         if readers := self._store([(frame, keys)], count):
             return _from_reduce_tasks(readers[0], count, make_meta(frame))
-        return fallback.shuffle(frame, keys, count, None)
+        return fallback.shuffle([(frame, keys)], count, lambda rows: rows, make_meta(frame))
 
     def merge(
         self,
@@ -122,8 +123,8 @@ class Exchange:
         sides, count = [(left, left_keys), (right, right_keys)], _count(npartitions, left, right)
         if readers := self._store(sides, count):
             return _from_reduce_tasks(tasks.Joiner(readers[0], readers[1], options), count, meta)
-        shuffled = (fallback.shuffle(*side, count, shuffle_method) for side in sides)
-        return fallback.join(*shuffled, options=options, meta=meta)
+        join = functools.partial(pd.merge, **options)
+        return fallback.shuffle(sides, count, join, meta, shuffle_method)
 
     @property
     def nbytes(self) -> int:

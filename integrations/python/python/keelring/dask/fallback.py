@@ -6,7 +6,7 @@ parts some keys that pandas matches, such as equal times in different units.
 
 import functools
 import pickle
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable, Sequence
 from typing import Any
 
 import dask.dataframe as dd
@@ -17,35 +17,36 @@ from dask.dataframe.utils import make_meta
 from keelring.dask import partitioning
 
 
-def shuffle(frame: Any, keys: list[Hashable], npartitions: int, method: str | None) -> Any:
-    """Returns a lazy data frame with the rows of `frame`, placed by their keys."""
-    meta = make_meta(frame)
-    blocks = frame.map_partitions(
-        _pack, keys, npartitions, meta=_pack(meta, keys, npartitions), enforce_metadata=False
-    )
-    divisions = list(range(npartitions + 1))
-    placed = blocks.set_index("target", divisions=divisions, shuffle_method=method)
-    return placed.map_partitions(
-        functools.partial(_unpack, meta), meta=meta, clear_divisions=True, enforce_metadata=False
-    )
+def shuffle(
+    sides: Sequence[tuple[Any, list[Hashable]]],
+    npartitions: int,
+    combine: Callable[..., Any],
+    meta: Any,
+    method: str | None = None,
+) -> Any:
+    """Places each side's rows by its keys, and combines the sides of each partition. It is lazy."""
+    metas, packed = [make_meta(frame) for frame, _ in sides], []
+    for number, (frame, keys) in enumerate(sides):
+        pack = functools.partial(_pack, number, keys, npartitions)
+        packed.append(frame.map_partitions(pack, meta=pack(metas[number]), enforce_metadata=False))
+    # All sides share one shuffle. If the result had two sources, Dask would doubt that its columns
+    # belong together, and would align them by their index for every `assign`.
+    blocks = dd.concat([side.clear_divisions() for side in packed], ignore_unknown_divisions=True)
+    placed = blocks.set_index("target", divisions=[*range(npartitions + 1)], shuffle_method=method)
+    unpack = functools.partial(_unpack, metas, combine)
+    return placed.map_partitions(unpack, meta=meta, clear_divisions=True, enforce_metadata=False)
 
 
-def join(*sides: Any, options: dict[str, Any], meta: Any) -> Any:
-    """Joins two shuffled data frames, partition by partition."""
-    merge = functools.partial(pd.merge, **options)
-    return dd.map_partitions(
-        merge, *sides, meta=meta, align_dataframes=False, enforce_metadata=False
-    )
+def _pack(side: int, keys: list[Hashable], npartitions: int, frame: Any) -> Any:
+    blocks = partitioning.split(frame, keys, npartitions)
+    rows = [(target, side, pickle.dumps(block, protocol=5)) for target, block in blocks]
+    dtypes = {"target": "int64", "side": "int64", "block": "object"}
+    return pd.DataFrame(rows, columns=list(dtypes)).astype(dtypes)
 
 
-def _pack(frame: Any, keys: list[Hashable], npartitions: int) -> Any:
-    blocks = dict(partitioning.split(frame, keys, npartitions))
-    pickles = pd.Series(
-        [pickle.dumps(block, protocol=5) for block in blocks.values()], dtype=object
-    )
-    return pd.DataFrame({"target": pd.Series(list(blocks), dtype="int64"), "block": pickles})
-
-
-def _unpack(meta: Any, blocks: Any) -> Any:
-    frames = [pickle.loads(block) for block in blocks["block"]]
-    return concat(frames) if frames else meta.copy()
+def _unpack(metas: list[Any], combine: Callable[..., Any], blocks: Any) -> Any:
+    sides = []
+    for side, meta in enumerate(metas):
+        frames = [pickle.loads(block) for block in blocks["block"][blocks["side"] == side]]
+        sides.append(concat(frames) if frames else meta.copy())
+    return combine(*sides)
