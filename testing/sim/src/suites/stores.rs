@@ -105,7 +105,7 @@ async fn rolling_restart(pool: &[Rc<World>], storer: &Storer) {
             2 => {}
             _ => {
                 restart_now();
-                world.sleep(ms(200)).await;
+                world.sleep(span / 3).await;
             }
         }
         let mut store = storer.store(options);
