@@ -20,3 +20,8 @@ The alternatives were compared on paper.
 
 `keelring-lab groups` reads 1,000 bytes of each of 5,000 parcels over loopback TCP, on a busy machine. That took 0.50 s with a call for each, and 0.035 s with one call.
 A test counts the steps: one for each level of links, and one for the bytes. A channel has a bounded number of READs in flight, so a step of many thousands of reads takes several round trips.
+
+## A false report of damage
+
+Seed 720002964 of `parcels` found a stale reference that read as `Corrupt`. The reader had taken the server's layout before a format, and its READs met a new part under the same stamp. That part's checksum covers the new
+format. A reader now compares the format again before it reports damage. A unit test has the case. It has no planted bug, since the suite reached it in about one seed of tens of thousands.

@@ -398,7 +398,10 @@ async fn is_damaged<R: Remote>(remote: &R, link: Link, layout: &Layout) -> Resul
         (span(layout.part(link.slot), Part::LEN), span(layout.slot(link.slot), 8));
     let (mut body, mut word, sealed) = (vec![0; Part::LEN], [0; 8], link.sealed());
     remote.read_in_turn(vec![(&body_at, &mut body)], (&word_at, &mut word)).await?;
-    Ok(u64::from_le_bytes(word) == sealed.word()
+    // After a format, another part can have the same stamp. Its checksum covers the new format.
+    let format_id = layout_of(remote, link.server.into()).await?.map(|it| it.format_id);
+    Ok(format_id == Some(layout.format_id)
+        && u64::from_le_bytes(word) == sealed.word()
         && layout.decode_part(link.slot, sealed.stamp, &body).is_none())
 }
 
@@ -420,6 +423,8 @@ mod tests {
         /// How many of the next READs of a body are torn.
         torn_reads: Cell<u32>,
         round_trips: Cell<u32>,
+        /// Whether the first answer about a layout is that of an earlier format.
+        is_layout_stale: Cell<bool>,
     }
 
     fn layout() -> Layout {
@@ -453,7 +458,11 @@ mod tests {
         }
 
         async fn layout(&self, _: usize) -> Result<Layout, Failure> {
-            Ok(layout())
+            Ok(if self.is_layout_stale.take() {
+                Layout::new(layout().geometry, 6)
+            } else {
+                layout()
+            })
         }
 
         async fn read_in_turn(
@@ -514,6 +523,14 @@ mod tests {
         assert_eq!(servers.load(root, 1).err(), Some(ParcelError::Gone.into()));
         servers.torn_reads.set(u32::MAX);
         assert_eq!(servers.load(root, 2).err(), Some(ParcelError::Corrupt { server: 0 }.into()));
+    }
+
+    #[test]
+    fn a_part_of_a_later_format_under_the_same_stamp_is_not_corrupt() {
+        let servers = Servers::default();
+        let root = seal_across(&servers, 2);
+        servers.is_layout_stale.set(true);
+        assert_eq!(servers.load(root, 1).err(), Some(ParcelError::Gone.into()));
     }
 
     #[test]
