@@ -1,0 +1,140 @@
+//! The methods of the Scala class `Native`. An error or a panic becomes a `RuntimeException`.
+
+mod session;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use jni::errors::ThrowRuntimeExAndDefault;
+use jni::objects::{JByteArray, JIntArray, JLongArray, JObject, JObjectArray, JString};
+use jni::{Env, EnvUnowned};
+use keelring::ParcelRef;
+use session::{Range, Session, Settings};
+
+/// Java has a number in place of a pointer, so a task that outlives its executor gets an error.
+static SESSIONS: Mutex<BTreeMap<i64, Arc<Session>>> = Mutex::new(BTreeMap::new());
+
+fn session(id: i64) -> Result<Arc<Session>> {
+    SESSIONS.lock().unwrap().get(&id).cloned().context("Spark has stopped")
+}
+
+fn run<'a, T: Default>(mut env: EnvUnowned<'a>, work: impl FnOnce(&mut Env<'a>) -> Result<T>) -> T {
+    env.with_env(|env| {
+        work(env).or_else(|error| env.throw(format!("{error:#}")).map(|()| T::default()))
+    })
+    .resolve::<ThrowRuntimeExAndDefault>()
+}
+
+fn references(env: &Env, bytes: &JByteArray) -> Result<Vec<ParcelRef>> {
+    let bytes = env.convert_byte_array(bytes)?;
+    Ok(bytes.chunks(ParcelRef::LEN).map(ParcelRef::from_bytes).collect::<Result<_, _>>()?)
+}
+
+#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_open")]
+extern "system" fn open(
+    env: EnvUnowned,
+    _: JObject,
+    pool_file: JString,
+    group: JString,
+    keep_ms: i64,
+    timeout_ms: i64,
+) -> i64 {
+    static NEXT_ID: AtomicI64 = AtomicI64::new(1);
+    run(env, |env| {
+        let session = Session::new(Settings {
+            pool_file: pool_file.try_to_string(env)?,
+            group: group.try_to_string(env)?,
+            keep: Duration::from_millis(keep_ms.try_into()?),
+            timeout: Duration::from_millis(timeout_ms.try_into()?),
+        });
+        let id = NEXT_ID.fetch_add(1, Relaxed);
+        SESSIONS.lock().unwrap().insert(id, Arc::new(session));
+        Ok(id)
+    })
+}
+
+#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_join")]
+extern "system" fn join(env: EnvUnowned, _: JObject, id: i64) {
+    run(env, |_| session(id)?.join())
+}
+
+/// Gives the parcel's reference, followed by one byte for its server.
+#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_put")]
+extern "system" fn put<'a>(
+    env: EnvUnowned<'a>,
+    _: JObject,
+    id: i64,
+    shuffle: i32,
+    path: JString,
+    index: JByteArray,
+) -> JByteArray<'a> {
+    run(env, |env| {
+        let (path, index) = (path.try_to_string(env)?, env.convert_byte_array(index)?);
+        let parcel = session(id)?.put(shuffle, &path, &index)?;
+        Ok(env
+            .byte_array_from_slice(&[&parcel.to_bytes()[..], &[parcel.server() as u8]].concat())?)
+    })
+}
+
+/// `ranges` has an offset and a length for each parcel. If any read fails, the result is null, and
+/// `errors` has the reason for one range of each server that failed.
+#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_read")]
+extern "system" fn read<'a>(
+    env: EnvUnowned<'a>,
+    _: JObject,
+    id: i64,
+    parcels: JByteArray,
+    ranges: JLongArray,
+    errors: JObjectArray<JString>,
+) -> JByteArray<'a> {
+    run(env, |env| {
+        let mut numbers = vec![0; ranges.len(env)?];
+        ranges.get_region(env, 0, &mut numbers)?;
+        let ranges = references(env, &parcels)?.into_iter().zip(numbers.chunks(2));
+        let ranges =
+            ranges.map(|(parcel, at)| Range { parcel, offset: at[0], len: at[1] as usize });
+        match session(id)?.read(&ranges.collect::<Vec<_>>()) {
+            Ok(bytes) => Ok(env.byte_array_from_slice(&bytes)?),
+            Err(failures) => {
+                for (at, why) in failures.into_values() {
+                    let why = env.new_string(why)?;
+                    errors.set_element(env, at, why)?;
+                }
+                Ok(JByteArray::default())
+            }
+        }
+    })
+}
+
+#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_free")]
+extern "system" fn free(env: EnvUnowned, _: JObject, id: i64, parcels: JByteArray) {
+    run(env, |env| session(id)?.free(&references(env, &parcels)?))
+}
+
+#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_sweep")]
+extern "system" fn sweep(env: EnvUnowned, _: JObject, id: i64, dropped: JIntArray) {
+    run(env, |env| {
+        let mut shuffles = vec![0; dropped.len(env)?];
+        dropped.get_region(env, 0, &mut shuffles)?;
+        session(id)?.sweep(&shuffles)
+    })
+}
+
+#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_closeGroup")]
+extern "system" fn close_group(env: EnvUnowned, _: JObject, id: i64) {
+    run(env, |_| session(id)?.close_group())
+}
+
+/// The client closes when the last call that uses it has returned.
+#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_close")]
+extern "system" fn close(env: EnvUnowned, _: JObject, id: i64) {
+    let session = SESSIONS.lock().unwrap().remove(&id);
+    run(env, |_| {
+        drop(session);
+        Ok(())
+    })
+}

@@ -1,0 +1,188 @@
+//! What one JVM of a Spark application does in the pool.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use keelring::{
+    Client, Error, Group, Options, PAGE_SIZE, Parcel, ParcelError, ParcelRead, ParcelRef, Pool,
+    StoreOptions,
+};
+use quick_cache::{Weighter, sync::Cache};
+
+/// A large file is stored in pieces of this size, and each piece has the whole timeout.
+const PIECE_LEN: usize = 64 << 20;
+
+/// Open parcels may take about this much memory, which is enough for 64 GiB of map output.
+const OPEN_BYTES_MAX: u64 = 128 << 20;
+
+/// Some bytes of a parcel. A negative offset counts from the parcel's end.
+pub struct Range {
+    pub parcel: ParcelRef,
+    pub offset: i64,
+    pub len: usize,
+}
+
+/// For each server that failed a read, the place of one such range in the call, and the reason.
+pub type Failures = HashMap<usize, (usize, String)>;
+
+pub struct Settings {
+    pub pool_file: String,
+    pub group: String,
+    pub keep: Duration,
+    pub timeout: Duration,
+}
+
+pub struct Session {
+    settings: Settings,
+    client: OnceLock<Client>,
+    /// The last group is the current one. The others have ended on some server, and stay joined for
+    /// the sake of their parcels on the other servers.
+    groups: Mutex<Vec<Group>>,
+    must_join: AtomicBool,
+    open: Cache<ParcelRef, Parcel, ListOfPages>,
+}
+
+#[derive(Clone)]
+struct ListOfPages;
+
+impl Weighter<ParcelRef, Parcel> for ListOfPages {
+    fn weight(&self, reference: &ParcelRef, _: &Parcel) -> u64 {
+        256 + 8 * reference.len() / PAGE_SIZE as u64
+    }
+}
+
+impl Session {
+    pub fn new(settings: Settings) -> Session {
+        Session {
+            settings,
+            client: OnceLock::new(),
+            groups: Mutex::default(),
+            must_join: AtomicBool::new(true),
+            open: Cache::with_weighter(1024, OPEN_BYTES_MAX, ListOfPages),
+        }
+    }
+
+    /// Connects and joins the application's group, unless that is done. One thread calls this.
+    pub fn join(&self) -> Result<()> {
+        let Settings { pool_file, group, keep, timeout } = &self.settings;
+        if self.client.get().is_none() {
+            let options = Options::default().with_transfer_deadline(*timeout);
+            let _ = self.client.set(Client::connect(&Pool::load(pool_file)?, options)?);
+        }
+        if self.must_join.load(Relaxed) {
+            let group = self.client()?.join_group(group, *keep)?;
+            self.groups.lock().unwrap().push(group);
+            self.must_join.store(false, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Seals a file, followed by its index, into a parcel on one server. The key is the shuffle.
+    ///
+    /// A crash before the seal leaves pages that the lease brings back. A crash after it leaves a
+    /// parcel that Spark never hears of, and [`sweep`](Self::sweep) finds that parcel by its key.
+    pub fn put(&self, shuffle: i32, path: &str, index: &[u8]) -> Result<ParcelRef> {
+        let servers = self.client()?.stats().servers;
+        ensure!(servers.iter().any(|server| server.reachable), "no server of the pool answers");
+        let group = self.groups.lock().unwrap().last().cloned().context("no group was joined")?;
+        // SAFETY: the file is the finished output of the calling task, and nobody changes it.
+        let data = unsafe { memmap2::Mmap::map(&File::open(path)?)? };
+        let options = StoreOptions::default().with_full_wait(Duration::ZERO).with_one_server(true);
+        let store = || {
+            let mut writer = group.writer_with(options);
+            data.chunks(PIECE_LEN).chain([index]).try_for_each(|piece| writer.append(piece))?;
+            writer.seal(&shuffle.to_be_bytes())
+        };
+        // One call is told of each lease that was lost, however long ago, and can then begin again.
+        let mut outcome = store();
+        for _ in &servers {
+            if let Err(Error::LeaseLost { .. }) = outcome {
+                outcome = store();
+            }
+        }
+        self.noting_the_end(outcome)
+    }
+
+    /// Reads the ranges into one buffer, end to end. That takes one round trip if the parcels are open.
+    pub fn read(&self, ranges: &[Range]) -> Result<Vec<u8>, Failures> {
+        let mut failures = Failures::new();
+        let mut fail = |at: usize, why: String| {
+            failures.insert(ranges[at].parcel.server(), (at, why));
+        };
+        let client = match self.client() {
+            Ok(client) => client,
+            Err(why) => {
+                (0..ranges.len()).for_each(|at| fail(at, why.to_string()));
+                return Err(failures);
+            }
+        };
+        let mut parcels: Vec<_> = ranges.iter().map(|range| self.open.get(&range.parcel)).collect();
+        let unopened: Vec<usize> = (0..ranges.len()).filter(|&at| parcels[at].is_none()).collect();
+        let references: Vec<ParcelRef> = unopened.iter().map(|&at| ranges[at].parcel).collect();
+        for (at, opened) in unopened.into_iter().zip(client.open_parcels(&references)) {
+            match opened {
+                Ok(parcel) => {
+                    self.open.insert(ranges[at].parcel, parcels[at].insert(parcel).clone())
+                }
+                Err(error) => fail(at, format!("{error:#}")),
+            }
+        }
+
+        // The read goes ahead after a failure too, so that one call finds every server that is lost.
+        let mut bytes = vec![0; ranges.iter().map(|range| range.len).sum()];
+        let (mut rest, mut places, mut reads) = (&mut bytes[..], Vec::new(), Vec::new());
+        for (at, (range, parcel)) in ranges.iter().zip(&parcels).enumerate() {
+            let into = rest.split_off_mut(..range.len).expect("there is room for every range");
+            if let Some(parcel) =
+                parcel.as_ref().filter(|it| !failures.contains_key(&it.reference().server()))
+            {
+                let base = if range.offset < 0 { parcel.len() } else { 0 };
+                reads.push(ParcelRead::of(parcel, base.wrapping_add_signed(range.offset), into));
+                places.push(at);
+            }
+        }
+        for (at, outcome) in places.into_iter().zip(client.read_parcels(reads)) {
+            if let Err(error) = outcome {
+                failures.insert(ranges[at].parcel.server(), (at, format!("{error:#}")));
+            }
+        }
+        if failures.is_empty() { Ok(bytes) } else { Err(failures) }
+    }
+
+    pub fn free(&self, parcels: &[ParcelRef]) -> Result<()> {
+        Ok(self.client()?.free_parcels(parcels)?)
+    }
+
+    /// Frees every parcel whose shuffle is in the sorted list `dropped`.
+    pub fn sweep(&self, dropped: &[i32]) -> Result<()> {
+        let Some(group) = self.groups.lock().unwrap().last().cloned() else { return Ok(()) };
+        let is_dropped = |key: &[u8]| {
+            key.try_into().is_ok_and(|key| dropped.binary_search(&i32::from_be_bytes(key)).is_ok())
+        };
+        let mut parcels = self.noting_the_end(group.list_surviving())?;
+        parcels.retain(|parcel| is_dropped(&parcel.key));
+        self.free(&parcels.iter().map(|parcel| parcel.reference).collect::<Vec<_>>())
+    }
+
+    /// Gives all the application's pages back.
+    pub fn close_group(&self) -> Result<()> {
+        let groups = self.groups.lock().unwrap().clone();
+        Ok(groups.iter().map(Group::close).fold(Ok(()), Result::and)?)
+    }
+
+    fn client(&self) -> Result<&Client> {
+        self.client.get().context("this process is not connected to the pool; its log says why")
+    }
+
+    fn noting_the_end<T>(&self, outcome: keelring::Result<T>) -> Result<T> {
+        if let Err(Error::Parcel(ParcelError::GroupEnded { .. })) = outcome {
+            self.must_join.store(true, Relaxed);
+        }
+        Ok(outcome?)
+    }
+}

@@ -1,0 +1,342 @@
+"""Checks what README.md says. Each scenario is one Spark application, in a process of its own."""
+
+import contextlib
+import doctest
+import gc
+import hashlib
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy
+import pyspark.core.rdd
+import tpch
+from harness import (
+    Pool,
+    application,
+    bytes_written,
+    eventually,
+    failure,
+    finished_maps,
+    keelring_settings,
+)
+
+BUILT = Path(sys.argv[1])
+MAPS = 24
+EVERY_MAP = list(range(MAPS))
+# These JVMs live too briefly to gain from the optimising compiler, which would take half of two cores.
+BRIEF = {
+    f"spark.{jvm}.extraJavaOptions": "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:+UseSerialGC"
+    for jvm in ("driver", "executor")
+}
+KEEP_SHUFFLES = {"spark.cleaner.referenceTracking": "false"}
+
+
+def on(pool, settings, cores=1):
+    # Unless a scenario says otherwise, the group would outlast it. So only freeing brings pages back.
+    ours = keelring_settings(BUILT / "keelring-spark.jar", pool.file)
+    return application(
+        f"local-cluster[2,{cores},1024]",
+        ours | BRIEF | {"spark.keelring.keepTime": "1h"} | settings,
+    )
+
+
+def say(text):
+    print(f"  {text}", flush=True)
+
+
+def check_all_went_through(pool, app):
+    written, sealed = bytes_written(app.task_ends()), pool.sealed_bytes()
+    assert sealed >= written > 0, f"Spark wrote {written} bytes, and the pool has {sealed}"
+    return f"all {written:,} bytes of map output were in the pool"
+
+
+def queries():
+    def answers(app):
+        tpch.open_tables(app.spark, tables)
+        return [app.spark.sql(query).collect() for query in tpch.queries(BUILT)]
+
+    # Every join shuffles. Adaptive execution is on, so tasks read ranges of partitions.
+    sql = {"spark.sql.autoBroadcastJoinThreshold": -1, "spark.sql.shuffle.partitions": 8}
+    with tempfile.TemporaryDirectory() as tables, Pool(256) as pool:
+        tpch.make_tables(tables, 0.05)
+        pool.start()
+        with on(pool, sql | KEEP_SHUFFLES) as app:
+            ours, used = answers(app), check_all_went_through(pool, app)
+        pool.check_all_back()
+        with application("local[2]", BRIEF | sql) as app:
+            expected = answers(app)
+    for number, (rows, right) in enumerate(zip(ours, expected, strict=True), 1):
+        assert rows == right and rows, f"query {number} gave {rows}, and not {right}"
+    say(f"{len(ours)} TPC-H queries give the rows of Spark's own shuffle; {used}")
+
+
+def examples():
+    numpy.set_printoptions(legacy="1.25")
+    # The examples are written for four task slots. They also show that encryption works.
+    settings = {"spark.default.parallelism": 4, "spark.io.encryption.enabled": "true"}
+    with tempfile.TemporaryDirectory() as folder, Pool(64) as pool:
+        pool.start()
+        with on(pool, KEEP_SHUFFLES | settings, cores=2) as app:
+            app.sc.setCheckpointDir(folder)
+            module = pyspark.core.rdd
+            names = vars(module) | {"sc": app.sc}
+            failed, tried = doctest.testmod(module, globs=names, optionflags=doctest.ELLIPSIS)
+            assert failed == 0 and tried > 300, f"{failed} of {tried} examples failed"
+            say(f"Spark's {tried} RDD examples pass; {check_all_went_through(pool, app)}")
+
+
+class Shuffle:
+    """A shuffle whose every row is compared, and whose tasks can be held in mid-stage."""
+
+    def __init__(self, app, mib=48):
+        self.app, self.rows, self.folder = app, mib * 256, tempfile.TemporaryDirectory()
+        folder = Path(self.folder.name)
+
+        def gate(name):
+            (folder / f"at-{name}").touch()
+            while (folder / name).exists():
+                time.sleep(0.02)
+
+        def payload(key):
+            return hashlib.shake_128(str(key).encode()).digest(4096)
+
+        def make(index, keys):
+            if index >= MAPS // 2:
+                gate("map")
+            return ((key, payload(key)) for key in keys)
+
+        def compare(rows):
+            for count, (key, value) in enumerate(rows):
+                assert value == payload(key), f"row {key} is wrong"
+                if count == 0:
+                    gate("reduce")
+                yield key
+
+        keys = app.sc.range(self.rows, numSlices=MAPS)
+        self.rdd = keys.mapPartitionsWithIndex(make).partitionBy(3, int).mapPartitions(compare)
+
+    def run(self):
+        """Gives the ends of the tasks. A later run uses the map outputs that Spark still has."""
+        assert sorted(self.rdd.collect()) == list(range(self.rows)), "rows are missing or repeated"
+        return self.app.task_ends()
+
+    def run_with(self, fault, stage):
+        """Half the map tasks have finished at the fault, or a reduce task has read its first row."""
+        gate, waiting = (Path(self.folder.name, name) for name in (stage, f"at-{stage}"))
+        gate.touch()
+        waiting.unlink(missing_ok=True)
+        with ThreadPoolExecutor() as threads:
+            job = threads.submit(self.run)
+            try:
+                eventually(waiting.exists, f"a {stage} task waits")
+                if stage == "map":
+                    eventually(lambda: self.app.finished_tasks() == MAPS // 2, "half is mapped")
+                fault()
+            finally:
+                gate.unlink()
+            return job.result()
+
+
+def kill_executors(app):
+    """Kills every executor of this application. Their workers start new ones."""
+    eventually(lambda: len(app.executors()) == 2, "both executors run")
+    threads = Path(f"/proc/{app.sc._gateway.proc.pid}/task")
+    children = []
+    for file in threads.glob("*/children"):
+        with contextlib.suppress(OSError):
+            children += file.read_text().split()
+    victims = [
+        pid for pid in children if b"ExecutorBackend" in Path(f"/proc/{pid}/cmdline").read_bytes()
+    ]
+    assert len(victims) == 2, victims
+    for pid in victims:
+        os.kill(int(pid), signal.SIGKILL)
+
+
+def drop_shuffles(app, pool):
+    """Spark drops a shuffle when the driver has collected the last reference to it."""
+
+    def are_back():
+        gc.collect()
+        app.sc._jvm.System.gc()
+        return not app.shuffles() and pool.sealed_bytes() == 0
+
+    eventually(are_back, "the dropped shuffles have no pages")
+
+
+def executors():
+    with Pool(128) as pool:
+        pool.start()
+        with on(pool, {"spark.keelring.keepTime": "10s"}) as app:
+            shuffle = Shuffle(app)
+            ends = shuffle.run_with(lambda: kill_executors(app), "map")
+            assert finished_maps(ends) == EVERY_MAP and any(map(failure, ends)), finished_maps(ends)
+            assert pool.sealed_bytes() >= bytes_written(ends) > 48 << 20
+            assert not list(Path(os.environ["SPARK_LOCAL_DIRS"]).rglob("shuffle_*.data"))
+            ends = shuffle.run_with(lambda: kill_executors(app), "reduce")
+            assert finished_maps(ends) == [] and any(map(failure, ends)), finished_maps(ends)
+            say(
+                "all executors killed in the map stage, and in the reduce stage: no map task repeated"
+            )
+
+            # One executor can write to the pool, and the other cannot read from it.
+            eventually(lambda: len(app.executors()) == 2, "both executors run")
+            shuffle.run()
+            hidden = pool.file.rename(pool.file.with_suffix(".hidden"))
+            old = app.executors()
+            app.scala.killAndReplaceExecutor(old[0])
+            eventually(lambda: set(app.executors()) - set(old), "a new executor runs")
+            ends = shuffle.run_with(lambda: time.sleep(1), "reduce")
+            assert "FetchFailed" in map(failure, ends)
+            hidden.rename(pool.file)
+            say("an executor that cannot reach the pool does not fail the job")
+
+            assert pool.sealed_bytes() > 0
+            app.sc._gateway.proc.kill()
+            began = time.monotonic()
+            pool.check_all_back()
+            say(
+                f"driver killed: all pages are back after {time.monotonic() - began:.0f} s (keep time 10 s)"
+            )
+
+
+def servers():
+    def start_nodes():
+        for server in range(4):
+            pool.start_node(server)
+
+    def restart_nodes():
+        """The tasks go on at once, and so meet the outage."""
+        for server in range(4):
+            pool.kill(server)
+        restarts.append(threading.Timer(3, start_nodes))
+        restarts[-1].start()
+
+    def lose(fault, victims=None):
+        """Runs a new shuffle, whose fullest server, or `victims`, fail under the reduce tasks."""
+        shuffle = Shuffle(app)
+        assert finished_maps(shuffle.run()) == EVERY_MAP
+        places = app.servers()
+        assert None not in places, places
+        victims = victims or [max(places, key=places.count)]
+        ends = shuffle.run_with(lambda: [fault(server) for server in victims], "reduce")
+        lost = [task for task in EVERY_MAP if places[task] in victims]
+        assert finished_maps(ends) == lost, f"lost {lost}, repeated {finished_maps(ends)}"
+        attempts = {end["Stage Attempt ID"] for end in ends if failure(end)}
+        assert len(attempts) <= 2, f"attempts {attempts} failed"
+        return victims[0], f"only its {len(lost)} of {MAPS} map tasks were repeated"
+
+    restarts = []
+    with Pool(128) as pool:
+        pool.start()
+        with on(pool, {}) as app:
+            for stage in "reduce", "map":
+                ends = Shuffle(app).run_with(restart_nodes, stage)
+                assert finished_maps(ends) == EVERY_MAP and not any(map(failure, ends))
+                restarts.pop().join()
+            say(
+                "every memory node restarted under reads, and under writes: no task failed or repeated"
+            )
+            drop_shuffles(app, pool)
+            say("the pages of dropped shuffles are back")
+
+            say(f"a server lost its memory: {lose(pool.replace)[1]}")
+            victim, repeated = lose(pool.kill)
+            say(f"a server stayed down: {repeated}")
+            # The server still has the parcels that Spark has given up.
+            pool.start_node(victim)
+            eventually(lambda: pool.audit()[victim]["sealed"] > 0, "the server is back")
+            drop_shuffles(app, pool)
+            say("the parcels that Spark had given up went with their shuffle")
+
+            lose(pool.replace, range(4))
+            say("all four servers lost their memory: the job finished")
+        pool.check_all_back()
+
+
+def fallback():
+    settings = {
+        "spark.dynamicAllocation.enabled": "true",
+        "spark.dynamicAllocation.shuffleTracking.enabled": "false",
+        "spark.dynamicAllocation.executorIdleTimeout": "5s",
+    }
+    with Pool(12) as pool, on(pool, settings | KEEP_SHUFFLES) as app:
+        assert finished_maps(Shuffle(app, 1).run()) == EVERY_MAP and set(app.servers()) == {None}
+        say("with no pool, the outputs stay in Spark's files")
+
+        pool.start()
+        eventually(lambda: Shuffle(app, 1).run() and None not in app.servers(), "the pool is used")
+        shuffle = Shuffle(app, 64)
+        ends = shuffle.run()
+        assert finished_maps(ends) == EVERY_MAP and not any(map(failure, ends))
+        in_files = [task for task, server in enumerate(app.servers()) if server is None]
+        assert 0 < len(in_files) < MAPS, in_files
+        say(
+            f"a pool that starts later is used; when it is full, {len(in_files)} of {MAPS} outputs stay in files"
+        )
+
+        eventually(lambda: not app.executors(), "every idle executor is released")
+        app.task_ends()
+        ends = shuffle.run()
+        assert finished_maps(ends) == in_files and not any(map(failure, ends)), finished_maps(ends)
+        say("idle executors were released: only the outputs in their files were made again")
+
+
+def settings():
+    ours = keelring_settings(BUILT / "keelring-spark.jar", "absent.toml")
+    with application("local[1]", ours | BRIEF) as app:
+        Shuffle(app, 1).run()
+        app.sc.stop()
+        for key in list(ours)[1:]:
+            conf = pyspark.SparkConf()
+            conf._jconf.remove(key)
+            try:
+                pyspark.SparkContext(conf=conf).stop()
+            except Exception as error:
+                assert key in str(error), error
+            else:
+                raise AssertionError(f"Spark started without {key}")
+    say("a missing pool file falls back to files, and a missing setting is named")
+
+
+def run_apart(name):
+    """Shows Spark's log only if the scenario fails."""
+    command = [sys.executable, __file__, BUILT, "--here", name]
+    began = time.monotonic()
+    with tempfile.TemporaryFile("w+") as out, tempfile.TemporaryFile("w+") as log:
+        with subprocess.Popen(command, stdout=out, stderr=log, process_group=0) as process:
+            try:
+                process.wait(900)
+            finally:
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(process.pid, signal.SIGKILL)
+        out.seek(0), log.seek(0)
+        verdict = f"FAILED\n{log.read()[-20_000:]}" if process.returncode else ""
+        print(
+            f"{name} ({time.monotonic() - began:.0f} s)\n{out.read()}{verdict}", end="", flush=True
+        )
+    return process.returncode == 0
+
+
+def main(names):
+    every = [queries, examples, servers, executors, fallback, settings]
+    scenarios = {each.__name__: each for each in every}
+    if names[:1] == ["--here"]:
+        return scenarios[names[1]]()
+    if not set(names) <= set(scenarios):
+        sys.exit(f"scripts/spark: choose checks from: {' '.join(scenarios)}")
+    # The scenarios with faults mostly wait, so even two cores have room for two.
+    with ThreadPoolExecutor(2 if len(os.sched_getaffinity(0)) < 8 else 3) as threads:
+        if not all(list(threads.map(run_apart, names or scenarios))):
+            sys.exit("scripts/spark: a check has failed")
+
+
+if __name__ == "__main__":
+    main(sys.argv[2:])
