@@ -82,7 +82,7 @@ private class Pool(conf: SparkConf, group: String) extends Logging {
   regularly(join())
 
   /** Runs `work` in the background every few seconds. */
-  def regularly(work: => Unit): Unit = timer.scheduleWithFixedDelay(() => work, 5, 5, SECONDS)
+  def regularly(work: => Unit): Unit = timer.scheduleWithFixedDelay(() => work, 2, 2, SECONDS)
 
   /** Stores a map task's file, and then the offset of each partition and of the file's end. */
   def put(shuffle: Int, file: File, lengths: Array[Long]): Option[BlockManagerId] = {

@@ -2,20 +2,23 @@
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keelring::{
-    Client, Error, Group, Options, PAGE_SIZE, Parcel, ParcelError, ParcelRead, ParcelRef, Pool,
-    StoreOptions,
+    Client, Error, Group, Options, PAGE_SIZE, Parcel, ParcelError, ParcelRead, ParcelRef,
+    ParcelWriter, Pool, StoreOptions,
 };
 use quick_cache::{Weighter, sync::Cache};
 
 /// A large file is stored in pieces of this size, and each piece has the whole timeout.
 const PIECE_LEN: usize = 64 << 20;
+
+/// A writer keeps less than this in local memory, and would not ask the pool for room.
+const PROBE_LEN_MIN: usize = 1 << 20;
 
 /// Open parcels may take about this much memory, which is enough for 64 GiB of map output.
 const OPEN_BYTES_MAX: u64 = 128 << 20;
@@ -44,6 +47,8 @@ pub struct Session {
     /// the sake of their parcels on the other servers.
     groups: Mutex<Vec<Group>>,
     must_join: AtomicBool,
+    /// The length of the output that a full pool has refused, or zero once there is room again.
+    refused_len: AtomicUsize,
     open: Cache<ParcelRef, Parcel, ListOfPages>,
 }
 
@@ -63,11 +68,13 @@ impl Session {
             client: OnceLock::new(),
             groups: Mutex::default(),
             must_join: AtomicBool::new(true),
+            refused_len: AtomicUsize::new(0),
             open: Cache::with_weighter(1024, OPEN_BYTES_MAX, ListOfPages),
         }
     }
 
-    /// Connects and joins the application's group, unless that is done. One thread calls this.
+    /// Connects and joins the application's group, unless that is done. One thread calls this
+    /// regularly. It also looks for room in a full pool, which takes too long to do in every task.
     pub fn join(&self) -> Result<()> {
         let Settings { pool_file, group, keep, timeout } = &self.settings;
         if self.client.get().is_none() {
@@ -79,6 +86,10 @@ impl Session {
             self.groups.lock().unwrap().push(group);
             self.must_join.store(false, Relaxed);
         }
+        let len = self.refused_len.load(Relaxed).min(PIECE_LEN);
+        if len > 0 && writer(&self.group()?).append(&vec![0; len.max(PROBE_LEN_MIN)]).is_ok() {
+            self.refused_len.store(0, Relaxed);
+        }
         Ok(())
     }
 
@@ -89,12 +100,12 @@ impl Session {
     pub fn put(&self, shuffle: i32, path: &str, index: &[u8]) -> Result<ParcelRef> {
         let servers = self.client()?.stats().servers;
         ensure!(servers.iter().any(|server| server.reachable), "no server of the pool answers");
-        let group = self.groups.lock().unwrap().last().cloned().context("no group was joined")?;
+        ensure!(self.refused_len.load(Relaxed) == 0, "the pool is full");
+        let group = self.group()?;
         // SAFETY: the file is the finished output of the calling task, and nobody changes it.
         let data = unsafe { memmap2::Mmap::map(&File::open(path)?)? };
-        let options = StoreOptions::default().with_full_wait(Duration::ZERO).with_one_server(true);
         let store = || {
-            let mut writer = group.writer_with(options);
+            let mut writer = writer(&group);
             data.chunks(PIECE_LEN).chain([index]).try_for_each(|piece| writer.append(piece))?;
             writer.seal(&shuffle.to_be_bytes())
         };
@@ -104,6 +115,9 @@ impl Session {
             if let Err(Error::LeaseLost { .. }) = outcome {
                 outcome = store();
             }
+        }
+        if outcome.as_ref().is_err_and(Error::is_full) {
+            self.refused_len.store(data.len(), Relaxed);
         }
         self.noting_the_end(outcome)
     }
@@ -160,7 +174,7 @@ impl Session {
 
     /// Frees every parcel whose shuffle is in the sorted list `dropped`.
     pub fn sweep(&self, dropped: &[i32]) -> Result<()> {
-        let Some(group) = self.groups.lock().unwrap().last().cloned() else { return Ok(()) };
+        let group = self.group()?;
         let is_dropped = |key: &[u8]| {
             key.try_into().is_ok_and(|key| dropped.binary_search(&i32::from_be_bytes(key)).is_ok())
         };
@@ -179,10 +193,18 @@ impl Session {
         self.client.get().context("this process is not connected to the pool; its log says why")
     }
 
+    fn group(&self) -> Result<Group> {
+        self.groups.lock().unwrap().last().cloned().context("this process has joined no group yet")
+    }
+
     fn noting_the_end<T>(&self, outcome: keelring::Result<T>) -> Result<T> {
         if let Err(Error::Parcel(ParcelError::GroupEnded { .. })) = outcome {
             self.must_join.store(true, Relaxed);
         }
         Ok(outcome?)
     }
+}
+
+fn writer(group: &Group) -> ParcelWriter {
+    group.writer_with(StoreOptions::default().with_full_wait(Duration::ZERO).with_one_server(true))
 }

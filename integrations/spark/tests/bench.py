@@ -46,10 +46,10 @@ def run(app, args, pool_bytes, set_latency):
     eventually(lambda: len(app.executors()) >= args.executors, "the executors run")
     tasks = 4 * app.sc.defaultParallelism
 
-    def drop_shuffles():
+    def drop_shuffles(pause=0.5):
         for each in app.shuffles():
             app.scala.shuffleDriverComponents().removeShuffle(each, True)
-        time.sleep(1)
+        time.sleep(pause)
 
     def timed(name, job):
         app.task_ends()
@@ -85,7 +85,8 @@ def run(app, args, pool_bytes, set_latency):
     shuffle(spark, rows // 2, tasks, tasks), small()
     drop_shuffles()
     yield from (timed(name, plain) for name in ("plain", "filling", "full"))
-    drop_shuffles()
+    # Executors look for room in a full pool every two seconds.
+    drop_shuffles(pause=3)
     set_latency(1000)
     yield timed("small", small)
     set_latency(3)

@@ -171,6 +171,11 @@ def drop_shuffles(app, pool):
     eventually(are_back, "the dropped shuffles have no pages")
 
 
+def is_used(app):
+    shuffle = Shuffle(app, 1)
+    return shuffle.run() and None not in app.servers()
+
+
 def executors():
     with Pool(128) as pool:
         pool.start()
@@ -267,12 +272,13 @@ def fallback():
         "spark.dynamicAllocation.shuffleTracking.enabled": "false",
         "spark.dynamicAllocation.executorIdleTimeout": "5s",
     }
-    with Pool(12) as pool, on(pool, settings | KEEP_SHUFFLES) as app:
-        assert finished_maps(Shuffle(app, 1).run()) == EVERY_MAP and set(app.servers()) == {None}
+    with Pool(16) as pool, on(pool, settings) as app:
+        shuffle = Shuffle(app, 1)
+        assert finished_maps(shuffle.run()) == EVERY_MAP and set(app.servers()) == {None}
         say("with no pool, the outputs stay in Spark's files")
 
         pool.start()
-        eventually(lambda: Shuffle(app, 1).run() and None not in app.servers(), "the pool is used")
+        eventually(lambda: is_used(app), "the pool is used")
         shuffle = Shuffle(app, 64)
         ends = shuffle.run()
         assert finished_maps(ends) == EVERY_MAP and not any(map(failure, ends))
@@ -287,6 +293,19 @@ def fallback():
         ends = shuffle.run()
         assert finished_maps(ends) == in_files and not any(map(failure, ends)), finished_maps(ends)
         say("idle executors were released: only the outputs in their files were made again")
+
+
+def room():
+    with Pool(16) as pool:
+        pool.start()
+        ours = keelring_settings(BUILT / "keelring-spark.jar", pool.file)
+        with application("local[2]", ours | BRIEF) as app:
+            shuffle = Shuffle(app, 64)
+            assert shuffle.run() and None in app.servers()
+            del shuffle
+            drop_shuffles(app, pool)
+            eventually(lambda: is_used(app), "the pool is used again")
+    say("a driver that runs its own tasks uses a full pool again once it has room")
 
 
 def settings():
@@ -326,7 +345,7 @@ def run_apart(name):
 
 
 def main(names):
-    every = [queries, examples, servers, executors, fallback, settings]
+    every = [queries, examples, servers, executors, fallback, room, settings]
     scenarios = {each.__name__: each for each in every}
     if names[:1] == ["--here"]:
         return scenarios[names[1]]()
