@@ -6,11 +6,11 @@ import scala.collection.immutable.BitSet
 
 import org.apache.spark.{MapOutputTrackerMaster, SparkConf, SparkContext, SparkEnv}
 import org.apache.spark.rpc.{RpcCallContext, RpcEndpoint, RpcEnv}
-import org.apache.spark.scheduler.{SparkListener, SparkListenerExecutorRemoved}
 import org.apache.spark.shuffle.ShuffleDataIOUtils
 import org.apache.spark.shuffle.api.ShuffleDriverComponents
 import org.apache.spark.shuffle.sort.io.{LocalDiskShuffleDataIO, LocalDiskShuffleDriverComponents}
 import org.apache.spark.storage.BlockManagerId
+import org.apache.spark.util.RpcUtils
 
 /** The value of `spark.shuffle.sort.io.plugin.class`. Executors write their files as usual. */
 class KeelringShuffleDataIO(conf: SparkConf) extends LocalDiskShuffleDataIO(conf) {
@@ -20,10 +20,16 @@ class KeelringShuffleDataIO(conf: SparkConf) extends LocalDiskShuffleDataIO(conf
 }
 
 private object Driver {
-  val Endpoint = "keelring"
+  val Name = "keelring"
 
   /** Spark passes what [[Driver.initializeApplication]] returns to the executors under this prefix. */
-  def group(conf: SparkConf): String = conf.get(ShuffleDataIOUtils.SHUFFLE_SPARK_CONF_PREFIX + Endpoint)
+  def group(conf: SparkConf): String = conf.get(ShuffleDataIOUtils.SHUFFLE_SPARK_CONF_PREFIX + Name)
+
+  /** Only Spark's own classes may be in a message, since the driver's network threads load no others. */
+  def tell(message: Any): Unit = {
+    val env = SparkEnv.get
+    RpcUtils.makeDriverRef(Name, env.conf, env.rpcEnv).askSync[Boolean](message)
+  }
 }
 
 /**
@@ -37,21 +43,25 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents {
   private val pool = new Pool(conf, group)
   @volatile private var dropped, swept = BitSet.empty
 
+  /** The context is complete by the first shuffle. With a shuffle service, files outlive executors. */
+  private lazy val localFiles =
+    SparkContext.getActive.filterNot(_ => env.blockManager.externalShuffleServiceEnabled).map(new LocalFiles(_, tracker))
+
   override def supportsReliableStorage() = true
 
   override def initializeApplication(): java.util.Map[String, String] = {
     super.initializeApplication()
-    env.rpcEnv.setupEndpoint(Driver.Endpoint, new LostServers(env.rpcEnv))
+    env.rpcEnv.setupEndpoint(Driver.Name, new Endpoint(env.rpcEnv))
     // Spark has no record of the parcels of tasks that were killed or repeated. A sweep finds those,
     // and any that a silent server kept from being freed.
     pool.regularly {
       val shuffles = dropped
       if (shuffles != swept && pool.sweep(shuffles.toArray)) swept = shuffles
     }
-    java.util.Map.of(Driver.Endpoint, group)
+    java.util.Map.of(Driver.Name, group)
   }
 
-  override def registerShuffle(shuffle: Int): Unit = lostFiles
+  override def registerShuffle(shuffle: Int): Unit = localFiles
 
   override def removeShuffle(shuffle: Int, blocking: Boolean): Unit = {
     val parcels = outputsInPool(shuffle)
@@ -59,6 +69,7 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents {
     tracker.shuffleStatuses.get(shuffle).foreach(_.removeOutputsByFilter(Location.isInPool))
     pool.free(parcels)
     synchronized(dropped += shuffle)
+    localFiles.foreach(_.dropped(shuffle))
     super.removeShuffle(shuffle, blocking)
   }
 
@@ -71,20 +82,13 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents {
     .flatMap(_.withMapStatuses(_.filter(_ != null).map(_.location)))
     .filter(Location.isInPool)
 
-  // Spark gives up a stage after four attempts, and learns of only one loss from each failed task.
-  // So the next two members tell Spark of all the losses that are known.
-
-  /** Spark believes that no output dies with an executor, but those that stayed on local disk do. */
-  private lazy val lostFiles: Unit = if (!env.blockManager.externalShuffleServiceEnabled) {
-    SparkContext.getActive.foreach(_.addSparkListener(new SparkListener {
-      override def onExecutorRemoved(event: SparkListenerExecutorRemoved): Unit =
-        tracker.removeOutputsOnExecutor(event.executorId)
-    }))
-  }
-
-  /** A reader names a parcel of each server that failed it. A parcel that was replaced is old news. */
-  private class LostServers(val rpcEnv: RpcEnv) extends RpcEndpoint {
+  private class Endpoint(val rpcEnv: RpcEnv) extends RpcEndpoint {
     override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = {
+      case (shuffle: Int, executor: BlockManagerId) =>
+        if (!dropped(shuffle)) localFiles.foreach(_.written(shuffle, executor))
+        context.reply(true)
+      // A reader names a parcel of each server that failed it. Spark allows a stage only four attempts,
+      // so all those servers are given up at once. A parcel that has been replaced is old news.
       case (shuffle: Int, parcels: Array[BlockManagerId]) =>
         outputsInPool(shuffle).intersect(parcels).foreach(at => tracker.removeOutputsOnExecutor(at.executorId))
         context.reply(true)

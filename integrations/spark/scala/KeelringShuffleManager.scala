@@ -35,17 +35,22 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
       context: TaskContext,
       metrics: ShuffleWriteMetricsReporter): ShuffleWriter[K, V] = {
     val writer = super.getWriter[K, V](handle, map, context, metrics)
-    // A stage that is run for the third time may have readers that cannot reach the pool.
-    if (isPushed(handle) || context.stageAttemptNumber() >= 2) writer
+    if (isPushed(handle)) writer
     else new ShuffleWriter[K, V] {
       override def write(rows: Iterator[Product2[K, V]]): Unit = writer.write(rows)
       override def getPartitionLengths(): Array[Long] = writer.getPartitionLengths()
       override def stop(success: Boolean): Option[MapStatus] = writer.stop(success).map { status =>
-        val (began, lengths) = (System.nanoTime, getPartitionLengths())
-        val file = shuffleBlockResolver.getDataFile(handle.shuffleId, map)
-        for (at <- if (lengths.sum == 0) Some(Location.Empty) else pool.put(handle.shuffleId, file, lengths)) {
-          status.updateLocation(at)
-          shuffleBlockResolver.removeDataByMap(handle.shuffleId, map)
+        val (began, lengths, shuffle) = (System.nanoTime, getPartitionLengths(), handle.shuffleId)
+        val place =
+          if (lengths.sum == 0) Some(Location.Empty)
+          // A stage that is run for the third time may have readers that cannot reach the pool.
+          else if (context.stageAttemptNumber() >= 2) None
+          else pool.put(shuffle, shuffleBlockResolver.getDataFile(shuffle, map), lengths)
+        place match {
+          case Some(at) =>
+            status.updateLocation(at)
+            shuffleBlockResolver.removeDataByMap(shuffle, map)
+          case None => Driver.tell((shuffle, status.location))
         }
         metrics.incWriteTime(System.nanoTime - began)
         status

@@ -8,11 +8,9 @@ import scala.concurrent.{Await, Future}
 import scala.concurrent.duration.Duration
 import scala.jdk.CollectionConverters._
 
-import org.apache.spark.SparkEnv
 import org.apache.spark.network.buffer.{ManagedBuffer, NioManagedBuffer}
 import org.apache.spark.shuffle._
 import org.apache.spark.storage.{BlockId, BlockManagerId, ShuffleBlockBatchId, ShuffleBlockId}
-import org.apache.spark.util.RpcUtils
 
 /**
  * The blocks that one reduce task reads from the pool. One call reads the offsets of all blocks. The
@@ -107,9 +105,7 @@ private class PoolBlocks(
       Await.result(pool.read(others.map(map => Extent(map.at, 0, 1))), Duration.Inf)
       failed
     } catch { case Lost(more) => failed ++ more }
-    val env = SparkEnv.get
-    RpcUtils.makeDriverRef(Driver.Endpoint, env.conf, env.rpcEnv)
-      .askSync[Boolean]((shuffle.shuffleId, lost.map(_._1).toArray))
+    Driver.tell((shuffle.shuffleId, lost.map(_._1).toArray))
     val reasons = lost.map { case (at, why) => s"${at.host}: $why" }
     new MetadataFetchFailedException(shuffle.shuffleId, maps.head.first, reasons.mkString("; "))
   }

@@ -29,7 +29,7 @@ from harness import (
     keelring_settings,
 )
 
-ROW_BYTES = 84
+ROW_BYTES = 72
 
 
 def shuffle(spark, rows, maps, reducers):
@@ -71,8 +71,9 @@ def run(app, args, pool_bytes, set_latency):
 
     def killed():
         with ThreadPoolExecutor() as threads:
-            job = threads.submit(plain)
-            while app.finished_tasks() < 0.9 * tasks:
+            known, job = max(app.shuffles(), default=-1), threads.submit(plain)
+            mapped = app.tracker.getNumAvailableOutputs
+            while not any(mapped(each) >= 0.9 * tasks for each in app.shuffles() if each > known):
                 assert not job.done(), "the job ended before the kill; use a larger pool"
                 time.sleep(0.02)
             app.scala.killAndReplaceExecutor(app.executors()[0])

@@ -144,9 +144,9 @@ class Shuffle:
             return job.result()
 
 
-def kill_executors(app):
+def kill_executors(app, least=2):
     """Kills every executor of this application. Their workers start new ones."""
-    eventually(lambda: len(app.executors()) == 2, "both executors run")
+    eventually(lambda: len(app.executors()) >= least, "the executors run")
     threads = Path(f"/proc/{app.sc._gateway.proc.pid}/task")
     children = []
     for file in threads.glob("*/children"):
@@ -155,7 +155,7 @@ def kill_executors(app):
     victims = [
         pid for pid in children if b"ExecutorBackend" in Path(f"/proc/{pid}/cmdline").read_bytes()
     ]
-    assert len(victims) == 2, victims
+    assert len(victims) >= least, victims
     for pid in victims:
         os.kill(int(pid), signal.SIGKILL)
 
@@ -279,20 +279,33 @@ def fallback():
 
         pool.start()
         eventually(lambda: is_used(app), "the pool is used")
+        del shuffle
+        drop_shuffles(app, pool)
+        shuffle = Shuffle(app, 1)
+        shuffle.run()
+        eventually(lambda: not app.executors(), "every idle executor is released")
+        ends = shuffle.run()
+        assert finished_maps(ends) == [] and not any(map(failure, ends)), finished_maps(ends)
+        say("a pool that starts later is used; idle executors are released, and cost no map task")
+
         shuffle = Shuffle(app, 64)
         ends = shuffle.run()
-        assert finished_maps(ends) == EVERY_MAP and not any(map(failure, ends))
+        assert finished_maps(ends) == EVERY_MAP and not any(map(failure, ends)), finished_maps(ends)
         in_files = [task for task, server in enumerate(app.servers()) if server is None]
         assert 0 < len(in_files) < MAPS, in_files
+        time.sleep(8)
+        ends = shuffle.run()
+        assert finished_maps(ends) == [] and not any(map(failure, ends)), finished_maps(ends)
         say(
-            f"a pool that starts later is used; when it is full, {len(in_files)} of {MAPS} outputs stay in files"
+            f"a full pool leaves {len(in_files)} outputs in files, whose executors are not released"
         )
 
-        eventually(lambda: not app.executors(), "every idle executor is released")
-        app.task_ends()
-        ends = shuffle.run()
+        old = set(app.executors())
+        kill_executors(app, least=1)
+        eventually(lambda: not old & set(app.executors()), "Spark has seen the executors die")
+        ends = app.task_ends() + shuffle.run()
         assert finished_maps(ends) == in_files and not any(map(failure, ends)), finished_maps(ends)
-        say("idle executors were released: only the outputs in their files were made again")
+        say("those executors were killed: only the outputs in their files were made again")
 
 
 def room():
