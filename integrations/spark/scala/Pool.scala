@@ -18,7 +18,7 @@ import org.apache.spark.util.ThreadUtils
 
 /** The functions of src/lib.rs. */
 private class Native {
-  @native def open(poolFile: String, group: String, keepMs: Long, timeoutMs: Long): Long
+  @native def open(poolFile: String, group: String, keepMs: Long, readMs: Long, writeMs: Long): Long
   @native def join(id: Long): Unit
   @native def put(id: Long, shuffle: Int, path: String, index: Array[Byte]): Array[Byte]
   @native def read(id: Long, parcels: Array[Byte], ranges: Array[Long], errors: Array[String]): Array[Byte]
@@ -73,7 +73,11 @@ private class Pool(conf: SparkConf, group: String) extends Logging {
   }
 
   private val id = Native.open(
-    conf.get(Pool.FileKey), group, millis("spark.keelring.keepTime", "60s"), millis("spark.keelring.timeout", "15s"))
+    conf.get(Pool.FileKey),
+    group,
+    millis("spark.keelring.keepTime", "60s"),
+    millis("spark.keelring.readTimeout", "15s"),
+    millis("spark.keelring.writeTimeout", "1s"))
   private val timer = ThreadUtils.newDaemonSingleThreadScheduledExecutor("keelring-timer")
   private val lastWarned = TrieMap.empty[String, Long]
 

@@ -41,7 +41,8 @@ extern "system" fn open(
     pool_file: JString,
     group: JString,
     keep_ms: i64,
-    timeout_ms: i64,
+    read_ms: i64,
+    write_ms: i64,
 ) -> i64 {
     static NEXT_ID: AtomicI64 = AtomicI64::new(1);
     run(env, |env| {
@@ -49,7 +50,8 @@ extern "system" fn open(
             pool_file: pool_file.try_to_string(env)?,
             group: group.try_to_string(env)?,
             keep: Duration::from_millis(keep_ms.try_into()?),
-            timeout: Duration::from_millis(timeout_ms.try_into()?),
+            read_timeout: Duration::from_millis(read_ms.try_into()?),
+            write_timeout: Duration::from_millis(write_ms.try_into()?),
         });
         let id = NEXT_ID.fetch_add(1, Relaxed);
         SESSIONS.lock().unwrap().insert(id, Arc::new(session));

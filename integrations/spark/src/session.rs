@@ -14,8 +14,8 @@ use keelring::{
 };
 use quick_cache::{Weighter, sync::Cache};
 
-/// A large file is stored in pieces of this size, and each piece has the whole timeout.
-const PIECE_LEN: usize = 64 << 20;
+/// A large file is stored in pieces of this size, and each piece has the whole write timeout.
+const PIECE_LEN: usize = 16 << 20;
 
 /// A writer keeps less than this in local memory, and would not ask the pool for room.
 const PROBE_LEN_MIN: usize = 1 << 20;
@@ -37,7 +37,8 @@ pub struct Settings {
     pub pool_file: String,
     pub group: String,
     pub keep: Duration,
-    pub timeout: Duration,
+    pub read_timeout: Duration,
+    pub write_timeout: Duration,
 }
 
 pub struct Session {
@@ -47,7 +48,7 @@ pub struct Session {
     /// the sake of their parcels on the other servers.
     groups: Mutex<Vec<Group>>,
     must_join: AtomicBool,
-    /// The length of the output that a full pool has refused, or zero once there is room again.
+    /// The length of the output that met a full or slow pool, or zero once a probe has succeeded.
     refused_len: AtomicUsize,
     open: Cache<ParcelRef, Parcel, ListOfPages>,
 }
@@ -76,9 +77,9 @@ impl Session {
     /// Connects and joins the application's group, unless that is done. One thread calls this
     /// regularly. It also looks for room in a full pool, which takes too long to do in every task.
     pub fn join(&self) -> Result<()> {
-        let Settings { pool_file, group, keep, timeout } = &self.settings;
+        let Settings { pool_file, group, keep, read_timeout, .. } = &self.settings;
         if self.client.get().is_none() {
-            let options = Options::default().with_transfer_deadline(*timeout);
+            let options = Options::default().with_transfer_deadline(*read_timeout);
             let _ = self.client.set(Client::connect(&Pool::load(pool_file)?, options)?);
         }
         if self.must_join.load(Relaxed) {
@@ -87,7 +88,7 @@ impl Session {
             self.must_join.store(false, Relaxed);
         }
         let len = self.refused_len.load(Relaxed).min(PIECE_LEN);
-        if len > 0 && writer(&self.group()?).append(&vec![0; len.max(PROBE_LEN_MIN)]).is_ok() {
+        if len > 0 && self.writer(&self.group()?).append(&vec![0; len.max(PROBE_LEN_MIN)]).is_ok() {
             self.refused_len.store(0, Relaxed);
         }
         Ok(())
@@ -100,12 +101,12 @@ impl Session {
     pub fn put(&self, shuffle: i32, path: &str, index: &[u8]) -> Result<ParcelRef> {
         let servers = self.client()?.stats().servers;
         ensure!(servers.iter().any(|server| server.reachable), "no server of the pool answers");
-        ensure!(self.refused_len.load(Relaxed) == 0, "the pool is full");
+        ensure!(self.refused_len.load(Relaxed) == 0, "the pool is full, or too slow");
         let group = self.group()?;
         // SAFETY: the file is the finished output of the calling task, and nobody changes it.
         let data = unsafe { memmap2::Mmap::map(&File::open(path)?)? };
         let store = || {
-            let mut writer = writer(&group);
+            let mut writer = self.writer(&group);
             data.chunks(PIECE_LEN).chain([index]).try_for_each(|piece| writer.append(piece))?;
             writer.seal(&shuffle.to_be_bytes())
         };
@@ -116,7 +117,7 @@ impl Session {
                 outcome = store();
             }
         }
-        if outcome.as_ref().is_err_and(Error::is_full) {
+        if outcome.as_ref().is_err_and(|error| error.is_full() || matches!(error, Error::Busy(_))) {
             self.refused_len.store(data.len(), Relaxed);
         }
         self.noting_the_end(outcome)
@@ -197,14 +198,17 @@ impl Session {
         self.groups.lock().unwrap().last().cloned().context("this process has joined no group yet")
     }
 
+    /// The output is safe in its file, so nothing is worth a long wait. A pool that is nearly full can
+    /// take seconds to say so, when many tasks compete for its last pages.
+    fn writer(&self, group: &Group) -> ParcelWriter {
+        let options = StoreOptions::default().with_full_wait(Duration::ZERO).with_one_server(true);
+        group.writer_with(options.with_deadline(self.settings.write_timeout))
+    }
+
     fn noting_the_end<T>(&self, outcome: keelring::Result<T>) -> Result<T> {
         if let Err(Error::Parcel(ParcelError::GroupEnded { .. })) = outcome {
             self.must_join.store(true, Relaxed);
         }
         Ok(outcome?)
     }
-}
-
-fn writer(group: &Group) -> ParcelWriter {
-    group.writer_with(StoreOptions::default().with_full_wait(Duration::ZERO).with_one_server(true))
 }

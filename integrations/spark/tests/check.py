@@ -39,12 +39,12 @@ KEEP_SHUFFLES = {"spark.cleaner.referenceTracking": "false"}
 
 
 def on(pool, settings, cores=1):
-    # Unless a scenario says otherwise, the group would outlast it. So only freeing brings pages back.
     ours = keelring_settings(BUILT / "keelring-spark.jar", pool.file)
-    return application(
-        f"local-cluster[2,{cores},1024]",
-        ours | BRIEF | {"spark.keelring.keepTime": "1h"} | settings,
-    )
+    # Unless a scenario says otherwise, the group outlasts it. So only freeing brings pages back.
+    ours["spark.keelring.keepTime"] = "1h"
+    # The checks must know which outputs are in the pool, however busy the machine is.
+    ours["spark.keelring.writeTimeout"] = "15s"
+    return application(f"local-cluster[2,{cores},1024]", ours | BRIEF | settings)
 
 
 def say(text):
