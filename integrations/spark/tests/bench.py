@@ -11,8 +11,10 @@ tpch      runs the 22 queries, if --tpch is given
 import argparse
 import contextlib
 import json
+import signal
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -118,6 +120,7 @@ def main():
         "--conf", action="append", default=[], metavar="KEY=VALUE", help="for Spark"
     )
     args = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     master = args.master or f"local-cluster[{args.executors},{args.cores},4096]"
     settings = {"spark.executor.memory": "4g", "spark.cleaner.referenceTracking": "false"}
     settings |= dict(each.split("=", 1) for each in args.conf)

@@ -341,9 +341,11 @@ def settings():
 def run_apart(name):
     """Shows Spark's log only if the scenario fails."""
     command = [sys.executable, __file__, BUILT, "--here", name]
+    # Spark's example of `lookup` hashes a string in the driver, which must agree with the executors.
+    env = os.environ | {"PYTHONHASHSEED": "0"}
     began = time.monotonic()
     with tempfile.TemporaryFile("w+") as out, tempfile.TemporaryFile("w+") as log:
-        with subprocess.Popen(command, stdout=out, stderr=log, process_group=0) as process:
+        with subprocess.Popen(command, stdout=out, stderr=log, process_group=0, env=env) as process:
             try:
                 process.wait(900)
             finally:
