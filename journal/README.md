@@ -26,7 +26,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 16 | [Draw tickets by FAA, and by CAS only in a shallow lane](16-draw-tickets-by-faa.md) | stands |
 | 17 | [Lists of ids with a ledger, in place of owner words](17-lists-of-ids-not-owner-words.md) | stands |
 | 19 | [Batches of 1,024 ids, eight lanes, and a long linger](19-the-default-geometry.md) | partly superseded by 41 |
-| 165 | [What the background thread pays for each page and each round trip](165-what-the-background-thread-pays-for.md) | stands |
+| 165 | [What the background thread pays for each page and each round trip](165-what-the-background-thread-pays-for.md) | stands; the aim is missed |
 
 ## Leases, failure detection and recovery
 
