@@ -28,8 +28,8 @@ pub(crate) struct Acceptor {
     pub(crate) listener: Listener,
     pub(crate) origin: Origin,
     machine: Arc<Machine>,
-    /// The first half serves sessions and small transfers. The second half serves bulk transfers,
-    /// so that neither a renewal nor a small read ever waits behind one.
+    /// A third each serves sessions, small transfers and bulk transfers. So a renewal or a refill
+    /// never waits behind page data, nor a small read behind a large one.
     workers: Vec<Worker>,
     /// How many connections of each purpose have been handed to a worker.
     admitted: [usize; 3],
@@ -49,11 +49,11 @@ impl Acceptor {
         let server_hello = region.first_hello(config.keep_alive);
         let ordinary = config.threads.max(1);
         let nic = EmulatedNic::new(config.latency, config.atomics_per_s);
-        let barrier = ExecutionBarrier::new(2 * ordinary);
+        let barrier = ExecutionBarrier::new(3 * ordinary);
         let lag = LagMonitor::new(ordinary + 1, now());
         let machine = Arc::new(Machine { region, nic, barrier, lag });
         let workers =
-            (0..2 * ordinary).map(|index| Worker::start(index, index < ordinary, machine.clone()));
+            (0..3 * ordinary).map(|index| Worker::start(index, index < ordinary, machine.clone()));
         let workers = workers.collect::<io::Result<_>>()?;
         let (session_table, started) = (SessionTable::new(config.keep_alive), Instant::now());
         Ok(Self {
@@ -73,7 +73,7 @@ impl Acceptor {
     pub(crate) async fn serve(&mut self) {
         spawn_local(keep_checking_in(
             self.machine.clone(),
-            self.workers.len() / 2,
+            self.workers_each(),
             self.listener.refusals(),
         ));
         loop {
@@ -107,17 +107,22 @@ impl Acceptor {
         let server_hello = ServerHello { uptime: self.started.elapsed(), ..self.server_hello };
         handshake::answer(&mut stream, Verdict::Welcome(server_hello, token)).await?;
         let socket = stream.into_std()?;
-        let (ordinary, bulk) = self.workers.split_at(self.workers.len() / 2);
         let channel =
             |socket, session| Box::new(Channel::new(socket, session, self.channel_count.clone()));
-        let (kind, workers, peer): (_, _, Box<dyn Peer>) = match hello.purpose {
-            Purpose::TcpSmallChannel => (0, ordinary, channel(socket, session)),
-            Purpose::TcpBulkChannel => (1, bulk, channel(socket, session)),
-            _ => (2, ordinary, Box::new(Connection::new(socket, session, credential))),
+        let (kind, peer): (_, Box<dyn Peer>) = match hello.purpose {
+            Purpose::TcpSmallChannel => (1, channel(socket, session)),
+            Purpose::TcpBulkChannel => (2, channel(socket, session)),
+            _ => (0, Box::new(Connection::new(socket, session, credential))),
         };
         self.admitted[kind] += 1;
-        workers[self.admitted[kind] % workers.len()].hand(peer);
+        let each = self.workers_each();
+        self.workers[kind * each + self.admitted[kind] % each].hand(peer);
         Ok(())
+    }
+
+    /// How many workers serve each kind of connection.
+    fn workers_each(&self) -> usize {
+        self.workers.len() / self.admitted.len()
     }
 
     /// Channels get at most half of the node's files, so that sessions always fit. Beyond a quarter,

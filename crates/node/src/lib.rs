@@ -64,7 +64,7 @@ pub struct Config {
     pub atomics_per_s: u64,
     /// Whether to end sessions that stop acking, and sessions that a newer session replaces.
     pub keep_alive: bool,
-    /// How many threads execute verbs. As many again serve the channels for bulk transfers.
+    /// How many threads execute verbs. As many again serve each of the two classes of channels.
     pub threads: usize,
 }
 
