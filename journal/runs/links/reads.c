@@ -9,6 +9,9 @@
 //   f  it prefetches all of the bytes     z  it splices the pages, and copies nothing
 //   b  it gathers the pages in a buffer, and prefetches each next one meanwhile
 //   h  it sends in four parts             w  two threads of each server serve all its connections
+//   a  the memory is private              W  the connections first carry writes
+//   c  Reno replaces BBR, which paces     r  the client has a large receive buffer
+//   y  it never sleeps
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <fcntl.h>
@@ -23,9 +26,9 @@
 #include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
-enum { PAGE = 4096, PAGES = 64, LEN = PAGE * PAGES, SERVERS = 4, REGION = 1 << 18, OBJECTS = 128 };
+enum { PAGE = 4096, PAGES = 64, LEN = PAGE * PAGES, SERVERS = 4, REGION = 1 << 17, OBJECTS = 128 };
 static const char *flags;
-static char *region;
+static char *region, *regions[2];
 static unsigned order[REGION];
 static int sockets[64][SERVERS];
 static volatile int stop;
@@ -36,6 +39,7 @@ static int answer(int fd, char *buffer, int *pipes) {
     unsigned object;
     struct iovec pieces[PAGES];
     if (recv(fd, &object, 4, MSG_WAITALL) != 4) return 0;
+    if (object >> 31) return recv(fd, buffer, LEN, MSG_WAITALL), send(fd, buffer, 1, 0);
     if (!HAS('s')) return send(fd, region + (size_t)object * LEN, LEN, MSG_NOSIGNAL) > 0;
     for (int at = 0; at < PAGES; at++)
         pieces[at] = (struct iovec){region + (size_t)order[object * PAGES + at] * PAGE, PAGE};
@@ -72,9 +76,14 @@ static void *read_on(void *argument) {
     for (; !stop; count++) {
         unsigned object = thread * OBJECTS + rand_r(&seed) % OBJECTS;
         struct pollfd wanted = {sockets[thread][object % SERVERS], POLLIN};
+        if (HAS('W') && count < 100) {
+            writev(wanted.fd, (struct iovec[]){{&(unsigned){1u << 31}, 4}, {into, LEN}}, 2), recv(wanted.fd, into, 1, 0);
+            continue;
+        }
         send(wanted.fd, &object, 4, 0);
         for (long got = 0; got < LEN; got += recv(wanted.fd, into + got, LEN - got, 0))
-            if (HAS('p')) poll(&wanted, 1, -1);
+            if (HAS('y')) while (!poll(&wanted, 1, 0)) {}
+            else if (HAS('p')) poll(&wanted, 1, -1);
     }
     __sync_fetch_and_add(&reads, count);
     return 0;
@@ -92,6 +101,9 @@ static void run(int threads) {
             connect(near, (void *)&address, size);
             int far = accept(listener, 0, 0), is_new = !HAS('w') || thread < 2, *poller = &shared[server][thread % 2];
             for (int end = 0; end < 2; end++) setsockopt(end ? near : far, IPPROTO_TCP, TCP_NODELAY, &on, 4);
+            if (HAS('c')) setsockopt(far, IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
+            if (HAS('r')) setsockopt(near, SOL_SOCKET, SO_RCVLOWAT, &(int){8 * LEN}, 4);
+            setsockopt(near, SOL_SOCKET, SO_RCVLOWAT, &(int){1}, 4);
             if (is_new) *poller = HAS('e') ? epoll_create1(0) : far;
             if (HAS('e')) epoll_ctl(*poller, EPOLL_CTL_ADD, far, &(struct epoll_event){EPOLLIN, {.fd = far}});
             if (is_new) pthread_create(&id, 0, serve, (void *)(long)*poller);
@@ -100,16 +112,18 @@ static void run(int threads) {
     usleep(400000), stop = 1;
     for (int thread = 0; thread < threads; thread++) pthread_join(ids[thread], 0);
     printf("%s=%.1f ", flags, reads * (double)LEN / 0.4e9);
-    stop = reads = 0;
+    fflush(stdout), stop = reads = 0;
 }
 
 int main(int count, char **words) {
-    region = mmap(0, (size_t)REGION * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-    memset(region, 1, (size_t)REGION * PAGE);
+    for (int at = 0; at < 2; at++) {
+        regions[at] = mmap(0, (size_t)REGION * PAGE, 3, (at ? MAP_PRIVATE : MAP_SHARED) | MAP_ANONYMOUS, -1, 0);
+        memset(regions[at], 1, (size_t)REGION * PAGE);
+    }
     for (unsigned at = 0; at < REGION; at++) {
         unsigned other = rand() % (at + 1);
         order[at] = order[other], order[other] = at;
     }
-    for (int at = 2; at < count; at++) flags = words[at], run(atoi(words[1]));
+    for (int at = 2; at < count; at++) flags = words[at], region = regions[!!HAS('a')], run(atoi(words[1]));
     puts("GB/s");
 }
