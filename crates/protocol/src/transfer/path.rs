@@ -19,7 +19,7 @@ use std::time::Duration;
 use keelring_verbs::channel::{ChannelOpener, Direction};
 
 use crate::layout::{Layout, PAGE_SIZE};
-use crate::timing::{LEASE, PROBE_AFTER, SILENT_ROUND_TRIPS, TRANSFER_LOOK, VALIDITY_WINDOW};
+use crate::timing::{LEASE, PROBE_AFTER, SILENT_ROUND_TRIPS, VALIDITY_WINDOW};
 use crate::{Connection, Instant};
 
 /// What the session and its channels together know of their server. Whoever hears from the server
@@ -48,8 +48,6 @@ pub struct DataPath {
     liveness: AtomicU8,
     /// The session's usual round trip, its least and its recent longest, in nanoseconds.
     round_trips: [AtomicU64; 3],
-    /// How long the last list took on any of the channels, in whole milliseconds.
-    list_ms: AtomicU8,
     ended: AtomicBool,
     writes: AtomicUsize,
 }
@@ -64,7 +62,7 @@ impl DataPath {
 
     fn bare(layout: Layout) -> DataPath {
         let (channels, opened_at, fences_earlier) = Default::default();
-        let (valid_until, liveness, round_trips, list_ms, ended, writes) = Default::default();
+        let (valid_until, liveness, round_trips, ended, writes) = Default::default();
         DataPath {
             channels,
             layout,
@@ -73,7 +71,6 @@ impl DataPath {
             valid_until,
             liveness,
             round_trips,
-            list_ms,
             ended,
             writes,
         }
@@ -192,19 +189,9 @@ impl DataPath {
         (SILENT_ROUND_TRIPS * self.usual_round_trip() + 2 * longest).min(LEASE)
     }
 
-    /// Notes how long a list took. While lists are prompt, that needs no write.
-    pub(super) fn note_list(&self, took: Duration) {
-        let took_ms = took.min(TRANSFER_LOOK / 2).as_millis() as u8;
-        if self.list_ms.load(Relaxed) != took_ms {
-            self.list_ms.store(took_ms, Relaxed);
-        }
-    }
-
-    /// How long a channel may make no progress before its transfer doubts the server. When every
-    /// list is slow, a probe for each would only add to the load.
+    /// How long a channel may make no progress before its transfer doubts the server.
     pub(super) fn probe_after(&self) -> Duration {
-        let last_list = Duration::from_millis(self.list_ms.load(Relaxed).into());
-        PROBE_AFTER + self.usual_round_trip().min(VALIDITY_WINDOW) + 2 * last_list
+        PROBE_AFTER + self.usual_round_trip().min(VALIDITY_WINDOW)
     }
 }
 

@@ -435,7 +435,6 @@ impl<'a, H: Host, T> Pipeline<'a, H, T> {
             let Posted { extents: mut left, bytes, at, .. } = open.lists.pop_front().unwrap();
             if left > 0 {
                 open.window.completed(bytes, at, now, open.path.least_round_trip());
-                open.path.note_list(now - at);
             }
             while left > 0 {
                 let first = &mut self.queue[0];
