@@ -58,7 +58,7 @@ impl Groups {
     }
 
     pub(super) async fn join(&self, name: &str, keep: Duration) -> Result<Rc<Member>, Failure> {
-        let mut waited = Duration::ZERO;
+        let mut waited = self.sessions.silence();
         loop {
             let member = Rc::new(Member::new(name, keep));
             self.members.borrow_mut().push(Rc::downgrade(&member));
@@ -88,7 +88,7 @@ impl Groups {
         server: usize,
         patience: Duration,
     ) -> Result<EntryId, Failure> {
-        let (mut waited, mut silent) = (Duration::ZERO, server);
+        let (mut waited, mut silent) = (self.sessions.silence(), server);
         let entry = || member.entry_on(&*self.sessions.conn(server)?);
         loop {
             if entry().is_none() && self.sessions.conn(server).is_some() {

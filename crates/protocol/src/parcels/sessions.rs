@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use keelring_verbs::Silence;
 use keelring_verbs::WorkList;
 
 use super::Failure;
@@ -13,7 +14,7 @@ use crate::cache::{Refiller, Refusal, SERVERS_MAX};
 use crate::layout::Layout;
 use crate::settings::{self, Settings};
 use crate::timing::{PAUSE, RECONNECT};
-use crate::{Connection, Fault, Runtime};
+use crate::{Connection, Fault, Instant, Runtime};
 
 /// For how long a call waits for a server that cannot be used. That outlasts a reconnect.
 pub(super) const SILENCE_MAX: Duration = PAUSE;
@@ -71,7 +72,7 @@ impl Sessions {
         patience: Duration,
         work: impl AsyncFn(&Rc<Connection>) -> Result<T, Fault>,
     ) -> Result<T, Failure> {
-        let mut waited = Duration::ZERO;
+        let mut waited = self.silence();
         loop {
             if let Some(conn) = self.conn(server)
                 && let Ok(outcome) = work(&conn).await
@@ -82,20 +83,25 @@ impl Sessions {
         }
     }
 
+    /// Begins to count the time for [`pause`](Self::pause).
+    pub fn silence(&self) -> Silence<Instant> {
+        Silence::new(self.runtime.now(), RECONNECT)
+    }
+
     /// Waits before another attempt on a server, unless the call has `waited` for long enough.
     pub async fn pause(
         &self,
         server: usize,
-        waited: &mut Duration,
+        waited: &mut Silence<Instant>,
         patience: Duration,
     ) -> Result<(), Failure> {
         if self.refiller.cache().is_closing() {
             return Err(Failure::Refused(Refusal::Closed));
-        } else if *waited >= patience {
+        } else if waited.counted() >= patience {
             return Err(Failure::unreachable(server));
         }
         self.runtime.sleep_until(self.runtime.now() + RECONNECT).await;
-        *waited += RECONNECT;
+        waited.look(self.runtime.now());
         Ok(())
     }
 }
