@@ -75,7 +75,7 @@ impl Prober {
             match &*self.conn.borrow() {
                 _ if path.is_silent() && path.has_ended() => return,
                 // If a packet was lost, one that arrives behind it makes TCP repeat it at once.
-                Some(_) => {}
+                Some(conn) => drop(conn.session.post(probe())),
                 None => {}
             }
             self.probe_wanted.notify();
@@ -96,9 +96,6 @@ impl Prober {
         let probing = async {
             loop {
                 self.probe_wanted.notified().await;
-                if self.path.borrow().as_ref().is_some_and(|path| !path.has_ended()) {
-                    continue;
-                }
                 conn.post(probe()).await?;
                 self.probe_wanted.clear();
                 // A server that was found silent stays so until its pages can be used.

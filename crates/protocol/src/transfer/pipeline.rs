@@ -316,7 +316,7 @@ impl<'a, H: Host, T> Pipeline<'a, H, T> {
         if path.doubt() {
             self.host.ask_for_probe();
         }
-        is_busy || path.has_ended() || !path.is_silent() || !self.probe(path, now)
+        is_busy || path.has_ended() || !self.probe(path, now)
     }
 
     /// Asks the server on a channel too, and says whether it could. The session alone may be late,
