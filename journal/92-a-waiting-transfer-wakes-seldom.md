@@ -1,6 +1,6 @@
 # A waiting transfer wakes ten times a second
 
-**Status:** adopted, in `crates/protocol/src/data.rs`.
+**Status:** adopted. [Decision 132](132-probe-before-calling-a-server-silent.md) has changed the periods.
 
 ## The problem
 

@@ -93,6 +93,10 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 191 | [A Spark task does not wait to hear that the pool is full](191-a-task-does-not-wait-for-a-full-pool.md) | stands |
 | 192 | [Spark beside its own shuffle](192-spark-beside-its-own-shuffle.md) | stands |
 | 130 | [One word for the free channels, and no destructor on an I/O thread](130-one-word-for-the-free-channels.md) | stands |
+| 131 | [No deadline destroys shared progress, and a full link is not a dead one](131-no-deadline-destroys-shared-progress.md) | stands |
+| 132 | [Probe before calling a server silent](132-probe-before-calling-a-server-silent.md) | stands |
+| 133 | [A node serves small transfers on threads of their own](133-small-transfers-get-their-own-threads.md) | stands |
+| 134 | [Reads of 256 KiB still miss their goal](134-reads-of-256-kib.md) | open |
 
 ## Sharing pages between clients
 
@@ -202,6 +206,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [many-machines.md](runs/many-machines.md) | Real networks and real partitions |
 | [review-of-changed-tests.md](runs/review-of-changed-tests.md) | The same review for the tests and checkers that changed after f0d1979 |
 | [simulator.md](runs/simulator.md) | Millions of seeds, and cold grabs in simulated time |
+| [links/](runs/links/) | Transfers over real TCP on full and lossy links, and the program of decision 134 |
 | [rdma/](runs/rdma/) | Loads that were run on the stand-in for a NIC |
 | [starved/](runs/starved/) | The load generator of decision 76 |
 | [tuning/](runs/tuning/) | What the performance model showed when each tuning number was taken out |
