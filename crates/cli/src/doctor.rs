@@ -130,8 +130,10 @@ fn whole_pool(file: &Pool, now: &Configuration) -> Report {
         report.fail(not_a_member(server, &file.servers[server]));
     }
     let mut known = (0..Pool::SERVERS_MAX).filter(|&server| now.settings.has_heard_of(server));
-    if known.any(|at| file.address(at) != now.pool.address(at)) {
-        let advice = format!("set `servers = {:?}`", now.pool.servers);
+    let added = now.settings.added();
+    if known.any(|at| file.address(at) != now.pool.address(at)) || file.added != added {
+        let (servers, added) = (&now.pool.servers, Vec::from_iter(added));
+        let advice = format!("set `servers = {servers:?}` and `added = {added:?}`");
         report.check(false, "the pool file's list of servers is out of date".into(), &advice);
     }
     if file.old_key.is_some() {

@@ -205,7 +205,7 @@ fn record(file: &PoolFile, now: &Configuration) -> Result<()> {
             servers.resize(servers.len().max(server + 1), String::new());
             servers[server].clone_from(&pool.servers[server]);
         }
-        pool.servers = servers;
+        (pool.servers, pool.added) = (servers, now.settings.added());
     };
     if file.update(edit).context("the pool has changed, but its file has not")? {
         say(format!(

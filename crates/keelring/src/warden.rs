@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use futures_util::future::select;
+use futures_util::future::{join3, select};
 use keelring_protocol::admin::Revival;
 use keelring_protocol::settings::Settings;
 use keelring_protocol::{Fault, Unusable, run_warden};
@@ -129,6 +129,20 @@ impl Shared {
         }
     }
 
+    /// Catches the node up whenever a session has begun, since the node may have restarted.
+    async fn catch_up(&self, server: usize, address: &str, is_due: &Cell<bool>) {
+        loop {
+            tokio::time::sleep(REVIEW_PERIOD).await;
+            if is_due.take() {
+                let pool = self.pool();
+                let outcome = as_operator(&pool, async |it| it.catch_up(server, address).await);
+                if outcome.await != Ok(true) && self.servers[server].1.load(Relaxed) {
+                    is_due.set(true);
+                }
+            }
+        }
+    }
+
     fn supervise(self: Arc<Self>, mut watchers: BTreeMap<usize, Watcher>) {
         let mut last_request = Default::default();
         loop {
@@ -181,7 +195,7 @@ impl Watcher {
                 };
                 let server =
                     server(&pool, index, &shared.options, fastrand::u64(..), counters.clone());
-                let is_blank = Cell::new(false);
+                let (is_blank, has_reconnected) = (Cell::new(false), Cell::new(false));
                 let watching = run_warden(
                     &server,
                     dial,
@@ -189,12 +203,14 @@ impl Watcher {
                     |problem| {
                         reachable.store(problem.is_none(), Relaxed);
                         counters.set_problem(index, problem);
+                        has_reconnected.set(problem.is_none());
                         use Unusable::{Blank, Unfinished};
                         is_blank.set(matches!(problem, Some(Fault::Unusable(Blank | Unfinished))));
                     },
                 );
                 let reviving = shared.revive(index, &pool.servers[index], &is_blank);
-                select(stopped, select(pin!(watching), pin!(reviving))).await;
+                let catching_up = shared.catch_up(index, &pool.servers[index], &has_reconnected);
+                select(stopped, pin!(join3(watching, reviving, catching_up))).await;
             });
         })?;
         let watcher = Watcher { address, running: Some((stop, thread)) };

@@ -52,7 +52,9 @@ pub(crate) fn start<T: 'static>(
     let (file, worlds, clock) = (pool_file(pool), pool.to_vec(), pool[0].now().as_micros() as u64);
     first.spawn(async move {
         let dial = |server: usize, _: &str| fabric::server(&worlds[server], &own[server]);
-        outcome.replace(Some(command(&Operator { file: &file, dial: &dial, clock }).await));
+        outcome.replace(Some(
+            command(&Operator { file: &file, added: &[].into(), dial: &dial, clock }).await,
+        ));
         ended.raise();
     });
     running

@@ -507,3 +507,43 @@ fn limits_and_servers_come_back_from_the_pool_file_after_a_power_cycle() {
         gets_exactly(&connect(&old_file, "sorter-1"), &mut Vec::new(), 2 * PAGES);
     }
 }
+
+#[test]
+fn an_older_file_finds_a_replaced_server_after_a_power_cycle() {
+    let mut cluster = cluster(&spec(2));
+    let file = cluster.pool_file();
+    let old_file = copy_of(&file, "old");
+    remove_second_server(&cluster, &file);
+    cluster.kill(1);
+    let (node, address) = spare_node(&cluster, "spare");
+    succeeds(&file, &format!("server add {address} --pages {PAGES}"));
+
+    drop(node);
+    cluster.kill(0);
+    let region = cluster.region(0).with_extension("spare");
+    fs::remove_file(&region).and_then(|()| fs::remove_file(cluster.region(0))).unwrap();
+    cluster.restart(0).unwrap();
+    let line = format!("memnode --listen {address} --size 64MiB --region {}", region.display());
+    let _node = start(command(&file, &line)).0;
+    succeeds(&file, &format!("format --seats 16 --pages {PAGES}"));
+    assert!(!succeeds(&file, "doctor").contains("out of date"));
+    gets_exactly(&connect(&old_file, "old"), &mut Vec::new(), 2 * PAGES);
+}
+
+#[test]
+fn a_warden_catches_restarted_nodes_up_once_it_can_prove_that_they_are_members() {
+    let mut cluster = cluster(&spec(2));
+    let pool = cluster.pool().clone();
+    let _warden = keelring::Warden::start(&pool, Options::default()).unwrap();
+    let address = Layout::new(keelring::admin::geometry(&pool, 0).unwrap(), 0).caught_up();
+    let has_caught_up = |cluster: &Cluster, server| {
+        read_word(cluster, server, address)
+            == keelring::admin::greet(&pool, server).unwrap().incarnation
+    };
+    (0..2).for_each(|server| cluster.kill(server));
+    cluster.restart(1).unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(!has_caught_up(&cluster, 1), "server 0 may know that server 1 was removed");
+    cluster.restart(0).unwrap();
+    eventually(|| (0..2).all(|server| has_caught_up(&cluster, server)).then_some(()));
+}

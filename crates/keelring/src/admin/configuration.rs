@@ -173,7 +173,8 @@ pub(crate) async fn as_operator<T>(pool: &Pool, task: impl AsyncFnOnce(&Operator
         runtime::server(&pool, server, &Options::default(), 0, Default::default())
     };
     let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
-    task(&Operator { file: &pool.servers, dial: &dial, clock: clock as u64 }).await
+    task(&Operator { file: &pool.servers, added: &pool.added, dial: &dial, clock: clock as u64 })
+        .await
 }
 
 fn run<T: Send>(

@@ -1,6 +1,6 @@
 //! Reads and writes the pool file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::Path;
@@ -21,6 +21,8 @@ struct File {
     #[serde(default)]
     transport: Kind,
     servers: Vec<String>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    added: BTreeSet<usize>,
     rdma: Option<RdmaDevice>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     limits: BTreeMap<String, LimitInFile>,
@@ -110,13 +112,14 @@ impl Pool {
             (Kind::Tcp, Some(_)) => return Err("[rdma] needs `transport = \"rdma\"`".into()),
             (Kind::Rdma, device) => Transport::Rdma(device.unwrap_or_default()),
         };
-        let (name, servers) = (file.name, file.servers);
+        let (name, servers, added) = (file.name, file.servers, file.added);
         let limits = file.limits.into_iter().map(|(pattern, limit)| match limit {
             LimitInFile::Pages(pages) => (pattern, Limit::Pages(pages)),
             LimitInFile::Word(_) => (pattern, Limit::Unlimited),
         });
         let limits = limits.collect();
-        let pool = Pool { name, key, old_key, transport, servers, limits, origin: Origin(None) };
+        let pool =
+            Pool { name, key, old_key, transport, servers, added, limits, origin: Origin(None) };
         pool.check().map_err(|error| error.to_string())?;
         Ok(pool)
     }
@@ -145,8 +148,9 @@ impl Pool {
             Limit::Unlimited => (pattern.clone(), LimitInFile::Word(Unlimited::Unlimited)),
         });
         let limits = limits.collect();
-        let text = toml::to_string(&File { name, key, old_key, transport, servers, rdma, limits })
-            .expect("a pool file is plain TOML");
+        let added = self.added.clone();
+        let file = File { name, key, old_key, transport, servers, added, rdma, limits };
+        let text = toml::to_string(&file).expect("a pool file is plain TOML");
         let path = &path.as_ref().canonicalize().unwrap_or_else(|_| path.as_ref().into());
         let write = || -> std::io::Result<()> {
             let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;

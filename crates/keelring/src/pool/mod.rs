@@ -3,7 +3,7 @@
 mod fabric;
 mod file;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -43,6 +43,9 @@ pub struct Pool {
     /// Each server's `host:port`. A server's place in the list is its number, which never
     /// changes. An empty string holds the place of a server that was removed.
     pub servers: Vec<String>,
+    /// The numbers of the servers that `keelring server add` has added. Only a format of a wholly
+    /// blank pool reads these, so that clients with an older file still find those servers.
+    pub added: BTreeSet<usize>,
     /// The limits with which the pool is founded, by pattern. A running pool keeps its limits on its
     /// servers, so only a format of a wholly blank pool reads these.
     pub limits: BTreeMap<String, Limit>,
@@ -87,8 +90,8 @@ impl Pool {
     /// A pool over TCP, with a fresh key.
     pub fn new(name: &str, servers: Vec<String>) -> Pool {
         let (key, transport) = (Key::generate(), Transport::Tcp);
-        let (limits, origin) = Default::default();
-        Pool { name: name.into(), key, old_key: None, transport, servers, limits, origin }
+        let (added, limits, origin) = Default::default();
+        Pool { name: name.into(), key, old_key: None, transport, servers, added, limits, origin }
     }
 
     /// The keys that connections use, which follow [`reload_keys`](Self::reload_keys).

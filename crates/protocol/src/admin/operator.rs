@@ -4,7 +4,7 @@
 //! merges the copies of all its servers. The rest only spreads it, so that it survives that server.
 //! Each step opens a session of its own, since waiting for one server would let the others lapse.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
 
@@ -17,6 +17,8 @@ use crate::{Connection, Fault, Server, Unusable};
 pub struct Operator<'a> {
     /// The addresses in the operator's pool file, which may be out of date.
     pub file: &'a [String],
+    /// The numbers of those servers that the file calls added. A pool that is founded again keeps them so.
+    pub added: &'a BTreeSet<usize>,
     /// Makes the way to the server with this number and address.
     pub dial: &'a dyn Fn(usize, &str) -> Server,
     /// The time of day; see [`Settings::next_revision`].
@@ -153,7 +155,7 @@ impl Operator<'_> {
                 let answers = members(&addresses).map(|it| (it.0, answers[&it].clone())).collect();
                 let mut known = PoolSettings::new(settings, addresses, answers);
                 if !known.is_founded {
-                    known.settings.found(self.file);
+                    known.settings.found(self.file, self.added);
                 }
                 return known;
             }

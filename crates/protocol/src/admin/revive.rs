@@ -1,4 +1,4 @@
-//! Formatting a server whose machine has rebooted, without an operator.
+//! Bringing a server back without an operator, after its node has restarted or its machine has rebooted.
 //!
 //! A blank region proves nothing, because the node may have been started on the wrong path while
 //! the right memory still holds clients' pages. A warden therefore formats a server only if the
@@ -7,9 +7,9 @@
 use super::format::{Format, Survey};
 use super::operator::{Operator, PoolSettings};
 use crate::layout::Header;
-use crate::settings;
+use crate::settings::{self, Stored};
 use crate::timing::{MISPLACED_LEASES, with_drift};
-use crate::{Fault, Unusable};
+use crate::{Connection, Fault, Unusable};
 
 /// What a warden has made of a server that cannot be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,6 +35,33 @@ pub enum Revival {
 }
 
 impl Operator<'_> {
+    /// Catches a restarted node up, on the proof that a client would need, and says whether the node
+    /// has caught up. Otherwise a pool without clients would have no server that can vouch for another.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the server cannot be used.
+    pub async fn catch_up(&self, server: usize, address: &str) -> Result<bool, Fault> {
+        let node = (self.dial)(server, address);
+        let first = node.open().await?;
+        first.read_counters().await?;
+        if first.has_caught_up() {
+            return Ok(true);
+        }
+        let known = self.read().await;
+        let has_answered = |copy: &Result<Stored, _>| copy.as_ref().is_ok_and(|it| !it.is_corrupt);
+        let is_proved = known.lists(server, address)
+            && known.copies[&server].is_ok()
+            && (known.vouches_for(server, address) || known.copies.values().all(has_answered));
+        // The first session may have lapsed while a silent server was asked.
+        let conn = node.open().await?;
+        let run_of = |conn: &Connection| conn.session.server_hello().incarnation;
+        if !is_proved || run_of(&conn) != run_of(&first) {
+            return Ok(false);
+        }
+        settings::catch_up(&conn, &known.settings).await.map(|_| true)
+    }
+
     /// Formats a server as it was formatted last, if its machine has rebooted.
     ///
     /// # Errors
@@ -91,7 +118,10 @@ impl Operator<'_> {
 impl PoolSettings {
     /// Whether this server is a member, in the word of a server that can have missed no removal.
     fn vouches_for(&self, server: usize, address: &str) -> bool {
+        self.lists(server, address) && self.witnesses.iter().any(|witness| *witness != server)
+    }
+
+    fn lists(&self, server: usize, address: &str) -> bool {
         self.addresses.get(server).is_some_and(|member| member == address)
-            && self.witnesses.iter().any(|witness| *witness != server)
     }
 }

@@ -89,6 +89,7 @@ impl<'a> Service<'a> {
             && self.seat.is_finished()
             && !self.driver.membership.lends(self.server)
             && !self.conn.may_have_parts.get()
+            && !self.parcel_queue.awaits_root()
     }
 
     /// Seals or frees some parts of parcels. Freed pages serve the workers, unless they are many.

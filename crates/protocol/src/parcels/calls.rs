@@ -96,6 +96,7 @@ impl Parcels {
 
         // Each level's first part has the lease of the first part below it, and so has the root.
         let (sealer, server) = (self.id, Handle::server_of(level[0].0));
+        let _seat = self.queue(server).await_root();
         let origin = |format_id| Origin { sealer, server: server as u8, format_id };
         let origin = member.format_of(server).map(origin);
         let mut sealed = Vec::new();

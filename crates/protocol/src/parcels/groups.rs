@@ -237,6 +237,8 @@ impl Groups {
             let record = survey.complete(known.unwrap_or_else(|| survey.current()));
             member.record.set(record);
             let own = survey.entries_of(&record);
+            let live = own.iter().filter(|at| at.namesake.is_live());
+            live.for_each(|at| member.adopt_time(at.namesake.entry.word));
             let ending = own.iter().find(|at| !at.namesake.is_live()).map(|at| at.conn.server);
             let gone = survey.worst(&record).filter(|(fate, _)| *fate == Fate::Ended);
             ending.or(gone.map(|(_, server)| server)).map(|server| member.ended(server));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::ParcelError;
 use super::entries::{Change, Entry, change_all, read_each};
 use crate::cache::SERVERS_MAX;
-use crate::layout::{EntryId, GroupRecord, GroupState};
+use crate::layout::{EntryId, GroupRecord, GroupState, GroupWord};
 use crate::timing::SCAN_PERIOD;
 use crate::{Connection, Fault};
 
@@ -20,6 +20,9 @@ const RENEWAL_AGE_MAX: Duration = SCAN_PERIOD.saturating_mul(2);
 pub struct Member {
     pub(super) name: String,
     keep: Duration,
+    /// The most time that any of the group's entries has had left. A group whose time runs out on one
+    /// server has ended, so every entry must get the longest keep time that any member has chosen.
+    longest: Cell<Duration>,
     /// Which group of that name this is. It is empty until the join has found or created one.
     pub(super) record: Cell<GroupRecord>,
     places: [Cell<Option<Place>>; SERVERS_MAX],
@@ -41,8 +44,8 @@ struct Place {
 
 impl Member {
     pub(super) fn new(name: &str, keep: Duration) -> Member {
-        let (record, places, ended_on) = Default::default();
-        Member { name: name.into(), keep, record, places, ended_on }
+        let (longest, record, places, ended_on) = Default::default();
+        Member { name: name.into(), keep, longest, record, places, ended_on }
     }
 
     /// The entry into which parts may be sealed on a server. The group may have ended since.
@@ -92,7 +95,12 @@ impl Member {
 
     /// The time that a renewal leaves in the group's word.
     pub(super) fn time(&self, conn: &Connection) -> Duration {
-        self.keep.max(conn.layout.geometry.lease) + RENEWAL_AGE_MAX
+        (self.keep.max(conn.layout.geometry.lease) + RENEWAL_AGE_MAX).max(self.longest.get())
+    }
+
+    /// Hears the word of one of the group's live entries.
+    pub(super) fn adopt_time(&self, word: GroupWord) {
+        self.longest.set(self.longest.get().max(word.time_left()));
     }
 
     fn saw(&self, conn: &Connection, id: EntryId, heartbeat: u16) {
@@ -121,6 +129,7 @@ pub(super) async fn renew(conn: &Connection, members: Vec<Rc<Member>>) -> Result
             continue;
         }
         member.saw(conn, place.id, word.heartbeat);
+        place.is_linked.then(|| member.adopt_time(word));
         if place.heartbeat.is_none_or(|seen| seen == word.heartbeat) || word.time_left() < time {
             renewers.push(member);
             renewals.push(renewal(entry, time));

@@ -83,6 +83,8 @@ pub(crate) struct Queue {
     /// The requests that the driver has begun. They stay here while a session is broken.
     begun: RefCell<Vec<Rc<Request>>>,
     work: Notify,
+    /// Each seal whose root is yet to go to this server has a clone.
+    awaited_roots: Rc<()>,
 }
 
 /// The calls of the callers' tasks.
@@ -90,6 +92,11 @@ impl Queue {
     pub(super) fn push(&self, request: &Rc<Request>) {
         self.waiting.borrow_mut().push_back(request.clone());
         self.work.notify();
+    }
+
+    /// Keeps the driver in its seat on a draining server for as long as the result exists.
+    pub(super) fn await_root(&self) -> Rc<()> {
+        self.awaited_roots.clone()
     }
 
     /// Gives up a request that has no outcome. If the driver has begun it, the driver ends it.
@@ -114,6 +121,11 @@ impl Queue {
     #[inline]
     pub fn is_idle(&self) -> bool {
         self.waiting.borrow().is_empty() && self.begun.borrow().is_empty()
+    }
+
+    /// Whether a seal will put its root here. Without our seat, its parts would pass for orphans.
+    pub fn awaits_root(&self) -> bool {
+        Rc::strong_count(&self.awaited_roots) > 1
     }
 
     /// Does one commit's worth of work. The pages of freed parts are then in the seat's `arrived`.

@@ -3,6 +3,8 @@
 //! The settings are the only list of members. A pool file says where to start. It also gives the
 //! list with which a pool is founded, and each machine's own route to those founding servers.
 
+use std::collections::BTreeSet;
+
 use keelring_verbs::ServerHello;
 
 use super::{ADDRESS_LEN_MAX, Revision, SERVERS_MAX, Settings};
@@ -40,11 +42,15 @@ impl Settings {
         self.servers.values().any(|entry| !entry.address.is_empty())
     }
 
-    /// Makes a pool file's servers the pool's first members.
-    pub(crate) fn found(&mut self, file: &[String]) {
+    /// Makes a pool file's servers the pool's first members. An older file may have another machine
+    /// under the number of a server that was `added`, so no file may give the route to that server.
+    pub(crate) fn found(&mut self, file: &[String], added: &BTreeSet<usize>) {
         for (server, address) in file.iter().enumerate().filter(|(_, at)| !at.is_empty()) {
             assert!(address.len() <= ADDRESS_LEN_MAX);
             self.server_entry(server).address.clone_from(address);
+            if added.contains(&server) {
+                self.add_server(server, address, Revision::FOUNDING);
+            }
         }
     }
 
@@ -61,6 +67,11 @@ impl Settings {
     /// Whether the server joined the pool after the pool was founded.
     pub(crate) fn was_added(&self, server: usize) -> bool {
         self.servers.get(&(server as u8)).is_some_and(|entry| entry.added > Revision::default())
+    }
+
+    /// The members that joined the pool after the pool was founded.
+    pub fn added(&self) -> BTreeSet<usize> {
+        (0..SERVERS_MAX).filter(|&server| self.lists(server) && self.was_added(server)).collect()
     }
 
     /// Whether a server lends pages. A server that the list lacks counts as removed.

@@ -71,7 +71,9 @@ fn the_closest_pattern_sets_a_clients_limit() {
 fn only_a_later_addition_undoes_a_removal() {
     let file = ["a:1", "b:1", "c:1"].map(String::from);
     let (mut removed, mut undrained) = (Settings::default(), Settings::default());
-    [&mut removed, &mut undrained].into_iter().for_each(|settings| settings.found(&file));
+    [&mut removed, &mut undrained]
+        .into_iter()
+        .for_each(|settings| settings.found(&file, &[].into()));
     removed.set_server_state(1, ServerState::Removed, Revision(1));
     undrained.set_server_state(1, ServerState::Active, Revision(9));
     let mut all = merged(&[&removed, &undrained]);
@@ -116,6 +118,6 @@ fn no_old_copy_brings_back_a_limit_that_was_unset_and_forgotten() {
 #[test]
 fn a_file_adds_no_server_to_a_founded_pool_and_needs_to_list_only_one() {
     let mut settings = Settings::default();
-    settings.found(&["a:1", "b:1"].map(String::from));
+    settings.found(&["a:1", "b:1"].map(String::from), &[].into());
     assert_eq!(settings.addresses(&["route:1", "", "c:1"].map(String::from)), ["route:1", "b:1"]);
 }

@@ -25,8 +25,11 @@ use crate::shipper::Shipper;
 use crate::world::World;
 use crate::{Outcome, fabric, fleet, lifecycle, operator};
 
-/// The number of scripts.
-pub(super) const COUNT: u64 = 13;
+/// The number of scripts that take turns.
+const COUNT: u64 = 13;
+
+/// The last seeds that the tests run. They run two further scripts.
+pub(super) const LAST: std::ops::Range<u64> = 12 * COUNT..12 * COUNT + 40;
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -34,10 +37,10 @@ const HOUR: Duration = Duration::from_secs(3_600);
 const RECLAIM: Duration = ms(5_000);
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
-    let script = seed % COUNT;
+    let script = if LAST.contains(&seed) { COUNT + seed % 2 } else { seed % COUNT };
     let (servers, pages, batch, seats, parcel_slots) = match script {
         4 | 5 => (1, 4_096, 16, 64, 256),
-        7 => (2, 64, 2, 16, 24),
+        7 | 14 => (2, 64, 2, 16, 24),
         9 => (2, 2_048, 4, 256, 4_096),
         _ => (2, 16, 2, 16, 24),
     };
@@ -62,7 +65,9 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             9 => crowd(pool).await,
             10 => cut_off_a_seal(pool).await,
             11 => delay_a_root(pool).await,
-            _ => end_by_name(pool).await,
+            12 => end_by_name(pool).await,
+            13 => mix_keep_times(pool).await,
+            _ => delay_a_root_on_a_draining_server(pool).await,
         }
     })
 }
@@ -402,6 +407,43 @@ async fn delay_a_root(pool: &[Rc<World>]) {
     let (parcel, ()) = join(sealer.seal_pages(&member, &pages), faults).await;
     world.sleep(ms(8_000)).await;
     sealer.expect(&member, vec![parcel]).await;
+}
+
+/// A sealer's last page of a draining server goes into a part, and the root must wait for another
+/// server. A warden that found the sealer without a seat there would take that part for an orphan.
+async fn delay_a_root_on_a_draining_server(pool: &[Rc<World>]) {
+    let (world, sealer) = (&pool[0], Runner::start(pool, ms(0)).await);
+    start_wardens(pool);
+    let (member, pages) = (sealer.join("job", HOUR).await, sealer.grab_on_both(0).await);
+    operator::insist(pool, async |it: &Operator| it.drain(0).await).await;
+    world.sleep(ms(2_000) + world.rng.up_to(ms(1_000))).await;
+    pool[1].node.restart(world.now(), ms(2_000));
+    let cut = async {
+        world.sleep(ms(50)).await;
+        sealer.suffer(0, Kind::CutBoth, ms(2_000));
+    };
+    let (parcel, ()) = join(sealer.seal_pages(&member, &pages), cut).await;
+    world.sleep(ms(3_000)).await;
+    sealer.expect(&member, vec![parcel]).await;
+}
+
+/// The member that chooses an hour never reaches server 1. A member that chooses only a lease does,
+/// and is the last to leave. The group must be kept for the hour on both servers.
+async fn mix_keep_times(pool: &[Rc<World>]) {
+    let (world, rng) = (&pool[0], &pool[0].rng);
+    start_wardens(pool);
+    let runner = Runner::start(pool, ms(0)).await;
+    let early = if rng.percent(50) { Some(runner.join("job", LEASE).await) } else { None };
+    pool[1].node.restart(world.now(), ms(2_000));
+    world.sleep(ms(100)).await;
+    let parcel = runner.seal(&*runner.join("job", HOUR).await, 0, 1).await;
+    world.sleep(ms(4_000)).await;
+    if early.is_none() {
+        runner.join("job", LEASE).await;
+    }
+    drop(early);
+    world.sleep(3 * LEASE).await;
+    runner.expect(&*runner.join("job", LEASE).await, vec![parcel]).await;
 }
 
 /// An operator ends a group under its running member, one server at a time. The member must not bring

@@ -122,7 +122,7 @@ impl Suite {
             Suite::Distances => 1_000,
             Suite::Leases => leases::COUNT,
             Suite::Parcels => 2_000,
-            Suite::Groups => 12 * groups::COUNT,
+            Suite::Groups => groups::LAST.end,
             Suite::Handovers => parcels::count_crash_points(),
             Suite::Removals => 500,
             Suite::Operators => operators::SCRIPTED.end,
