@@ -69,6 +69,8 @@ typedef enum keelring_status {
   KEELRING_TABLE_FULL = 19,
   // A parcel's list of pages is damaged. The pool needs a repair.
   KEELRING_CORRUPT = 20,
+  // keelring_grab_exact() asked for more pages than the whole pool has.
+  KEELRING_TOO_LARGE = 21,
 } keelring_status;
 
 // Memory that has been registered for transfers.

@@ -4,7 +4,7 @@ use std::any::Any;
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use keelring::{Busy, Error, ParcelError};
+use keelring::{Busy, Error, Invalid, ParcelError};
 
 use crate::message;
 
@@ -57,6 +57,8 @@ pub enum Status {
     KEELRING_TABLE_FULL = 19,
     /// A parcel's list of pages is damaged. The pool needs a repair.
     KEELRING_CORRUPT = 20,
+    /// keelring_grab_exact() asked for more pages than the whole pool has.
+    KEELRING_TOO_LARGE = 21,
 }
 
 pub(crate) type Result<T = ()> = std::result::Result<T, Failure>;
@@ -103,6 +105,7 @@ impl From<Error> for Failure {
             Error::Forked => Status::KEELRING_FORKED,
             Error::NoSpace { .. } => Status::KEELRING_NO_SPACE,
             Error::Unusable { .. } => Status::KEELRING_UNUSABLE,
+            Error::Invalid(Invalid::LargerThanPool { .. }) => Status::KEELRING_TOO_LARGE,
             Error::Invalid(_) => Status::KEELRING_INVALID,
             Error::Io { .. } => Status::KEELRING_SYSTEM,
             _ => Status::KEELRING_INTERNAL,

@@ -222,7 +222,8 @@ impl Client {
     /// # Errors
     ///
     /// Fails as [`grab`](Self::grab) does. If some pages are free, but fewer than `count`, the
-    /// error is [`Busy::TooFew`](crate::Busy::TooFew).
+    /// error is [`Busy::TooFew`](crate::Busy::TooFew). If the whole pool has fewer, the error is
+    /// [`Invalid::LargerThanPool`](crate::Invalid::LargerThanPool), at once.
     ///
     /// # Examples
     ///

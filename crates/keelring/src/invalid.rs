@@ -53,6 +53,12 @@ pub enum Invalid {
         /// How many clients a process can have open.
         limit: usize,
     },
+    /// An all-or-nothing grab can never succeed, because the whole pool has fewer pages.
+    #[error("the whole pool has only {pool} pages; ask for fewer, or add a server")]
+    LargerThanPool {
+        /// The pages of all servers together.
+        pool: u64,
+    },
     /// The page was grabbed by another client of this process.
     #[error("a page of another client; use the one that grabbed it")]
     ForeignPage,

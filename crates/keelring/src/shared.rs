@@ -119,6 +119,7 @@ impl Shared {
                 self.pool.load().explain(server, Unusable::CorruptBatches.into())
             }
             Refusal::TooFew => Busy::TooFew.into(),
+            Refusal::TooLarge(pool) => crate::Invalid::LargerThanPool { pool }.into(),
             Refusal::OverLimit => Busy::OverLimit.into(),
             Refusal::Contention => Busy::Contention.into(),
             Refusal::Unreachable(bits) => {

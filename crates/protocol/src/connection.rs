@@ -116,6 +116,8 @@ pub struct Connection {
     pub(crate) round_trips: Cell<RoundTrips>,
     /// How many seats after our own the failure detector watches.
     pub(crate) watched_seats: Cell<u32>,
+    /// How many clients have joined the ring's wait list and left it, as last read.
+    pub(crate) wait_list: Cell<[u64; 2]>,
     lanes: RefCell<Vec<Lane>>,
 }
 
@@ -147,6 +149,7 @@ impl Connection {
             clients: Cell::new(0),
             round_trips: Cell::default(),
             watched_seats: Cell::new(header.geometry.seats),
+            wait_list: Cell::default(),
             lanes: RefCell::new(vec![Lane::default(); header.geometry.lanes as usize]),
             runtime,
         })
@@ -166,12 +169,12 @@ impl Connection {
     }
 
     /// One round trip that ends with a READ of the format word, the settings word, the lanes' counters,
-    /// the number of group entries in use, and the incarnation that has caught up.
+    /// the number of group entries in use, the incarnation that has caught up, and the wait list.
     pub(crate) async fn post_and_read_counters(
         &self,
         mut work: WorkList,
     ) -> Result<Replies, Fault> {
-        let read = work.read(FORMAT_WORD, 32 + 16 * self.layout.geometry.lanes as usize);
+        let read = work.read(FORMAT_WORD, 48 + 16 * self.layout.geometry.lanes as usize);
         let replies = self.post(work).await?;
         self.see(&replies, read)?;
         Ok(replies)
@@ -198,9 +201,11 @@ impl Connection {
             self.may_have_parts.set(settings_word.state() == ServerState::Active);
             self.groups_changed.notify();
         }
+        let caught_up = next();
         if !self.has_caught_up() {
-            self.caught_up.set(Some(next()));
+            self.caught_up.set(Some(caught_up));
         }
+        self.wait_list.set([next(), next()]);
         Ok(())
     }
 

@@ -90,6 +90,8 @@ branches! {
     SkippedBatchFound,
     /// One of many contenders left the sweep to the others.
     SweepSkipped,
+    /// A hungry client dropped the clients ahead of it from a wait list, since they had stopped.
+    WaitersSkipped,
     /// A sweep's scan start passed a slot that stays unsettled.
     UnsettledSlotNoted,
     /// A sweep closed a slot whose giver never came.
@@ -98,8 +100,8 @@ branches! {
     ClaimUndone,
     /// A sweep proved that no page is free.
     ProvedEmpty,
-    /// A short batch was topped up from the reserve.
-    ToppedUp,
+    /// A short batch could not be given by itself, so a batch is taken to merge it with.
+    Merging,
     /// A short batch was merged with one from the ring.
     Merged,
     /// An idle reserve was given back.

@@ -73,4 +73,5 @@ pub use driver::{AddressListener, SessionListener, run_warden};
 pub use event::{Branch, Event, Grounds};
 pub use fault::{Fault, Unusable};
 pub use policy::{Policy, RingView};
+pub use ring::Waiting;
 pub use runtime::{Instant, Runtime};

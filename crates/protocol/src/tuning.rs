@@ -9,25 +9,27 @@ use crate::timing::RENEWAL;
 
 // How many pages a client keeps.
 
-/// The share of the pool that the whole fleet keeps in reserve while it is idle, so that a step in
-/// the load finds pages at hand.
-pub const IDLE_SHARE_OF_POOL: f64 = 0.0125;
+/// The share of the pool that the fleet's windows share equally, so that a step in any client's
+/// load finds pages at hand.
+pub const EQUAL_SHARE_OF_POOL: f64 = 0.0235;
 
-/// The idle fleet's reserves as a share of the free pages, which is the tighter bound in a pool
+/// The share of the pool that the fleet's windows share in proportion to their recent demand.
+pub const BUSY_SHARE_OF_POOL: f64 = 0.0125;
+
+/// Each of those two budgets as a share of the spare pages, which is the tighter bound in a pool
 /// that is nearly full. With a larger share, a lone idle client would empty the ring, give its
 /// pages back, and start over.
-pub const IDLE_SHARE_OF_FREE: f64 = 0.5;
+pub const SHARE_OF_SPARE: f64 = 0.5;
 
-/// The most batches that an idle client keeps for each server. Without this bound, the first
+/// The most batches for each server in a client's equal share. Without this bound, the first
 /// client of a large pool would take millions of pages when it connects.
-pub const IDLE_BATCHES_MAX: usize = 8;
+pub const EQUAL_BATCHES_MAX: usize = 8;
 
-/// What the fleet keeps on top of that for its recent demand, at most, as a multiple of its budget.
-pub const BUSY_MULTIPLE: f64 = 2.4;
+/// A window has room for so many of the client's largest recent grab.
+pub const LARGE_GRABS_AT_HAND: usize = 3;
 
-/// The low watermark as a share of the high watermark. It is what workers live on while a refill
-/// is under way.
-pub const LOW_WATERMARK_SHARE: f64 = 1.0 / 3.0;
+/// For how long a grab counts as recent.
+pub const LARGEST_MEMORY: Duration = Duration::from_secs(2);
 
 /// The time constant of the estimates of demand. It spans a few ticks of a busy client.
 pub const RATE_MEMORY: Duration = Duration::from_millis(300);
@@ -36,23 +38,13 @@ pub const RATE_MEMORY: Duration = Duration::from_millis(300);
 /// pass from reserve to reserve at a dry ring, and reach no worker.
 pub const UNUSED_AGE: Duration = Duration::from_nanos(RENEWAL.as_nanos() as u64 / 2);
 
-/// A refill of so many batches from each server is worth its round trips in a fleet of any size.
-/// Clients with smaller refills must keep to the [`VISIT_GAP`], and reuse their own returns in between.
-pub const VISIT_BATCHES_MIN: usize = 2;
-
-// Which server a client turns to.
-
-/// A transaction costs its round trips however little it moves. So a server that gets a
-/// transaction anyway is this many times as likely to be asked for the next batch.
-pub const PIGGYBACK_WEIGHT: u64 = 8;
+/// A refill of so many batches is worth its round trips in a fleet of any size. Clients with
+/// smaller refills reuse their own returns, unless their refills keep to the [`VISIT_GAP`].
+pub const REFILL_BATCHES_MIN: usize = 4;
 
 /// A reply or a refill that is this late is overdue. Its server is then suspect, and grabs with a
 /// shorter deadline stop waiting for it. A busy machine's scheduler causes shorter delays.
 pub const OVERDUE_AFTER: Duration = Duration::from_millis(50);
-
-/// Tickets are drawn ahead and slots finished late only while a ring has batches for this long.
-/// No head then reaches a slot whose giver is still waiting for its next tick.
-pub const PIPELINE_DEPTH: Duration = RENEWAL;
 
 /// The most tickets that a client draws ahead, each way. The ring's counters do not show the batch
 /// of such a ticket, so after a burst a fleet with many tickets would take a stocked ring for dry.
@@ -64,19 +56,19 @@ pub const TICKETS_AHEAD_MAX: usize = 4;
 /// Its counters include the batches that are still being given, which a large fleet has many of.
 pub const CLIENTS_PER_DRY_BATCH: usize = 16;
 
-/// The time that a ring gets between two visits that move little or nothing. The first back-off is
-/// this times the number of clients, so a dry ring costs its server the same for any size of fleet.
-pub const VISIT_GAP: Duration = Duration::from_micros(250);
+/// The time that a ring gets between two visits that move little or nothing. A waiting client polls
+/// once in this time for each client ahead of it, so a crowd of any size costs its server little.
+pub const VISIT_GAP: Duration = Duration::from_millis(1);
 
-/// The longest back-off of a fleet that is small enough to start below this.
+/// The longest back-off of a client that has few others ahead of it.
 pub const BACKOFF_MAX: Duration = Duration::from_nanos(RENEWAL.as_nanos() as u64 / 8);
+
+/// The most pages that a client keeps at its turn, if the ring has fewer batches than waiters. That
+/// is half of what promise 4 needs to be returned for each waiter.
+pub const RATION: usize = 128;
 
 /// About how many clients sweep a ring from which many are taking. More would find the same batches.
 pub const SWEEPERS: usize = 32;
-
-/// How long a client gathers pages at dry rings for a grab that they do not suffice for. That is
-/// long enough for every other client to notice the shortage and to give up its reserves.
-pub const GATHER_MAX: Duration = Duration::from_nanos(2 * RENEWAL.as_nanos() as u64);
 
 // How a client draws tickets and claims slots.
 

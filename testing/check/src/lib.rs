@@ -56,14 +56,6 @@ pub mod terms {
     pub const ASKING_GAP: f64 = 0.25;
 }
 
-/// Whether `starved`, the rule for a confirmed return, and the stricter checks of reused pages fail
-/// a run. The refill policy does not meet them yet, so they do only if `KEELRING_STRICT` is set.
-pub fn is_strict() -> bool {
-    static IS_SET: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var_os("KEELRING_STRICT").is_some());
-    *IS_SET
-}
-
 /// Checks a history against every violation.
 pub fn check(history: &History) -> Verdict {
     let mut verdict = Verdict::default();

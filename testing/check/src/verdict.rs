@@ -121,8 +121,7 @@ impl Default for Verdict {
 impl Verdict {
     /// Whether no promise was seen to be broken.
     pub fn is_clean(&self) -> bool {
-        let binds = |kind| kind != Violation::Starved || crate::is_strict();
-        self.violations.iter().all(|(&kind, count)| !binds(kind) || count.unwrap_or(0) == 0)
+        self.violations.values().all(|count| count.unwrap_or(0) == 0)
     }
 
     /// Notes that this violation would have been seen.

@@ -87,8 +87,7 @@ impl Timeline {
         let verdict = check(&self.0);
         let found = verdict.violations.iter().filter(|(_, count)| count.unwrap_or(0) > 0);
         assert_eq!(found.map(|(kind, _)| *kind).collect::<Vec<_>>(), expected, "{verdict:#?}");
-        let is_waived = expected == [Starved] && !keelring_check::is_strict();
-        assert_eq!(verdict.is_clean(), expected.is_empty() || is_waived);
+        assert_eq!(verdict.is_clean(), expected.is_empty());
     }
 }
 

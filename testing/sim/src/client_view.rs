@@ -19,12 +19,14 @@ pub(crate) struct ClientView {
     pub renewed_at: Cell<Time>,
     /// When the driver last got a seat, or got it back; `None` while it has none.
     pub opened_at: Cell<Option<Time>>,
+    /// From when and until when a confirmed return last forbade it to take from the ring.
+    pub abstention: Cell<(Time, Time)>,
 }
 
 impl ClientView {
     pub fn new(process: Rc<Process>, cache: Arc<Cache<Simulated>>) -> ClientView {
         let (renewed_at, opened_at) = (Cell::new(process.env.now()), Cell::new(None));
-        ClientView { process, cache, renewed_at, opened_at }
+        ClientView { process, cache, renewed_at, opened_at, abstention: Cell::default() }
     }
 
     pub fn env(&self) -> &Environment {

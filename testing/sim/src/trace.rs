@@ -54,6 +54,9 @@ fn locate(layout: &Layout, address: u64) -> (String, Show) {
         ("absences", layout.absences(), layout.lease_word(0), plain),
         (["head", "tail"][(address / 8) as usize % 2], layout.head(0), layout.head(1), plain),
     ];
+    if let Some(offset @ (0 | 8)) = address.checked_sub(layout.wait_list()) {
+        return (if offset == 0 { "waiters joined" } else { "waiters left" }.into(), plain);
+    }
     match parts.into_iter().find(|(_, first, ..)| address >= *first) {
         Some((name, first, second, show)) => {
             (format!("{name} {}", (address - first) / (second - first)), show)

@@ -169,7 +169,7 @@ fn pools_of_several_servers_break_no_promise_on_any() {
         "served_by_another",
         "server_pause",
         "cut_both",
-        "grab_waited_with_pages",
+        "grab_waited_after_race",
     ] {
         assert!(report.faults.contains_key(what), "no pool had {what}");
     }
@@ -208,7 +208,7 @@ fn links_that_are_slow_full_or_silent_cost_transfers_no_more_than_they_must() {
 #[test]
 fn grabs_starve_nobody_and_wait_for_no_timer() {
     let report = passes("grabs");
-    assert!(report.faults["grab_waited_with_pages"] >= report.seeds / 3);
+    assert!(report.faults["grab_waited_after_race"] >= report.seeds / 3);
 }
 
 #[test]

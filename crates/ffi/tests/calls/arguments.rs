@@ -69,9 +69,13 @@ fn null_pointers_and_impossible_lengths_change_nothing() {
 fn each_refusal_has_its_code_and_a_message() {
     let mut fixture = pool_of(1, 10);
     let (client, mut pages) = (C::connect(&fixture), [Handle::default(); 11]);
-    let status = unsafe { keelring_grab_exact(client.0, TIMEOUT_US, pages.as_mut_ptr(), 11) };
-    assert_eq!((status, pages), (KEELRING_TOO_FEW, [Handle::default(); _]));
-    client.grab(10);
+    client.grab(1);
+    for (count, code) in [(11, KEELRING_TOO_LARGE), (10, KEELRING_TOO_FEW)] {
+        let status =
+            unsafe { keelring_grab_exact(client.0, TIMEOUT_US, pages.as_mut_ptr(), count) };
+        assert_eq!((status, pages), (code, [Handle::default(); _]));
+    }
+    client.grab(9);
     assert_eq!(client.try_grab(), Err(KEELRING_EMPTY));
     assert!(last_error().contains("empty"));
     drop(client);

@@ -68,11 +68,19 @@ fn pages_keep_what_was_written() {
 fn an_all_or_nothing_grab_that_fails_keeps_nothing() {
     let fixture = Fixture::new(1, small(3000));
     let (client, mut pages) = (fixture.client(), Vec::new());
-    let refusal = client.grab_exact(3001, TIMEOUT, &mut pages);
+    let _held = client.grab_within(TIMEOUT).unwrap();
+    let refusal = client.grab_exact(3000, TIMEOUT, &mut pages);
     assert!(matches!(refusal, Err(Error::Busy(Busy::TooFew))), "{refusal:?}");
     assert!(pages.is_empty());
-    client.grab_exact(3000, TIMEOUT, &mut pages).unwrap();
+    client.grab_exact(2999, TIMEOUT, &mut pages).unwrap();
     assert_eq!(client.stats().grabbed, 3000);
+}
+
+#[test]
+fn a_grab_that_is_larger_than_the_pool_is_an_error_whatever_its_deadline() {
+    let fixture = Fixture::new(2, small(100));
+    let refusal = fixture.client().grab_exact(201, Duration::MAX, &mut Vec::new()).unwrap_err();
+    assert!(matches!(refusal, Error::Invalid(keelring::Invalid::LargerThanPool { pool: 200 })));
 }
 
 #[test]
@@ -118,10 +126,11 @@ fn grabs_and_returns_allocate_nothing_however_many_pages_a_thread_holds() {
 fn a_refused_grab_puts_its_pages_back_without_the_heap() {
     let fixture = Fixture::new(1, small(100));
     let (client, mut pages) = (fixture.client(), Vec::with_capacity(101));
-    let grab = || heap::allocations_in(|| client.grab_exact(101, TIMEOUT, &mut pages));
+    let _held = client.grab_within(TIMEOUT).unwrap();
+    let grab = || heap::allocations_in(|| client.grab_exact(100, TIMEOUT, &mut pages));
     let outcome = std::thread::scope(|scope| scope.spawn(grab).join().unwrap());
     assert!(matches!(outcome, (0, Err(Error::Busy(Busy::TooFew)))), "{outcome:?}");
-    assert_eq!(drain(&client).len(), 100);
+    assert_eq!(drain(&client).len(), 99);
 }
 
 /// A worker that lost its core inside `malloc` would otherwise hold up the renewals.
@@ -145,10 +154,11 @@ fn no_block_of_the_heap_passes_between_a_worker_and_the_background_thread() {
 fn a_caller_that_keeps_asking_for_too_much_does_not_starve_another_client() {
     let fixture = Fixture::new(1, small(200));
     let (greedy, modest, is_over) = (fixture.client(), fixture.client(), AtomicBool::new(false));
+    let _held = modest.grab_within(TIMEOUT).unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !is_over.load(Relaxed) {
-                greedy.grab_exact(201, Duration::from_millis(5), &mut Vec::new()).unwrap_err();
+                greedy.grab_exact(200, Duration::from_millis(5), &mut Vec::new()).unwrap_err();
             }
         });
         eventually(|| (greedy.stats().cold_grabs > 20).then_some(()));

@@ -221,7 +221,7 @@ async fn fill(
     claim.write_words(layout.slot(0), &slots).await?;
     let incarnation = conn.session.server_hello().incarnation;
     let (groups_used, caught_up) = (0, if has_caught_up { incarnation } else { !incarnation });
-    let words = [counters.as_flattened(), &[groups_used, caught_up]].concat();
+    let words = [counters.as_flattened(), &[groups_used, caught_up, 0, 0]].concat();
     claim.write_words(layout.head(0), &words).await?;
     let groups = vec![[GroupWord::FORMATTED.word(), 0]; layout.groups as usize];
     claim.write_words(layout.group_word(0), groups.as_flattened()).await?;

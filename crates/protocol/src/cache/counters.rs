@@ -47,7 +47,7 @@ pub struct Counters {
     /// Pages that a flush moved from a reserve to an outbox.
     pub(super) unreserved: Counter,
     /// Pages that left a reserve for a grab that then failed.
-    pub(super) put_back: Counter,
+    pub put_back: Counter,
     /// Pages that have gone from an outbox to the ring.
     pub(super) delivered: Counter,
 }

@@ -1,10 +1,13 @@
 //! A worker's wait for returned pages to reach the ring.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use super::grab::{Refusal, Step};
 use super::handle::{Handle, SERVERS_MAX};
 use super::platform::Platform;
 use super::state::{Cache, bits};
 use crate::Instant;
+use crate::timing::CONFIRMED_PAUSE;
 
 /// A wait for every page of some leases that was returned before the flush began.
 #[derive(Debug)]
@@ -21,6 +24,7 @@ impl<'a, P: Platform + ?Sized> Flush<'a, P> {
     /// Begins a flush of some leases, which are of different servers.
     pub fn new(cache: &'a Cache<P>, leases: impl IntoIterator<Item = u32>, until: Instant) -> Self {
         let mut flush = Flush { cache, until, servers: 0, requests: [(0, 0); SERVERS_MAX] };
+        cache.takes_from.store((cache.platform().now() + CONFIRMED_PAUSE).0, SeqCst);
         for lease in leases {
             let server = Handle::server_of(lease);
             flush.requests[server] = (lease, cache.servers[server].flushes.ask());

@@ -10,7 +10,6 @@ use super::server_cache::Availability;
 use super::state::{Cache, POP_MAX, bits};
 use crate::Instant;
 use crate::timing::EMPTY_AGE_MAX;
-use crate::tuning::OVERDUE_AFTER;
 
 /// Why a call got no result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +20,8 @@ pub enum Refusal {
     Corrupt(usize),
     /// Some pages are free, but fewer than the grab needs.
     TooFew,
+    /// The grab needs more pages than the whole pool has, which is this many.
+    TooLarge(u64),
     /// The grab would take the client beyond its limit.
     OverLimit,
     /// The background thread did not finish in time.
@@ -76,13 +77,8 @@ pub struct Grab<'a, P: Platform + ?Sized> {
     deadline: Duration,
     /// When the grab was first polled.
     began: Option<Instant>,
-    /// The pages in the sink. A grab waits with some only if other threads raced it for the rest.
+    /// The pages in the sink. A grab never waits with any.
     got: usize,
-    /// When those pages go back, unless the rest have come. Nobody else can have them until then.
-    put_back_at: Instant,
-    /// A bit for each server that those pages are from, and the client's lost leases before then.
-    sources: u32,
-    leases_lost: u64,
     /// This grab's part of the pages that the background thread sees as wanted.
     wanted: usize,
     /// The only server whose pages will do, if there is one.
@@ -93,21 +89,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     /// A grab that has not begun.
     #[inline]
     pub fn new(cache: &'a Cache<P>, least: usize, most: usize, deadline: Duration) -> Self {
-        let (began, got, sources, leases_lost, wanted) = (None, 0, 0, 0, 0);
-        let (put_back_at, only) = (Instant::NEVER, None);
-        Grab {
-            cache,
-            least,
-            most,
-            deadline,
-            began,
-            got,
-            put_back_at,
-            sources,
-            leases_lost,
-            wanted,
-            only,
-        }
+        Grab { cache, least, most, deadline, began: None, got: 0, wanted: 0, only: None }
     }
 
     /// Takes only this server's pages, if a server is given. `least` must then be one. A refusal
@@ -129,15 +111,29 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         let is_first = self.began.is_none();
         let began = *self.began.get_or_insert(now);
         if let Some(lease) = cache.report_any_loss() {
-            return self.refuse(Refusal::LeaseLost(lease), sink);
+            return self.refuse(Refusal::LeaseLost(lease));
         } else if cache.is_closing() {
-            return self.refuse(Refusal::Closed, sink);
+            return self.refuse(Refusal::Closed);
         } else if cache.is_evicted.load(Acquire) {
-            return self.refuse(Refusal::Evicted, sink);
+            return self.refuse(Refusal::Evicted);
         }
-        self.gather(now, sink);
+        if self.least > 1
+            && let Some(pages) = cache.pool_pages().filter(|&pages| pages < self.least as u64)
+        {
+            return self.refuse(Refusal::TooLarge(pages));
+        }
+        if is_first {
+            cache.note_grab(self.least);
+        }
+        cache.platform().preemption_point();
+        if self.has_enough(now) {
+            self.gather(now, sink);
+        }
         if self.got >= self.least {
             return Step::Done(Ok(self.got));
+        }
+        if self.got > 0 {
+            self.put_back(sink);
         }
 
         if is_first {
@@ -146,10 +142,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         cache.platform().preemption_point();
         let deferral = cache.shortage.deferral();
         let is_deferred = deferral.covers(self.least, now);
-        if is_deferred {
-            self.put_back(sink);
-        }
-        let lacking = if is_deferred { 0 } else { self.least - self.got };
+        let lacking = if is_deferred { 0 } else { self.least };
 
         // A finding that every server is empty ends the wait, if it was made during this very call.
         cache.platform().preemption_point();
@@ -160,36 +153,20 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             || is_first && cache.shortage.should_fail_fast(now, self.deadline)
         {
             self.leave_demand(lacking, began);
-            return self.refuse(self.explain(now, empty_since.is_some()), sink);
+            return self.refuse(self.explain(now, empty_since.is_some()));
         }
         self.want(lacking);
         cache.platform().preemption_point();
         if lacking > 0 && cache.shortage.waiters.claim_wake_up() {
             cache.platform().wake_background();
         }
-        if self.got > 0 {
-            self.put_back_at = self.put_back_at.min(now + OVERDUE_AFTER);
-        }
-        let changes_at = if is_deferred { deferral.until } else { self.put_back_at };
+        let changes_at = if is_deferred { deferral.until } else { Instant::NEVER };
         Step::Wait(changes_at.min(began + self.deadline))
     }
 
-    /// Pops as many pages as the grab may have, if the reserves have all that it needs.
+    /// Pops as many pages as the grab may have.
     fn gather(&mut self, now: Instant, sink: &mut impl Sink) {
         let cache = self.cache;
-        // The pages of an earlier poll may have waited too long, or their server or lease may be gone.
-        let leases_lost = cache.counters.leases_lost.get();
-        let is_stale =
-            || self.sources & cache.unreachable(now) != 0 || self.leases_lost != leases_lost;
-        if self.got > 0 && (now >= self.put_back_at || is_stale()) {
-            self.put_back(sink);
-        }
-        self.leases_lost = leases_lost;
-        cache.platform().preemption_point();
-        if !self.has_enough(now) {
-            return;
-        }
-
         // A suspect server's pages are still good, but are a last resort. That pass leaves out no
         // valid server, since a suspect may have answered after the first pass.
         let cycles = cache.platform().cycles();
@@ -218,11 +195,8 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             sink.append(lease, &indices[..count]);
             self.got += count;
         }
-        if self.got > before {
-            self.sources |= 1 << number;
-            if usize::from(cache.choice().load(Relaxed)) != number {
-                cache.choice().store(number as u8, Relaxed);
-            }
+        if self.got > before && usize::from(cache.choice().load(Relaxed)) != number {
+            cache.choice().store(number as u8, Relaxed);
         }
     }
 
@@ -234,7 +208,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     }
 
     fn has_enough(&self, now: Instant) -> bool {
-        let mut pages = self.got;
+        let mut pages = 0;
         self.rotation().map(|number| &self.cache.servers[number]).any(|server| {
             self.cache.platform().preemption_point();
             pages += if server.is_valid(now) { server.reserve.len() } else { 0 };
@@ -286,7 +260,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     /// The most useful true reason for a refusal.
     fn explain(&self, now: Instant, are_rings_empty: bool) -> Refusal {
         let cache = self.cache;
-        if self.least - self.got > cache.allowance() {
+        if self.least > cache.allowance() {
             return Refusal::OverLimit;
         } else if !are_rings_empty {
             return match cache.unreachable_lenders(now) & self.servers() {
@@ -294,8 +268,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
                 servers => Refusal::Unreachable(servers),
             };
         }
-        let has_some =
-            self.got > 0 || self.rotation().any(|at| cache.servers[at].reserve.len() > 0);
+        let has_some = self.rotation().any(|at| cache.servers[at].reserve.len() > 0);
         cache.platform().preemption_point();
         let mut members = cache.members();
         match members.find(|(_, server)| matches!(server.availability(), Availability::Corrupt(_)))
@@ -308,8 +281,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     }
 
     #[cold]
-    fn refuse(&mut self, refusal: Refusal, sink: &mut impl Sink) -> Step<usize> {
-        self.put_back(sink);
+    fn refuse(&mut self, refusal: Refusal) -> Step<usize> {
         let counters = &self.cache.counters;
         match refusal {
             Refusal::Empty => counters.refused_empty.add(1),
@@ -317,21 +289,23 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             Refusal::OverLimit => counters.refused_over_limit.add(1),
             Refusal::Contention => counters.refused_contention.add(1),
             Refusal::Unreachable(_) => counters.refused_unreachable.add(1),
-            Refusal::Corrupt(_) | Refusal::LeaseLost(_) | Refusal::Evicted | Refusal::Closed => {}
+            Refusal::TooLarge(_) | Refusal::Corrupt(_) => {}
+            Refusal::LeaseLost(_) | Refusal::Evicted | Refusal::Closed => {}
         }
         Step::Done(Err(refusal))
     }
 
-    /// Returns the pages that the grab has so far. No caller has seen them.
+    /// Returns the pages of a grab that other threads have raced. No caller has seen those pages.
     fn put_back(&mut self, sink: &mut impl Sink) {
-        if self.got > 0 {
-            self.cache.counters.put_back.add(self.got);
-            (0..self.got).for_each(|_| self.cache.give_back(sink.remove_last()));
-            // These pages may have been free for long. A sweep that begins later finds them.
-            let now = self.cache.platform().now();
-            bits(self.sources).for_each(|at| self.cache.servers[at].note_put_back(now));
-            (self.got, self.sources, self.put_back_at) = (0, 0, Instant::NEVER);
+        let (cache, mut servers) = (self.cache, 0);
+        cache.counters.put_back.add(self.got);
+        for _ in 0..std::mem::take(&mut self.got) {
+            let page = sink.remove_last();
+            servers |= 1 << page.server();
+            cache.give_back(page);
         }
+        // These pages may have been free for long. A sweep that begins later finds them.
+        bits(servers).for_each(|at| cache.servers[at].note_put_back(cache.platform().now()));
     }
 }
 

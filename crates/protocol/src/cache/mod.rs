@@ -28,6 +28,7 @@ mod platform;
 mod refiller;
 mod reserve;
 mod return_set;
+mod reused;
 mod server_cache;
 mod shortage;
 mod state;

@@ -6,6 +6,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
+use std::time::Duration;
 
 use futures_util::future::select;
 
@@ -13,14 +14,17 @@ use super::cycles::CycleRate;
 use super::handle::{Handle, SERVERS_MAX};
 use super::outbox::Outbox;
 use super::platform::Platform;
+use super::reused::Reused;
 use super::server_cache::Availability;
 use super::state::{Cache, bits};
 use crate::Instant;
-use crate::layout::MOVES_MAX;
 use crate::notify::Notify;
 use crate::policy::{Demand, Planner, Policy, RingView, Source, Stock, Work};
 use crate::timing::VALIDITY_WINDOW;
 use crate::tuning;
+
+/// The round trips of a transaction that meets no other client.
+const TRANSACTION_TRIPS: u32 = 4;
 
 /// Hears of pages that pass between the cache and the drivers. It runs on the background thread.
 pub trait PageListener {
@@ -45,10 +49,15 @@ pub trait PageListener {
 pub struct Plan {
     /// The batches to take. The driver reports the outcome with [`Refiller::took`].
     pub takes: usize,
+    /// Whether to leave the ring's wait list, before anything else.
+    pub leaves: bool,
+    /// Whether to be on the wait list and to look for pages. The driver then calls
+    /// [`Refiller::polled`].
+    pub polls: bool,
+    /// Whether to drop the clients that are ahead on the wait list.
+    pub skips_ahead: bool,
     /// Whether the driver may sweep the ring if tickets find no batch.
     pub may_sweep: bool,
-    /// The next tick, if the driver may draw tickets for then, and finish its slots only then.
-    pub pipeline_until: Option<Instant>,
     /// Whether the client has pages of this server that no worker is using.
     pub has_spare: bool,
 }
@@ -61,8 +70,6 @@ pub struct Refiller {
     servers: [ServerSide; SERVERS_MAX],
     cycle_rate: CycleRate,
     gathered_at: Cell<Instant>,
-    /// Whether a flush has begun since the last review.
-    has_new_flush: Cell<bool>,
     review_at: Cell<Instant>,
     /// Tells [`run`](Self::run) that `review_at` has moved closer.
     timer: Notify,
@@ -72,8 +79,7 @@ pub struct Refiller {
 #[derive(Default)]
 struct ServerSide {
     outbox: RefCell<Outbox>,
-    /// Every reused page has left the reserve once so many pages have been popped from it.
-    reused_until: Cell<u64>,
+    reused: RefCell<Reused>,
     /// Whether reused pages may have been trimmed, and not have reached the ring yet. No flush ends
     /// before they have.
     has_trimmed_reused: Cell<bool>,
@@ -84,10 +90,20 @@ struct ServerSide {
     probe_due: Cell<Option<Instant>>,
     /// Wakes the driver's prober.
     probe: Notify,
+    /// How long the last two renewals took.
+    round_trips: Cell<[Duration; 2]>,
     /// Whether the server has ever been in the pool. Its lease id outlasts its membership.
     has_lease: Cell<bool>,
     /// Wakes the server's driver.
     work: Notify,
+}
+
+impl ServerSide {
+    /// How long a transaction should take. A single slow reply does not raise that time.
+    fn refill_time(&self) -> Duration {
+        let [last, before] = self.round_trips.get();
+        TRANSACTION_TRIPS * last.min(before)
+    }
 }
 
 impl std::fmt::Debug for Refiller {
@@ -111,7 +127,6 @@ impl Refiller {
             gathered_at: Cell::new(cache.platform().now()),
             planner: RefCell::new(Planner::new(policy, phase, seed)),
             servers: Default::default(),
-            has_new_flush: Cell::new(false),
             review_at: Cell::new(Instant::NEVER),
             timer: Notify::default(),
             cache,
@@ -195,7 +210,8 @@ impl Refiller {
             asked: handed_out + cache.shortage.refused.get(),
             waiting: cache.shortage.waiters.wanted(),
             refused: cache.shortage.waiters.take_refused(),
-            has_new_flush: self.has_new_flush.take(),
+            largest: cache.shortage.waiters.take_largest(),
+            takes_from: Instant(cache.takes_from.load(Relaxed)),
             allowance: cache.allowance(),
         };
         let reuse = |server, pages| self.reuse(server, pages);
@@ -257,7 +273,6 @@ impl Refiller {
             entry.released.add(count);
             outbox.date(count, since);
             if outbox.is_new_flush(asked) {
-                self.has_new_flush.set(true);
                 self.undo_reuse(server, &mut outbox, since);
             }
             outbox.cover(asked);
@@ -269,9 +284,12 @@ impl Refiller {
 
     fn stock(&self, server: usize, now: Instant) -> Stock {
         let (entry, side) = (&self.cache.servers[server], &self.servers[server]);
-        let outbox = side.outbox.borrow();
+        let (outbox, popped) = (side.outbox.borrow(), entry.reserve.popped());
+        let (overdue, next_due_at) = side.reused.borrow_mut().overdue(popped, now);
         Stock {
-            popped: entry.reserve.popped(),
+            popped,
+            overdue,
+            next_due_at,
             pushed: entry.reserve.pushed(),
             wanted: entry.wanted.load(SeqCst),
             outbox: outbox.pages.len(),
@@ -279,6 +297,7 @@ impl Refiller {
             is_flushing: outbox.is_flushing(),
             is_answering: now < side.answers_until.get(),
             answers_until: side.answers_until.get(),
+            refill_time: side.refill_time(),
             is_draining: !entry.lends.load(Relaxed),
         }
     }
@@ -287,10 +306,13 @@ impl Refiller {
     /// Gives a time that none of the remaining pages was returned before.
     fn reuse(&self, server: usize, count: usize) -> Instant {
         let mut outbox = self.servers[server].outbox.borrow_mut();
-        let pages = outbox.withdraw(count);
+        let (since, pages) = (outbox.since(0), outbox.withdraw(count));
         self.listener.reusing(server, &pages);
         self.push(server, &pages);
-        self.servers[server].reused_until.set(self.cache.servers[server].reserve.pushed());
+        self.servers[server]
+            .reused
+            .borrow_mut()
+            .push(self.cache.servers[server].reserve.pushed(), since);
         self.cache.counters.reused.add(count);
         outbox.since(0)
     }
@@ -299,7 +321,7 @@ impl Refiller {
     /// bring them to the ring. The pages ahead of them in the reserve go along.
     fn undo_reuse(&self, server: usize, outbox: &mut Outbox, since: Instant) {
         let popped = self.cache.servers[server].reserve.popped();
-        let count = self.servers[server].reused_until.get().saturating_sub(popped);
+        let count = self.servers[server].reused.borrow().end().saturating_sub(popped);
         let before = outbox.pages.len();
         self.pop(server, count as usize, |pages| {
             self.listener.unreserved(server, pages);
@@ -365,6 +387,7 @@ impl Refiller {
         let (entry, now) = (&self.cache.servers[server], self.cache.platform().now());
         let was_valid = entry.is_valid(now);
         entry.set_valid_until(posted_at + VALIDITY_WINDOW);
+        self.servers[server].round_trips.update(|[last, _]| [now - posted_at, last]);
         self.expect_reply(server, now);
         if !was_valid {
             self.cache.shortage.end();
@@ -377,7 +400,8 @@ impl Refiller {
     pub fn expect_reply(&self, server: usize, posts_at: Instant) {
         let entry = &self.cache.servers[server];
         self.servers[server].posts_at.set(posts_at);
-        let due = posts_at.min(self.servers[server].probe_due.get().unwrap_or(Instant::NEVER));
+        let due = posts_at + self.servers[server].refill_time();
+        let due = due.min(self.servers[server].probe_due.get().unwrap_or(Instant::NEVER));
         let until = entry.valid_until().min(due + tuning::OVERDUE_AFTER);
         self.servers[server].answers_until.set(until);
         entry.answering.set(self.cycle_rate.cycles_at(self.cache.platform(), until));
@@ -403,34 +427,27 @@ impl Refiller {
     /// is given as well. The returns come first.
     pub fn plan(&self, server: usize, ring: RingView, leaving: &mut Vec<u32>) -> (Plan, usize) {
         let now = self.cache.platform().now();
+        self.cache.servers[server].pages.set(ring.geometry.pages.into());
         self.planner.borrow_mut().observe(server, now, ring);
         self.review();
         self.servers[server].work.clear();
 
         let mut planner = self.planner.borrow_mut();
-        let source = *planner.source(server).expect("it was just observed");
-        let Source { work, stock, .. } = source;
-        let (batch, mut returns) = (ring.geometry.batch as usize, 0);
-        if leaving.is_empty() {
-            // An outbox that fills a batch shares the round trips of a take.
-            if work.gives || work.quota > 0 && ring.depth > 0 && stock.outbox >= batch {
-                // Full batches need the fewest slots and verbs, so the rest waits if it may.
-                let mut outbox = self.servers[server].outbox.borrow_mut();
-                let whole = stock.outbox - stock.outbox % batch;
-                let may_wait =
-                    whole > 0 && !stock.is_flushing && planner.may_linger(outbox.since(whole));
-                returns = if may_wait { whole } else { stock.outbox }.min(MOVES_MAX * batch);
-                outbox.collect(returns, leaving);
-                self.listener.giving(server, leaving, true);
-            }
-            self.trim(server, work.trim.min(MOVES_MAX * batch), leaving);
-            let left = &mut planner.source(server).expect("it was just observed").work;
-            (left.gives, left.trim) = (work.gives && stock.outbox - returns >= batch, 0);
+        let source = planner.source(server).expect("it was just observed");
+        let (returns, trim) = if leaving.is_empty() { source.start_give() } else { (0, 0) };
+        if returns > 0 {
+            self.servers[server].outbox.borrow_mut().collect(returns, leaving);
+            self.listener.giving(server, leaving, true);
         }
+        self.trim(server, trim, leaving);
+        let leaves = std::mem::take(&mut source.work.leaves);
+        let source @ Source { work, stock, .. } = *source;
         let plan = Plan {
             takes: work.quota,
-            may_sweep: work.quota > 0 && planner.may_sweep(&source),
-            pipeline_until: planner.pipeline_until(&source),
+            leaves,
+            polls: work.polls,
+            skips_ahead: source.may_skip_ahead(now),
+            may_sweep: (work.quota > 0 || work.polls) && planner.may_sweep(&source),
             has_spare: stock.reserved() + stock.outbox + leaving.len() > 0,
         };
         (plan, returns)
@@ -455,7 +472,7 @@ impl Refiller {
             self.set_availability(server, Availability::Unknown);
         }
         let side = &self.servers[server];
-        let has_reused = self.cache.servers[server].reserve.popped() < side.reused_until.get();
+        let has_reused = self.cache.servers[server].reserve.popped() < side.reused.borrow().end();
         self.pop(server, count, |pages| {
             side.has_trimmed_reused.update(|has| has || has_reused);
             self.listener.giving(server, pages, false);
@@ -497,9 +514,25 @@ impl Refiller {
         (reserved, self.cache.allowance())
     }
 
-    /// Hears that the driver has tried for the `batches` of its plan, and got so many pages.
-    pub fn took(&self, server: usize, batches: usize, pages: usize) {
-        self.planner.borrow_mut().took(server, self.cache.platform().now(), batches, pages);
+    /// Hears that the driver has tried for the `batches` of its plan, and that these pages have
+    /// `arrived`. Those that other clients are waiting for go to `leaving`.
+    pub fn took(
+        &self,
+        server: usize,
+        batches: usize,
+        arrived: &mut Vec<u32>,
+        leaving: &mut Vec<u32>,
+    ) {
+        let now = self.cache.platform().now();
+        let kept = self.planner.borrow_mut().took(server, now, batches, arrived.len());
+        leaving.extend(arrived.drain(kept..));
+    }
+
+    /// Hears what the driver saw when it polled its ring.
+    pub fn polled(&self, server: usize, ring: RingView) {
+        let (mut planner, now) = (self.planner.borrow_mut(), self.cache.platform().now());
+        planner.observe(server, now, ring);
+        planner.polled(server, now);
     }
 
     /// Hears that the returns collected so far are in the ring, except for the last `except`.

@@ -41,6 +41,8 @@ pub(super) struct ServerCache {
     put_back_at: AtomicU64,
     /// Whether the server is in the pool and is not being drained.
     pub lends: AtomicBool,
+    /// The size of the server in pages, or zero before the first session.
+    pub pages: Counter,
     pub flushes: Flushes,
     /// The pages that waiting grabs would like, if they take only this server's.
     pub wanted: AtomicUsize,

@@ -29,6 +29,9 @@ pub struct Cache<P: ?Sized> {
     unreported: AtomicU32,
     /// A bit for each server that is in the pool.
     pub(super) members: AtomicU32,
+    /// Until when the client takes nothing from a ring because of a flush, or zero if a grab has
+    /// begun since the last flush did.
+    pub(super) takes_from: AtomicU64,
     /// The worker that brings the reserves below this wakes the background thread.
     pub(super) wake_below: AtomicUsize,
     /// For each thread hint, the server whose reserve those threads try first.
@@ -58,6 +61,7 @@ impl<P: Platform> Cache<P> {
         Cache {
             unreported: AtomicU32::new(0),
             members: AtomicU32::new(0),
+            takes_from: AtomicU64::new(0),
             wake_below: AtomicUsize::new(0),
             choices: std::array::from_fn(|_| AtomicU8::new(0)),
             is_closing: AtomicBool::new(false),
@@ -86,7 +90,8 @@ impl<P: Platform + ?Sized> Cache<P> {
     pub fn try_grab_with(&self, cycles: impl FnOnce() -> u64) -> Option<Handle> {
         let server = &self.servers[self.likely_server()];
         self.platform.preemption_point();
-        if self.unreported.load(Relaxed) != 0 || !server.is_answering(cycles()) {
+        let has_news = self.unreported.load(Relaxed) != 0 || self.takes_from.load(Relaxed) != 0;
+        if has_news || !server.is_answering(cycles()) {
             std::hint::cold_path();
             return None;
         }
@@ -132,6 +137,16 @@ impl<P: Platform + ?Sized> Cache<P> {
         let members = self.server_numbers();
         let next = members.clone().find(|&number| number > current).or(members.min());
         self.choice().store(next.unwrap_or(current) as u8, Relaxed);
+    }
+
+    /// Hears that a grab has begun. That ends the pause in refills which follows a flush.
+    pub(super) fn note_grab(&self, pages: usize) {
+        self.shortage.waiters.note_size(pages);
+        if self.takes_from.load(Relaxed) != 0 && self.takes_from.swap(0, SeqCst) != 0 {
+            // Nothing was fetched during the pause, so this grab must wait and not fail at once.
+            self.shortage.end();
+            self.wake_if_low();
+        }
     }
 
     #[inline(never)]
@@ -282,6 +297,12 @@ impl<P: Platform + ?Sized> Cache<P> {
     pub(crate) fn allowance(&self) -> usize {
         let held: u64 = self.members().map(|(_, server)| server.held()).sum();
         usize::try_from(self.limit.load(Relaxed).saturating_sub(held)).unwrap_or(usize::MAX)
+    }
+
+    /// The pages of the whole pool, once the client has met every server.
+    pub(super) fn pool_pages(&self) -> Option<u64> {
+        let sizes = self.members().map(|(_, server)| Some(server.pages.get()).filter(|&it| it > 0));
+        sizes.sum::<Option<u64>>().filter(|&pages| pages > 0)
     }
 
     /// The pages in all reserves.

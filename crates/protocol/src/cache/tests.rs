@@ -73,7 +73,7 @@ fn a_flush_waits_for_a_reused_page_that_is_being_trimmed() {
     refiller.renewed(0, NOW);
     let (cache, mut leaving) = (refiller.cache(), Vec::new());
     let geometry = crate::layout::Geometry::new(1 << 20);
-    let ring = crate::RingView { geometry, depth: 1_000, drawn_ahead: 0, clients: 1, taken: 0 };
+    let ring = crate::RingView::new(geometry, 1_000);
     refiller.refill(0, &mut vec![7], &mut leaving);
     let mut pages = Vec::new();
     assert_eq!(Grab::new(cache, 1, 1, Duration::ZERO).poll(&mut pages), Step::Done(Ok(1)));
@@ -103,7 +103,7 @@ fn a_refusal_from_before_a_flush_does_not_fetch_the_flushed_pages_back() {
         let cache = refiller.cache();
         let _flush = flushes.then(|| super::Flush::new(cache, cache.lease(0), Instant::NEVER));
         let geometry = crate::layout::Geometry::new(1 << 20);
-        let ring = crate::RingView { geometry, depth: 1, drawn_ahead: 0, clients: 1, taken: 0 };
+        let ring = crate::RingView::new(geometry, 1);
         assert_eq!(refiller.plan(0, ring, &mut Vec::new()).0.takes, usize::from(!flushes));
     }
 }
@@ -115,18 +115,16 @@ fn a_worker_that_flushes_after_each_refusal_is_still_served() {
     refiller.add_server(0);
     refiller.renewed(0, NOW);
     let (cache, geometry) = (refiller.cache(), crate::layout::Geometry::new(1 << 20));
-    let ring = crate::RingView { geometry, depth: 1, drawn_ahead: 0, clients: 1, taken: 0 };
+    let ring = crate::RingView::new(geometry, 1);
     refiller.plan(0, ring, &mut Vec::new());
     // The first refusal starts a shortage, in which even a grab with a deadline does not wait.
     assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Contention)));
-    let takes_a_batch = (0..100).any(|_| {
-        let _flush = super::Flush::new(cache, cache.lease(0), Instant::NEVER);
-        let takes = refiller.plan(0, ring, &mut Vec::new()).0.takes;
-        let retry = Grab::new(cache, 1, 1, Duration::from_millis(5)).poll(&mut Vec::new());
-        assert_eq!(retry, Step::Done(Err(Refusal::Contention)));
-        takes > 0
-    });
-    assert!(takes_a_batch, "the ring has a free batch, and the client never asks for it");
+    let _flush = super::Flush::new(cache, cache.lease(0), Instant::NEVER);
+    assert_eq!(refiller.plan(0, ring, &mut Vec::new()).0.takes, 0);
+    // The worker would flush again as soon as it was refused, so its retry must wait.
+    let mut retry = Grab::new(cache, 1, 1, Duration::from_millis(5));
+    assert!(matches!(retry.poll(&mut Vec::new()), Step::Wait(_)));
+    assert_eq!(refiller.plan(0, ring, &mut Vec::new()).0.takes, 1);
 }
 
 /// A machine with a counter of 3 GHz, on which other things can happen just after a thread has read
@@ -227,7 +225,7 @@ fn the_pool_is_not_empty_after_a_failed_grab_has_put_its_pages_back() {
     let rival = cache.clone();
     cache.platform().meanwhile.set(Some(Box::new(move || assert!(rival.try_grab().is_some()))));
     let both = Grab::new(&*cache, 2, 2, Duration::ZERO).poll(&mut Vec::new());
-    assert_eq!(both, Step::Done(Err(Refusal::TooFew)));
+    assert_eq!(both, Step::Done(Err(Refusal::Contention)));
     assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Contention)));
     // A sweep that was under way meanwhile has not seen the page either.
     refiller.set_availability(0, finding);

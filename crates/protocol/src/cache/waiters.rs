@@ -14,6 +14,8 @@ pub struct Waiters {
     wanted: AtomicUsize,
     /// The largest grab that was refused since the background thread last looked.
     refused_max: AtomicUsize,
+    /// The largest grab that began since then.
+    largest: AtomicUsize,
     /// One if the background thread would act on a new need, and so should be woken.
     listeners: AtomicUsize,
 }
@@ -23,6 +25,14 @@ impl Waiters {
     /// Changes the number of pages that one grab is waiting for.
     pub fn change_wanted(&self, before: usize, pages: usize) {
         self.wanted.fetch_add(pages.wrapping_sub(before), SeqCst);
+    }
+
+    /// Records the size of a grab.
+    #[inline]
+    pub fn note_size(&self, pages: usize) {
+        if pages > self.largest.load(Relaxed) {
+            self.largest.fetch_max(pages, Relaxed);
+        }
     }
 
     /// Records a refused grab, and says whether it is the largest that has not been looked at.
@@ -51,6 +61,11 @@ impl Waiters {
     /// The pages that waiting grabs lack, in all.
     pub fn wanted(&self) -> usize {
         self.wanted.load(SeqCst)
+    }
+
+    /// The largest grab that began since the last call.
+    pub fn take_largest(&self) -> usize {
+        self.largest.swap(0, Relaxed)
     }
 
     /// The largest grab that was refused since the last call.

@@ -45,6 +45,9 @@ impl Search {
         seat: &mut Seat,
         plan: &Plan,
     ) -> Result<(Takes, Availability), Fault> {
+        if conn.now() >= self.untried_until {
+            self.untried.clear();
+        }
         if !self.untried.is_empty() {
             if std::mem::take(&mut self.is_untried_stale) {
                 let found =
@@ -56,11 +59,9 @@ impl Search {
         }
         let began = conn.now();
         let distrusts_counters = std::mem::take(&mut self.were_tickets_stale) && plan.may_sweep;
-        if seat.batches_in_sight(conn) == 0 {
-            conn.read_counters().await?;
-        }
         let mut availability = Availability::Unknown;
-        if distrusts_counters || seat.batches_in_sight(conn) == 0 && plan.may_sweep {
+        if distrusts_counters || plan.may_sweep && (plan.polls || seat.batches_in_sight(conn) == 0)
+        {
             self.sweeper.corrupt.append(&mut seat.corrupt);
             match seat.keep_during(conn, self.sweeper.sweep(conn)).await? {
                 Finding::SkippedBatches(skipped) => {
@@ -86,19 +87,15 @@ impl Search {
         Takes { by_ticket: 0, skipped }
     }
 
-    /// About how many batches we could take without another sweep.
-    pub fn batches_in_sight(&self, conn: &Connection, seat: &Seat) -> usize {
-        let untried = if conn.now() < self.untried_until { self.untried.len() } else { 0 };
-        seat.batches_in_sight(conn) + untried
+    /// How many batches of the last sweep are worth a try.
+    pub fn found(&self, now: Instant) -> usize {
+        if now < self.untried_until { self.untried.len() } else { 0 }
     }
 
     /// Hears that a transaction got none of the batches that it tried for. Says whether the last
     /// sweep found further batches, which are worth a look before the client backs off.
-    pub fn failed(&mut self, seat: &mut Seat, was_by_ticket: bool) -> bool {
-        // Others have been here since our draw or our sweep.
-        if was_by_ticket {
-            seat.tickets().abandon_drawn_ahead();
-        }
+    pub fn failed(&mut self, was_by_ticket: bool) -> bool {
+        // Others have been here since our last look at the counters, or since our sweep.
         (self.were_tickets_stale, self.is_untried_stale) = (was_by_ticket, true);
         !self.untried.is_empty()
     }

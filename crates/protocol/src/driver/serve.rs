@@ -11,6 +11,7 @@ use crate::cache::{Availability, Plan, Refiller};
 use crate::lease::Seat;
 use crate::parcels::Queue;
 use crate::policy::Backoff;
+use crate::ring::WaitList;
 use crate::timing::TICK;
 use crate::transfer::DataPath;
 use crate::{Branch, Connection, Fault, Instant, RingView};
@@ -25,12 +26,11 @@ pub(super) struct Service<'a> {
     seat: &'a mut Seat,
     path: Arc<DataPath>,
     search: Search,
+    wait_list: WaitList,
     /// Paces the attempts to give while the ring or the ledgers have no room.
     give_backoff: Backoff,
     /// The returns that were last collected from the outbox.
     collected: usize,
-    /// Until when the last transaction's slots may stay unfinished.
-    finish_at: Instant,
     /// The renewal that workers were last told of, and the one after which we last compacted.
     announced: Instant,
     compacted: Instant,
@@ -44,9 +44,9 @@ impl<'a> Service<'a> {
             server: driver.number(),
             path: DataPath::new(conn),
             search: Search::default(),
+            wait_list: WaitList::default(),
             give_backoff: Backoff::default(),
             collected: usize::MAX,
-            finish_at: Instant::default(),
             announced: Instant::default(),
             compacted: Instant::default(),
             driver,
@@ -72,6 +72,7 @@ impl<'a> Service<'a> {
             self.step().await?;
         }
 
+        self.wait_list.leave(conn).await?;
         // A write that is still on its way must land before its page changes hands.
         self.path.end();
         let mut backoff = Backoff::default();
@@ -107,16 +108,15 @@ impl<'a> Service<'a> {
     async fn step(&mut self) -> Result<(), Fault> {
         let conn = self.conn;
         let plan = self.plan();
-        let takes = if plan.takes > 0 { self.find(&plan).await? } else { Takes::default() };
+        let is_search = plan.takes > 0 || plan.polls;
+        if plan.leaves {
+            self.wait_list.leave(conn).await?;
+        }
+        let takes = if is_search { self.find(&plan).await? } else { Takes::default() };
 
         let now = conn.now();
         let give_at =
             if self.seat.leaving.is_empty() { Instant::NEVER } else { self.give_backoff.until() };
-        let finish_at = match plan.pipeline_until {
-            _ if self.seat.is_finished() => Instant::NEVER,
-            Some(_) => self.finish_at,
-            None => now,
-        };
         // Nobody can prove the pool empty while our lease word says that we have spare pages.
         let renew_at = match self.seat.has_published_spare() && !plan.has_spare {
             true => conn.runtime.next_tick(self.seat.renewed_at(), TICK),
@@ -124,9 +124,9 @@ impl<'a> Service<'a> {
         };
         if takes.len() > 0 || now >= give_at {
             // A commit also renews the lease.
-            self.transact(takes, &plan).await?;
+            self.transact(takes).await?;
             self.seat.renew_or_yield(conn).await
-        } else if now >= finish_at.min(renew_at) {
+        } else if now >= renew_at || !self.seat.is_finished() {
             // A renewal also finishes the slots.
             self.seat.renew(conn).await
         } else if self.compacted != self.seat.renewed_at() {
@@ -134,8 +134,8 @@ impl<'a> Service<'a> {
             self.seat.compact(conn).await
         } else {
             // A search has taken time and changed the plan, so we wait only if there was none.
-            if plan.takes == 0 {
-                let wake_at = renew_at.min(finish_at).min(give_at);
+            if !is_search && !plan.leaves {
+                let wake_at = renew_at.min(give_at);
                 self.refiller.expect_reply(self.server, wake_at);
                 let work = select(self.refiller.work(self.server), self.parcel_queue.work());
                 select(work, conn.runtime.sleep_until(wake_at)).await;
@@ -144,34 +144,33 @@ impl<'a> Service<'a> {
         }
     }
 
-    /// Gets the refiller's plan, and with it the pages to give.
-    fn plan(&mut self) -> Plan {
-        let (conn, geometry) = (self.conn, self.conn.layout.geometry);
-        let ring = RingView {
-            geometry,
-            depth: self.search.batches_in_sight(conn, self.seat),
-            drawn_ahead: self.seat.tickets().drawn_ahead(),
+    /// The ring, as its counters last showed it.
+    fn ring(&mut self) -> RingView {
+        let (conn, found) = (self.conn, self.search.found(self.conn.now()));
+        RingView {
+            geometry: conn.layout.geometry,
+            depth: self.seat.batches_in_sight(conn) + found,
+            has_found: found > 0,
+            has_shallow_lane: conn.has_shallow_lane(),
             clients: conn.clients.get(),
             taken: conn.lanes().iter().fold(0, |sum, lane| lane.head.wrapping_add(sum)),
-        };
+            waiting: self.wait_list.view(conn),
+        }
+    }
+
+    /// Gets the refiller's plan, and with it the pages to give.
+    fn plan(&mut self) -> Plan {
+        let ring = self.ring();
         if ring.depth > 0 {
             self.refiller.set_availability(self.server, Availability::Unknown);
         }
         let (was_empty, leaving) = (self.seat.leaving.is_empty(), &mut self.seat.leaving);
         let (plan, returns) = self.refiller.plan(self.server, ring, leaving);
-        let planned = leaving.len();
         if returns > 0 {
             self.collected = returns;
         }
-        if was_empty && planned > returns {
-            conn.took(Branch::ReserveTrimmed);
-        }
-        // Short batches in deep lanes would fill the ring.
-        if was_empty && planned > 0 && geometry.is_short(planned) && !conn.has_shallow_lane() {
-            self.refiller.trim(self.server, geometry.batch.div_ceil(2) as usize - planned, leaving);
-            if leaving.len() > planned {
-                conn.took(Branch::ToppedUp);
-            }
+        if was_empty && leaving.len() > returns {
+            self.conn.took(Branch::ReserveTrimmed);
         }
         self.seat.has_spare = plan.has_spare;
         plan
@@ -179,6 +178,9 @@ impl<'a> Service<'a> {
 
     /// Finds the batches of a plan, and tells the workers if there are none.
     async fn find(&mut self, plan: &Plan) -> Result<Takes, Fault> {
+        if plan.polls {
+            self.wait_list.poll(self.conn, plan.skips_ahead).await?;
+        }
         let (takes, mut availability) = self.search.find(self.conn, self.seat, plan).await?;
         // The sweep leaves our own seat out, so our own returns must not be on their way.
         if availability != Availability::Unknown
@@ -187,37 +189,40 @@ impl<'a> Service<'a> {
             availability = Availability::Unknown;
         }
         self.refiller.set_availability(self.server, availability);
-        if takes.len() == 0 {
-            self.refiller.took(self.server, plan.takes, 0);
+        if plan.polls {
+            let ring = self.ring();
+            self.refiller.polled(self.server, ring);
+        }
+        if plan.takes > 0 && takes.len() == 0 {
+            self.refiller.took(self.server, plan.takes, &mut Vec::new(), &mut self.seat.leaving);
         }
         Ok(takes)
     }
 
-    async fn transact(&mut self, takes: Takes, plan: &Plan) -> Result<(), Fault> {
+    async fn transact(&mut self, takes: Takes) -> Result<(), Fault> {
         let (conn, batches, leaving) = (self.conn, takes.len(), self.seat.leaving.len());
         let was_by_ticket = takes.by_ticket > 0;
-        self.seat.prefetches_tickets = plan.pipeline_until.is_some();
-        let has_moved = self.seat.transact(conn, takes.by_ticket, takes.skipped).await?;
+        let pipes = crate::policy::x("pipe", 0.0) > 0.0
+            && conn.now() < self.announced + crate::tuning::OVERDUE_AFTER
+            && conn.depth() as usize > 4 * conn.clients.get();
+        self.seat.prefetches_tickets = pipes;
+        self.seat.transact(conn, takes.by_ticket, takes.skipped).await?;
         if leaving > 0 && self.seat.leaving.len() >= leaving {
             self.give_backoff.fail(conn.now(), conn.runtime.phase(), 1);
         } else {
             self.give_backoff.reset();
         }
-        if batches > 0 {
-            let pages = self.seat.arrived.len();
-            if pages > 0 || !self.search.failed(self.seat, was_by_ticket) {
-                self.refiller.took(self.server, batches, pages);
-            }
+        if batches > 0 && (!self.seat.arrived.is_empty() || !self.search.failed(was_by_ticket)) {
+            self.refiller.took(
+                self.server,
+                batches,
+                &mut self.seat.arrived,
+                &mut self.seat.leaving,
+            );
         }
         // The commit has won, so workers need not wait for the last round trip.
         self.hand_over();
-        match plan.pipeline_until.filter(|_| has_moved) {
-            Some(tick_at) => {
-                self.finish_at = tick_at;
-                self.seat.finish_later(conn).await
-            }
-            None => self.seat.finish(conn).await,
-        }
+        if pipes { self.seat.finish_later(conn).await } else { self.seat.finish(conn).await }
     }
 
     /// Passes on to the workers what the seat has achieved: its lease, its takes and its gives.

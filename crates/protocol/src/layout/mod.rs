@@ -9,6 +9,7 @@
 //! | lanes            | a head and a tail each                     | FAA, CAS |
 //! | groups used      | how many group entries have been opened    | CAS |
 //! | caught up        | the node's incarnation, once that has caught up | format; CAS |
+//! | wait list        | how many hungry clients have joined it, and left it | FAA, CAS |
 //! | absences         | the milliseconds that resumed clients were away, in all | FAA |
 //! | scan starts      | how far each lane is settled, for sweeps   | CAS |
 //! | lease words      | a [`LeaseWord`] for each seat              | CAS |
@@ -197,10 +198,14 @@ impl Layout {
         self.head(self.geometry.lanes)
     }
 
-    /// The address of the last incarnation of the node that is known to have missed no removal. The
-    /// READ of the lanes' counters ends with this word.
+    /// The address of the last incarnation of the node that is known to have missed no removal.
     pub fn caught_up(&self) -> u64 {
         self.groups_used() + 8
+    }
+
+    /// The address of the wait list's two counters. The READ of the lanes' counters ends with them.
+    pub fn wait_list(&self) -> u64 {
+        self.caught_up() + 8
     }
 
     /// The address of the word that says how far a lane is settled.

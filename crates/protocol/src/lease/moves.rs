@@ -17,7 +17,7 @@ use keelring_verbs::WorkList;
 use super::seat::Seat;
 use crate::layout::{ClientInfo, Layout, LeaseWord, MOVES_MAX, SeatState};
 use crate::ledger::{Draft, Ledger};
-use crate::ring::{Claims, Request, SlotRef, Tickets};
+use crate::ring::{Claims, Request, SlotRef};
 use crate::{Branch, Connection, Fault};
 
 /// The ledger's record of one commit, and how many pages that moves each way.
@@ -58,6 +58,7 @@ impl Seat {
         // with our pages. The result is either batches that are at least half full, or a single
         // batch that replaces a shorter batch.
         if short(&self.leaving) && !conn.has_shallow_lane() {
+            conn.took(Branch::Merging);
             if self.claim_and_commit(conn, Request { takes: 1, ..Request::default() }).await? {
                 conn.took(Branch::Merged);
             }
@@ -202,11 +203,6 @@ impl Seat {
     pub fn batches_in_sight(&self, conn: &Connection) -> usize {
         let tickets = &self.transaction.tickets;
         conn.depth() as usize + tickets.due_for_retry(conn.now()) + tickets.drawn_ahead()
-    }
-
-    /// The tickets that we have drawn and not used.
-    pub fn tickets(&mut self) -> &mut Tickets {
-        &mut self.transaction.tickets
     }
 
     fn note_what_is_due(&mut self, conn: &Connection) {

@@ -12,10 +12,13 @@ mod read;
 mod scan_start;
 mod sweep;
 mod ticket;
+mod wait_list;
 
 pub(crate) use claim::{Claims, Request};
 pub(crate) use sweep::{Finding, Sweeper, closed_claims};
 pub(crate) use ticket::Tickets;
+pub(crate) use wait_list::WaitList;
+pub use wait_list::Waiting;
 
 use crate::connection::CasOp;
 use crate::layout::{Layout, Slot, SlotState};

@@ -97,11 +97,6 @@ impl Tickets {
         self.takes.len()
     }
 
-    /// Leaves the batches of the tickets that were drawn ahead to the sweeps.
-    pub fn abandon_drawn_ahead(&mut self) {
-        self.takes.clear();
-    }
-
     pub(super) fn keep_pending(&mut self, pending: PendingTicket, now: Instant) {
         self.pending.extend((now < pending.until).then_some(pending));
     }

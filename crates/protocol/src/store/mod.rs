@@ -166,7 +166,9 @@ impl<H: Host> Store<H> {
             };
             let is_full = match refusal {
                 Refusal::LeaseLost(_) | Refusal::Closed | Refusal::Evicted => return Err(refusal),
-                Refusal::Empty | Refusal::TooFew | Refusal::Corrupt(_) => true,
+                Refusal::Empty | Refusal::TooLarge(_) | Refusal::TooFew | Refusal::Corrupt(_) => {
+                    true
+                }
                 Refusal::OverLimit => true,
                 Refusal::Unreachable(_) => self.seems_full(server, 0),
                 Refusal::Contention => false,

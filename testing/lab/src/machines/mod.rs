@@ -44,12 +44,16 @@ pub struct Share {
     pub machines: u32,
     /// When the measured seconds begin, in seconds since 1970. Filling and warming up come before.
     pub start_at: f64,
+    /// Whether neighbouring clients run on different machines, instead of on the same one.
+    #[serde(default)]
+    pub spread: bool,
 }
 
 impl Share {
     fn plays(&self, workload: &Workload, role: Role) -> bool {
         self.machine
             == match role {
+                Role::Load(number) if self.spread => number % self.machines,
                 Role::Load(number) => number * self.machines / workload.clients.count,
                 Role::Warden(number) => number % self.machines,
                 Role::Probe | Role::Drain => 0,
@@ -117,7 +121,7 @@ pub fn share(job: Job<'_>, share: Share, progress: &mut dyn FnMut(Progress)) -> 
 /// Takes every page of the pool with a fresh client, and gives them back. Run it once, after all
 /// shares have ended. Returns how many pages did not turn up.
 pub fn drain(job: Job<'_>, progress: &mut dyn FnMut(Progress)) -> Result<u64> {
-    let share = Share { machine: DRAIN_MACHINE, machines: 0, start_at: 0.0 };
+    let share = Share { machine: DRAIN_MACHINE, machines: 0, start_at: 0.0, spread: false };
     let (mut fleet, writer, poller) = begin(job, Clock::zero_in(0.0), share)?;
     let drainer = fleet.spawn(Role::Drain)?;
     let missing = run::drain(&mut fleet, drainer, progress)?;

@@ -94,7 +94,7 @@ impl Link {
             holder,
             batch: geometry.batch as usize,
             server,
-            view: RingView { geometry, depth: 0, drawn_ahead: 0, clients: 1, taken: 0 },
+            view: RingView::new(geometry, 0),
             renewed_at: Instant::default(),
             logged: Vec::new(),
             held: 0,
@@ -107,7 +107,7 @@ impl Link {
         let mut given = Vec::new();
         let (plan, _) = refiller.plan(self.server, self.view, &mut given);
         let (now, renewal_at) = (now(), (self.renewed_at + RENEWAL / 10).next_tick(RENEWAL, phase));
-        if given.is_empty() && plan.takes == 0 && now < renewal_at {
+        if given.is_empty() && plan.takes == 0 && !plan.polls && now < renewal_at {
             refiller.expect_reply(self.server, renewal_at);
             return Ok(renewal_at);
         }
@@ -169,9 +169,11 @@ impl Link {
         let mut arrived = self.logged[before..].to_vec();
         self.held += arrived.len();
         if trip.takes > 0 {
-            refiller.took(self.server, trip.takes, arrived.len());
+            refiller.took(self.server, trip.takes, &mut arrived, &mut Vec::new());
+        } else {
+            refiller.polled(self.server, self.view);
         }
-        // The peer's clients have no limit, so the reserve takes every page.
+        // The peer's clients have no limit and no wait list, so the reserve takes every page.
         refiller.refill(self.server, &mut arrived, &mut Vec::new());
         Ok(())
     }

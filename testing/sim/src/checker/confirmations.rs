@@ -12,6 +12,9 @@ use crate::process::Process;
 /// A second on a clock that runs fast.
 const ABSTENTION: Duration = ms(995);
 
+/// A second on a clock that runs slow.
+const ABSTENTION_MAX: Duration = ms(1_005);
+
 /// A take that was under way when the call began may still claim a batch for this long, which is a
 /// few round trips. That batch must have none of the pages that the call confirms.
 const UNDER_WAY: Duration = ms(20);
@@ -28,6 +31,8 @@ impl Checker {
     pub fn confirms(&mut self, client: &Rc<ClientView>, pages: &[usize]) -> Verdict {
         let (by, began) = (client.process.clone(), client.env().now());
         self.confirmations.retain(|it| began < it.began + ABSTENTION);
+        let (since, until) = client.abstention.get();
+        client.abstention.set((if began < until { since } else { began }, began + ABSTENTION_MAX));
         self.confirmations.push(Confirmation { by, began, pages: pages.to_vec() });
         Ok(())
     }
@@ -35,12 +40,24 @@ impl Checker {
     /// Hears that a worker starts a grab.
     pub fn starts_grab(&mut self, client: &Rc<ClientView>) -> Verdict {
         self.confirmations.retain(|it| !Rc::ptr_eq(&it.by, &client.process));
+        client.abstention.update(|(since, until)| (since, until.min(client.env().now())));
+        Ok(())
+    }
+
+    /// Hears that a process begins or ends the merge of a short batch with one from the ring.
+    pub fn merges(&mut self, who: &Process, begins: bool) -> Verdict {
+        self.merging.insert(who.id(), if begins { who.env.scenario.geometry.batch } else { 0 });
         Ok(())
     }
 
     /// Hears that a process has claimed a page from the ring.
-    pub(super) fn claimed(&self, who: &Rc<Process>, page: usize) -> Verdict {
-        let (now, is_bound) = (who.env.now(), self.is_timely() && keelring_check::is_strict());
+    pub(super) fn claimed(&mut self, who: &Rc<Process>, page: usize) -> Verdict {
+        // A merge is the only way in which a few pages can be given to a deep ring.
+        if let Some(left @ 1..) = self.merging.get_mut(&who.id()) {
+            *left -= 1;
+            return Ok(());
+        }
+        let (now, is_bound) = (who.env.now(), self.is_timely());
         let troubled_until = who.troubled_until().max(who.env.node.troubled_until());
         let is_broken = |it: &&Confirmation| {
             let is_under_way = now <= it.began.max(troubled_until) + UNDER_WAY;

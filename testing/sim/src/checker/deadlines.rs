@@ -62,9 +62,8 @@ impl Checker {
                         };
                         let is_reserved = promise == "false_empty";
                         // Reuse does not start a returned page's second again.
-                        let reused = hand.reused.filter(|_| keelring_check::is_strict());
                         let (since, promise) =
-                            reused.map_or((hand.since, promise), |at| (at, "late_return"));
+                            hand.reused.map_or((hand.since, promise), |at| (at, "late_return"));
                         return Some(Due {
                             at: running_since.max(since) + RETURN,
                             promise,
@@ -123,6 +122,10 @@ impl Checker {
     /// Hears that a grab which began at `began` got nothing.
     pub fn refused(&mut self, client: &ClientView, refusal: Refusal, began: Time) -> Verdict {
         let (who, env) = (&client.process, client.env());
+        // A grab cannot be served while its own client may take nothing from the ring.
+        let (abstained_since, abstained_until) = client.abstention.get();
+        let is_cut_short = abstained_since < began + REFUSAL_LIMIT;
+        let began = if is_cut_short { began.max(abstained_until) } else { began };
         match refusal {
             _ if may_think_it_withdrawn(client) => Ok(()),
             Refusal::Busy if who.is_evicted() => Ok(()),

@@ -128,6 +128,8 @@ pub(crate) struct Checker {
     choked_at: Time,
     /// The confirmed returns that may still keep their clients from the ring.
     confirmations: Vec<confirmations::Confirmation>,
+    /// For each process that is merging a short batch, how many more pages that merge may claim.
+    merging: BTreeMap<ClientId, u32>,
     /// When faults struck reclaimers at work.
     setbacks: Vec<Time>,
     /// The last renewal of each seat that a client holds.
@@ -220,16 +222,6 @@ impl Checker {
     /// Hears that a worker has returned pages.
     pub fn returned(&mut self, client: &Rc<ClientView>, pages: &[u32]) -> Verdict {
         pages.iter().for_each(|&id| self.set_stage(client, id, Stage::Returned));
-        Ok(())
-    }
-
-    /// Hears that a grab has popped these pages, and waits for more. That excuses them only while
-    /// the strict checks are off.
-    pub fn waits_with(&mut self, client: &Rc<ClientView>, pages: &[u32]) -> Verdict {
-        for &id in pages.iter().filter(|_| !keelring_check::is_strict()) {
-            let hands = self.pages[id as usize].hands.iter_mut();
-            hands.filter(|hand| Rc::ptr_eq(&hand.client, client)).for_each(|at| at.reused = None);
-        }
         Ok(())
     }
 

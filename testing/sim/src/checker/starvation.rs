@@ -139,7 +139,7 @@ impl DemandLog {
             by.id() != who.id() && reached.contains(&by.env.index) && is_untroubled(by, from)
         });
         let pages: usize = counted.map(|(.., pages)| pages).sum();
-        if pages < RETURNS_PER_ASKER as usize * askers || !keelring_check::is_strict() {
+        if pages < RETURNS_PER_ASKER as usize * askers {
             return Ok(());
         }
         let others = format!("{askers} clients asked, and the others returned {pages} pages");

@@ -67,16 +67,19 @@ impl Client {
             let poll = || {
                 cache.platform().rival.replace(rival.clone());
                 let may_stall = is_alone && pages.is_empty();
+                let put_back = cache.counters().put_back.get();
                 let step = self.preempted(may_stall, &stalled, || grab.poll(&mut pages));
                 cache.platform().rival.take();
-                if matches!(step, Step::Wait(_)) && !pages.is_empty() {
-                    self.world().count_fault("grab_waited_with_pages");
-                    self.servers.all().iter().for_each(|client| client.tell_of_waiting(&pages));
+                if matches!(step, Step::Wait(_)) && cache.counters().put_back.get() > put_back {
+                    self.world().count_fault("grab_waited_after_race");
                 }
                 step
             };
             match cache.platform().block_on(poll).await {
-                Err(lost @ cache::Refusal::LeaseLost(_)) => self.note_loss(lost),
+                Err(lost @ cache::Refusal::LeaseLost(_)) => {
+                    self.note_loss(lost);
+                    self.tell_of_start();
+                }
                 outcome => break outcome,
             }
         };
@@ -148,6 +151,10 @@ impl Client {
         }
         let result = call();
         platform.preemption.take();
+        if !platform.preempted_for.get().is_zero() {
+            // The library cannot tell a grab that was preempted early on from one that starts late.
+            self.tell_of_start();
+        }
         stalled.update(|sum| sum + platform.preempted_for.get());
         result
     }
@@ -169,9 +176,13 @@ impl Client {
     fn tell_of_asking(&self, least: usize) {
         if self.world().scenario.checked {
             self.world().demand.borrow_mut().asks(&self.process, least);
-            for facet in self.servers.all() {
-                facet.checker(|checker, this| checker.starts_grab(this));
-            }
+        }
+        self.tell_of_start();
+    }
+
+    fn tell_of_start(&self) {
+        for facet in self.servers.all() {
+            facet.checker(|checker, this| checker.starts_grab(this));
         }
     }
 
@@ -188,12 +199,6 @@ impl Client {
             let verdict = demand.answered(&self.process, timely_facets, least, answer);
             self.checker(|_, _| verdict);
         }
-    }
-
-    fn tell_of_waiting(&self, pages: &[Handle]) {
-        let own = pages.iter().filter(|page| page.server() == self.world().index);
-        let indices: Vec<u32> = own.map(|page| page.index()).collect();
-        self.checker(|checker, this| checker.waits_with(this, &indices));
     }
 
     pub(super) fn tell_of_pages(&self, pages: &[Handle]) {

@@ -119,7 +119,7 @@ async fn raced_grab(client: &Rc<Client>, count: usize) -> Option<Vec<Handle>> {
     client.grab_raced(count..=count, PATIENCE, Some(Rc::new(race))).await.ok()
 }
 
-/// A grab is raced, and so waits with pages of a server that then falls silent. When the other
+/// A grab is raced for the pages of a server that then falls silent. When the other
 /// server has pages at last, the grab must not hand out those of the silent server.
 async fn raced_before_an_outage(pool: &[Rc<World>]) {
     let world = &pool[0];
@@ -133,7 +133,7 @@ async fn raced_before_an_outage(pool: &[Rc<World>]) {
     // While a server is silent, nobody can prove the pool empty, so the grab goes on waiting.
     pause(&pool[1], ms(2_000));
     let outage = async {
-        while !world.counts.borrow().faults.contains_key("grab_waited_with_pages") {
+        while !world.counts.borrow().faults.contains_key("grab_waited_after_race") {
             world.sleep(ms(1)).await;
         }
         pause(world, ms(5_000));

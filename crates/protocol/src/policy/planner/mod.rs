@@ -3,19 +3,16 @@
 mod gives;
 mod reuse;
 mod takes;
-#[cfg(test)]
-mod tests;
 mod trims;
-
-use std::time::Duration;
+mod waits;
 
 use super::options::Policy;
 use super::rate::Rate;
 use super::source::{RingView, Source};
-use super::watermarks::Watermarks;
+use super::window::{Load, Window};
 use crate::Instant;
 use crate::timing::RENEWAL;
-use crate::tuning::{PIPELINE_DEPTH, SWEEPERS};
+use crate::tuning::{LARGEST_MEMORY, OVERDUE_AFTER};
 
 /// What the workers have asked for.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,8 +23,10 @@ pub(crate) struct Demand {
     pub waiting: usize,
     /// The largest grab that was refused since the last review.
     pub refused: usize,
-    /// Whether a worker has begun to flush since the last review.
-    pub has_new_flush: bool,
+    /// The largest grab that began since the last review.
+    pub largest: usize,
+    /// Until when nothing may be taken from a ring, because of a confirmed return.
+    pub takes_from: Instant,
     /// How many more pages the client's limit lets workers have.
     pub allowance: usize,
 }
@@ -66,14 +65,21 @@ pub(crate) struct Outlook {
 }
 
 /// What every part of one review works from.
+#[derive(Clone, Copy)]
 struct Review {
     now: Instant,
     is_tick: bool,
-    marks: Watermarks,
+    window: Window,
     /// The pages that must be in the reserves for the waiting grabs, or for a refused grab's retry.
     wanted: usize,
-    /// How many more pages the client's limit lets workers have.
-    allowance: usize,
+    demand: Demand,
+}
+
+/// A size that is remembered until some time.
+#[derive(Clone, Copy, Debug, Default)]
+struct Remembered {
+    pages: usize,
+    until: Instant,
 }
 
 /// Follows one client's demand and its servers' rings. It only does arithmetic.
@@ -86,26 +92,19 @@ pub(crate) struct Planner {
     /// The servers, by number.
     sources: Vec<Option<Source>>,
     demand: Rate,
-    /// The largest grab that was refused lately, and until when pages are fetched for its retry.
-    refused: (usize, Instant),
-    /// The pages that had left the reserves when a flush last cancelled a refusal's demand.
-    popped_at_cancellation: Option<u64>,
-    /// The period of the ticks, and the next tick.
-    tick: (Duration, Instant),
-    /// Whether no server could be asked for part of the last refill. A slow server is in the middle of a
-    /// transaction at most ticks, and would otherwise be given pages but seldom asked for any.
-    is_refill_owed: bool,
-    /// Whether the last refill could not wait for its tick.
-    has_refilled_early: bool,
+    /// The largest recent grab.
+    largest: Remembered,
+    /// The largest grab that was refused lately. Pages are fetched for its retry.
+    refused: Remembered,
+    tick_at: Instant,
     /// When the reserved pages are next aged.
     age_at: Instant,
-    /// Since when pages have been gathering at dry rings for a grab that they do not suffice for.
-    gathering_since: Option<Instant>,
-    /// The pages that had left the reserves at the last review with a grab unserved.
-    popped: u64,
+    /// Since when the reserves have had too few pages for any waiting grab while other clients
+    /// waited, and how many pages had left the reserves by then.
+    hoarding: Option<(Instant, u64)>,
     deferral: Deferral,
-    /// How long a returned page may wait, as of the last review.
-    linger: Duration,
+    /// The pages that the deferred grabs lacked.
+    hoarded_for: usize,
 }
 
 impl Planner {
@@ -117,16 +116,13 @@ impl Planner {
             random: fastrand::Rng::with_seed(seed),
             sources: Vec::new(),
             demand: Rate::default(),
-            refused: Default::default(),
-            popped_at_cancellation: None,
-            tick: (RENEWAL, Instant::default()),
-            is_refill_owed: false,
-            has_refilled_early: false,
+            largest: Remembered::default(),
+            refused: Remembered::default(),
+            tick_at: Instant::default(),
             age_at: Instant::default(),
-            gathering_since: None,
-            popped: 0,
+            hoarding: None,
+            hoarded_for: 0,
             deferral: Deferral::default(),
-            linger: policy.linger,
         }
     }
 
@@ -134,6 +130,7 @@ impl Planner {
     pub fn observe(&mut self, server: usize, now: Instant, ring: RingView) {
         self.sources.resize(self.sources.len().max(server + 1), None);
         let source = self.sources[server].get_or_insert_with(|| Source::new(ring));
+        source.follow_wait_list(now, &ring);
         source.ring = ring;
         source.others.observe(now, ring.taken.wrapping_sub(source.own_takes));
     }
@@ -141,20 +138,6 @@ impl Planner {
     /// Hears that a server's session has ended.
     pub fn forget(&mut self, server: usize) {
         self.sources.get_mut(server).map(Option::take);
-    }
-
-    /// Hears that a driver has tried for `tried` batches of its quota, and got so many pages.
-    pub fn took(&mut self, server: usize, now: Instant, tried: usize, pages: usize) {
-        let phase = self.phase;
-        let Some(source) = self.source(server) else { return };
-        if pages == 0 {
-            source.work.quota = 0;
-            source.backoff.fail(now, phase, source.ring.clients);
-        } else {
-            source.work.quota = source.work.quota.saturating_sub(tried);
-            source.own_takes += tried as u64;
-            source.backoff.reset();
-        }
     }
 
     /// A server that has a session.
@@ -166,31 +149,8 @@ impl Planner {
         self.sources.iter().flatten()
     }
 
-    /// The pages that have ever left the reserves.
-    fn pages_popped(&self) -> u64 {
-        self.sources().map(|source| source.stock.popped).sum()
-    }
-
-    /// The next tick, if the server may leave the last step of a transaction until then, and draw
-    /// its tickets for then.
-    pub fn pipeline_until(&self, source: &Source) -> Option<Instant> {
-        let (period, tick_at) = self.tick;
-        let own =
-            self.demand.per_second() * PIPELINE_DEPTH.as_secs_f64() / source.ring.batch() as f64;
-        let taken = source.taken_by_others_in(PIPELINE_DEPTH) + own as usize;
-        let is_deep = source.ring.spare_batches() > taken + source.ring.clients;
-        (is_deep && period < RENEWAL && !source.stock.is_flushing).then_some(tick_at)
-    }
-
-    /// Whether a page that was returned no earlier than `since` may wait for the next tick.
-    pub fn may_linger(&self, since: Instant) -> bool {
-        since + self.linger > self.tick.1
-    }
-
-    /// Draws lots for whether this client sweeps a ring that has no batch for it.
-    pub fn may_sweep(&mut self, source: &Source) -> bool {
-        let contenders = source.taken_by_others_in(RENEWAL / 2).min(source.ring.clients);
-        self.random.usize(..=contenders) <= SWEEPERS
+    fn sources_mut(&mut self) -> impl Iterator<Item = &mut Source> {
+        self.sources.iter_mut().flatten()
     }
 
     /// Decides each server's [`Work`](super::source::Work). `reuse` is called to move the oldest
@@ -202,59 +162,86 @@ impl Planner {
         reuse: impl FnMut(usize, usize) -> Instant,
     ) -> Outlook {
         self.demand.observe(now, demand.asked);
-        let mut marks = Watermarks::new(&self.policy, self.demand.per_second(), self.sources());
-        marks.high = marks.high.min(demand.allowance);
-        marks.low = marks.low.min(demand.allowance.div_ceil(2));
-        let is_tick = now >= self.tick.1;
-        self.tick = (marks.tick, now.next_tick(marks.tick, self.phase));
-        // At dry rings others are waiting for our returns, but each give is a visit too.
-        self.linger =
-            self.policy.linger.min(if marks.is_dry { marks.backoff } else { Duration::MAX });
+        if demand.largest >= self.largest.pages || now >= self.largest.until {
+            self.largest = Remembered { pages: demand.largest, until: now + LARGEST_MEMORY };
+        }
+        self.find_prompt_servers();
+        let (pages_per_s, largest) = (self.demand.per_second(), self.largest.pages);
+        let load = Load { pages_per_s, largest, allowance: demand.allowance };
+        let window = Window::new(&self.policy, load, self.sources());
+        let is_tick = now >= self.tick_at;
+        self.tick_at = now.next_tick(RENEWAL, self.phase);
 
-        let mut outlook = Outlook { review_at: self.tick.1, ..Outlook::default() };
-        let wanted = self.wanted(now, demand);
-        let review = Review { now, is_tick, marks, wanted, allowance: demand.allowance };
+        let mut outlook = Outlook {
+            review_at: self.tick_at,
+            wake_after_returns: usize::MAX,
+            ..Outlook::default()
+        };
+        let mut review = Review { now, is_tick, window, wanted: self.wanted(now, demand), demand };
+        self.stop_hoarding(&mut review, &mut outlook);
         self.plan_trims(&review, &mut outlook);
-        self.reuse(&review, reuse);
+        self.reuse(&review, &mut outlook, reuse);
         self.plan_gives(&review, &mut outlook);
         self.plan_takes(&review, &mut outlook);
 
-        let is_over_limit = demand.waiting.max(self.refused.0) > demand.allowance;
+        let is_over_limit = demand.waiting.max(self.refused.pages) > demand.allowance;
         if is_over_limit && demand.waiting > 0 {
             outlook.wake_after_returns = 0;
         }
-        outlook.is_dry = marks.is_dry || is_over_limit;
-        outlook.has_unmet_demand = demand.waiting > 0 || now < self.refused.1;
+        outlook.is_dry = window.spare == 0 || is_over_limit;
+        outlook.has_unmet_demand = demand.waiting > 0 || now < self.refused.until;
         outlook.deferral = self.deferral;
         outlook
     }
 
+    /// A server is prompt unless it is suspect, or its refills take much longer than another's.
+    fn find_prompt_servers(&mut self) {
+        let lenders = self.sources().filter(|source| source.lends());
+        let fastest = lenders.map(|source| source.stock.refill_time).min().unwrap_or_default();
+        for source in self.sources_mut() {
+            source.is_prompt =
+                source.lends() && source.stock.refill_time <= 2 * fastest + OVERDUE_AFTER;
+        }
+    }
+
     /// The pages that must be in the reserves for the waiting grabs, or for a refused grab's retry.
     fn wanted(&mut self, now: Instant, demand: Demand) -> usize {
-        if now >= self.refused.1 || self.reserved() >= self.refused.0 {
-            self.refused.0 = 0;
+        if now >= self.refused.until || self.reserved() >= self.refused.pages {
+            self.refused.pages = 0;
         }
         if demand.refused > 0 {
-            self.refused = (self.refused.0.max(demand.refused), now + RENEWAL / 2);
+            let pages = self.refused.pages.max(demand.refused);
+            self.refused = Remembered { pages, until: now + RENEWAL / 2 };
         }
-        // A flush hands pages to other clients, so an earlier refusal must not fetch them back.
-        // But a client that has got no page since it last gave way keeps its demand. Otherwise a
-        // worker that flushes after each refusal would never be served.
-        if demand.has_new_flush && self.refused.0 > 0 {
-            let popped = self.pages_popped();
-            if self.popped_at_cancellation.replace(popped) != Some(popped) {
-                self.refused.0 = 0;
-            }
-        }
-        let refused = Some(self.refused.0).filter(|&pages| pages <= demand.allowance);
+        let refused = Some(self.refused.pages).filter(|&pages| pages <= demand.allowance);
         demand.waiting.min(demand.allowance).max(refused.unwrap_or(0))
     }
 
-    /// The reserved pages that workers can count on. Those of suspect servers count only if every
-    /// server is suspect, since the delay is then probably this machine's.
+    /// The reserved pages that a waiting grab can count on. Those of suspect servers count only if
+    /// every server is suspect, since the delay is then probably this machine's.
     fn reserved(&self) -> usize {
         let has_lender = self.sources().any(Source::lends);
         let counted = self.sources().filter(|source| source.lends() || !has_lender);
         counted.map(|source| source.stock.reserved()).sum()
+    }
+
+    /// The reserved pages that count toward the window.
+    fn in_window(&self) -> usize {
+        self.sources().filter(|at| at.is_prompt).map(|source| source.stock.reserved()).sum()
+    }
+
+    /// The level to which a refill brings the reserves.
+    fn goal(&self, review: &Review) -> usize {
+        let Review { window, wanted, demand, .. } = *review;
+        // Dry rings allow no window, but a hungry client takes enough to last until its next visit.
+        let visit = super::backoff::visit_period(window.clients).min(self.policy.reserve);
+        let least = if wanted > 0 { self.demand.per_second() * visit.as_secs_f64() } else { 0.0 };
+        (window.size.max(least as usize) + wanted).min(demand.allowance)
+    }
+
+    /// A server's part of `pages`. The parts follow the rings' spare pages, which evens them out.
+    fn part_of(pages: usize, source: &Source, window: &Window) -> usize {
+        let spare = source.ring.spare_batches() * source.ring.batch();
+        (pages as f64 * spare as f64 / window.spare.max(1) as f64) as usize
     }
 }

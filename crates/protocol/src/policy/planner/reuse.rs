@@ -1,80 +1,67 @@
-//! When a client's returned pages refill its own reserves, without going through a ring.
-//!
-//! A client does that if its user has asked for it, or if the client is
-//! [outpaced](crate::policy::watermarks::Watermarks::is_outpaced). The rings then carry only the
-//! difference between what the client grabs and what it returns.
+//! The second source: a client's returned pages refill its own reserves, without a round trip.
 
-use super::{Planner, Review};
+use super::{Outlook, Planner, Review};
 use crate::Instant;
+use crate::policy::source::Source;
+use crate::timing::REUSE_AGE_MAX;
 
 impl Planner {
-    /// Moves pages from the outboxes to the reserves, if a refill is due and may be made that way.
+    /// Moves pages from the outboxes to the reserves, where the ring cannot deliver in time.
     pub(super) fn reuse(
         &mut self,
         review: &Review,
+        outlook: &mut Outlook,
         mut reuse: impl FnMut(usize, usize) -> Instant,
     ) {
-        let (Review { is_tick, marks, wanted, allowance, .. }, reserved) =
-            (review, self.reserved());
-        let is_due = *is_tick || reserved < marks.low.max(*wanted);
-        if !(is_due && (marks.is_outpaced || self.policy.reuse)) {
+        let Review { now, is_tick, window, wanted, demand } = *review;
+        if self.policy.reserve.is_zero() && !self.policy.reuse {
             return;
         }
-        let mut missing = self.goal(review).saturating_sub(reserved);
-        // The reserves may get a batch too many, so that no short batch is left to give.
-        let rounding = if marks.is_dry { 0 } else { marks.batch };
-        let mut room = (missing + rounding).min(allowance.saturating_sub(reserved));
+        let (in_window, reserved) = (self.in_window(), self.reserved());
+        let is_late = in_window < window.reuse_below || reserved < wanted;
+        let is_due = is_late || is_tick && window.reuses_first;
+        // As the second source, returns only bridge the time until the ring delivers.
+        let is_bridge = !window.reuses_first && wanted == 0 && super::super::x("bridge", 1.0) > 0.0;
+        let goal = if is_bridge { window.low } else { self.goal(review) };
+        let mut missing = if is_due { goal.saturating_sub(in_window) } else { 0 };
+        let mut allowed = demand.allowance.saturating_sub(reserved);
+        // A reserve may get a batch too many, so that no short batch is left to give.
+        let rounding = if window.spare == 0 { 0 } else { window.batch };
+        let slow_part = window.size / self.sources().count().max(1);
         for (server, source) in self.sources.iter_mut().enumerate() {
-            let Some(source) = source else { continue };
-            // A dry ring gets the outbox at each tick, for the clients that have no returns to reuse.
-            let is_needed_elsewhere = *is_tick && source.ring.spare_batches() == 0;
-            let pages = if source.stock.outbox <= room { source.stock.outbox } else { missing };
-            if pages > 0 && source.lends() && !source.stock.is_flushing && !is_needed_elsewhere {
+            let Some(source) = source.as_mut().filter(|at| at.may_reuse()) else { continue };
+            // A slow server never delivers in time, so its returns always come first.
+            let room = match source.is_prompt {
+                true => missing,
+                false => slow_part.max(missing).saturating_sub(source.stock.reserved()),
+            };
+            let room = room.max(if source.is_awaited() { source.stock.wanted } else { 0 });
+            let outbox = source.stock.outbox;
+            let pages = if outbox <= room + rounding { outbox } else { room }.min(allowed);
+            if room > 0 && pages > 0 {
+                outlook.review_at =
+                    outlook.review_at.min(now.max(source.stock.outbox_since + REUSE_AGE_MAX));
                 source.stock.outbox_since = reuse(server, pages);
                 source.stock.outbox -= pages;
                 source.stock.pushed += pages as u64;
-                source.work.gives = false;
-                (missing, room) = (missing.saturating_sub(pages), room - pages);
+                allowed -= pages;
+                missing = missing.saturating_sub(if source.is_prompt { pages } else { 0 });
+            }
+        }
+        // Further returns help as soon as they would serve a waiting grab, or end the shortfall.
+        if self.sources().any(Source::may_reuse) && allowed > 0 {
+            if self.reserved() < wanted || self.sources().any(Source::is_awaited) {
+                outlook.wake_after_returns = 0;
+            } else if self.in_window() < window.reuse_below {
+                outlook.wake_after_returns = window.reuse_below - self.in_window();
             }
         }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use crate::Instant;
-    use crate::layout::Geometry;
-    use crate::policy::{Demand, Planner, Policy, RingView, Stock};
-    use crate::timing::RENEWAL;
-
-    /// Reviews an outbox of old pages while a grab waits for one page. Gives the pages that stay in
-    /// the outbox, and whether they are to be given.
-    fn review(depth: usize, outbox: usize) -> (usize, bool) {
-        let policy = Policy { reserve: Duration::ZERO, ..Policy::default().with_reuse(true) };
-        let (mut planner, now) = (Planner::new(policy, 0, 0), Instant(0) + 10 * RENEWAL);
-        let geometry = Geometry::new(1 << 20).with_batch(4);
-        planner.observe(0, now, RingView { geometry, depth, drawn_ahead: 0, clients: 1, taken: 0 });
-        planner.source(0).unwrap().stock = Stock { outbox, is_answering: true, ..Stock::default() };
-        let demand = Demand { waiting: 1, allowance: usize::MAX, ..Demand::default() };
-        planner.review(now, demand, |_, _| Instant(0));
-        let source = planner.source(0).unwrap();
-        (source.stock.outbox, source.work.gives)
-    }
-
-    #[test]
-    fn reusing_some_returned_pages_does_not_hold_back_those_that_are_due() {
-        assert_eq!(review(100, 7), (6, true));
-    }
-
-    #[test]
-    fn no_short_batch_is_left_behind() {
-        assert_eq!(review(100, 3), (0, false));
-    }
-
-    #[test]
-    fn a_dry_ring_gets_the_outbox_at_a_tick() {
-        assert_eq!(review(0, 3), (3, true));
+impl Source {
+    /// Whether nobody is waiting for this server's returns: no other client, and no flush.
+    fn may_reuse(&self) -> bool {
+        self.lends() && !self.stock.is_flushing && !self.ring.is_contested()
     }
 }

@@ -4,110 +4,139 @@ use super::{Outlook, Planner, Review};
 use crate::Instant;
 use crate::layout::MOVES_MAX;
 use crate::policy::source::Source;
-use crate::tuning::PIGGYBACK_WEIGHT;
+use crate::tuning::RATION;
 
 impl Planner {
-    /// Plans to fill the reserves, if a tick has come or they cannot wait for one.
+    /// Plans to fill the window, if a tick has come or the reserves cannot wait for one.
     pub(super) fn plan_takes(&mut self, review: &Review, outlook: &mut Outlook) {
-        let Review { now, is_tick, marks, wanted, .. } = *review;
-        self.plan_for_one_server(review, outlook);
-        let (reserved, level) = (self.reserved(), self.level());
-        let is_hungry = level < wanted;
-        let is_urgent = is_hungry || level < marks.low;
-        if is_urgent || is_tick || self.is_refill_owed {
-            // The client's own returns soon close a small gap, if the client reuses them.
-            let gap = if marks.is_outpaced { (marks.high - marks.low) / 2 } else { 0 };
-            let rounding = if is_urgent { 0 } else { gap.max(marks.batch / 2) };
-            // Running low twice in one tick shows that demand is far above its estimate.
-            let is_early = is_urgent && !is_tick && !marks.is_outpaced;
-            let is_surge = std::mem::replace(&mut self.has_refilled_early, is_early) && is_early;
-            let goal = self.goal(review) + if is_surge { marks.high } else { 0 };
-            let missing = goal.min(review.allowance).saturating_sub(level + rounding);
-            self.is_refill_owed = self.distribute(now, missing, is_hungry) > 0;
+        let Review { now, window, wanted, demand, .. } = *review;
+        let may_take = now >= demand.takes_from;
+        if may_take {
+            self.fill_window(review);
+            self.fill_slow_reserves(review);
+            self.fill_awaited_reserves(review);
+        } else {
+            // Promise 4: confirmed pages must not come back here while no worker has a use for them.
+            self.sources_mut()
+                .for_each(|source| (source.work.quota, source.work.polls) = (0, false));
+            outlook.review_at = outlook.review_at.min(demand.takes_from);
         }
+        self.plan_waits(review, may_take);
 
-        // Workers need not wake us while a refill is under way, since its end brings a review.
+        // Workers need not wake us for a refill that is under way, since its end brings a review.
         // In a shortage they would otherwise do so at every call, and take the time that it needs.
-        let busy = self.sources().filter(|source| source.lends() && source.work.quota > 0);
-        let suspect_at = busy.map(|source| source.stock.answers_until).min();
+        let prompt = self.sources().filter(|source| source.is_prompt);
+        let suspect_at =
+            prompt.clone().filter(|at| at.is_fetching()).map(|at| at.stock.answers_until).min();
         outlook.review_at = outlook.review_at.min(suspect_at.unwrap_or(Instant::NEVER));
-        let backoffs = self.sources().filter(|at| at.lends()).map(|at| at.backoff.until());
-        outlook.is_listening = suspect_at.is_none() && backoffs.clone().any(|until| until <= now);
-        let can_refill = outlook.is_listening || marks.is_outpaced;
-        outlook.wake_below = if can_refill && reserved >= marks.low { marks.low } else { 0 };
-        if is_urgent || !outlook.is_listening {
+        let backoffs = self.sources().filter(|at| at.lends()).map(|source| source.backoff.until());
+        let can_refill = suspect_at.is_none() && backoffs.clone().any(|until| until <= now);
+        outlook.is_listening = can_refill;
+        let in_window = self.in_window();
+        if in_window < window.low.max(wanted) || !can_refill || self.sources().any(Source::is_awaited) {
             let next = backoffs.filter(|&until| until > now).min();
             outlook.review_at = outlook.review_at.min(next.unwrap_or(Instant::NEVER));
         }
-    }
-
-    /// Plans for the grabs that take only one server's pages, whatever the other reserves have.
-    fn plan_for_one_server(&mut self, review: &Review, outlook: &mut Outlook) {
-        let lacks = |source: &Source| source.stock.wanted > 0 && source.stock.reserved() == 0;
-        let is_crowded = self.reserved() >= review.allowance && self.sources().any(lacks);
-        for source in self.sources.iter_mut().flatten() {
-            if is_crowded && source.stock.wanted == 0 {
-                // The other reserves fill the client's limit, and must make room.
-                source.work.trim = source.stock.reserved();
-            } else if lacks(source) && review.now < source.backoff.until() {
-                outlook.review_at = outlook.review_at.min(source.backoff.until());
-            } else if lacks(source) && source.lends() {
-                let batches =
-                    source.stock.wanted.min(review.allowance).div_ceil(source.ring.batch());
-                source.work.quota = source.work.quota.max(batches.min(MOVES_MAX));
-            }
-        }
-    }
-
-    /// The pages that are reserved, or that the drivers have been told to take.
-    fn level(&self) -> usize {
-        let lenders = self.sources().filter(|source| source.lends());
-        self.reserved() + lenders.map(|at| at.work.quota * at.ring.batch()).sum::<usize>()
-    }
-
-    /// The level to which a refill brings the reserves.
-    pub(super) fn goal(&self, review: &Review) -> usize {
-        let Review { marks, wanted, allowance, .. } = *review;
-        // At dry rings the budget is zero, but a client that comes seldom must take enough.
-        let comes_seldom = marks.is_dry && self.level() < wanted && !self.policy.reserve.is_zero();
-        let until_next_visit = self.demand.per_second() * marks.backoff.as_secs_f64();
-        let least = if comes_seldom { until_next_visit as usize } else { 0 };
-        (marks.high.max(least) + wanted).min(allowance)
-    }
-
-    /// Raises the servers' quotas by `pages` in all. Each batch goes to a random server, weighted
-    /// by depth, which evens the rings out without sending the whole fleet to the deepest.
-    /// Gives the pages that no ring seems to have.
-    fn distribute(&mut self, now: Instant, mut pages: usize, is_hungry: bool) -> usize {
-        let is_open = |source: &Source| source.lends() && now >= source.backoff.until();
-        let weight = |source: &Source| {
-            let Source { ring, work, .. } = source;
-            let depth = if is_hungry { ring.depth } else { ring.spare_batches() };
-            let has_room = is_open(source) && work.quota < MOVES_MAX;
-            let bonus = if work.gives || work.quota > 0 { PIGGYBACK_WEIGHT } else { 1 };
-            if has_room { depth.saturating_sub(work.quota) as u64 * bonus } else { 0 }
+        // Workers add up the reserves of all servers that answer, slow servers included.
+        let beside_window = self.reserved().saturating_sub(in_window);
+        outlook.wake_below = match () {
+            () if !may_take => window.low,
+            () if can_refill && in_window >= window.low => window.low + beside_window,
+            () if in_window >= window.reuse_below => window.reuse_below + beside_window,
+            () => 0,
         };
-        while pages > 0 {
-            let total: u64 = self.sources().map(weight).sum();
-            if total == 0 {
-                break;
-            }
-            let mut lot = self.random.u64(..total);
-            let mut sources = self.sources.iter_mut().flatten();
-            let is_chosen =
-                |at: &&mut Source| lot.checked_sub(weight(at)).map(|rest| lot = rest).is_none();
-            let chosen = sources.find(is_chosen).expect("the lot is below the total");
-            chosen.work.quota += 1;
-            pages = pages.saturating_sub(chosen.ring.batch());
-        }
+    }
 
-        // What no ring seems to have, the drivers of the rings that seem empty must search for.
-        let is_empty = |source: &Source| is_open(source) && source.ring.depth == 0;
-        let searchers = self.sources().filter(|source| is_empty(source)).count();
-        for source in self.sources.iter_mut().flatten().filter(|at| is_hungry && is_empty(at)) {
-            let part = pages.div_ceil(searchers * source.ring.batch());
-            source.work.quota = (source.work.quota + part).min(MOVES_MAX);
+    /// Hears that a driver has tried for `tried` batches of its quota, and got so many pages. Says
+    /// how many of those the client may keep.
+    pub fn took(&mut self, server: usize, now: Instant, tried: usize, pages: usize) -> usize {
+        let phase = self.phase;
+        let Some(source) = self.source(server) else { return pages };
+        if pages == 0 {
+            source.work.quota = 0;
+            source.backoff.fail(now, phase, source.ring.waiting.ahead.unwrap_or(0));
+            return 0;
         }
-        pages
+        source.work.quota = source.work.quota.saturating_sub(tried);
+        source.own_takes += tried as u64;
+        source.backoff.reset();
+        let kept = if source.work.is_rationed { pages.min(RATION) } else { pages };
+        // A client that has been served goes to the back of every list.
+        self.sources_mut().for_each(|at| at.work.leaves = at.ring.waiting.ahead.is_some());
+        kept
+    }
+
+    fn fill_window(&mut self, review: &Review) {
+        let Review { is_tick, window, wanted, .. } = *review;
+        let level = |planner: &Self, counts: fn(&Source) -> bool| -> usize {
+            planner.sources().filter(|at| counts(at)).map(Source::level).sum()
+        };
+        let in_window = level(self, |source| source.is_prompt);
+        let is_urgent = in_window < window.low.max(wanted);
+        if is_urgent || is_tick && !window.reuses_first {
+            let goal = self.goal(review);
+            let missing =
+                goal.saturating_sub(in_window + if is_urgent { 0 } else { window.batch / 2 });
+            self.distribute(review, goal, missing, |source| source.is_prompt);
+        }
+        // A waiting grab would rather have a slow server's pages than none.
+        let lacking = wanted.saturating_sub(level(self, Source::lends));
+        self.distribute(review, lacking, lacking, Source::lends);
+    }
+
+    /// Raises the quotas of the `chosen` servers by `pages` in all, toward their parts of `goal`.
+    fn distribute(
+        &mut self,
+        review: &Review,
+        goal: usize,
+        mut pages: usize,
+        chosen: fn(&Source) -> bool,
+    ) {
+        let Review { now, window, wanted, .. } = *review;
+        let is_hungry = self.reserved() < wanted;
+        let has_batch = |source: &&mut Source| {
+            let Source { ring, work, .. } = source;
+            let batches = if is_hungry { ring.open_batches() } else { ring.spare_batches() };
+            chosen(source) && now >= source.backoff.until() && work.quota < batches.min(MOVES_MAX)
+        };
+        // A transaction costs its round trips however little it moves. So a server that gets one
+        // anyway comes first, until it has twice its part.
+        let need = |source: &&mut Source| {
+            let (part, level) = (Self::part_of(goal, source, &window), source.level());
+            let is_visited = source.work.gives || source.work.quota > 0;
+            (is_visited && level < 2 * part, part as i64 - level as i64)
+        };
+        while pages > 0
+            && let Some(source) = self.sources_mut().filter(has_batch).max_by_key(need)
+        {
+            source.work.quota += 1;
+            source.work.is_rationed = false;
+            pages = pages.saturating_sub(source.ring.batch());
+        }
+    }
+
+    /// Takes for the grabs that need one server's pages, whatever the other reserves have.
+    fn fill_awaited_reserves(&mut self, review: &Review) {
+        for source in self.sources_mut().filter(|at| at.is_awaited() && !at.is_fetching()) {
+            let Source { ring, stock, work, backoff, .. } = source;
+            let batches = stock.wanted.min(review.demand.allowance).div_ceil(ring.batch());
+            if review.now >= backoff.until() {
+                (work.quota, work.is_rationed) = (batches.min(ring.open_batches()).min(MOVES_MAX), false);
+            }
+        }
+    }
+
+    /// A slow server is a flow of its own, with its part of a window. Pages that came back to that
+    /// server and were never taken again would otherwise collect there.
+    fn fill_slow_reserves(&mut self, review: &Review) {
+        let Review { now, window, .. } = *review;
+        for source in self.sources_mut().filter(|at| at.lends() && !at.is_prompt) {
+            let (part, level) = (Self::part_of(window.size, source, &window), source.level());
+            if 2 * level < part && now >= source.backoff.until() {
+                let batches = (part - level).div_ceil(source.ring.batch());
+                source.work.quota = (source.work.quota + batches).min(MOVES_MAX);
+                source.work.is_rationed = false;
+            }
+        }
     }
 }

@@ -1,65 +1,67 @@
 //! Which reserved pages go back to the rings.
 
 use super::{Deferral, Outlook, Planner, Review};
-use crate::Instant;
-use crate::tuning::{GATHER_MAX, UNUSED_AGE};
+use crate::timing::RENEWAL;
+use crate::tuning::{OVERDUE_AFTER, UNUSED_AGE};
 
 impl Planner {
     /// Plans to give back the reserved pages that workers have no use for.
     pub(super) fn plan_trims(&mut self, review: &Review, outlook: &mut Outlook) {
-        let Review { now, marks, wanted, allowance, .. } = *review;
+        let Review { now, window, wanted, demand, .. } = *review;
         if now >= self.age_at {
             // After a whole period without a review, all pages from before it are old.
             self.age_at = (now + UNUSED_AGE / 2).next_tick(UNUSED_AGE, self.phase);
-            for source in self.sources.iter_mut().flatten() {
-                source.ages = [source.ages[1], source.stock.pushed];
-            }
+            self.sources_mut().for_each(|at| at.ages = [at.ages[1], at.stock.pushed]);
         }
         let reserved: usize = self.sources().map(|source| source.stock.reserved()).sum();
-        let is_gathering = self.limit_gathering(now, marks.is_dry, wanted, reserved);
-
-        let is_too_many = reserved > marks.trim_above + wanted;
-        let mut surplus = if is_too_many { reserved - marks.high - wanted } else { 0 };
-        let mut forbidden = reserved.saturating_sub(allowance);
-        for source in self.sources.iter_mut().flatten() {
+        // A refill rounds up to a batch, and the size of the window wavers with its estimates.
+        let (needed, slack) = (window.size + wanted, (window.size / 4).max(window.batch));
+        let is_too_many = reserved > needed + if window.size > 0 { slack } else { 0 };
+        let mut surplus = if is_too_many { reserved - needed } else { 0 };
+        // A client at its limit makes room for the server whose pages a grab is waiting for.
+        let awaited = self.sources().filter(|at| at.is_awaited()).map(|at| at.stock.wanted);
+        let mut forbidden = (reserved + awaited.sum::<usize>()).saturating_sub(demand.allowance);
+        for source in self.sources_mut() {
             let must = if source.stock.is_draining { usize::MAX } else { forbidden };
             // Another client may be unable to reach any ring but this dry one.
             let is_needed_elsewhere = source.ring.spare_batches() == 0 && wanted == 0;
             let unused =
                 source.unused().min(if is_needed_elsewhere { usize::MAX } else { surplus });
-            source.work.trim = unused.max(source.stock.reserved().min(must));
+            let is_worth_it = source.stock.reserved() >= source.ring.least_give();
+            let must = source.stock.reserved().min(must).max(source.stock.overdue);
+            source.work.trim = must.max(if is_worth_it { unused } else { 0 });
+            outlook.review_at = outlook.review_at.min(source.stock.next_due_at);
             surplus = surplus.saturating_sub(source.work.trim);
             forbidden = forbidden.saturating_sub(source.work.trim);
         }
-        if surplus > 0 || is_gathering {
+        if surplus > 0 {
             outlook.review_at = outlook.review_at.min(self.age_at);
         }
     }
 
-    /// Defers large grabs if they have long kept pages from other clients in vain. Says whether
-    /// pages are gathering for such a grab.
-    fn limit_gathering(
-        &mut self,
-        now: Instant,
-        is_dry: bool,
-        wanted: usize,
-        reserved: usize,
-    ) -> bool {
-        let has_unused = self.sources().any(|source| source.unused() > 0);
-        let popped = self.pages_popped();
-        // The time counts even while another client has all the pages. Otherwise several such
-        // clients would keep the pages for their whole time each, one after another.
-        let is_served = wanted <= reserved
-            || std::mem::replace(&mut self.popped, popped) != popped && !has_unused;
-        self.gathering_since =
-            self.gathering_since.or(is_dry.then_some(now)).filter(|_| !is_served);
-        if has_unused && self.gathering_since.is_some_and(|since| now >= since + GATHER_MAX) {
-            // Another client may gather next. The deferral outlasts that, and as long again, so two
-            // such clients cannot keep the pages between them.
-            let until = now + GATHER_MAX.mul_f64(2.0 + self.random.f64());
-            (self.deferral, self.refused.0) = (Deferral { until, above: reserved.div_ceil(2) }, 0);
-            self.gathering_since = None;
+    /// Gives up on a large grab whose pages other clients are waiting for, if no more pages are in
+    /// sight. While nobody else is waiting, a grab may gather pages for as long as it likes.
+    pub(super) fn stop_hoarding(&mut self, review: &mut Review, outlook: &mut Outlook) {
+        let Review { now, window, wanted, .. } = *review;
+        if window.spare > 2 * self.hoarded_for {
+            self.deferral = Deferral::default();
         }
-        wanted > reserved && reserved > 0
+        let (reserved, lenders) = (self.reserved(), || self.sources().filter(|at| at.lends()));
+        let is_hoarding = (1..wanted).contains(&reserved)
+            && lenders().any(|source| source.ring.is_contested())
+            && lenders().all(|source| source.ring.depth == 0);
+        let popped = self.sources().map(|source| source.stock.popped).sum();
+        let since = self.hoarding.filter(|&(_, before)| before == popped).unwrap_or((now, popped));
+        self.hoarding = is_hoarding.then_some(since);
+        // Workers that could use the pages need a moment to wake.
+        let give_up_at = since.0 + OVERDUE_AFTER;
+        if is_hoarding && now < give_up_at {
+            outlook.review_at = outlook.review_at.min(give_up_at);
+        } else if is_hoarding {
+            let until = now + RENEWAL.mul_f64(1.0 + 2.0 * self.random.f64());
+            self.deferral = Deferral { until, above: reserved.div_ceil(2) };
+            (self.hoarded_for, self.refused.pages, review.wanted) = (wanted, 0, 0);
+            self.sources_mut().for_each(|source| source.ages = [source.stock.pushed; 2]);
+        }
     }
 }

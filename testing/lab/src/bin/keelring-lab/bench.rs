@@ -34,6 +34,9 @@ enum ManyMachines {
         /// When to begin measuring, in seconds since 1970; leave time to fill and warm up
         #[arg(long, value_name = "UNIX_TIME")]
         start_at: f64,
+        /// Put neighbouring clients on different machines, so that a workload's hot clients are too
+        #[arg(long)]
+        spread: bool,
     },
     /// Account for every page of the pool, after all shares have ended
     Drain(JobArgs),
@@ -132,8 +135,8 @@ pub fn run(args: Args) -> Result<()> {
             )?;
             args.output.print(&report)
         }
-        Some(ManyMachines::Share { job, machine, machines, start_at }) => job.run(|job| {
-            machines::share(job, Share { machine, machines, start_at }, &mut progress_bar())
+        Some(ManyMachines::Share { job, machine, machines, start_at, spread }) => job.run(|job| {
+            machines::share(job, Share { machine, machines, start_at, spread }, &mut progress_bar())
         }),
         Some(ManyMachines::Drain(job)) => {
             let missing = job.run(|job| machines::drain(job, &mut progress_bar()))?;
