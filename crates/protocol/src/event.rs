@@ -74,8 +74,6 @@ branches! {
     HeadPulledUp,
     /// A giver pulled a tail up to its head.
     TailPulledUp,
-    /// Tickets were drawn along with a commit, for the next transaction.
-    DrewAhead,
     /// Finishing a commit's moves was left to the next transaction or renewal.
     FinishPostponed,
     /// A taker passed a slot that was empty or claimed.

@@ -46,10 +46,6 @@ pub const REFILL_BATCHES_MIN: usize = 4;
 /// shorter deadline stop waiting for it. A busy machine's scheduler causes shorter delays.
 pub const OVERDUE_AFTER: Duration = Duration::from_millis(50);
 
-/// The most tickets that a client draws ahead, each way. The ring's counters do not show the batch
-/// of such a ticket, so after a burst a fleet with many tickets would take a stocked ring for dry.
-pub const TICKETS_AHEAD_MAX: usize = 4;
-
 // What a client does at a dry ring.
 
 /// A ring is dry with fewer batches than one for each lane, and one for each so many clients.

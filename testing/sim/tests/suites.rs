@@ -66,7 +66,7 @@ fn crash_points_break_no_promise_in_any_step() {
     for step in STEPS {
         assert!(report.steps_struck.contains_key(step), "the script never takes the step {step}");
     }
-    for branch in ["DrewAhead", "FinishPostponed", "StragglerFound"] {
+    for branch in ["FinishPostponed", "StragglerFound"] {
         assert!(report.branches[branch] >= report.seeds / 2, "the script misses {branch}");
     }
     assert_eq!(report.faults["crash_point"], report.seeds);

@@ -12,13 +12,6 @@ const NICE_MIN: i32 = -20;
 
 /// Raises the calling thread's priority as far as the process may, within the fair scheduler.
 pub fn outrank_workers() {
-    let slice_us: u64 = std::env::var("SLICE").map_or(0, |text| text.parse().unwrap());
-    if slice_us > 0 {
-        let attributes: [u64; 6] = [48, 0, 0, slice_us * 1000, 0, 0];
-        // SAFETY: experiment
-        let result = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, attributes.as_ptr(), 0) };
-        assert_eq!(result, 0);
-    }
     let thread = Some(rustix::thread::gettid());
     let Ok(nice) = getpriority_process(thread) else { return };
     // Without `CAP_SYS_NICE`, this limit says how far the nice value may fall.

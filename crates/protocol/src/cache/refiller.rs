@@ -446,7 +446,7 @@ impl Refiller {
             takes: work.quota,
             leaves,
             polls: work.polls,
-            skips_ahead: source.may_skip_ahead(now),
+            skips_ahead: now >= source.skips_at(),
             may_sweep: (work.quota > 0 || work.polls) && planner.may_sweep(&source),
             has_spare: stock.reserved() + stock.outbox + leaving.len() > 0,
         };

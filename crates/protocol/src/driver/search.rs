@@ -45,7 +45,7 @@ impl Search {
         seat: &mut Seat,
         plan: &Plan,
     ) -> Result<(Takes, Availability), Fault> {
-        if conn.now() >= self.untried_until {
+        if self.found(conn.now()) == 0 {
             self.untried.clear();
         }
         if !self.untried.is_empty() {

@@ -202,10 +202,6 @@ impl<'a> Service<'a> {
     async fn transact(&mut self, takes: Takes) -> Result<(), Fault> {
         let (conn, batches, leaving) = (self.conn, takes.len(), self.seat.leaving.len());
         let was_by_ticket = takes.by_ticket > 0;
-        let pipes = crate::policy::x("pipe", 0.0) > 0.0
-            && conn.now() < self.announced + crate::tuning::OVERDUE_AFTER
-            && conn.depth() as usize > 4 * conn.clients.get();
-        self.seat.prefetches_tickets = pipes;
         self.seat.transact(conn, takes.by_ticket, takes.skipped).await?;
         if leaving > 0 && self.seat.leaving.len() >= leaving {
             self.give_backoff.fail(conn.now(), conn.runtime.phase(), 1);
@@ -222,7 +218,7 @@ impl<'a> Service<'a> {
         }
         // The commit has won, so workers need not wait for the last round trip.
         self.hand_over();
-        if pipes { self.seat.finish_later(conn).await } else { self.seat.finish(conn).await }
+        self.seat.finish(conn).await
     }
 
     /// Passes on to the workers what the seat has achieved: its lease, its takes and its gives.

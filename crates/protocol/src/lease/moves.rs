@@ -146,17 +146,7 @@ impl Seat {
         let lease_word =
             LeaseWord { has_spare, log_tail: staged.log_tail, ..self.lease.word().renewed() };
         self.transaction.stage(staged, given);
-        // A crash leaves these tickets unused: a few skipped batches and holes.
-        let claims = &self.transaction.claims;
-        let (takes, gives) = (claims.taking.len(), claims.filling.len());
-        let is_in_ring = claims.moves().all(|slot_ref| slot_ref.slot < layout.slots());
-        let ticket_requests = (self.prefetches_tickets && is_in_ring)
-            .then(|| self.transaction.tickets.next_tickets(conn, &mut work, takes, gives));
-        let replies = self.cas_lease_word(conn, work, lease_word).await?;
-        if let Some(ticket_requests) = ticket_requests {
-            conn.took(Branch::DrewAhead);
-            self.transaction.tickets.keep(conn, ticket_requests, &replies);
-        }
+        self.cas_lease_word(conn, work, lease_word).await?;
         Ok(true)
     }
 
@@ -202,7 +192,7 @@ impl Seat {
     /// About how many batches we could take by ticket.
     pub fn batches_in_sight(&self, conn: &Connection) -> usize {
         let tickets = &self.transaction.tickets;
-        conn.depth() as usize + tickets.due_for_retry(conn.now()) + tickets.drawn_ahead()
+        conn.depth() as usize + tickets.due_for_retry(conn.now())
     }
 
     fn note_what_is_due(&mut self, conn: &Connection) {

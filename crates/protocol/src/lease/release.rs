@@ -58,9 +58,7 @@ impl Seat {
             if self.leaving.is_empty() {
                 return self.finish(conn).await;
             }
-            // The last rounds draw no tickets ahead, because an unused ticket would leave a hole.
             let held = self.ledger.held();
-            self.prefetches_tickets = held >= 3 * round;
             let moved = self.transact(conn, 0, Vec::new()).await?;
             if self.ledger.held() < held && self.lease.word().state == SeatState::Live {
                 conn.runtime.report(Event::Releasing);

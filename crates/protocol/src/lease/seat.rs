@@ -33,8 +33,6 @@ pub(crate) struct Seat {
 
     /// What the lease word should say about pages that no worker is using.
     pub has_spare: bool,
-    /// Whether more transactions are likely to follow.
-    pub prefetches_tickets: bool,
     /// Pages of the ledger that are to be given. They leave this list when their move commits.
     pub leaving: Vec<u32>,
     /// Pages whose take has committed.
@@ -62,7 +60,6 @@ impl Seat {
             flight: Flight::default(),
             yielded_at: conn.now(),
             has_spare: false,
-            prefetches_tickets: false,
             leaving: Vec::new(),
             arrived: Vec::new(),
             filled: Vec::new(),

@@ -30,6 +30,11 @@ impl Backoff {
         self.until = now.next_tick(self.period, phase);
     }
 
+    /// Ends the present wait at `time`, if that is sooner.
+    pub fn end_by(&mut self, time: Instant) {
+        self.until = self.until.min(time);
+    }
+
     /// Hears that an attempt has succeeded.
     pub fn reset(&mut self) {
         *self = Backoff::default();

@@ -33,4 +33,3 @@ pub use options::Policy;
 pub(crate) use planner::{Deferral, Demand, Planner};
 pub use source::RingView;
 pub(crate) use source::{Source, Stock, Work};
-pub(crate) use window::x;

@@ -21,17 +21,6 @@ use crate::tuning::{
     REFILL_BATCHES_MIN, SHARE_OF_SPARE,
 };
 
-pub fn x(name: &str, default: f64) -> f64 {
-    static ALL: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
-        let all = std::env::var("X").unwrap_or_default();
-        all.split(',')
-            .filter_map(|at| at.split_once('='))
-            .map(|(k, v)| (k.into(), v.parse().unwrap()))
-            .collect()
-    });
-    ALL.iter().find(|(key, _)| key == name).map_or(default, |(_, value)| *value)
-}
-
 /// What a window is sized for.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Load {
@@ -94,8 +83,7 @@ impl Window {
             return window;
         }
         let budget = |share: f64| (pool * share).min(spare as f64 * SHARE_OF_SPARE);
-        let (equal_budget, busy_budget) =
-            (budget(x("eq", EQUAL_SHARE_OF_POOL)), budget(x("busy", BUSY_SHARE_OF_POOL)));
+        let (equal_budget, busy_budget) = (budget(EQUAL_SHARE_OF_POOL), budget(BUSY_SHARE_OF_POOL));
         let pages_in = |span_s: f64| (load.pages_per_s * span_s) as usize;
 
         let mean_refill = (equal_budget + busy_budget) as usize / clients / 2;
@@ -112,14 +100,12 @@ impl Window {
 
         let size = (equal + busy).max(large);
         // A client that grabs little can afford to keep its window nearly full, ready for a step.
-        let cycle = pages_in(RENEWAL.as_secs_f64() * x("cyc", 0.5))
-            .max(batch)
-            .min((size as f64 * x("c", 0.5)) as usize);
+        let cycle = pages_in(RENEWAL.as_secs_f64() / 2.0).max(batch).min(size / 2);
         let low = (size - cycle).max(large);
         window.size = size.min(load.allowance);
         window.low = low.min(load.allowance.div_ceil(2));
         window.reuses_first |= is_outpaced;
-        let late = ((low as f64 * x("d", 0.5)) as usize).max(large.saturating_sub(load.largest));
+        let late = (low / 2).max(large.saturating_sub(load.largest));
         window.reuse_below = if window.reuses_first { window.low } else { late.min(window.low) };
         window
     }

@@ -157,17 +157,11 @@ impl Claims {
         let retry =
             |pending| Attempt { extra_tries: 0, ..Attempt::take_at(conn, pending, owner_tag) };
         let pending = at_hand.for_retries(request.takes);
-        let takes = at_hand.for_takes(request.takes - pending.len());
-        let gives = at_hand.for_gives(conn, if request.short { 0 } else { request.gives });
-        let mut lacking =
-            (request.takes - pending.len() - takes.len(), request.gives - gives.len());
+        let mut lacking = (request.takes - pending.len(), request.gives);
         let skipped_batches =
             request.skipped_batches.iter().map(|&slot_ref| Attempt::take(slot_ref, owner_tag));
-        let mut attempts: Vec<Attempt> = skipped_batches
-            .chain(pending.into_iter().map(retry))
-            .chain(takes.into_iter().map(take))
-            .chain(gives.into_iter().map(give))
-            .collect();
+        let mut attempts: Vec<Attempt> =
+            skipped_batches.chain(pending.into_iter().map(retry)).collect();
 
         let (mut own, mut has_reached_givers) = (None, false);
         for trip in 1..=TRIPS_MAX {

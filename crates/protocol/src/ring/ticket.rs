@@ -7,7 +7,7 @@ use keelring_verbs::{Replies, Word, WorkList};
 
 use crate::connection::Lane;
 use crate::layout::Slot;
-use crate::tuning::{DEEP_LANE, TICKET_KEPT_FOR, TICKETS_AHEAD_MAX};
+use crate::tuning::{DEEP_LANE, TICKET_KEPT_FOR};
 use crate::{Branch, Connection, Fault, Instant};
 
 /// The most slots of each lane that a giver reads in search of room. All lanes fit in one work list.
@@ -34,67 +34,20 @@ impl PendingTicket {
     }
 }
 
-/// Tickets that were drawn along with one commit, for use in the next transaction. That saves the
-/// next transaction a round trip.
+/// What one transaction's tickets leave for the next.
 #[derive(Default)]
 pub(crate) struct Tickets {
-    takes: Vec<Ticket>,
-    gives: Vec<Ticket>,
     /// Tickets for taking that came too early for their givers.
     pending: Vec<PendingTicket>,
     /// Whether every ticket of the last attempt to give led to an occupied slot.
     pub(super) found_no_room: bool,
 }
 
-/// The draws that will top up [`Tickets`].
-pub(crate) struct TicketRequests([Option<TicketRequest>; 2]);
-
 impl Tickets {
-    /// Adds draws that leave enough tickets for another transaction of about this size. A large
-    /// transaction can afford a round trip for its own draws.
-    pub fn next_tickets(
-        &self,
-        conn: &Connection,
-        work: &mut WorkList,
-        takes: usize,
-        gives: usize,
-    ) -> TicketRequests {
-        let lacking = |used: usize, left: &[Ticket]| {
-            let wanted = (used + usize::from(used > 1)).min(TICKETS_AHEAD_MAX);
-            if used > wanted { 0 } else { wanted.saturating_sub(left.len()) }
-        };
-        let (takes, gives) = (lacking(takes, &self.takes), lacking(gives, &self.gives));
-        let gives = (gives > 0).then(|| TicketRequest::from_tail(conn, work, gives, false));
-        TicketRequests([TicketRequest::from_head(conn, work, takes, None), gives])
-    }
-
-    pub fn keep(
-        &mut self,
-        conn: &Connection,
-        TicketRequests(ticket_requests): TicketRequests,
-        replies: &Replies,
-    ) {
-        for (tickets, ticket_request) in
-            [&mut self.takes, &mut self.gives].into_iter().zip(ticket_requests)
-        {
-            tickets.extend(
-                ticket_request
-                    .iter()
-                    .flat_map(|ticket_request| ticket_request.tickets(conn, replies)),
-            );
-        }
-    }
-
     /// How many pending tickets are worth another try. Old tickets do not count, or an idle client
     /// would take a dry ring for stocked, and keep its reserve for ever.
     pub fn due_for_retry(&self, now: Instant) -> usize {
         self.pending.iter().filter(|pending| now < pending.until).count()
-    }
-
-    /// How many tickets for taking were drawn ahead. Their batches lie behind the heads, where
-    /// other clients find them only by a sweep.
-    pub fn drawn_ahead(&self) -> usize {
-        self.takes.len()
     }
 
     pub(super) fn keep_pending(&mut self, pending: PendingTicket, now: Instant) {
@@ -103,15 +56,6 @@ impl Tickets {
 
     pub(super) fn for_retries(&mut self, count: usize) -> Vec<PendingTicket> {
         self.pending.drain(..count.min(self.pending.len())).collect()
-    }
-
-    pub(super) fn for_takes(&mut self, count: usize) -> Vec<Ticket> {
-        self.takes.drain(..count.min(self.takes.len())).collect()
-    }
-
-    pub(super) fn for_gives(&mut self, conn: &Connection, count: usize) -> Vec<Ticket> {
-        self.gives.retain(|ticket| ticket.number >= conn.lanes()[ticket.lane as usize].head);
-        self.gives.drain(..count.min(self.gives.len())).collect()
     }
 }
 

@@ -36,6 +36,8 @@ struct Asker {
     /// Its grabs that have not ended, and those of them that need only one page.
     waiting: usize,
     waiting_for_one: usize,
+    /// Its grabs whose workers are preempted, and so are not asking.
+    preempted: usize,
     /// When its last grab ended, and its last grab for one page.
     asked_at: Time,
     asked_for_one_at: Option<Time>,
@@ -61,12 +63,18 @@ impl DemandLog {
         let (asker, now) = (self.askers.entry(who.id()).or_default(), who.time());
         if least == 1 {
             let has_paused = asker.asked_for_one_at.is_none_or(|at| now > at + ASKING_GAP);
-            if has_paused && asker.waiting_for_one == 0 {
+            if has_paused && (asker.waiting_for_one == 0 || asker.waiting == asker.preempted) {
                 asker.hungry_since = now;
             }
             asker.waiting_for_one += 1;
         }
         asker.waiting += 1;
+    }
+
+    /// Hears that one more, or one fewer, of a client's grabs is preempted.
+    pub fn preempts(&mut self, who: ClientId, change: isize) {
+        let asker = self.askers.entry(who).or_default();
+        asker.preempted = asker.preempted.strict_add_signed(change);
     }
 
     /// Hears how that grab ended. `facets` is its client as each timely server sees it.

@@ -141,10 +141,13 @@ impl Client {
             let (cache, grabbed) = (self.cache.clone(), self.cache.grabbed());
             let span = world.rng.up_to(world.rng.pick(&PREEMPTIONS));
             let mut points = 0..world.rng.below(world.rng.pick(&PREEMPTION_POINTS));
+            let (world, id) = (self.world.clone(), self.process.id());
             platform.preemption.set(Some(Box::new(move || {
                 let is_due = points.next().is_none();
                 if is_due && cache.grabbed() == grabbed {
+                    world.demand.borrow_mut().preempts(id, 1);
                     cache.platform().preempt(span);
+                    world.demand.borrow_mut().preempts(id, -1);
                 }
                 is_due
             })));

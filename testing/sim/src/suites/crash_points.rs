@@ -71,7 +71,6 @@ async fn script(world: &Rc<World>) {
     };
     fleet::start_warden(world);
     at(600).await;
-    // Only a client with a reserve has ticks, and so draws tickets ahead.
     let eager = Policy::default().with_linger(ms(0));
     let [survivor, giver, taker] =
         [eager, Policy::PLAIN, Policy::PLAIN].map(|policy| Client::start(world, policy));
@@ -85,7 +84,7 @@ async fn script(world: &Rc<World>) {
     act(&taker, 1, 0);
     at(640).await;
     aim(&taker, "take.claim", 1, Kind::Crash);
-    // The third transacts while the ring is deep, with tickets drawn ahead.
+    // The third transacts while the ring is deep.
     for round in 0..3 {
         at(1_000 + 20 * round).await;
         act(&survivor, 2, 2);

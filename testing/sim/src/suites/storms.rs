@@ -166,7 +166,7 @@ pub(super) fn scenario(seed: u64, rng: &Rng) -> Scenario {
         1..6 => (rng.within(20..=28), 1, 1),
         // Batches that are long enough to be short.
         6..20 => (rng.within(12..=64), rng.within(4..=8), rng.within(1..=2)),
-        // A ring so deep that tickets are drawn ahead, and owner tags removed later.
+        // A deep ring.
         20..26 => (rng.within(56..=80), 2, rng.within(1..=2)),
         _ => (rng.within(1..=12), rng.within(1..=3), rng.within(1..=3)),
     };

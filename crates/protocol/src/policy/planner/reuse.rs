@@ -21,7 +21,7 @@ impl Planner {
         let is_late = in_window < window.reuse_below || reserved < wanted;
         let is_due = is_late || is_tick && window.reuses_first;
         // As the second source, returns only bridge the time until the ring delivers.
-        let is_bridge = !window.reuses_first && wanted == 0 && super::super::x("bridge", 1.0) > 0.0;
+        let is_bridge = !window.reuses_first && wanted == 0;
         let goal = if is_bridge { window.low } else { self.goal(review) };
         let mut missing = if is_due { goal.saturating_sub(in_window) } else { 0 };
         let mut allowed = demand.allowance.saturating_sub(reserved);

@@ -33,7 +33,10 @@ impl Planner {
         let can_refill = suspect_at.is_none() && backoffs.clone().any(|until| until <= now);
         outlook.is_listening = can_refill;
         let in_window = self.in_window();
-        if in_window < window.low.max(wanted) || !can_refill || self.sources().any(Source::is_awaited) {
+        if in_window < window.low.max(wanted)
+            || !can_refill
+            || self.sources().any(Source::is_awaited)
+        {
             let next = backoffs.filter(|&until| until > now).min();
             outlook.review_at = outlook.review_at.min(next.unwrap_or(Instant::NEVER));
         }
@@ -121,7 +124,8 @@ impl Planner {
             let Source { ring, stock, work, backoff, .. } = source;
             let batches = stock.wanted.min(review.demand.allowance).div_ceil(ring.batch());
             if review.now >= backoff.until() {
-                (work.quota, work.is_rationed) = (batches.min(ring.open_batches()).min(MOVES_MAX), false);
+                (work.quota, work.is_rationed) =
+                    (batches.min(ring.open_batches()).min(MOVES_MAX), false);
             }
         }
     }

@@ -6,10 +6,9 @@
 
 use super::{Planner, Review};
 use crate::Instant;
-use crate::policy::backoff::visit_period;
 use crate::policy::source::{RingView, Source};
 use crate::timing::RENEWAL;
-use crate::tuning::{BACKOFF_MAX, SWEEPERS};
+use crate::tuning::{BACKOFF_MAX, SWEEPERS, VISIT_GAP};
 
 impl Planner {
     /// Plans a hungry client's visits to the rings that have no open batch. A client that is not
@@ -23,7 +22,8 @@ impl Planner {
         for source in self.sources_mut() {
             let is_awaited = source.is_awaited() && wanted > 0;
             if !may_take || !is_hungry && !is_awaited || source.stock.is_draining {
-                (source.work.polls, source.work.leaves) = (false, source.ring.waiting.ahead.is_some());
+                (source.work.polls, source.work.leaves) =
+                    (false, source.ring.waiting.ahead.is_some());
                 continue;
             }
             let is_due = source.lends() && !source.is_fetching() && now >= source.backoff.until();
@@ -47,6 +47,7 @@ impl Planner {
         source.work.polls = false;
         if !source.ring.is_our_turn() {
             source.backoff.fail(now, phase, source.ring.waiting.ahead.unwrap_or(0));
+            source.backoff.end_by(source.skips_at());
         }
     }
 
@@ -72,10 +73,11 @@ impl Source {
         self.work.leaves &= ring.waiting.ahead.is_some();
     }
 
-    /// Whether the clients ahead on the wait list have let their turn pass, and so must have stopped.
+    /// When the clients ahead on the wait list have let their turn pass, and so must have stopped.
     /// A client that is further back waits longer, so that the rest of the list keeps its order.
-    pub fn may_skip_ahead(&self, now: Instant) -> bool {
-        let patience = 2 * BACKOFF_MAX + visit_period(self.ring.waiting.ahead.unwrap_or(0));
-        self.stalled_since.is_some_and(|since| now >= since + patience)
+    pub fn skips_at(&self) -> Instant {
+        let place = VISIT_GAP * self.ring.waiting.ahead.unwrap_or(0) as u32;
+        let patience = 2 * BACKOFF_MAX + place.min(2 * BACKOFF_MAX);
+        self.stalled_since.map_or(Instant::NEVER, |since| since + patience)
     }
 }
