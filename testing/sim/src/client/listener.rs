@@ -57,6 +57,7 @@ impl SessionListener for Sessions {
         let client = &self.0;
         trace!(client.world(), client.process, "has its seat");
         client.route.path.replace(Some(path));
+        client.is_served.set(true);
         client.opened_at.set(Some(client.world().now()));
     }
 
@@ -66,6 +67,7 @@ impl SessionListener for Sessions {
 
     fn shut(&self, why: &Fault) {
         trace!(self.0.world(), self.0.process, "cannot use the server: {why}");
+        self.0.is_served.set(false);
         if *why == Fault::Unusable(Unusable::Draining) {
             self.0.opened_at.take();
             self.0.checker(|checker, this| checker.left_seat(this));

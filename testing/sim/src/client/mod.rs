@@ -52,6 +52,8 @@ pub(crate) struct Client {
     world: Rc<World>,
     pub parcels: Rc<Parcels>,
     pub route: Route,
+    /// Whether the driver serves the workers now. The route keeps a path even after that has ended.
+    pub is_served: Cell<bool>,
     servers: Rc<Servers>,
     last_collected: RefCell<Vec<u32>>,
     /// Whether the lease was lost and no worker's call has said so yet.
@@ -122,6 +124,7 @@ impl Client {
     ) -> Rc<Client> {
         let client = Rc::new(Client {
             route: Route::new(world, &process, cache),
+            is_served: Cell::new(false),
             view: Rc::new(ClientView::new(process, cache.clone())),
             world: world.clone(),
             parcels: parcels.clone(),

@@ -81,7 +81,7 @@ fn moment(world: &World) -> Duration {
 }
 
 async fn expect_seats(world: &Rc<World>, clients: &[Rc<Client>]) {
-    let are_seated = || clients.iter().all(|client| client.route.path.borrow().is_some());
+    let are_seated = || clients.iter().all(|client| client.is_served.get());
     expect(world, "every client uses the server", PATIENCE, are_seated).await;
 }
 
@@ -126,7 +126,7 @@ async fn format_under_a_holder(pool: &[Rc<World>]) {
     world.orders.is_format_forced.set(true);
     let command = async move |it: &Operator| it.format(0, &format, &[].into()).await;
     operator::until_done(pool, command).await;
-    if holder.route.path.borrow().is_some() && holder.lease() == lease {
+    if holder.is_served.get() && holder.lease() == lease {
         world.fail("double_hold", "a holder still uses the format that was replaced".into());
     }
     expect_seats(world, &[holder]).await;

@@ -97,7 +97,7 @@ fn format_word(world: &World) -> FormatWord {
 /// A client that has a seat on this server, and holds some pages.
 async fn start_holder(pool: &[Rc<World>], world: &Rc<World>) -> Rc<Client> {
     let holder = Client::start_on(pool, Policy::PLAIN).remove(world.index);
-    expect(world, "the holder has a seat", NOTICE, || holder.route.path.borrow().is_some()).await;
+    expect(world, "the holder has a seat", NOTICE, || holder.is_served.get()).await;
     _ = holder.grab_anywhere(1..=8, NOTICE).await;
     holder
 }
@@ -116,8 +116,7 @@ async fn reboot(pool: &[Rc<World>], world: &Rc<World>) {
         if format_word(world) != FormatWord::BLANK {
             world.fail("guessed", "a warden did not wait for four leases".into());
         }
-        expect(world, "the server lends again", 2 * LONG, || awake.route.path.borrow().is_some())
-            .await;
+        expect(world, "the server lends again", 2 * LONG, || awake.is_served.get()).await;
         world.count_fault("server_revived");
         if formats.get() > round {
             world.fail("lost", "both wardens have formatted the server".into());
@@ -125,7 +124,7 @@ async fn reboot(pool: &[Rc<World>], world: &Rc<World>) {
         // A warden spreads the record of the format, if its author has died too soon.
         until_done(pool, async |it: &Operator| it.request_key_reload().await).await;
     }
-    let has_rejoined = || sleeper.route.path.borrow().is_some() && sleeper.lease() != old_lease;
+    let has_rejoined = || sleeper.is_served.get() && sleeper.lease() != old_lease;
     expect(world, "the sleeper has a new lease", 2 * LONG, has_rejoined).await;
     lifecycle::conclude_pool(pool).await;
 }
@@ -213,7 +212,7 @@ async fn replace_the_region(pool: &[Rc<World>], world: &Rc<World>) {
 
     let newcomer = Client::start_on(pool, Policy::PLAIN).remove(world.index);
     world.sleep(span + NOTICE).await;
-    let is_served = |client: &Rc<Client>| client.route.path.borrow().is_some();
+    let is_served = |client: &Rc<Client>| client.is_served.get();
     if newcomer.opened_at.get().is_some() || [&sleeper, &holder].into_iter().any(is_served) {
         world.fail("double_hold", "a region that was replaced lends again".into());
     }
