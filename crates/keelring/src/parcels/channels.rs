@@ -44,7 +44,8 @@ impl Remote for Channels<'_> {
     type Error = StoreError<Error>;
 
     async fn is_absent(&self, server: usize) -> Attempt<bool> {
-        if self.shared.pool.load().address(server).is_some() {
+        let is_member = self.shared.pool.load().address(server).is_some();
+        if is_member && self.shared.cache.is_valid(server, clock::now()) {
             return Ok(false);
         }
         let answer = self

@@ -316,6 +316,9 @@ fn a_draining_server_serves_its_parcels_and_is_removed_only_without_them() {
     let reader = fixture.client();
     assert_eq!(read(&reader, &reference).unwrap(), b"rows");
     reader.free_parcels(&[reference]).unwrap();
+    let look = || admin::Observer::connect(&fixture.pool, 1)?.snapshot();
+    eventually(|| look().unwrap().seats.iter().all(|at| !at.state.is_leased()).then_some(()));
+    assert!(is_gone(read(&reader, &reference)) && is_gone(read(&fixture.client(), &reference)));
     eventually(|| admin::remove_server(&fixture.pool, 1).ok());
 }
 

@@ -166,7 +166,7 @@ impl Parcels {
         self.groups.close(member).await
     }
 
-    /// Whether the pool has no server of this number, as [`Remote::is_absent`] asks.
+    /// Whether the pool has no server of this number or has drained it, as [`Remote::is_absent`] asks.
     ///
     /// # Errors
     ///

@@ -48,7 +48,7 @@ pub trait Remote {
     /// Why a READ fails.
     type Error: From<Failure>;
 
-    /// Whether the pool has no such server, so that no part is on it.
+    /// Whether no part is on a server, because the pool has no such server or has drained it.
     fn is_absent(&self, server: usize) -> impl Future<Output = Result<bool, Self::Error>>;
 
     /// The layout that a server has now.

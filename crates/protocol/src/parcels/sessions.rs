@@ -11,7 +11,7 @@ use keelring_verbs::WorkList;
 use super::Failure;
 use super::manifest::{Remote, Span};
 use crate::cache::{Refiller, Refusal, SERVERS_MAX};
-use crate::layout::Layout;
+use crate::layout::{Layout, ServerState, SlotState};
 use crate::settings::{self, Settings};
 use crate::timing::{PAUSE, RECONNECT};
 use crate::{Connection, Fault, Instant, Runtime};
@@ -88,6 +88,21 @@ impl Sessions {
         Silence::new(self.runtime.now(), RECONNECT)
     }
 
+    /// Whether a draining server has no part left. A client has no seat there, and so cannot read.
+    async fn is_drained(&self, server: usize) -> bool {
+        let look = async |conn: &Rc<Connection>| {
+            if !conn.has_caught_up() || conn.may_have_parts.get() {
+                return Ok(false);
+            }
+            // The watcher's finding may be older than the seal.
+            let table = conn.read_slots("parcel.read", conn.layout.table()).await?;
+            Ok(table.iter().all(|at| at.word.state == SlotState::Empty))
+        };
+        let is_draining = self.settings().server_state(server) == ServerState::Draining;
+        // A driver that has just left its seat pauses before its next session.
+        is_draining && self.on_server(server, 8 * RECONNECT, look).await.unwrap_or(false)
+    }
+
     /// Waits before another attempt on a server, unless the call has `waited` for long enough.
     pub async fn pause(
         &self,
@@ -113,7 +128,7 @@ impl Remote for Sessions {
     /// Any one server may be alone in knowing that, so each of them is asked.
     async fn is_absent(&self, server: usize) -> Result<bool, Failure> {
         if self.is_in_pool[server].get() {
-            return Ok(false);
+            return Ok(self.is_drained(server).await);
         }
         let copies = self.pool().map(|other| {
             self.on_server(other, SILENCE_MAX, async |conn| {
