@@ -125,7 +125,12 @@ async fn format_under_a_holder(pool: &[Rc<World>]) {
     let (lease, format) = (holder.lease(), Format { force: true, ..lifecycle::shape(world) });
     world.orders.is_format_forced.set(true);
     let command = async move |it: &Operator| it.format(0, &format, &[].into()).await;
+    let began = world.now();
     operator::until_done(pool, command).await;
+    // A frozen holder's session, and so its last WRITE, lives for up to a lease. Clocks may drift.
+    if world.now() - began < world.scenario.geometry.lease / 50 * 49 {
+        world.fail("corrupt", "a format has not outwaited the old sessions".into());
+    }
     if holder.is_served.get() && holder.lease() == lease {
         world.fail("double_hold", "a holder still uses the format that was replaced".into());
     }
