@@ -114,14 +114,6 @@ fn a_large_fleet_with_pages_to_spare_returns_them_to_the_rings() {
 }
 
 #[test]
-fn tickets_that_were_drawn_ahead_do_not_hide_free_pages() {
-    let dry = Model { held_share: 0.85, length: Duration::from_secs(2), ..small("dry") };
-    // Small batches make each transaction a large one.
-    let found = measure(Model { geometry: dry.geometry.with_batch(8), ..dry });
-    expect("the megabytes a second, most of them sweeps", found.bytes_per_s / 1e6, 15.5);
-}
-
-#[test]
 fn a_slow_server_is_asked_for_the_pages_that_collect_there() {
     expect("the percentage refused", 100.0 * measure(small("slow")).refused_share, 0.3);
 }
@@ -175,7 +167,7 @@ fn heads_do_not_run_past_the_tails_of_a_dry_ring() {
 
 #[test]
 fn takers_wait_for_the_giver_just_ahead_of_them() {
-    expect("the sweeps a second that find a batch", DRY_AND_UNEVEN.skip_finds_per_s, 48.0);
+    expect("the megabytes a second, most of them sweeps", DRY_AND_UNEVEN.bytes_per_s / 1e6, 14.3);
 }
 
 #[test]

@@ -99,10 +99,11 @@ impl Model {
     }
 
     /// The standard cases at full size, by name.
-    pub fn cases() -> [(&'static str, Model); 11] {
+    pub fn cases() -> [(&'static str, Model); 14] {
         let steady = Model::tidewell();
         let step = Model { warm_up: Duration::ZERO, length: ms(3_000), ..steady };
         let long = Model { length: ms(6_000), ..steady };
+        let lossy = Model { round_trip: us(1_800), first_server_delay: ms(125), ..long };
         [
             ("idle", Model { pages_per_s: 0.0, ..steady }),
             ("steady", steady),
@@ -110,10 +111,13 @@ impl Model {
             ("step", step),
             ("wide-step", Model { clients: 2_560, ..step }),
             ("stages", Model { traffic: Traffic::Stages, warm_up: Duration::ZERO, ..long }),
+            ("bursts", Model { traffic: Traffic::Bursts, warm_up: Duration::ZERO, ..long }),
+            ("large", Model { traffic: Traffic::Large, ..steady }),
             ("hot", Model { traffic: Traffic::Hot, ..steady }),
             ("scarce", Model { held_share: 0.98, ..steady }),
             ("dry", Model { traffic: Traffic::Dry, held_share: 0.9, length: ms(8_000), ..steady }),
             ("slow", Model { first_server_delay: ms(320), held_share: 0.85, ..long }),
+            ("lossy", Model { traffic: Traffic::Lossy, length: ms(20_000), ..lossy }),
             ("silent", Model { traffic: Traffic::Silent, ..long }),
         ]
     }

@@ -8,7 +8,7 @@ use keelring_protocol::cache::{Grab, Handle};
 
 use super::Model;
 use super::figures::{Log, SAMPLE_PERIOD};
-use super::traffic::Returns;
+use super::traffic::{Returns, Traffic};
 use crate::client::Client;
 use crate::executor::{Time, ms};
 use crate::world::World;
@@ -21,6 +21,9 @@ const RUN: usize = 256;
 
 /// The pages in a call, and how many calls in a thousand have that size.
 const SIZES: [(usize, u64); 4] = [(1, 970), (8, 20), (64, 7), (256, 3)];
+
+/// The pages of the one call that a thread makes in their place, if the traffic has large grabs.
+const LARGE: usize = 4_096;
 
 /// The library's default deadline.
 const DEADLINE: Duration = ms(5);
@@ -62,7 +65,7 @@ impl ComputeNode {
     /// Starts runs at random times, whether or not earlier runs have ended.
     pub async fn offer(self: Rc<Self>, start: Time) {
         let (world, model) = (self.client.world(), &self.model);
-        let runs_per_s = model.pages_per_s / (model.clients * self.scaled(RUN)) as f64;
+        let runs_per_s = model.pages_per_s / (model.clients * self.run_len()) as f64;
         loop {
             let at = world.now().checked_sub(start);
             let (weight, returns) = model.traffic.at(at, self.number, model.clients);
@@ -87,7 +90,7 @@ impl ComputeNode {
 
     /// What a thread does when it wakes.
     async fn run(self: Rc<Self>, returns: Returns) {
-        let (world, run) = (self.client.world(), self.scaled(RUN));
+        let (world, run) = (self.client.world(), self.run_len());
         if returns == Returns::Instead {
             return self.give_back(run);
         }
@@ -99,6 +102,7 @@ impl ComputeNode {
                 lot.checked_sub(*calls).map(|rest| lot = rest).is_none()
             };
             let (size, _) = SIZES.into_iter().find(is_drawn).expect("the calls add up to 1,000");
+            let size = if self.model.traffic == Traffic::Large { LARGE } else { size };
             let (count, began) = (self.scaled(size).min(run - asked), world.now());
             let is_served = thread < THREADS && self.grab(count, &mut pages).await;
             let served = if is_served { count } else { 0 };
@@ -132,6 +136,10 @@ impl ComputeNode {
             let position = rng.below(held.len() as u64) as usize;
             self.client.cache.give_back(held.swap_remove(position));
         }
+    }
+
+    fn run_len(&self) -> usize {
+        self.scaled(if self.model.traffic == Traffic::Large { LARGE } else { RUN })
     }
 
     fn scaled(&self, pages: usize) -> usize {

@@ -8,6 +8,12 @@ use crate::world::World;
 /// A stage grabs for the first of these times, and the next stage begins after the second.
 const STAGE: (Duration, Duration) = (ms(1_000), ms(1_500));
 
+/// The number of groups that take turns to grab, and how long a turn lasts.
+const BURSTS: (usize, Duration) = (4, ms(1_000));
+
+/// The percentage of packets that a lossy server loses, each way.
+const LOSS: u64 = 5;
+
 /// The number of hot clients, their share of the load, and how long they stay hot.
 const HOT: (usize, f64, Duration) = (10, 0.75, ms(2_000));
 
@@ -24,6 +30,11 @@ pub enum Traffic {
     Steady,
     /// The whole fleet grabs for a second, returns all of that at once, and rests for half a second.
     Stages,
+    /// A quarter of the fleet starts from idle, grabs at four times its mean rate for a second,
+    /// returns all of that at once, and rests for three seconds.
+    Bursts,
+    /// The load is steady, and every grab is for 16 MiB.
+    Large,
     /// Ten clients have three quarters of the load, and ten others take over every two seconds.
     Hot,
     /// Nobody returns a page for two seconds. For four more, clients ask for twice what they
@@ -34,6 +45,8 @@ pub enum Traffic {
     Handover,
     /// The load is steady, and one server answers nothing from the first second to the fourth.
     Silent,
+    /// The load is steady, and one server loses one packet in twenty.
+    Lossy,
 }
 
 /// Which pages a client returns.
@@ -60,7 +73,12 @@ impl Traffic {
             Traffic::Stages if at.as_nanos() % STAGE.1.as_nanos() < STAGE.0.as_nanos() => {
                 (usual, Returns::Nothing)
             }
-            Traffic::Stages => (0.0, Returns::Everything),
+            Traffic::Bursts
+                if client % BURSTS.0 == at.div_duration_f64(BURSTS.1) as usize % BURSTS.0 =>
+            {
+                (usual * BURSTS.0 as f64, Returns::Nothing)
+            }
+            Traffic::Stages | Traffic::Bursts => (0.0, Returns::Everything),
             Traffic::Hot => {
                 let (count, share, shift) = HOT;
                 let is_hot = client / count == at.div_duration_f64(shift) as usize;
@@ -71,7 +89,9 @@ impl Traffic {
             Traffic::Handover if client.is_multiple_of(2) => (usual, Returns::Instead),
             Traffic::Handover => (2.0 * usual, Returns::Nothing),
             Traffic::Dry if at < DRY.1 => (usual, Returns::Half),
-            Traffic::Steady | Traffic::Dry | Traffic::Silent => (usual, Returns::Gradually),
+            Traffic::Steady | Traffic::Dry | Traffic::Large | Traffic::Silent | Traffic::Lossy => {
+                (usual, Returns::Gradually)
+            }
         }
     }
 
@@ -79,6 +99,8 @@ impl Traffic {
     pub(super) fn strike(self, at: Duration, server: &World) {
         if self == Traffic::Silent && at == SILENCE.0 {
             server.node.away.begin(server.now(), SILENCE.1);
+        } else if self == Traffic::Lossy && at.is_zero() {
+            server.network.loss.set(LOSS);
         }
     }
 }
