@@ -206,6 +206,11 @@ fn links_that_are_slow_full_or_silent_cost_transfers_no_more_than_they_must() {
 }
 
 #[test]
+fn a_hiccup_leaves_no_overload_and_raises_no_false_alarm() {
+    passes("hiccups");
+}
+
+#[test]
 fn grabs_starve_nobody_and_wait_for_no_timer() {
     let report = passes("grabs");
     assert!(report.faults["grab_waited_after_race"] >= report.seeds / 3);

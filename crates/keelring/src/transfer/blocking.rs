@@ -80,7 +80,8 @@ impl Client {
     ///
     /// After any error but `Invalid`, the buffers may hold anything.
     ///
-    /// - [`Busy::TimedOut`](crate::Busy::TimedOut): the deadline passed.
+    /// - [`Busy::TimedOut`](crate::Busy::TimedOut): the deadline passed. Under overload, a transfer
+    ///   that has waited for over half of its time may fail up to 0.3 s and a round trip sooner.
     /// - [`Busy::Unreachable`](crate::Busy::Unreachable): a server is silent. The first transfer
     ///   takes about 0.25 s to learn that, and later ones fail at once.
     /// - [`Error::LeaseLost`](crate::Error::LeaseLost), [`Error::Closed`](crate::Error::Closed),

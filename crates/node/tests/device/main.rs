@@ -93,8 +93,12 @@ fn an_unsuitable_client_is_told_the_remedy() {
 /// buffer, as the bytes beside it always do.
 #[test]
 fn registered_and_other_memory_hold_the_same_bytes() {
+    [false, true].into_iter().for_each(move_registered_and_other_memory);
+}
+
+fn move_registered_and_other_memory(keep_alive: bool) {
     const LEN: usize = 300_001;
-    let fixture = RdmaFixture::start(true);
+    let fixture = RdmaFixture::start(keep_alive);
     let mut bytes = vec![0; 3 * LEN];
     // SAFETY: the registration drops before the bytes do, and after the transfers.
     let _registration =

@@ -54,7 +54,7 @@ impl Prober {
     async fn settle(&self, runtime: &dyn Runtime, path: &Arc<DataPath>) {
         let limit = SILENT_AFTER - PROBE_AFTER + path.slack();
         let mut silence = Silence::new(runtime.now(), PROBE_PERIOD + PROBE_PERIOD / 2);
-        let token = self.token();
+        let (token, doubt) = (self.token(), path.doubts());
         self.answered.clear();
         self.probe_wanted.notify();
         loop {
@@ -67,7 +67,10 @@ impl Prober {
                 path.hear();
             }
             let is_newest = self.path.borrow().as_ref().is_some_and(|at| Arc::ptr_eq(at, path));
-            if path.liveness() == Liveness::Heard || !is_newest {
+            // The server may have been heard and doubted again since the last look. That doubt has
+            // asked for a probe of its own.
+            let was_heard = path.liveness() == Liveness::Heard || path.doubts() != doubt;
+            if was_heard || !is_newest {
                 return;
             } else if silence.look(runtime.now()) >= limit {
                 path.give_up();

@@ -41,7 +41,7 @@ impl Job {
 pub enum JobError {
     /// The server is silent or its channels break, or the lease is no longer held.
     Unreachable,
-    /// The deadline has passed, although the server answers.
+    /// The deadline has passed or is too near, although the server answers.
     TimedOut,
     /// The node has no memory to put behind a page that was written.
     NoSpace,

@@ -9,6 +9,7 @@
 //!
 //! - **A caller's deadline destroys no shared progress.** A handshake goes on after its caller has
 //!   left, and the reply to an expired READ is drained. Only a WRITE that has left costs its channel.
+//!   For a second after that, WRITEs that have waited away most of their time fail without leaving.
 //! - **While anything is heard from a server, only the deadline ends a transfer.**
 //! - **A channel has no more in flight than it can move promptly,** so renewals meet short queues.
 

@@ -46,6 +46,8 @@ pub struct DataPath {
     /// When the validity window ends. It is zero before the first renewal.
     valid_until: AtomicU64,
     liveness: AtomicU8,
+    /// How many doubts have been raised. Each shows that the server was heard after the one before.
+    doubts: AtomicUsize,
     /// The session's usual round trip, its least and its recent longest, in nanoseconds.
     round_trips: [AtomicU64; 3],
     ended: AtomicBool,
@@ -62,7 +64,7 @@ impl DataPath {
 
     fn bare(layout: Layout) -> DataPath {
         let (channels, opened_at, fences_earlier) = Default::default();
-        let (valid_until, liveness, round_trips, ended, writes) = Default::default();
+        let (valid_until, liveness, doubts, round_trips, ended, writes) = Default::default();
         DataPath {
             channels,
             layout,
@@ -70,6 +72,7 @@ impl DataPath {
             fences_earlier,
             valid_until,
             liveness,
+            doubts,
             round_trips,
             ended,
             writes,
@@ -167,7 +170,13 @@ impl DataPath {
 
     /// Doubts the server, and says whether the caller is the first, who must tell the driver.
     pub(crate) fn doubt(&self) -> bool {
-        self.change_liveness(Liveness::Heard, Liveness::Doubted)
+        let is_first = self.change_liveness(Liveness::Heard, Liveness::Doubted);
+        self.doubts.fetch_add(is_first.into(), SeqCst);
+        is_first
+    }
+
+    pub(crate) fn doubts(&self) -> usize {
+        self.doubts.load(SeqCst)
     }
 
     fn change_liveness(&self, from: Liveness, to: Liveness) -> bool {

@@ -23,7 +23,7 @@ use super::slots::{Slots, WaitQueue};
 use super::window::Window;
 use crate::Instant;
 use crate::layout::FORMAT_WORD;
-use crate::timing::{CHANNEL_STUCK, HANDSHAKE_STUCK, RECONNECT, TRANSFER_LOOK};
+use crate::timing::{CHANNEL_STUCK, HANDSHAKE_STUCK, QUEUE_DELAY_MAX, RECONNECT, TRANSFER_LOOK};
 
 /// A job fails when this many channels have broken under it in a row, while their session lasted.
 /// A channel that was idle may have been reset long ago, so the first says nothing.
@@ -51,6 +51,7 @@ struct Queued<T> {
     job: Job,
     /// Whose job it is. A job that has failed has no owner, and stays while its READs drain.
     owner: Option<T>,
+    queued_at: Instant,
     /// How many of its extents have got how far.
     posted: usize,
     completed: usize,
@@ -64,6 +65,15 @@ struct Queued<T> {
 impl<T> Queued<T> {
     fn is_outstanding(&self) -> bool {
         self.completed < self.posted
+    }
+
+    /// Whether the job has not begun, and has waited for over half of the time that it could spare.
+    /// A job that has time for a full channel's lists is never late.
+    fn is_late(&self, now: Instant, round_trip: Duration) -> bool {
+        let (waited, left) = (now - self.queued_at, self.job.deadline - now);
+        // A job that never had time for a round trip is tried, since that figure may be out of date.
+        let needed = if round_trip < waited + left { round_trip } else { Duration::ZERO };
+        self.posted == 0 && left < needed + waited.min(LISTS_MAX as u32 * QUEUE_DELAY_MAX)
     }
 }
 
@@ -118,10 +128,11 @@ impl<'a, H: Host, T> Pipeline<'a, H, T> {
     pub fn push(&mut self, job: Job, owner: T) {
         self.deadline = self.deadline.min(job.deadline);
         let (posted, completed, breaks, session, was_displaced) = Default::default();
-        let owner = Some(owner);
+        let (owner, queued_at) = (Some(owner), self.host.now());
         self.queue.push_back(Queued {
             job,
             owner,
+            queued_at,
             posted,
             completed,
             breaks,
@@ -354,6 +365,16 @@ impl<'a, H: Host, T> Pipeline<'a, H, T> {
             return self
                 .fail(finish, |queued| is_in_doubt(queued).then_some(JobError::Unreachable));
         }
+        // The oldest job of a backlog has the least time left. It would expire in flight and cost the
+        // new channel too, and the next handshake would leave the same backlog.
+        let is_late = |queued: &Queued<T>| {
+            queued.job.direction == direction && queued.is_late(now, path.least_round_trip())
+        };
+        if self.pool.is_shedding(direction, now)
+            && self.fail(finish, |queued| is_late(queued).then_some(JobError::TimedOut))
+        {
+            return true;
+        }
         let is_turn_over = self.is_turn_over();
         let slot = &mut self.borrowed.as_mut().expect("a slot is borrowed").open;
         let Some(open) = slot else {
@@ -510,9 +531,13 @@ impl<'a, H: Host, T> Pipeline<'a, H, T> {
             offset = bytes.end;
             match verdict(queued).filter(|_| queued.owner.is_some()) {
                 Some(failure) => {
-                    is_released &= bytes.is_empty()
+                    let is_free = bytes.is_empty()
                         || queued.job.direction == Direction::Read
                             && open.as_mut().is_some_and(|open| open.wire.release(bytes));
+                    if !is_free && failure == JobError::TimedOut {
+                        self.pool.begin_shedding(queued.job.direction, self.host.now());
+                    }
+                    is_released &= is_free;
                     queued.job.extents.truncate(queued.posted);
                     failed.extend(queued.owner.take().map(|owner| (owner, failure)));
                 }

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use keelring_verbs::Silence;
-use keelring_verbs::channel::Class;
+use keelring_verbs::channel::{Class, Direction};
 
 use super::host::Host;
 use super::path::{DataPath, Permit};
@@ -22,6 +22,9 @@ use crate::Instant;
 
 /// How long a slot is left out after its channel could not be opened.
 const SUSPENSION: Duration = Duration::from_secs(1);
+
+/// How long late jobs are shed, after one that expired in flight has cost a channel.
+const SHEDDING: Duration = Duration::from_secs(1);
 
 /// A channel, and all that outlasts one borrower.
 pub(super) struct Open<W> {
@@ -63,14 +66,28 @@ pub struct ChannelPool<H: Host> {
     draining: AtomicU32,
     suspended: AtomicU32,
     suspended_until: AtomicU64,
+    /// By direction.
+    shedding_until: [AtomicU64; 2],
 }
 
 impl<H: Host> ChannelPool<H> {
     /// A pool of up to 32 slots, which have no channels yet.
     pub fn new(class: Class, slots: usize) -> Self {
-        let (queue, working, untried, draining, suspended, suspended_until) = Default::default();
+        let (queue, working, untried, draining) = Default::default();
+        let (suspended, suspended_until, shedding_until) = Default::default();
         let (free, slots) = (Slots::new(slots), (0..slots).map(|_| Mutex::new(None)).collect());
-        Self { class, slots, free, queue, working, untried, draining, suspended, suspended_until }
+        Self {
+            class,
+            slots,
+            free,
+            queue,
+            working,
+            untried,
+            draining,
+            suspended,
+            suspended_until,
+            shedding_until,
+        }
     }
 
     /// What the pool's channels are used for.
@@ -108,6 +125,15 @@ impl<H: Host> ChannelPool<H> {
             [&self.working, &self.untried, &self.draining].map(|mask| mask.load(Relaxed));
         let slot = take(&self.free, &[working & !draining, untried, !draining])?;
         Some(Borrowed { pool: self, slot, open: self.contents(slot).take(), is_suspended: false })
+    }
+
+    pub(super) fn begin_shedding(&self, direction: Direction, now: Instant) {
+        self.shedding_until[direction as usize].store((now + SHEDDING).0, Relaxed);
+    }
+
+    /// Whether a job that has little time left must fail without being posted.
+    pub(super) fn is_shedding(&self, direction: Direction, now: Instant) -> bool {
+        now.0 < self.shedding_until[direction as usize].load(Relaxed)
     }
 
     pub(super) fn has_waiters(&self) -> bool {

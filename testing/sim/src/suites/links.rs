@@ -28,7 +28,7 @@ use crate::{Outcome, faults, lifecycle};
 pub(super) const COUNT: u64 = 10;
 
 /// The default deadline of a transfer.
-const AMPLE: Duration = ms(30_000);
+pub(super) const AMPLE: Duration = ms(30_000);
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let (rng, script) = (Rng::new(seed), seed % COUNT);
@@ -59,7 +59,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
 }
 
 /// A client, and a page that it holds on the first server.
-struct Holder(Rc<Client>, Handle);
+pub(super) struct Holder(pub Rc<Client>, Handle);
 
 impl Holder {
     async fn start(pool: &[Rc<World>]) -> Holder {
@@ -74,12 +74,12 @@ impl Holder {
         }
     }
 
-    async fn fleet(world: &Rc<World>, clients: usize) -> Vec<Holder> {
+    pub async fn fleet(world: &Rc<World>, clients: usize) -> Vec<Holder> {
         join_all((0..clients).map(|_| Holder::start(std::slice::from_ref(world)))).await
     }
 
     /// Moves the page so many times in one transfer.
-    async fn transfer(
+    pub async fn transfer(
         &self,
         direction: Direction,
         pages: usize,
@@ -89,25 +89,25 @@ impl Holder {
         self.0.route.run(Request { direction, spans, deadline, ..self.request() }).await.map(drop)
     }
 
-    async fn read(&self, deadline: Duration) -> Result<(), JobError> {
+    pub async fn read(&self, deadline: Duration) -> Result<(), JobError> {
         self.transfer(Direction::Read, 1, deadline).await
     }
 
-    fn span(&self) -> (u64, usize) {
+    pub fn span(&self) -> (u64, usize) {
         (u64::from(self.1.index()) * PAGE_SIZE as u64, PAGE_SIZE)
     }
 
-    fn request(&self) -> Request<'static> {
+    pub fn request(&self) -> Request<'static> {
         let (lease, direction, deadline) = (self.1.lease(), Direction::Read, AMPLE);
         Request { lease, direction, spans: &[], value: 1, page: None, deadline, is_patient: false }
     }
 
-    fn strike(&self, kind: Kind, span: Duration) {
+    pub fn strike(&self, kind: Kind, span: Duration) {
         self.0.world().inject(Injection { kind, span }, &self.0.process);
     }
 }
 
-fn require(world: &World, holds: bool, otherwise: String) {
+pub(super) fn require(world: &World, holds: bool, otherwise: String) {
     if !holds {
         world.fail("stuck", otherwise);
     }

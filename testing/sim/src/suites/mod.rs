@@ -7,6 +7,7 @@ mod fleets;
 mod garbage;
 mod grabs;
 mod groups;
+mod hiccups;
 mod leases;
 mod links;
 mod operations;
@@ -59,6 +60,8 @@ pub enum Suite {
     Transfers,
     /// Transfers with short deadlines, on slow, full and lossy links, and to silent servers.
     Links,
+    /// Short stalls, after which writes must recover and the server must not count as silent.
+    Hiccups,
     /// Large grabs that compete, grabs that are raced, and calls that must wake the background thread.
     Grabs,
     /// Storms on clients that seal, read, list and free parcels, and join and close groups.
@@ -79,7 +82,7 @@ pub enum Suite {
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 23] = [
+    pub const ALL: [(&str, Suite); 24] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("coincidences", Suite::Coincidences),
@@ -95,6 +98,7 @@ impl Suite {
         ("operations", Suite::Operations),
         ("transfers", Suite::Transfers),
         ("links", Suite::Links),
+        ("hiccups", Suite::Hiccups),
         ("grabs", Suite::Grabs),
         ("parcels", Suite::Parcels),
         ("handovers", Suite::Handovers),
@@ -130,6 +134,7 @@ impl Suite {
             Suite::Stores => 50 * stores::COUNT,
             Suite::Transfers => 1_500,
             Suite::Links => 8 * links::COUNT,
+            Suite::Hiccups => 16 * hiccups::COUNT,
             Suite::Grabs => 50 * grabs::COUNT,
         }
     }
@@ -159,6 +164,7 @@ impl Suite {
             Suite::Reboots => reboots::run(seed, traced),
             Suite::Links => links::run(seed, traced),
             Suite::Stores => stores::run(seed, traced),
+            Suite::Hiccups => hiccups::run(seed, traced),
             Suite::Grabs => grabs::run(seed, traced),
         }
     }
