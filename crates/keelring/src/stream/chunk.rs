@@ -54,7 +54,6 @@ type Owned = (Vec<Page>, Arc<Vec<u8>>);
 pub(super) struct Writing {
     pub start: u64,
     pub bytes: Arc<Vec<u8>>,
-    pub first_server: usize,
     /// The first attempt, until somebody has waited for it.
     transfer: Option<Transfer<Owned>>,
 }
@@ -67,14 +66,14 @@ impl Writing {
         (start, bytes): (u64, Vec<u8>),
         pages: Vec<Page>,
     ) -> Writing {
-        let (bytes, first_server) = (Arc::new(bytes), pages[0].server());
+        let bytes = Arc::new(bytes);
         let lay_out = |(pages, bytes): &mut Owned| {
             let bytes = std::ptr::from_ref(bytes.as_slice()).cast_mut();
             plan(Direction::Write, &*pages, bytes, store.time_left(), false)
         };
         // SAFETY: the plan's memory is borrowed from what the transfer owns, and is only read.
         let transfer = unsafe { Transfer::start(client, (pages, bytes.clone()), lay_out) };
-        Writing { start, bytes, first_server, transfer: Some(transfer) }
+        Writing { start, bytes, transfer: Some(transfer) }
     }
 
     /// Waits for the write, and repeats it on other pages if it has failed. After an error this

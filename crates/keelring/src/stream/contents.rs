@@ -117,8 +117,7 @@ impl Contents {
     }
 
     fn first_server(&self) -> Option<usize> {
-        let stored = self.stored.first().map(|chunk| chunk.first_server());
-        stored.or(self.writing.front().map(|writing| writing.first_server))
+        self.stored.first().map(|chunk| chunk.first_server())
     }
 
     /// Starts to write the tail's whole pages.
@@ -127,7 +126,9 @@ impl Contents {
         if whole == 0 {
             return Ok(());
         }
-        self.settle(IN_FLIGHT_MAX - 1, target)?;
+        // The first chunk may yet move, so the chunks that must follow it wait until it is stored.
+        let must_follow = target.options.one_server && self.stored.is_empty();
+        self.settle(if must_follow { 0 } else { IN_FLIGHT_MAX - 1 }, target)?;
         let mut store = target.store(self.first_server())?;
         let pages = store.grab(whole / PAGE_SIZE)?;
         let mut bytes = std::mem::replace(&mut self.tail, std::mem::take(&mut self.spare));

@@ -252,3 +252,23 @@ fn a_read_ahead_that_meets_a_lost_lease_leaves_the_notice() {
     assert_eq!(std::iter::from_fn(|| reader.try_next_chunk()).count(), 2);
     assert!(matches!(client.grab(), Err(Error::LeaseLost { server: 0, .. })));
 }
+
+#[test]
+fn a_stream_on_one_server_is_not_bound_to_a_server_that_has_stored_nothing() {
+    let fixture = Fixture::new(2, Geometry::new(8 * PAGES).with_seats(8));
+    let (relay, client) = fixture.relayed_client(None);
+    let (client, options) = (Arc::new(client), StoreOptions::default().with_one_server(true));
+    // Each stream draws its first server at random. A whole chunk starts a write, and does not wait.
+    let streams: Vec<_> = (0..24).map(|_| Stream::new(client.clone(), options)).collect();
+    let bytes = noise(CHUNK_LEN);
+    relay.hold(1..usize::MAX);
+    streams.iter().for_each(|stream| stream.append(&bytes).unwrap());
+    relay.hold(0..usize::MAX);
+    for stream in &streams {
+        stream.append(&bytes).unwrap();
+        stream.trim().unwrap();
+        assert!(contents(stream).unwrap() == bytes.repeat(2));
+    }
+    assert_eq!(client.stats().servers[1].held, (24 * 2 * CHUNK_LEN / PAGE_SIZE) as u64);
+    relay.hold(0..0);
+}
