@@ -111,8 +111,8 @@ impl<I: Interceptor> Session for InterceptedSession<I> {
 
 /// What a test does to the traffic on one channel. It runs on whichever thread drives the channel.
 pub trait ChannelInterceptor: Send + 'static {
-    /// Runs before a list of `extents` extents is posted, and says how many of them really are.
-    fn before_post(&mut self, direction: Direction, extents: usize) -> usize;
+    /// Runs before a list is posted, and says how many of its extents really are.
+    fn before_post(&mut self, direction: Direction, list: &[Extent]) -> usize;
 
     /// Takes the place of [`Channel::poll`]. The real channel is `inner`.
     ///
@@ -158,7 +158,7 @@ impl<I: ChannelInterceptor, M: Fn() -> I + Send + Sync> ChannelOpener
 #[warn(clippy::missing_trait_methods)]
 impl<I: ChannelInterceptor> Channel for Intercepted<Box<dyn Channel>, I> {
     unsafe fn post(&mut self, direction: Direction, list: &[Extent]) {
-        let list = &list[..self.hook.before_post(direction, list.len())];
+        let list = &list[..self.hook.before_post(direction, list)];
         if !list.is_empty() {
             // SAFETY: the caller's promise covers any part of the list.
             unsafe { self.inner.post(direction, list) };

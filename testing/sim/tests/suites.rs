@@ -206,7 +206,7 @@ fn links_that_are_slow_full_or_silent_cost_transfers_no_more_than_they_must() {
 }
 
 #[test]
-fn a_hiccup_leaves_no_overload_and_raises_no_false_alarm() {
+fn hiccups_leave_no_overload_and_raise_no_false_alarm() {
     passes("hiccups");
 }
 

@@ -7,7 +7,7 @@ use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use keelring::{Busy, Client, Error, Intercept, PAGE_SIZE, Page, ReadRange, Result, WriteRange};
-use keelring_verbs::channel::{Channel, ChannelError, ChannelOpener, Direction, Progress};
+use keelring_verbs::channel::{Channel, ChannelError, ChannelOpener, Direction, Extent, Progress};
 use keelring_verbs::testing::{ChannelInterceptor, Interceptor, intercepted, intercepted_channels};
 use keelring_verbs::{InDoubt, Pending, Replies, Session, WorkList};
 
@@ -264,9 +264,9 @@ impl Interceptor for Hooked {
 }
 
 impl ChannelInterceptor for Hooked {
-    fn before_post(&mut self, _: Direction, extents: usize) -> usize {
+    fn before_post(&mut self, _: Direction, list: &[Extent]) -> usize {
         (self.0)();
-        extents
+        list.len()
     }
 
     fn poll(&mut self, inner: &mut dyn Channel) -> Result<Progress, ChannelError> {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::Result;
 use keelring::Intercept;
 use keelring_check::Span;
-use keelring_verbs::channel::{Channel, ChannelError, ChannelOpener, Direction, Progress};
+use keelring_verbs::channel::{Channel, ChannelError, ChannelOpener, Direction, Extent, Progress};
 use keelring_verbs::testing::{
     ChannelInterceptor, Interceptor, intercepted, intercepted_channels, step_of,
 };
@@ -216,7 +216,8 @@ struct ChannelFaults {
 }
 
 impl ChannelInterceptor for ChannelFaults {
-    fn before_post(&mut self, direction: Direction, extents: usize) -> usize {
+    fn before_post(&mut self, direction: Direction, list: &[Extent]) -> usize {
+        let extents = list.len();
         self.cut = self.cut.or_else(|| self.link.cut());
         match (self.cut, self.aimed) {
             (Some(Cut { one_way: false, .. }), _) | (_, Some((_, Kind::Kill))) => return 0,

@@ -15,6 +15,11 @@ enum Frozen {
 
 /// How many of the new holder's pages the sleeper overwrote.
 fn overwritten(keep_alive: bool, frozen: Frozen) -> usize {
+    overwritten_and_checked(keep_alive, frozen).0
+}
+
+/// The same, and how many pages were in the list that had passed its check when the sleeper froze.
+fn overwritten_and_checked(keep_alive: bool, frozen: Frozen) -> (usize, usize) {
     let cluster = cluster(&PoolSpec { keep_alive, ..spec(1) });
     let (mut sleeper, held) = ScriptedClient::holding(&cluster, BATCH);
     let heir = bystander(cluster.pool());
@@ -47,7 +52,7 @@ fn overwritten(keep_alive: bool, frozen: Frozen) -> usize {
     patiently(|| heir.flush(TIMEOUT)).unwrap();
     assert_eq!(sleeper.insist(Order::Grab(BATCH)), Ok(freed_ids));
     assert_sound(&cluster);
-    overwritten
+    (overwritten, sleeper.pages_in_struck_list())
 }
 
 #[test]
@@ -66,8 +71,10 @@ fn inside_the_write_the_keep_alive_stops_it() {
 }
 
 /// The documented limit. It also shows that the test above aims at the right moment.
-/// Only the list that had passed its check lands, and a channel chooses how long its lists are.
+/// Exactly the list that had passed its check lands, and a channel chooses how long its lists are.
 #[test]
 fn inside_the_write_nothing_else_does() {
-    assert!((1..=BATCH).contains(&overwritten(false, Frozen::InsideTheWrite)));
+    let (overwritten, checked) = overwritten_and_checked(false, Frozen::InsideTheWrite);
+    assert!(checked > 0);
+    assert_eq!(overwritten, checked);
 }

@@ -101,7 +101,10 @@ impl Pipeline {
 
         poll_fn(move |context| match (posted.answer.get(), ends.ended_at.get()) {
             (Some((at, token)), ended) if at <= ended.unwrap_or(world.now()) => {
-                ends.token.update(|newest| newest.max(token));
+                // A channel's replies carry no token.
+                if posted.revoked.is_none() {
+                    ends.token.update(|newest| newest.max(token));
+                }
                 Poll::Ready(Ok(Replies(posted.replies.take())))
             }
             (_, Some(_)) => Poll::Ready(Err(InDoubt("the session ended".into()))),
