@@ -1,7 +1,6 @@
 //! Runs the protocol's [`Store`] on the calling thread, for parcels and streams.
 
 use std::mem::ManuallyDrop;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -121,14 +120,8 @@ impl Host for &Shared {
         std::thread::sleep(until - clock::now());
     }
 
-    async fn grab(
-        &self,
-        count: RangeInclusive<usize>,
-        server: Option<usize>,
-        deadline: Duration,
-    ) -> Result<Vec<Handle>, Refusal> {
-        let (mut pages, (least, most)) = (Vec::new(), count.into_inner());
-        let mut grab = Grab::new(&*self.cache, least, most, deadline).on(server);
+    async fn grab(&self, mut grab: Grab<'_, Os>) -> Result<Vec<Handle>, Refusal> {
+        let mut pages = Vec::new();
         block_on(&self.cache.platform().workers, || grab.poll(&mut pages)).map(|_| pages)
     }
 

@@ -236,6 +236,11 @@ fn stores_wait_for_stored_data_and_move_new_data() {
 }
 
 #[test]
+fn stores_at_the_last_pages_are_refused_in_time() {
+    passes("last-pages");
+}
+
+#[test]
 fn handovers_break_no_promise_in_any_step() {
     let report = passes("handovers");
     for step in PARCEL_STEPS {

@@ -387,6 +387,27 @@ fn parcels_that_stay_on_one_server_fill_each_server_and_then_find_the_pool_full(
 }
 
 #[test]
+fn parcels_that_compete_for_the_last_pages_all_find_the_pool_full() {
+    let fixture = Fixture::new(4, small(1_000));
+    let (holder, one) = (fixture.client(), StoreOptions::default().with_one_server(true));
+    let (held, most) = (holder.join_group("job", HOUR).unwrap(), bytes(1, 930 * PAGE_SIZE));
+    (0..4).for_each(|_| _ = held.put_with(b"", &most, one).unwrap());
+    let clients: Vec<_> = (0..4).map(|_| fixture.client()).collect();
+    let (hasty, all) = (one.with_full_wait(Duration::ZERO), &most[..700 * PAGE_SIZE]);
+    std::thread::scope(|scope| {
+        for client in clients.iter().chain(&clients) {
+            scope.spawn(|| {
+                let group = client.join_group("job", HOUR).unwrap();
+                for one_server in [true, true, true, false, true] {
+                    let put = group.put_with(b"", all, hasty.with_one_server(one_server));
+                    assert!(put.as_ref().is_err_and(Error::is_full), "{put:?}");
+                }
+            });
+        }
+    });
+}
+
+#[test]
 fn many_ranges_are_read_together_and_each_fails_only_for_its_own_reason() {
     let mut fixture = Fixture::new(3, small(4_000));
     let options = Options::default().with_transfer_deadline(Duration::from_secs(4));

@@ -83,13 +83,24 @@ pub struct Grab<'a, P: Platform + ?Sized> {
     wanted: usize,
     /// The only server whose pages will do, if there is one.
     only: Option<usize>,
+    gives_up: Option<GiveUp>,
+}
+
+/// When a grab takes dry rings for a full pool, and does not wait for a proof that they are empty.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct GiveUp {
+    /// The grab waits until this time in any case.
+    pub at: Instant,
+    /// A finding that had run out before this time is too old to count.
+    pub findings_from: Instant,
 }
 
 impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     /// A grab that has not begun.
     #[inline]
     pub fn new(cache: &'a Cache<P>, least: usize, most: usize, deadline: Duration) -> Self {
-        Grab { cache, least, most, deadline, began: None, got: 0, wanted: 0, only: None }
+        let (began, only, gives_up) = (None, None, None);
+        Grab { cache, least, most, deadline, began, got: 0, wanted: 0, only, gives_up }
     }
 
     /// Takes only this server's pages, if a server is given. `least` must then be one. A refusal
@@ -97,6 +108,13 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     #[must_use]
     pub fn on(mut self, server: Option<usize>) -> Self {
         self.only = server;
+        self
+    }
+
+    /// Ends the grab early if the pool is full. The refusal is then never
+    /// [`Contention`](Refusal::Contention) or [`Unreachable`](Refusal::Unreachable).
+    pub(crate) fn giving_up(mut self, when: GiveUp) -> Self {
+        self.gives_up = Some(when);
         self
     }
 
@@ -148,7 +166,19 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         cache.platform().preemption_point();
         let empty_since = self.empty_since(now);
         cache.platform().preemption_point();
-        if now >= began + self.deadline
+        if let Some(GiveUp { findings_from, .. }) = self.gives_up.filter(|when| now >= when.at)
+            && (is_deferred
+                || empty_since.is_some()
+                || self.least > cache.allowance()
+                || self.are_rings_dry(now, findings_from))
+            && !self.has_enough(now)
+        {
+            self.leave_demand(lacking, began);
+            return self.refuse(match self.explain(now, empty_since.is_some()) {
+                Refusal::Contention | Refusal::Unreachable(_) => Refusal::TooFew,
+                refusal => refusal,
+            });
+        } else if now >= began + self.deadline
             || empty_since.is_some_and(|since| since >= began)
             || is_first && cache.shortage.should_fail_fast(now, self.deadline)
         {
@@ -161,7 +191,8 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             cache.platform().wake_background();
         }
         let changes_at = if is_deferred { deferral.until } else { Instant::NEVER };
-        Step::Wait(changes_at.min(began + self.deadline))
+        let gives_up_at = self.gives_up.map(|when| when.at).filter(|&at| at > now);
+        Step::Wait(changes_at.min(gives_up_at.unwrap_or(Instant::NEVER)).min(began + self.deadline))
     }
 
     /// Pops as many pages as the grab may have.
@@ -257,6 +288,18 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         })
     }
 
+    /// Whether every server that answers has been searched in vain. A server that is slow or has
+    /// just fallen silent has no such finding, and so is waited for.
+    fn are_rings_dry(&self, now: Instant, findings_from: Instant) -> bool {
+        let cache = self.cache;
+        // This comes first, so that any finding which is missed below wakes the grab.
+        cache.shortage.is_watching_rings.store(true, SeqCst);
+        let counts = |&at: &usize| self.servers() >> at & 1 == 1 && cache.is_valid(at, now);
+        let findings = cache.lenders().filter(counts).map(|at| &cache.servers[at].dry_until);
+        let first_to_end = findings.map(|until| until.load(SeqCst)).min();
+        first_to_end.is_some_and(|until| until != 0 && Instant(until) >= findings_from)
+    }
+
     /// The most useful true reason for a refusal.
     fn explain(&self, now: Instant, are_rings_empty: bool) -> Refusal {
         let cache = self.cache;
@@ -305,7 +348,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             cache.give_back(page);
         }
         // These pages may have been free for long. A sweep that begins later finds them.
-        bits(servers).for_each(|at| cache.servers[at].note_put_back(cache.platform().now()));
+        bits(servers).for_each(|at| cache.note_put_back(at));
     }
 }
 

@@ -37,6 +37,7 @@ mod waiters;
 
 pub use counters::{Counter, Counters, ServerLevels};
 pub use flush::Flush;
+pub(crate) use grab::GiveUp;
 pub use grab::{Grab, Refusal, Sink, Step};
 pub use handle::{Handle, SERVERS_MAX};
 pub use platform::Platform;

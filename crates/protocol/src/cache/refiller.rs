@@ -580,12 +580,26 @@ impl Refiller {
         }
     }
 
+    /// Tells workers whether the server's ring is dry, which means that it has no batch for this
+    /// client. A search says so after it has reported to [`took`](Self::took) or
+    /// [`polled`](Self::polled), and its finding stands for the back-off that has then begun.
+    pub(crate) fn set_dry(&self, server: usize, is_dry: bool) {
+        let (cache, mut planner) = (&*self.cache, self.planner.borrow_mut());
+        let source = planner.source(server).filter(|_| is_dry);
+        let until = source.map(|source| source.searches_at().max(cache.platform().now()));
+        cache.servers[server].dry_until.store(until.map_or(0, |until| until.0), SeqCst);
+        if is_dry && cache.shortage.is_watching_rings.swap(false, SeqCst) {
+            cache.platform().wake_workers();
+        }
+    }
+
     /// Hears that the server cannot be used for now. Its validity window ends at once.
     pub fn shut(&self, server: usize) {
         let entry = &self.cache.servers[server];
         entry.set_valid_until(Instant::default());
         self.expect_reply(server, Instant::default());
         entry.set_availability(Availability::Unknown);
+        self.set_dry(server, false);
         self.planner.borrow_mut().forget(server);
         // The other servers take over what this one was to supply.
         self.review();

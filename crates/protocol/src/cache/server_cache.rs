@@ -1,6 +1,6 @@
 //! One server's part of the cache.
 
-use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use super::counters::Counter;
@@ -39,6 +39,9 @@ pub(super) struct ServerCache {
     availability: AtomicU64,
     /// When a grab last put pages back. A finding from before then says nothing of those pages.
     put_back_at: AtomicU64,
+    /// If the last search found no batch for this client, when the next search may begin. Otherwise
+    /// zero. Unlike an [`Availability`], this proves nothing of the pages that other clients have.
+    pub dry_until: AtomicU64,
     /// Whether the server is in the pool and is not being drained.
     pub lends: AtomicBool,
     /// The size of the server in pages, or zero before the first session.
@@ -97,6 +100,7 @@ impl ServerCache {
     /// Voids the findings of all sweeps that have begun by `now`, finished or not.
     pub fn note_put_back(&self, now: Instant) {
         self.put_back_at.fetch_max(now.0 + 1, Release);
+        self.dry_until.store(0, SeqCst);
     }
 
     pub fn set_availability(&self, availability: Availability) {

@@ -17,6 +17,8 @@ pub(super) struct Shortage {
     pub refused: Counter,
     /// Whether no server can be expected to have pages for us before its back-off ends.
     pub is_dry: AtomicBool,
+    /// Whether a waiting grab must be woken when a search finds a ring dry.
+    pub is_watching_rings: AtomicBool,
     /// When the first refused grab of this shortage began, or zero if there has been none.
     since: AtomicU64,
     deferred_until: AtomicU64,

@@ -14,6 +14,7 @@ use super::server_cache::{Availability, ServerCache};
 use super::shortage::Shortage;
 use super::sync::CURSORS;
 use crate::Instant;
+use crate::timing::PAUSE;
 
 /// The most pages in one pop. Its buffer is on the stack, which is cold in a thread that has just
 /// woken. Workers also add up the reserves each time that one has fallen by so many pages.
@@ -175,6 +176,11 @@ impl<P: Platform + ?Sized> Cache<P> {
         }
     }
 
+    /// Hears that a caller has returned pages of a server unused, so that server is not full.
+    pub(crate) fn note_put_back(&self, server: usize) {
+        self.servers[server].note_put_back(self.platform.now());
+    }
+
     /// Has a server's driver find out whether that server is silent.
     pub fn ask_for_probe(&self, server: usize) {
         self.probes.fetch_or(1 << server, SeqCst);
@@ -280,6 +286,16 @@ impl<P: Platform + ?Sized> Cache<P> {
         matches!(self.servers[server].availability(), Availability::Empty(_))
     }
 
+    /// A bit for each lender whose ring was not dry when last seen, and which answers or may only be
+    /// pausing. A server whose session has ended is not among them.
+    pub(crate) fn may_have_room(&self, now: Instant) -> u32 {
+        let lenders = self.lenders().filter(|&at| {
+            let (server, until) = (&self.servers[at], self.servers[at].valid_until());
+            until != Instant::default() && now < until + PAUSE && server.dry_until.load(SeqCst) == 0
+        });
+        lenders.fold(0, |set, number| set | 1 << number)
+    }
+
     /// A bit for each server of the pool whose validity window is closed.
     pub(super) fn unreachable(&self, now: Instant) -> u32 {
         let closed = self.members().filter(|(_, server)| !server.is_valid(now));
@@ -287,7 +303,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     }
 
     /// The servers that lend pages and are unreachable, with one bit for each.
-    pub(super) fn unreachable_lenders(&self, now: Instant) -> u32 {
+    pub(crate) fn unreachable_lenders(&self, now: Instant) -> u32 {
         let lenders =
             bits(self.unreachable(now)).filter(|&at| self.servers[at].lends.load(Relaxed));
         lenders.fold(0, |set, number| set | 1 << number)

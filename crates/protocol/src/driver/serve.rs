@@ -164,6 +164,9 @@ impl<'a> Service<'a> {
         if ring.depth > 0 {
             self.refiller.set_availability(self.server, Availability::Unknown);
         }
+        if ring.is_our_turn() {
+            self.refiller.set_dry(self.server, false);
+        }
         let (was_empty, leaving) = (self.seat.leaving.is_empty(), &mut self.seat.leaving);
         let (plan, returns) = self.refiller.plan(self.server, ring, leaving);
         if returns > 0 {
@@ -183,19 +186,22 @@ impl<'a> Service<'a> {
         }
         let (takes, mut availability) = self.search.find(self.conn, self.seat, plan).await?;
         // The sweep leaves our own seat out, so our own returns must not be on their way.
-        if availability != Availability::Unknown
-            && (!self.seat.leaving.is_empty() || self.refiller.has_returns(self.server))
-        {
+        let has_returns = takes.len() == 0
+            && (!self.seat.leaving.is_empty() || self.refiller.has_returns(self.server));
+        if has_returns || takes.len() > 0 {
             availability = Availability::Unknown;
         }
         self.refiller.set_availability(self.server, availability);
+        let ring = self.ring();
         if plan.polls {
-            let ring = self.ring();
             self.refiller.polled(self.server, ring);
         }
         if plan.takes > 0 && takes.len() == 0 {
             self.refiller.took(self.server, plan.takes, &mut Vec::new(), &mut self.seat.leaving);
         }
+        // Our own returns come back to us, unless other clients are waiting for them.
+        let has_prospect = ring.is_our_turn() || has_returns && ring.waiting.others == 0;
+        self.refiller.set_dry(self.server, takes.len() == 0 && !has_prospect);
         Ok(takes)
     }
 

@@ -70,7 +70,7 @@ impl RingView {
 
     /// Whether the ring has a batch for this client, after one for each client ahead on the list.
     /// Those clients may know nothing of a batch that a sweep has found, so its finder takes it.
-    pub(super) fn is_our_turn(&self) -> bool {
+    pub(crate) fn is_our_turn(&self) -> bool {
         self.has_found || self.depth > self.waiting.ahead.unwrap_or(self.waiting.others)
     }
 }
@@ -171,6 +171,11 @@ impl Source {
     /// Whether a grab is waiting that takes only this server's pages.
     pub(super) fn is_awaited(&self) -> bool {
         self.stock.wanted > 0 && self.stock.reserved() == 0 && self.lends()
+    }
+
+    /// The time before which the ring is not searched again.
+    pub fn searches_at(&self) -> Instant {
+        self.backoff.until()
     }
 
     /// The pages that are reserved, or that the driver has been told to take.

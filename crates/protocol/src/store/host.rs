@@ -1,10 +1,9 @@
 //! What a store needs from the thread that calls it. The library and the simulator each provide it.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::Instant;
-use crate::cache::{Cache, Handle, Platform, Refusal};
+use crate::cache::{Cache, Grab, Handle, Platform, Refusal};
 use crate::parcels::{Failure, ParcelError};
 
 /// Why an attempt, or a whole call, has failed.
@@ -50,12 +49,10 @@ pub trait Host {
     /// Waits until this time.
     fn sleep_until(&self, until: Instant) -> impl Future<Output = ()>;
 
-    /// Runs a [`Grab`](crate::cache::Grab), on one server if one is given.
+    /// Runs a grab to its end.
     fn grab(
         &self,
-        count: RangeInclusive<usize>,
-        server: Option<usize>,
-        deadline: Duration,
+        grab: Grab<'_, Self::Platform>,
     ) -> impl Future<Output = Result<Vec<Handle>, Refusal>>;
 
     /// Returns pages.

@@ -3,7 +3,8 @@
 //! 1. New data goes elsewhere. A chunk whose write fails gives its pages back, and is written again
 //!    to pages of other servers.
 //! 2. Stored data waits. A call that needs a silent server is repeated until its deadline.
-//! 3. A full pool is waited for only as long as the caller has chosen.
+//! 3. A full pool is waited for only as long as the caller has chosen. A server is full once a
+//!    search of its ring has found no batch for this client. No proof is needed that it is empty.
 //! 4. A grab that reports a lost lease ends the call, since only one caller is given that notice.
 //!
 //! A chunk's pages are held like any others, so a crash at any step leaves them to the lease.
@@ -17,7 +18,7 @@ pub use host::{Host, StoreError};
 pub use options::StoreOptions;
 
 use crate::Instant;
-use crate::cache::{Handle, Platform, Refusal};
+use crate::cache::{GiveUp, Grab, Handle, Platform, Refusal};
 use crate::layout::{PAGE_SIZE, Part};
 
 /// How long one grab waits, before the store looks again at the servers and at its own deadlines.
@@ -139,24 +140,31 @@ impl<H: Host> Store<H> {
         let mut pages = Vec::with_capacity(count);
         let outcome = self.gather(count, &mut pages).await;
         if outcome.is_err() {
-            self.host.give_back(std::mem::take(&mut pages));
+            self.put_back(&mut pages);
         }
         outcome.map(|()| pages).map_err(StoreError::Refused)
     }
 
     async fn gather(&mut self, count: usize, pages: &mut Vec<Handle>) -> Result<(), Refusal> {
-        let mut is_doubtful = false;
+        // The time that it takes to find out whether the pool is full counts as waiting too.
+        let (mut findings_from, mut full_at) = (self.now(), self.now() + self.full_wait);
+        // `unasked` has a bit for each server that was silent during this turn of the servers.
+        let (mut has_waited, mut unasked) = (false, 0);
         while pages.len() < count {
             let (began, lacking, server) = (self.now(), count - pages.len(), self.choose(pages));
+            unasked |= self.host.cache().unreachable_lenders(began);
             // A grab from all servers waits for a whole part, and so keeps no pages from other
             // clients in vain. The policy gathers pages in that way only across all servers.
             let part = lacking.min(Part::PAGES_MAX);
-            let wanted = if server.is_some() { 1..=lacking } else { part..=part };
-            // What is known of a full pool may be too old to count. The next grab then finds out.
-            let is_known = !is_doubtful && self.seems_full(server, *wanted.start());
-            let wait = if is_known { self.full_wait } else { Duration::MAX };
-            let deadline = GRAB_DEADLINE.min(wait).min(self.time_left());
-            let refusal = match self.host.grab(wanted, server, deadline).await {
+            let (least, most) = if server.is_some() { (1, lacking) } else { (part, part) };
+            // A chunk waits at a full server only if no other server is left to try.
+            let may_move = server.is_some() && self.home.is_none();
+            let is_other = |other| Some(other) != server;
+            let has_other = may_move && (!self.is_one_server || self.candidates().any(is_other));
+            let deadline = GRAB_DEADLINE.min(self.time_left());
+            let at = if has_other { began } else { full_at.min(began + deadline) };
+            let grab = Grab::new(self.host.cache(), least, most, deadline).on(server);
+            let refusal = match self.host.grab(grab.giving_up(GiveUp { at, findings_from })).await {
                 Ok(more) => {
                     pages.extend(more);
                     continue;
@@ -166,41 +174,57 @@ impl<H: Host> Store<H> {
             };
             let is_full = match refusal {
                 Refusal::LeaseLost(_) | Refusal::Closed | Refusal::Evicted => return Err(refusal),
-                Refusal::Empty | Refusal::TooLarge(_) | Refusal::TooFew | Refusal::Corrupt(_) => {
-                    true
-                }
-                Refusal::OverLimit => true,
-                Refusal::Unreachable(_) => self.seems_full(server, 0),
-                Refusal::Contention => false,
+                Refusal::Empty | Refusal::TooFew | Refusal::OverLimit => true,
+                Refusal::TooLarge(_) | Refusal::Corrupt(_) => true,
+                Refusal::Unreachable(_) | Refusal::Contention => false,
             };
-            is_doubtful = refusal == Refusal::Contention;
             if self.now() >= self.until {
                 return Err(refusal);
             }
-            let may_move = !is_doubtful && self.home.is_none();
-            let left = server.filter(|_| may_move && refusal != Refusal::OverLimit);
+            unasked |= self.host.cache().unreachable_lenders(self.now());
+            let is_servers_fault = !matches!(refusal, Refusal::Contention | Refusal::OverLimit);
+            let left = server.filter(|_| may_move && is_servers_fault);
             if is_full || left.is_some() {
                 // Two chunks that each kept half of what is free would both fail.
-                self.host.give_back(std::mem::take(pages));
+                self.put_back(pages);
             }
             if let Some(server) = left {
                 self.avoided |= 1 << server;
-                if !self.is_one_server || self.candidates().next().is_some() {
+                if has_other {
                     continue;
                 }
             }
-            let wait_left = self.full_wait.saturating_sub(self.now() - began);
-            if is_full && wait_left.is_zero() {
-                return Err(refusal);
-            } else if is_full || self.now() < began + deadline {
-                self.pause(if is_full { wait_left } else { Duration::MAX }).await;
+            if is_full {
+                let silent = std::mem::take(&mut unasked) & self.host.cache().may_have_room(began);
+                if self.now() < full_at {
+                    self.pause(full_at - self.now()).await;
+                } else if silent != 0 && self.home.is_none() && is_servers_fault {
+                    // The pool is not full while a server that had room may be about to answer.
+                    self.pause(Duration::MAX).await;
+                } else {
+                    return Err(refusal);
+                }
+                (findings_from, has_waited) = (self.now(), true);
+            } else if self.now() < began + deadline {
+                self.pause(Duration::MAX).await;
             }
-            // The time that it takes to find out whether the pool is full counts too.
-            if is_full || is_doubtful {
-                self.full_wait = self.full_wait.saturating_sub(self.now() - began);
+            if let Refusal::Unreachable(_) = refusal {
+                full_at = full_at + (self.now() - began);
             }
         }
+        if has_waited {
+            self.full_wait = full_at - self.now();
+        }
         Ok(())
+    }
+
+    /// Returns the pages of a chunk that could not get all it needs.
+    fn put_back(&self, pages: &mut Vec<Handle>) {
+        let servers = pages.iter().fold(0u32, |set, page| set | 1 << page.server());
+        self.host.give_back(std::mem::take(pages));
+        let cache = self.host.cache();
+        let servers = cache.server_numbers().filter(|server| servers >> server & 1 == 1);
+        servers.for_each(|server| cache.note_put_back(server));
     }
 
     /// The server for a chunk's next pages, or `None` if any will do.
@@ -230,15 +254,6 @@ impl<H: Host> Store<H> {
 
     fn candidates(&self) -> impl Iterator<Item = usize> {
         self.lenders().filter(|server| self.avoided >> server & 1 == 0)
-    }
-
-    /// Whether the client's limit has no room for so many pages, or the servers that answer had no
-    /// page when they were last searched. If `server` is given, only that one counts.
-    fn seems_full(&self, server: Option<usize>, pages: usize) -> bool {
-        let cache = self.host.cache();
-        let mut lenders = self.lenders().filter(|&at| server.is_none_or(|only| only == at));
-        let is_empty = |server| cache.is_proved_empty(server);
-        pages > cache.allowance() || lenders.next().is_some_and(is_empty) && lenders.all(is_empty)
     }
 
     async fn pause(&mut self, most: Duration) {

@@ -1,7 +1,6 @@
 //! A worker thread as the host of the shipped [`Store`], which parcels and streams are built on.
 
 use std::cell::Cell;
-use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -153,14 +152,8 @@ impl Host for &Storer {
         self.servers[0].process.sleep_until(until).await;
     }
 
-    async fn grab(
-        &self,
-        count: RangeInclusive<usize>,
-        server: Option<usize>,
-        deadline: Duration,
-    ) -> Result<Vec<Handle>, Refusal> {
+    async fn grab(&self, mut grab: Grab<'_, Simulated>) -> Result<Vec<Handle>, Refusal> {
         let (cache, mut pages) = (self.cache(), Vec::new());
-        let mut grab = Grab::new(cache, *count.start(), *count.end(), deadline).on(server);
         cache.platform().block_on(|| grab.poll(&mut pages)).await?;
         self.servers.iter().for_each(|client| client.tell_of_pages(&pages));
         limits::check_grab(&self.servers);

@@ -78,11 +78,13 @@ pub enum Suite {
     Reboots,
     /// The store behind parcels and streams: outages, full pools, limits and lost leases.
     Stores,
+    /// Stores that compete for a pool's last pages, or whose only room is on a silent server.
+    LastPages,
 }
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 24] = [
+    pub const ALL: [(&str, Suite); 25] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("coincidences", Suite::Coincidences),
@@ -107,6 +109,7 @@ impl Suite {
         ("operators", Suite::Operators),
         ("reboots", Suite::Reboots),
         ("stores", Suite::Stores),
+        ("last-pages", Suite::LastPages),
     ];
 
     /// How many seeds the tests run. Those of the crash points are all that there are.
@@ -132,6 +135,7 @@ impl Suite {
             Suite::Operators => operators::SCRIPTED.end,
             Suite::Reboots => 300,
             Suite::Stores => 50 * stores::COUNT,
+            Suite::LastPages => 200,
             Suite::Transfers => 1_500,
             Suite::Links => 8 * links::COUNT,
             Suite::Hiccups => 16 * hiccups::COUNT,
@@ -165,6 +169,7 @@ impl Suite {
             Suite::Links => links::run(seed, traced),
             Suite::Stores => stores::run(seed, traced),
             Suite::Hiccups => hiccups::run(seed, traced),
+            Suite::LastPages => stores::run_nearly_full(seed, traced),
             Suite::Grabs => grabs::run(seed, traced),
         }
     }

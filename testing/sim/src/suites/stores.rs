@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join;
+use futures_util::future::{join, join_all};
 use keelring_protocol::Policy;
 use keelring_protocol::cache::Refusal;
 use keelring_protocol::layout::Geometry;
@@ -29,6 +29,9 @@ pub(super) const COUNT: u64 = 10;
 /// The pages of each server.
 const PAGES: usize = 64;
 
+/// The free pages of a server that is nearly full.
+const FEW: usize = 8;
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let (rng, script) = (Rng::new(seed), seed % COUNT);
     if script > 5 {
@@ -52,6 +55,63 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         }
         lifecycle::conclude_pool(pool).await;
     })
+}
+
+/// Runs a script on four servers, of which another client holds nearly all pages.
+pub(super) fn run_nearly_full(seed: u64, traced: bool) -> Outcome {
+    let rng = Rng::new(seed);
+    let calm = Scenario::calm(seed, PAGES as u32, rng.pick(&[1, 4, 8]), rng.pick(&[1, 2]), 8);
+    World::run_pool(vec![calm; 4], traced, async move |pool| {
+        pool.iter().for_each(lifecycle::supervise);
+        let (world, holder) = (&pool[0], Storer::new(&Client::start_on(pool, Policy::PLAIN)));
+        let patient = StoreOptions::default().with_full_wait(ms(5_000));
+        let (all, _) = succeeds(world, 6_000, holder.write(4 * PAGES, patient, None)).await;
+        if seed.is_multiple_of(2) {
+            holder.release(all.into_iter().filter(|page| page.index() < FEW as u32).collect());
+            crowd_at_the_last_pages(pool).await;
+        } else {
+            let roomy = world.rng.within(0..=3);
+            holder.release(all.into_iter().filter(|page| page.server() == roomy).collect());
+            room_on_a_silent_server(pool, roomy).await;
+        }
+        lifecycle::conclude_pool(pool).await;
+    })
+}
+
+/// Each server has [`FEW`] pages, and the threads of several clients all want more than the pool has.
+/// Their pages keep moving, so no sweep can prove that a server is empty.
+async fn crowd_at_the_last_pages(pool: &[Rc<World>]) {
+    let world = &pool[0];
+    let policy = world.rng.pick(&[Policy::default(), Policy::PLAIN]);
+    let clients: Vec<_> =
+        (0..world.rng.pick(&[1, 2, 4])).map(|_| Client::start_on(pool, policy)).collect();
+    world.sleep(ms(1_500)).await;
+    let threads = clients.iter().chain(&clients).map(async |client| {
+        for _ in 0..4 {
+            let options = StoreOptions::default()
+                .with_full_wait(ms(world.rng.pick(&[0, 0, 300])))
+                .with_one_server(world.rng.percent(75));
+            is_refused(&Storer::new(client), 5 * FEW, options, ms(300)).await;
+            world.sleep(world.rng.up_to(ms(100))).await;
+        }
+    });
+    join_all(threads).await;
+    // The refusals have left every page free.
+    world.sleep(ms(2_000)).await;
+    let storer = Storer::new(&clients[0]);
+    succeeds(world, 2_000, storer.write(4 * FEW, StoreOptions::default(), None)).await;
+}
+
+/// The only server with room is silent for a moment. Even a hasty call waits for that server.
+async fn room_on_a_silent_server(pool: &[Rc<World>], roomy: usize) {
+    let (world, storer) = (&pool[0], Storer::new(&Client::start_on(pool, Policy::default())));
+    world.sleep(ms(1_500) + world.rng.up_to(ms(500))).await;
+    let (process, until) = (&storer.servers[roomy].process, world.now() + ms(400));
+    for connection in process.connections.borrow().iter().filter_map(|at| at.upgrade()) {
+        connection.hold(Queue::Control, until);
+    }
+    let options = hasty().with_one_server(world.rng.percent(50));
+    succeeds(world, 1_000, storer.write(PAGES * 3 / 4, options, None)).await;
 }
 
 /// Ends the run unless a call succeeds within so many milliseconds.

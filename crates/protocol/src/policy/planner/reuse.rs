@@ -39,6 +39,10 @@ impl Planner {
             let outbox = source.stock.outbox;
             let pages = if outbox <= room + rounding { outbox } else { room }.min(allowed);
             if room > 0 && pages > 0 {
+                if source.is_awaited() {
+                    // The grab is served, as by a take, so its call's next grab need not back off.
+                    source.backoff.reset();
+                }
                 outlook.review_at =
                     outlook.review_at.min(now.max(source.stock.outbox_since + REUSE_AGE_MAX));
                 source.stock.outbox_since = reuse(server, pages);
