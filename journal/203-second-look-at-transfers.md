@@ -29,6 +29,9 @@ That made the simulator kinder about silence than TCP is. The stream's bug is ou
 
 ## Left open
 
+A fleet's reads after one pause (96 clients on four cores) failed their check once, before these fixes, on a busy machine. They recovered at once, and fell to a quarter of their rate four seconds later.
+The check held after the fixes, which do not concern it. Other programs on the same cores are the suspect, but that was not shown.
+
 A client that has lost its lease can read and list parcels on that server before it is told. The bytes are right, and the notice stays for the next grab or `put`.
 But promise 1 says that the client is told before *any* further call on that server succeeds.
 
@@ -44,5 +47,6 @@ But promise 1 says that the client is told before *any* further call on that ser
 | Leaked slots, broken commits, reused pages, grabs at a dead server, starvation and the trial of reuse | Stricter. The trial counts its second from the kill, which still tells the ring from a reclaim 4 s later. |
 | The simulator runs the shipped pipeline. | As strict, with the same deadlines and stalls. It also checks deadlines and buffers. |
 | A failed append is not final, a lost lease is reported, and a lost server's test has a deadline of 2 s. | These follow the new behaviour, and assert more. |
+| The shared relay and fixture, and the tests of the benchmark | As strict. A held connection still delivers late, and a reset one still delivers what was sent. |
 
-The ports to the shared launcher and relay were not compared line by line.
+The ports of the lab's launcher and of the outsider's processes were not compared line by line.
