@@ -3,6 +3,8 @@
 mod gives;
 mod reuse;
 mod takes;
+#[cfg(test)]
+mod tests;
 mod trims;
 mod waits;
 
