@@ -217,6 +217,11 @@ fn grabs_starve_nobody_and_wait_for_no_timer() {
 }
 
 #[test]
+fn turns_come_to_every_waiter_and_reused_pages_go_to_the_ring() {
+    assert!(passes("turns").faults.contains_key("idle_page_reused"));
+}
+
+#[test]
 fn parcels_are_read_exactly_or_refused_under_any_faults() {
     let report = passes("parcels");
     for branch in BY_PARCELS {

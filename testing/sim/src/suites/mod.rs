@@ -19,6 +19,7 @@ mod reboots;
 mod removals;
 mod stores;
 mod storms;
+mod turns;
 
 use std::ops::Range;
 
@@ -64,6 +65,8 @@ pub enum Suite {
     Hiccups,
     /// Large grabs that compete, grabs that are raced, and calls that must wake the background thread.
     Grabs,
+    /// Turns on the wait list, rations, reused pages, and findings that have expired.
+    Turns,
     /// Storms on clients that seal, read, list and free parcels, and join and close groups.
     Parcels,
     /// One small script of those, with each fault between each two of its verbs.
@@ -84,7 +87,7 @@ pub enum Suite {
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 25] = [
+    pub const ALL: [(&str, Suite); 26] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("coincidences", Suite::Coincidences),
@@ -102,6 +105,7 @@ impl Suite {
         ("links", Suite::Links),
         ("hiccups", Suite::Hiccups),
         ("grabs", Suite::Grabs),
+        ("turns", Suite::Turns),
         ("parcels", Suite::Parcels),
         ("handovers", Suite::Handovers),
         ("groups", Suite::Groups),
@@ -140,6 +144,7 @@ impl Suite {
             Suite::Links => 8 * links::COUNT,
             Suite::Hiccups => 16 * hiccups::COUNT,
             Suite::Grabs => 50 * grabs::COUNT,
+            Suite::Turns => 20 * turns::COUNT,
         }
     }
 
@@ -171,6 +176,7 @@ impl Suite {
             Suite::Hiccups => hiccups::run(seed, traced),
             Suite::LastPages => stores::run_nearly_full(seed, traced),
             Suite::Grabs => grabs::run(seed, traced),
+            Suite::Turns => turns::run(seed, traced),
         }
     }
 

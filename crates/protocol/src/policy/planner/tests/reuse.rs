@@ -104,6 +104,10 @@ fn returns_wake_the_client_as_soon_as_they_would_help() {
     assert_eq!(client.review().wake_after_returns, 0);
     (0..4).for_each(|server| client.stock(server).is_flushing = true);
     assert!(client.review().wake_after_returns > client.window().size);
+
+    let mut client = Client::hungry(STOCKED);
+    (client.demand.allowance, client.stock(1).pushed, client.stock(0).wanted) = (7, 7, 1);
+    assert!(client.review().wake_after_returns > 0, "the reserves are at the limit");
 }
 
 #[test]

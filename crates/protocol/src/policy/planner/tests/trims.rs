@@ -123,3 +123,12 @@ fn a_large_grab_goes_on_if_nobody_waits_or_pages_are_in_sight_or_in_use() {
     client.stock(0).popped += 1;
     assert!(!client.after(OVERDUE_AFTER).review().deferral.covers(BATCH, client.now));
 }
+
+#[test]
+fn pages_do_not_age_twice_in_quick_succession() {
+    let mut client = Client::with(Policy::PLAIN, STOCKED, 0);
+    client.reserve(4);
+    client.after(2 * UNUSED_AGE - ms(1)).review();
+    client.after(ms(1)).review();
+    assert_eq!(client.trims(), [0; 4]);
+}

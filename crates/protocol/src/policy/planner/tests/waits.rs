@@ -45,6 +45,9 @@ fn nobody_joins_a_list_while_its_pages_are_on_their_way_or_its_limit_is_reached(
     client.see(0, |ring| ring.depth = DRY);
     assert_eq!(polls(&mut client), [false; 4]);
     client.see(0, |ring| ring.depth = 0);
+    client.demand.waiting = 4 * BATCH;
+    client.review();
+    assert!(!client.source(0).work.polls, "the driver is still taking there");
     (client.demand.allowance, client.stock(0).wanted) = (0, 1);
     assert_eq!(polls(&mut client), [false; 4]);
 }

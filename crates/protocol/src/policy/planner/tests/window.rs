@@ -148,3 +148,10 @@ fn a_hungry_client_at_dry_rings_takes_enough_for_its_next_visit_unless_it_keeps_
         assert_eq!(client.takes(), batches);
     }
 }
+
+#[test]
+fn a_client_that_is_not_hungry_takes_no_more_than_its_window() {
+    let mut client = busy(SCARCE, PEAK);
+    client.review();
+    assert_eq!(client.takes(), client.window().size.div_ceil(BATCH));
+}

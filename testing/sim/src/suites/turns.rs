@@ -1,0 +1,120 @@
+//! Scripts for those rules of the refill policy on which a promise rests, and which random faults
+//! seldom put to the test: turns on the wait list, reused pages, and what a sweep has found.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join, join_all};
+use keelring_protocol::Policy;
+
+use super::ordeals::{grab_all, ordeal};
+use crate::Outcome;
+use crate::checker::REFUSAL_LIMIT;
+use crate::client::Client;
+use crate::executor::ms;
+use crate::rng::Rng;
+use crate::scenario::Scenario;
+use crate::world::World;
+
+/// The seeds after which the scripts repeat, with other details.
+pub(super) const COUNT: u64 = 6;
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let rng = Rng::new(seed);
+    let pool = |pages, batch| Scenario {
+        drift: rng.percent(50),
+        clients: 0,
+        ..Scenario::calm(seed, pages, batch, rng.pick(&[1, 2]), 16)
+    };
+    match seed % COUNT {
+        0 => ordeal(pool(64, 8), traced, async |world| newcomer(world, |list| list).await),
+        // Others have skipped the newcomer, and waiters that were skipped have left all the same.
+        1 => ordeal(pool(64, 8), traced, async |world| newcomer(world, |[n, _]| [n, n]).await),
+        2 => {
+            ordeal(pool(64, 8), traced, async |world| newcomer(world, |[n, _]| [n, n + 999]).await)
+        }
+        3 => {
+            let mut scenario = pool(2_048, 1_024);
+            scenario.geometry.segment_len = 8_192;
+            ordeal(scenario, traced, one_batch_for_eight)
+        }
+        4 => ordeal(pool(1_024, 4), traced, reused_page),
+        _ => ordeal(pool(64, 8), traced, expired_finding),
+    }
+}
+
+/// Keeps asking for one page, which must come within `limit`.
+async fn ask(client: &Client, limit: Duration) {
+    let (world, until) = (client.world(), client.world().now() + limit);
+    while client.grab(1, ms(5)).await.is_err() {
+        if world.now() > until {
+            return world.fail("starved", format!("{} got no page in {limit:?}", client.process));
+        }
+        world.sleep(ms(5)).await;
+    }
+}
+
+/// A client has the whole pool, and a newcomer waits. Then the wait list's counters `change`, and the
+/// holder begins to return pages that its other workers are waiting for. The newcomer must get one.
+async fn newcomer(world: &Rc<World>, change: fn([u64; 2]) -> [u64; 2]) {
+    let holder = Client::start(world, Policy::default());
+    let mut pages = grab_all(&holder).await;
+    let newcomer = Client::start(world, Policy::default());
+    let recycle = async {
+        world.sleep(ms(500)).await;
+        let (node, list) = (&world.node, world.node.layout.wait_list());
+        let [joined, left] = change([node.word(list), node.word(list + 8)]);
+        node.set_word(list, joined);
+        node.set_word(list + 8, left);
+        world.sleep(ms(500)).await;
+        for _ in 0..1_000 {
+            let give_back = async {
+                world.sleep(ms(1)).await;
+                holder.give_back(&pages.split_off(pages.len().saturating_sub(1)));
+            };
+            let (page, ()) = join(holder.grab(1, ms(100)), give_back).await;
+            pages.extend(page.unwrap_or_default());
+        }
+    };
+    join(ask(&newcomer, ms(2_000)), recycle).await;
+}
+
+/// Eight clients wait at an empty ring, which then gets one batch. That must serve them all.
+async fn one_batch_for_eight(world: &Rc<World>) {
+    let holder = Client::start(world, Policy::PLAIN);
+    let pages = grab_all(&holder).await;
+    let waiters = [(); 8].map(|()| Client::start(world, Policy::default()));
+    let give_back = async {
+        world.sleep(ms(500)).await;
+        holder.give_back(&pages[..1_024]);
+    };
+    join(join_all(waiters.iter().map(|client| ask(client, ms(1_500)))), give_back).await;
+}
+
+/// A client reuses a page for which no worker has a use. The checker wants it in the ring in time.
+async fn reused_page(world: &Rc<World>) {
+    let client = Client::start(world, Policy::default().with_reuse(true));
+    world.sleep(ms(1_000) + world.rng.up_to(ms(500))).await;
+    let pages = client.grab(1, REFUSAL_LIMIT).await.unwrap_or_default();
+    client.give_back(&pages);
+    world.sleep(ms(2_000)).await;
+    if client.cache.counters().reused.get() > 0 {
+        world.count_fault("idle_page_reused");
+    }
+}
+
+/// The heads have passed every batch. A client's sweep finds them all, and the client takes one.
+/// When it needs another, that finding has expired, and must not keep it from a new sweep.
+async fn expired_finding(world: &Rc<World>) {
+    let (node, geometry) = (&world.node, world.scenario.geometry);
+    for lane in 0..geometry.lanes {
+        node.set_word(node.layout.head(lane), node.word(node.layout.tail(lane)));
+    }
+    let client = Client::start(world, Policy::PLAIN);
+    for _ in 0..3 {
+        if let Err(refusal) = client.grab(geometry.batch as usize, ms(1_000)).await {
+            world.fail("late_return", format!("{refusal:?}, although the ring has batches"));
+        }
+        world.sleep(ms(1_000)).await;
+    }
+}
