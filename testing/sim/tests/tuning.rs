@@ -16,12 +16,11 @@ static DRY: LazyLock<Figures> = LazyLock::new(|| measure(crowd_at_a_dry_ring()))
 static DRY_AND_UNEVEN: LazyLock<Figures> =
     LazyLock::new(|| measure(Model { jitter: Duration::from_millis(2), ..crowd_at_a_dry_ring() }));
 
-/// 80 clients in a pool of which 98% is held.
-static SCARCE: LazyLock<Figures> = LazyLock::new(|| measure(small("scarce")));
-
-/// 160 clients, of which ten have most of the load, in a pool of which 95% is held.
-static HOT: LazyLock<Figures> =
-    LazyLock::new(|| measure(Model { held_share: 0.95, ..case("hot") }.shrunk(4).scaled(16)));
+/// The same with round trips of 10 ms, so that many batches are being given at any moment.
+static DRY_AND_FAR: LazyLock<Figures> = LazyLock::new(|| {
+    let (round_trip, length) = (Duration::from_millis(10), Duration::from_secs(3));
+    measure(Model { round_trip, length, ..crowd_at_a_dry_ring() })
+});
 
 fn case(name: &str) -> Model {
     Model::case(name).unwrap()
@@ -91,20 +90,10 @@ fn reserves_stay_within_four_percent_at_four_times_the_peak() {
 }
 
 #[test]
-fn small_reserves_are_refilled_before_they_run_out() {
-    expect("the percentage missed", 100.0 * SCARCE.miss_share, 0.02);
-}
-
-#[test]
-fn small_refills_share_their_round_trips() {
-    expect("the round trips a second", SCARCE.round_trips_per_s, 20_700.0);
-}
-
-#[test]
 fn a_large_fleet_in_a_nearly_full_pool_makes_few_round_trips() {
     let found = measure(brief(case("scarce")));
-    expect("the round trips a second", found.round_trips_per_s, 50_000.0);
-    expect("the percentage refused", 100.0 * found.refused_share, 0.02);
+    expect("the round trips a second", found.round_trips_per_s, 25_000.0);
+    expect("the percentage missed", 100.0 * found.miss_share, 0.02);
 }
 
 #[test]
@@ -125,18 +114,46 @@ fn a_steady_load_trims_hardly_a_page() {
 }
 
 #[test]
+fn bursts_from_idle_find_pages_at_hand() {
+    let far = Model { round_trip: Duration::from_millis(2), ..case("bursts") };
+    expect("the percentage missed", 100.0 * measure(far.shrunk(16).scaled(16)).miss_share, 0.1);
+}
+
+#[test]
+fn large_grabs_are_served_from_the_ring() {
+    let found = measure(case("large").shrunk(16).scaled(16));
+    expect("the percentage reused", 100.0 * found.reused_per_s / found.pages_per_s, 10.0);
+    expect("the percentage missed", 100.0 * found.miss_share, 0.1);
+}
+
+#[test]
+fn a_lossy_server_gets_no_grab_refused_and_the_rings_carry_most_returns() {
+    let found = measure(case("lossy").shrunk(16).scaled(16));
+    expect("the percentage reused", 100.0 * found.reused_per_s / found.pages_per_s, 32.0);
+    expect("the percentage refused", 100.0 * found.refused_share, 0.005);
+}
+
+#[test]
+fn a_taker_that_loses_a_race_draws_again() {
+    let found =
+        measure(Model { jitter: Duration::from_millis(2), ..crowd_at_a_dry_ring() }.shrunk(16));
+    expect("the percentage of slow refusals", 100.0 * found.slow_refusal_share, 1.2);
+}
+
+#[test]
 fn a_silent_server_gets_no_grab_refused() {
     expect("the percentage refused", 100.0 * measure(small("silent")).refused_share, 0.005);
 }
 
 #[test]
 fn hot_clients_do_not_catch_up_with_unfinished_slots() {
-    expect("the percentage refused", 100.0 * HOT.refused_share, 0.005);
+    let found = measure(Model { held_share: 0.95, ..case("hot") }.shrunk(4).scaled(16));
+    expect("the percentage refused", 100.0 * found.refused_share, 0.005);
 }
 
 #[test]
 fn a_taker_that_was_too_early_comes_back_with_its_ticket() {
-    expect("the round trips a second", HOT.round_trips_per_s, 13_050.0);
+    expect("the sweeps a second that find a batch", DRY_AND_UNEVEN.skip_finds_per_s, 240.0);
 }
 
 #[test]
@@ -156,13 +173,12 @@ fn few_of_a_crowd_sweep_a_dry_ring() {
 
 #[test]
 fn batches_that_are_still_being_given_do_not_hide_a_dry_ring() {
-    let found = measure(Model { round_trip: Duration::from_millis(2), ..crowd_at_a_dry_ring() });
-    expect("the percentage of slow refusals", 100.0 * found.slow_refusal_share, 3.0);
+    expect("the megabytes a second", DRY_AND_FAR.bytes_per_s / 1e6, 19.5);
 }
 
 #[test]
 fn heads_do_not_run_past_the_tails_of_a_dry_ring() {
-    expect("the megabytes a second", DRY_AND_UNEVEN.bytes_per_s / 1e6, 16.7);
+    expect("the megabytes a second", DRY_AND_FAR.bytes_per_s / 1e6, 21.0);
 }
 
 #[test]

@@ -20,7 +20,7 @@ use crate::world::World;
 use crate::{Outcome, fleet, lifecycle};
 
 /// The seeds after which the runs repeat, with other details.
-pub(super) const COUNT: u64 = 54;
+pub(super) const COUNT: u64 = 56;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let pool = |clients, wardens, seats| Scenario {
@@ -49,7 +49,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         8 => ordeal(pool(0, 1, 24), traced, endless_troubles),
         9 => ordeal(pool(12, 1, 16), traced, troubled_bystanders),
         // Whether the survivor needs the suspicion depends on its phase, so this one is run more often.
-        10 | 21.. => ordeal(pool(60, 0, 64), traced, deaths_in_two_waves),
+        10 | 21..27 => ordeal(pool(60, 0, 64), traced, deaths_in_two_waves),
         11 => ordeal(pool(0, 0, 400), traced, short_lived_fleet),
         12 => ordeal(pool(6, 1, 8), traced, slow_links),
         13 => ordeal(pool(0, 1, 12), traced, late_renewal),
@@ -60,6 +60,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             ordeal(scenario, traced, slow_reclaimer)
         }
         20 => ordeal(pool(1, 1, 4), traced, crash_loop_seen_only_by_a_warden),
+        // Several wardens in a row are let in, which must not look like the end of the queue.
+        27 => ordeal(pool(32, 16, 64), traced, slow_admission),
         // The network drops some of a broken session's verbs, so this one is run more often.
         _ => {
             let exact =

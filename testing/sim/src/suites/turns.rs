@@ -91,15 +91,21 @@ async fn one_batch_for_eight(world: &Rc<World>) {
     join(join_all(waiters.iter().map(|client| ask(client, ms(1_500)))), give_back).await;
 }
 
-/// A client reuses a page for which no worker has a use. The checker wants it in the ring in time.
+/// A client reuses a page for which no worker has a use. Within a second that page must leave,
+/// and so must the pages ahead of it in the reserve.
 async fn reused_page(world: &Rc<World>) {
     let client = Client::start(world, Policy::default().with_reuse(true));
     world.sleep(ms(1_000) + world.rng.up_to(ms(500))).await;
     let pages = client.grab(1, REFUSAL_LIMIT).await.unwrap_or_default();
+    let trimmed = || world.counts.borrow().trimmed;
+    let due = trimmed() + client.cache.levels(0).reserved + 1;
     client.give_back(&pages);
-    world.sleep(ms(2_000)).await;
+    world.sleep(ms(1_000)).await;
     if client.cache.counters().reused.get() > 0 {
         world.count_fault("idle_page_reused");
+        if trimmed() < due {
+            world.fail("late_return", format!("{} still has the page it reused", client.process));
+        }
     }
 }
 

@@ -93,7 +93,9 @@ fn a_grab_for_one_server_gets_that_servers_returns() {
     let mut client = Client::new(STOCKED);
     (client.stock(1).pushed, client.stock(0).wanted) = (client.window().size as u64, 7);
     assert_eq!(client.review().wake_after_returns, 0);
+    client.fail(0);
     assert_eq!(reuses(&mut client, PLENTY), 7);
+    assert!(client.source(0).searches_at() <= client.now, "its next grab need not back off");
 }
 
 #[test]
