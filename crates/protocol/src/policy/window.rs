@@ -45,9 +45,6 @@ pub(super) struct Window {
     /// so if refills would be both small and frequent, because the pool is nearly full or the fleet
     /// is very large. Such refills would cost more round trips than the servers can answer.
     pub reuses_first: bool,
-    /// Whether workers use up a refill in less than a tick. Such a client visits its servers in turn,
-    /// whenever it needs pages, and makes no further visits at its ticks.
-    pub is_busy: bool,
     /// The size of a batch.
     pub batch: usize,
     /// The pages that the rings can spare. With none, the rings are *dry*.
@@ -78,7 +75,6 @@ impl Window {
             low: 0,
             reuse_below: 0,
             reuses_first: policy.reuse,
-            is_busy: false,
             batch,
             spare,
             clients,
@@ -109,8 +105,6 @@ impl Window {
         window.size = size.min(load.allowance);
         window.low = low.min(load.allowance.div_ceil(2));
         window.reuses_first |= is_outpaced;
-        window.is_busy =
-            !window.reuses_first && pages_in(RENEWAL.as_secs_f64()) > size.max(batch * servers) / 2;
         let late = (low / 2).max(large.saturating_sub(load.largest));
         window.reuse_below = if window.reuses_first { window.low } else { late.min(window.low) };
         window

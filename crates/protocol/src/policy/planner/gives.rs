@@ -16,13 +16,11 @@ impl Planner {
         let dry_linger = (window.spare == 0).then(|| visit_period(window.clients));
         let linger = self.policy.linger.min(dry_linger.unwrap_or(self.policy.linger));
         let (tick_at, mut has_returns) = (self.tick_at, false);
-        let is_busy = window.is_busy;
         let large = 2 * MOVES_MAX * window.batch;
         for source in self.sources_mut() {
             let Source { stock, work, .. } = source;
             let due_at = stock.outbox_since + linger;
-            let joins_tick =
-                is_tick && !is_busy && (due_at <= tick_at || stock.outbox >= window.batch);
+            let joins_tick = is_tick && (due_at <= tick_at || stock.outbox >= window.batch);
             let is_due = stock.is_flushing || now >= due_at || joins_tick || stock.outbox >= large;
             work.gives = stock.outbox > 0 && (work.gives || is_due);
             if stock.outbox > 0 && !work.gives {

@@ -76,12 +76,7 @@ impl Planner {
         };
         let in_window = level(self, |source| source.is_prompt);
         let is_urgent = in_window < window.low.max(wanted);
-        let is_visiting = if window.is_busy {
-            self.sources().any(|at| at.work.gives && at.work.quota == 0)
-        } else {
-            is_tick
-        };
-        if is_urgent || is_visiting && !window.reuses_first {
+        if is_urgent || is_tick && !window.reuses_first {
             let goal = self.goal(review);
             let missing =
                 goal.saturating_sub(in_window + if is_urgent { 0 } else { window.batch / 2 });
@@ -112,9 +107,7 @@ impl Planner {
         let need = |source: &&mut Source| {
             let (part, level) = (Self::part_of(goal, source, &window), source.level());
             let is_visited = source.work.gives || source.work.quota > 0;
-            let most = if window.is_busy { 3 * part } else { 2 * part };
-            let turn = if window.is_busy && level < most { source.stock.outbox as i64 } else { 0 };
-            (is_visited && level < most, turn + part as i64 - level as i64)
+            (is_visited && level < 2 * part, part as i64 - level as i64)
         };
         while pages > 0
             && let Some(source) = self.sources_mut().filter(has_batch).max_by_key(need)
