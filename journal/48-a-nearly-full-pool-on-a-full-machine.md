@@ -87,7 +87,7 @@ It gained nothing in the step, and it did harm beside a slow server. We did not 
   The simulator's checker requires that, and the planted bug `flush-forgets-reused` shows that it does.
   A reviewer found two gaps in the first version. A reused page that was being trimmed was in neither the reserve nor the outbox, and a flush now waits for such pages.
   A reused page can also lie in another thread's grab, which then fails. A flush would have to wait for that thread, so the promise now counts that page as grabbed.
-- In a dry pool, clients that return pages are served before clients that do not. A dry ring still gets each outbox at each tick, so nobody is shut out.
+- In a dry pool, clients that return pages are served before clients that do not. A dry ring still gets each outbox at each tick, so we believed that nobody is shut out. **That was wrong.** Beside 630 idle clients a newcomer got nothing for 5 s, and [the wait list](176-hungry-clients-take-turns.md) is the cure.
 
 ## Wrong guesses
 
