@@ -1,6 +1,6 @@
 # A client draws at most four tickets ahead
 
-**Status:** adopted, in `crates/protocol/src/ring/ticket.rs` and `driver/search.rs`.
+**Status:** superseded by [decision 175](175-one-window.md). It was adopted, in `crates/protocol/src/ring/ticket.rs` and `driver/search.rs`.
 
 ## The problem
 

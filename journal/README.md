@@ -63,18 +63,20 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 30 | [Each block of memory is freed by the thread that made it](30-each-side-frees-its-own-memory.md) | superseded by 40 and 76 |
 | 31 | [Fewer, larger transactions for a wide fleet](31-fewer-larger-transactions.md) | partly superseded by 41 |
 | 40 | [One cache, with no state in the workers](40-one-cache-with-no-state-in-the-workers.md) | stands |
-| 41 | [One budget for the reserves](41-one-budget-for-the-reserves.md) | stands |
+| 41 | [One budget for the reserves](41-one-budget-for-the-reserves.md) | superseded by 175 |
 | 42 | [The background thread outranks the workers](42-the-background-thread-outranks-the-workers.md) | stands |
-| 43 | [A dry ring is visited at a fixed rate](43-a-dry-ring-is-visited-at-a-fixed-rate.md) | stands |
+| 43 | [A dry ring is visited at a fixed rate](43-a-dry-ring-is-visited-at-a-fixed-rate.md) | amended by 176 |
 | 44 | [A server that is late with a reply is suspect](44-a-late-server-is-suspect.md) | stands |
 | 45 | [Measure the policy in virtual time](45-a-model-of-the-policy.md) | stands |
 | 46 | [Every tuning number has a test that fails without it](46-every-number-has-a-test.md) | stands |
 | 47 | [Check the cache with loom, with rivals, and with planted bugs](47-checking-the-cache.md) | stands |
-| 48 | [A client that the ring cannot keep up with reuses its own returns](48-a-nearly-full-pool-on-a-full-machine.md) | stands |
-| 49 | [A client draws at most four tickets ahead](49-tickets-drawn-ahead-hid-the-free-pages.md) | stands |
-| 90 | [A refill stays owed until a server can be asked](90-a-slow-server-is-still-asked-for-pages.md) | stands |
-| 91 | [Bulk returns take turns, and a surge doubles the refill](91-bulk-returns-take-turns.md) | stands |
+| 48 | [A client that the ring cannot keep up with reuses its own returns](48-a-nearly-full-pool-on-a-full-machine.md) | amended by 175 and 176 |
+| 49 | [A client draws at most four tickets ahead](49-tickets-drawn-ahead-hid-the-free-pages.md) | superseded by 175 |
+| 90 | [A refill stays owed until a server can be asked](90-a-slow-server-is-still-asked-for-pages.md) | superseded by 175 |
+| 91 | [Bulk returns take turns, and a surge doubles the refill](91-bulk-returns-take-turns.md) | superseded by 175 |
 | 92 | [A waiting transfer wakes ten times a second](92-a-waiting-transfer-wakes-seldom.md) | stands |
+| 175 | [A client keeps its window full](175-one-window.md) | stands |
+| 176 | [Hungry clients take turns on a wait list](176-hungry-clients-take-turns.md) | stands |
 | 76 | [Heap headroom for the background thread](76-heap-headroom-for-the-background-thread.md) | stands |
 
 ## Reading and writing pages
@@ -207,6 +209,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [main-job-before.md](runs/main-job-before.md) | Uneven traffic, before the cache was rewritten |
 | [many-machines.md](runs/many-machines.md) | Real networks and real partitions |
 | [review-of-changed-tests.md](runs/review-of-changed-tests.md) | The same review for the tests and checkers that changed after f0d1979 |
+| [window-on-32-machines.md](runs/window-on-32-machines.md) | Every run of the new refill policy on real machines |
 | [simulator.md](runs/simulator.md) | Millions of seeds, and cold grabs in simulated time |
 | [links/](runs/links/) | Transfers over real TCP on full and lossy links, and the program of decision 134 |
 | [rdma/](runs/rdma/) | Loads that were run on the stand-in for a NIC |
