@@ -53,10 +53,11 @@ and the ticks brought no further visits.
 |---|---|---|
 | Round trips a second at the peak | 48,000 | 36,000 |
 | Background cores at the peak | 7.9 | 7.6 |
-| Refused in `bursts`, % | 0.006 | 0.10 |
-| Refused in `stages`, % | 0.000 | 0.14 |
+| Refused in `bursts`, % | 0.006 on quiet machines, 0.51 on these | 0.10 |
+| Refused in `stages`, % | 0.000 on quiet machines, 0.47 on these | 0.14 |
 
-The figures for `bursts` and `stages` in the first column are from another set of machines. The model showed no miss for either design in `stages`, because its processors are infinitely fast.
+We dropped this variant for its refusals, when we had only the figures from the quiet machines beside it. **That comparison was unfair.** The host of one of these servers stole up to a third of its processor time, and the
+design that we kept later refused more on the same machines. So the variant deserves another trial, in turn.
 A quarter fewer round trips saved only 4% of the processor time, so the background's cost is mostly for each page, and not for each round trip. That was against [our estimate](165-what-the-background-thread-pays-for.md).
 
 **Filling the whole window from returns** (`X=bridge=0` in 74399f5). Returns now refill the reserves only up to the low watermark. At 38 M pages/s the ring carried 31 to 37 M with the whole window, and 36 M now. That is within the noise,

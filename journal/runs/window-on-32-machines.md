@@ -1,0 +1,1 @@
+# The refill policy on 32 machines
