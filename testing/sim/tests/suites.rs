@@ -77,6 +77,7 @@ fn coincidences_that_take_millions_of_seeds_break_no_promise() {
     let report = passes("coincidences");
     assert!(report.faults.contains_key("stray_claim"), "no claim outlived its seat");
     assert!(report.branches["ShareUsedUp"] > 0, "no client used up its share of the quarantine");
+    assert!(report.faults.contains_key("put_back_at_empty_ring"), "no grab was raced in time");
     assert!(report.faults["grab_beside_dead_reserve"] > 1_000, "the dead server left no reserve");
 }
 

@@ -53,7 +53,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         7 => ordeal(unguarded(pool(8, 1, 8)), traced, stray_claim_and_a_death),
         8 => ordeal(unguarded(pool(8, 1, 1)), traced, frozen_joiner),
         9 => ordeal(preempting, traced, grabs_at_a_dead_server),
-        10 => ordeal(pool(2, 0, 4), traced, empty_after_a_failed_grab),
+        10 => ordeal(pool(3, 0, 4), traced, empty_after_a_failed_grab),
         _ => ordeal(preempting, traced, grabs_at_a_suspect),
     }
 }
@@ -221,11 +221,17 @@ async fn frozen_joiner(world: &Rc<World>) {
 /// thread, and puts the other back. That page is free.
 async fn empty_after_a_failed_grab(world: &Rc<World>) {
     let client = start_idler(world).await;
+    // A grab of more than the whole pool would be refused before any page is fetched.
+    _ = client.grab(1, ms(100)).await;
     _ = client.grab_anywhere(3..=3, ms(100)).await;
+    let was_proved_empty = client.cache.is_proved_empty(0);
     let (other, snatched) = (client.clone(), Rc::new(RefCell::new(Vec::new())));
     let hand = snatched.clone();
     let rival = Rc::new(move || hand.borrow_mut().extend(other.grab_at_once(1)));
     _ = client.grab_raced(2..=2, ms(0), Some(rival)).await;
+    if was_proved_empty && client.cache.counters().put_back.get() == 1 {
+        world.count_fault("put_back_at_empty_ring");
+    }
     if snatched.borrow().len() == 1 && client.grab(1, ms(0)).await == Err(Refusal::Empty) {
         world.fail("false_empty", "a page that no caller has seen was overlooked".into());
     }
