@@ -161,13 +161,19 @@ async fn raced_for_good(pool: &[Rc<World>]) {
 }
 
 /// A client has the whole pool. Whatever it returns it can grab again, and is not told "empty".
+/// That also holds beside a flush, which sends the page through the ring while the grab sweeps.
 async fn own_returns(world: &Rc<World>) {
     let client = start(std::slice::from_ref(world), Policy::default()).await;
     let mut pages = grab_all(&client).await;
-    for _ in 0..20 {
+    for round in 0..40 {
         world.sleep(world.rng.up_to(ms(500))).await;
         client.give_back(&[pages.swap_remove(0)]);
-        match client.grab(1, REFUSAL_LIMIT).await {
+        let flush = async {
+            if round >= 20 {
+                client.flush().await;
+            }
+        };
+        match join(flush, client.grab(1, REFUSAL_LIMIT)).await.1 {
             Ok(page) => pages.extend(page),
             Err(refusal) => world.fail("false_empty", format!("{refusal:?} after a return")),
         }
