@@ -3,7 +3,7 @@
 
 use std::path::Path;
 
-pub use keelring::{Client, Group, Page, ReadRange, WriteRange};
+pub use keelring::{Client, Group, ListedParcel as Listed, Page, ReadRange, WriteRange};
 use keelring::{Options, Pool};
 
 pub const NAME: &str = "the Rust API";

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use keelring::{Error, LeaseId, Options, Result};
 
-pub use self::parcels::Group;
+pub use self::parcels::{Group, Listed};
 use self::status::{answer, remember_leases};
 use self::sys::*;
 pub use self::transfers::{ReadRange, WriteRange};

@@ -8,6 +8,7 @@ use std::{ptr, slice};
 
 use keelring::{ParcelRef, Result};
 
+use super::status::lost_share;
 use super::sys::*;
 use super::{Client, Page, answer, give_back, into_handles, micros};
 
@@ -61,6 +62,12 @@ impl Client {
     }
 }
 
+type Lister = unsafe extern "C" fn(
+    *const keelring_group,
+    keelring_parcel_visitor,
+    *mut c_void,
+) -> keelring_status;
+
 impl Group {
     pub fn put(&self, key: &[u8], bytes: &[u8]) -> Result<ParcelRef> {
         let (key, key_len, mut made) = (key.as_ptr().cast(), key.len(), <_>::default());
@@ -91,6 +98,14 @@ impl Group {
     }
 
     pub fn list(&self) -> Result<Vec<Listed>> {
+        self.list_with(keelring_list_parcels)
+    }
+
+    pub fn list_surviving(&self) -> Result<Vec<Listed>> {
+        self.list_with(keelring_list_surviving_parcels)
+    }
+
+    fn list_with(&self, call: Lister) -> Result<Vec<Listed>> {
         unsafe extern "C" fn visit(
             list: *mut c_void,
             key: *const c_void,
@@ -103,9 +118,10 @@ impl Group {
             }
         }
         let mut list: Vec<Listed> = vec![];
-        let status =
-            unsafe { keelring_list_parcels(self.0.0, Some(visit), (&raw mut list).cast()) };
-        answer(status, &[]).map(|()| list)
+        match unsafe { call(self.0.0, Some(visit), (&raw mut list).cast()) } {
+            KEELRING_GONE => Err(lost_share()),
+            status => answer(status, &[]).map(|()| list),
+        }
     }
 
     pub fn close(&self) -> Result<()> {

@@ -52,12 +52,19 @@ pub fn answer(status: keelring_status, pages: &[keelring_page]) -> Result<()> {
     })
 }
 
+/// The server that the last error's message names.
+fn named_server() -> Option<u32> {
+    last_error().split("server ").nth(1)?.split(' ').next()?.parse().ok()
+}
+
+/// What `KEELRING_GONE` means when a list gives it.
+pub fn lost_share() -> Error {
+    let Some(server) = named_server() else { return undocumented(last_error()) };
+    Error::Parcel(ParcelError::PartlyLost { server: server as usize })
+}
+
 fn lost_lease(pages: &[keelring_page]) -> Error {
-    let message = last_error();
-    let number = message.split("server ").nth(1).and_then(|rest| rest.split(' ').next());
-    let Some(server) = number.and_then(|number| number.parse::<u32>().ok()) else {
-        return undocumented(message);
-    };
+    let Some(server) = named_server() else { return undocumented(last_error()) };
     let mut suspects = pages.iter().chain(newest_witnesses()).filter(|p| p.server == server);
     let lost = suspects.find(|&&page| unsafe { keelring_check(page) } == KEELRING_LEASE_LOST);
     let lease = LeaseId::from_raw(lost.map_or(u32::MAX - server, |page| page.lease));

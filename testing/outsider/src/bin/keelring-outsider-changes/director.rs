@@ -10,11 +10,11 @@ use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::{Result, bail, ensure};
-use keelring::Pool;
 use keelring::admin::Geometry;
+use keelring::{Error, ParcelError, Pool};
 use rustix::process::Signal;
 
-use crate::api::Client;
+use crate::api::{Client, Group, Listed};
 use crate::client::{self, Worker};
 use crate::process::{Process, address};
 use crate::proxy::{Cut, Proxy};
@@ -428,12 +428,26 @@ impl World {
         self.command(&format!("server add {} --force {}", self.addresses[server], shape()))
     }
 
+    /// Lists a group. A whole list may be refused only for a server that has lost its memory, and the
+    /// parcels that survived must then be listed all the same.
+    fn list(&self, group: &Group) -> keelring::Result<Vec<Listed>> {
+        let has_lost = |server| {
+            self.notes.lock().unwrap().iter().any(|note| note.what == What::MemoryLost(server))
+        };
+        match group.list() {
+            Err(Error::Parcel(ParcelError::PartlyLost { server })) if has_lost(server) => {
+                group.list_surviving()
+            }
+            listed => listed,
+        }
+    }
+
     /// Reads every parcel that the lasting group lists, and perhaps frees it.
     fn check_parcels(&self, own: &Client, free: bool) -> Result<Vec<u64>> {
         let worker = Worker::new(own, &self.directory, DIRECTOR)?;
         let end = now() + 30 * SECOND;
         let listed = loop {
-            match client::join(own, 0).and_then(|group| group.list()) {
+            match client::join(own, 0).and_then(|group| self.list(&group)) {
                 Ok(listed) => break listed,
                 Err(error) => ensure!(now() < end, "no list for 30 s: {error}"),
             }
