@@ -78,6 +78,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 175 | [A client keeps its window full](175-one-window.md) | stands |
 | 176 | [Hungry clients take turns on a wait list](176-hungry-clients-take-turns.md) | stands |
 | 76 | [Heap headroom for the background thread](76-heap-headroom-for-the-background-thread.md) | stands |
+| 179 | [Every rule of the policy has a test that fails without it](179-every-rule-has-a-test.md) | stands |
 
 ## Reading and writing pages
 
