@@ -76,9 +76,9 @@ impl Group {
         Ok(from_c(&made))
     }
 
-    pub fn seal(&self, key: &[u8], pages: Vec<Page>, len: u64) -> Result<ParcelRef> {
+    pub fn seal(&self, key: &[u8], pages: &mut Vec<Page>, len: u64) -> Result<ParcelRef> {
         let (key, key_len, mut made) = (key.as_ptr().cast(), key.len(), <_>::default());
-        let pages = into_handles(pages);
+        let pages = into_handles(std::mem::take(pages));
         let status = unsafe {
             keelring_seal_pages(self.0.0, key, key_len, pages.as_ptr(), pages.len(), len, &mut made)
         };
