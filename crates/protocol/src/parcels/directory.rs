@@ -160,6 +160,17 @@ pub(super) fn quarantined(conn: &Connection, word: GroupWord) -> GroupWord {
     word.becoming(GroupState::Quarantined, time)
 }
 
+/// The live entry to take among those that `will_do`. An entry that belongs to a group comes before
+/// an entry with an empty record, which a member leaves while it cannot reach its own group. To take
+/// the empty entry would start a second group beside the first, and those two could never become one.
+pub(super) fn choose<'a>(
+    namesakes: impl IntoIterator<Item = &'a Namesake>,
+    will_do: impl Fn(&Namesake) -> bool,
+) -> Option<&'a Namesake> {
+    let fit = namesakes.into_iter().filter(|at| at.is_live() && will_do(at));
+    fit.min_by_key(|at| at.record.is_empty())
+}
+
 /// Finds a live entry of this name that `will_do`, or creates one that has so much `time`. `None`
 /// means that the name's buckets are full.
 pub(super) async fn find_or_create(
@@ -172,7 +183,7 @@ pub(super) async fn find_or_create(
     loop {
         let posted_at = conn.now();
         let Lookup { namesakes, vacant, is_crowded, opened } = look_up(conn, name).await?;
-        if let Some(found) = namesakes.iter().find(|at| at.is_live() && will_do(at)) {
+        if let Some(found) = choose(&namesakes, &will_do) {
             return Ok(Some(found.clone()));
         }
         let (waited, wait) =
@@ -246,6 +257,22 @@ async fn create(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::layout::{Geometry, Layout};
+
+    #[test]
+    fn an_entry_of_a_group_is_chosen_before_an_empty_entry_wherever_it_lies() {
+        let word = GroupWord::from_word(0).becoming(GroupState::Live, NAMESAKE_WAIT);
+        let [empty, mut linked] = [0, 1].map(|number| Namesake {
+            entry: Entry { number, word, count: 0 },
+            record: GroupRecord::default(),
+            words: Vec::new(),
+        });
+        linked.record.0[0] = Some(Layout::new(Geometry::new(64), 7).token(linked.entry.id()));
+        for namesakes in [[&empty, &linked], [&linked, &empty]] {
+            assert_eq!(choose(namesakes, |_| true).unwrap().entry.number, 1);
+            assert_eq!(choose(namesakes, |at| at.record.is_empty()).unwrap().entry.number, 0);
+        }
+    }
 
     #[test]
     fn a_name_keeps_its_buckets_as_levels_open_and_every_entry_is_in_some_bucket() {

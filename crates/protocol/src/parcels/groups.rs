@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures_util::future::{join_all, try_join};
 use futures_util::{StreamExt, stream};
 
-use super::directory::{Namesake, find_or_create, look_up};
+use super::directory::{Namesake, choose, find_or_create, look_up};
 use super::ending::{end, ended};
 use super::entries::{still_in, update};
 use super::member::{Member, renew};
@@ -288,12 +288,12 @@ impl Groups {
             !has_ended && !has_entry && (creates || !is_stranded) && !full.contains(&conn.server)
         });
         let additions = vacant.map(async |conn| {
-            let mut found = survey.found.iter().filter(|at| at.conn.server == conn.server);
-            let found = match found.find(|at| at.namesake.is_live() && will_do(&at.namesake)) {
+            let found = survey.found.iter().filter(|at| at.conn.server == conn.server);
+            let found = match choose(found.map(|at| &at.namesake), will_do) {
                 None if creates => {
                     find_or_create(conn, &member.name, member.time(conn), will_do).await
                 }
-                found => Ok(found.map(|at| at.namesake.clone())),
+                found => Ok(found.cloned()),
             };
             (conn.clone(), found)
         });
