@@ -3,14 +3,13 @@
 use std::convert::Infallible;
 
 use futures_util::future::try_join3;
-use keelring_verbs::WorkList;
 
 use super::pause_after;
 use super::watch::Watch;
 use crate::parcels::free_orphans;
 use crate::settings::{self, Settings};
 use crate::timing::RENEWAL;
-use crate::{Connection, Fault, Instant, Server};
+use crate::{Connection, Fault, Server};
 
 /// Watches a server's seats and reclaims the dead ones, for ever. A warden holds no seat.
 ///
@@ -31,12 +30,14 @@ pub async fn run_warden(
             Err(fault) => fault,
             Ok(conn) => {
                 on_change(None);
-                let mending = async {
-                    report_absence(&conn, absent_since).await?;
-                    mend(&conn, &exchange).await
+                let working = async {
+                    if let Some(since) = absent_since {
+                        watch.seats.report_absence(&conn, since).await?;
+                    }
+                    let (mending, freeing) = (mend(&conn, &exchange), free_orphans(&conn, &dial));
+                    try_join3(watch.run(&conn, None), mending, freeing).await
                 };
-                let Err(fault) =
-                    try_join3(watch.run(&conn, None), mending, free_orphans(&conn, &dial)).await;
+                let Err(fault) = working.await;
                 conn.session.end();
                 absent_since = Some(conn.now());
                 fault
@@ -45,15 +46,6 @@ pub async fn run_warden(
         on_change(Some(&fault));
         pause_after(server, &fault).await;
     }
-}
-
-/// Tells the failure detectors that the node is still letting in those whom it had kept out, as a
-/// client does when it resumes. They would otherwise take a warden's turn for the end of the queue.
-async fn report_absence(conn: &Connection, since: Option<Instant>) -> Result<(), Fault> {
-    let Some(since) = since else { return Ok(()) };
-    let mut work = WorkList::labelled("watch");
-    work.faa(conn.layout.absences(), (conn.now() - since).as_millis() as u64);
-    conn.post(work).await.map(drop)
 }
 
 /// Gives the server each change that it has missed, and replaces a copy that is corrupt.

@@ -11,7 +11,7 @@ use crate::{Connection, Fault};
 /// The watch over a server's seats and groups. It outlives sessions.
 #[derive(Default)]
 pub(super) struct Watch {
-    seats: FailureDetector,
+    pub seats: FailureDetector,
     groups: GroupWatcher,
 }
 

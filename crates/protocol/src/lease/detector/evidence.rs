@@ -81,6 +81,11 @@ impl ServiceHistory {
         if was_brief { counted - counted.div_f64(ADMISSION_SLOWDOWN) } else { Duration::ZERO }
     }
 
+    /// Hears that we have added so many milliseconds to the server's sum of absences ourselves.
+    pub fn leave_out(&mut self, absence: u64) {
+        self.absences = self.absences.map(|sum| sum.wrapping_add(absence));
+    }
+
     /// Takes in a scan that has just been answered. `lease` is the length of a client's lease.
     pub fn record_scan(&mut self, scan: Scan, now: Instant, lease: Duration) -> Evidence {
         let Scan { round_trip, absences, is_node_behind } = scan;

@@ -85,6 +85,18 @@ impl FailureDetector {
         }
     }
 
+    /// Tells the other failure detectors that the node is still letting in those whom it had kept
+    /// out, as a client does when it resumes. They would otherwise take a warden's turn for the end of
+    /// the queue. The warden's own return tells the warden nothing about that queue.
+    pub async fn report_absence(&mut self, conn: &Connection, since: Instant) -> Result<(), Fault> {
+        let absence = (conn.now() - since).as_millis() as u64;
+        let mut work = WorkList::labelled("watch");
+        work.faa(conn.layout.absences(), absence);
+        conn.post(work).await?;
+        self.history.leave_out(absence);
+        Ok(())
+    }
+
     /// Reads the window until it has stopped growing, and marks the words that are suspect.
     async fn scan(&mut self, conn: &Connection) -> Result<(), Fault> {
         self.read_window(conn).await?;
