@@ -96,6 +96,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 191 | [A Spark task does not wait to hear that the pool is full](191-a-task-does-not-wait-for-a-full-pool.md) | stands |
 | 192 | [Spark beside its own shuffle](192-spark-beside-its-own-shuffle.md) | several targets are missed |
 | 203 | [An independent attack on transfers, the store, leases and RDMA](203-second-look-at-transfers.md) | stands |
+| 192 | [Spark beside its own shuffle](192-spark-beside-its-own-shuffle.md) | stands |
+| 206 | [What the simulator found once the new refill policy had shifted its schedules](206-what-the-new-schedules-found.md) | stands |
 | 130 | [One word for the free channels, and no destructor on an I/O thread](130-one-word-for-the-free-channels.md) | stands |
 | 131 | [No deadline destroys shared progress, and a full link is not a dead one](131-no-deadline-destroys-shared-progress.md) | stands |
 | 132 | [Probe before calling a server silent](132-probe-before-calling-a-server-silent.md) | stands |

@@ -1,6 +1,7 @@
 //! Every fault between every two verbs of one small script, which takes every step that there is.
 
 use std::rc::Rc;
+use std::sync::OnceLock;
 
 use keelring_protocol::Policy;
 
@@ -15,7 +16,7 @@ use crate::world::World;
 use crate::{Outcome, fleet, lifecycle};
 
 /// The faults, and whether the keep-alive is on.
-pub(super) const VARIANTS: [(Kind, u64, bool); 16] = [
+const VARIANTS: [(Kind, u64, bool); 16] = [
     (Kind::Crash, 0, true),
     (Kind::Pause, 2_000, true),
     (Kind::Pause, 5_000, true),
@@ -36,25 +37,53 @@ pub(super) const VARIANTS: [(Kind, u64, bool); 16] = [
 
 pub(super) const SPRUNG: &str = "crash_point";
 
-/// The number of seeds after which the script has no more places.
-pub(super) fn count() -> u64 {
-    let variants = VARIANTS.len() as u64;
-    let exists = |place: &u64| run(place * variants, false).counts.faults.contains_key(SPRUNG);
-    Vec::from_iter(0..1 << 14).partition_point(exists) as u64 * variants
+/// Every variant at every place of one script.
+pub(super) struct CrashPoints {
+    /// Runs the script with a fault at a place, with or without the keep-alive, and perhaps traced.
+    run_at: fn(usize, Injection, bool, bool) -> Outcome,
+    /// The script's places without the keep-alive and with it. Its own faults make the two differ.
+    places: OnceLock<[usize; 2]>,
 }
 
-pub(super) fn run(seed: u64, traced: bool) -> Outcome {
-    let (place, variant) = (seed as usize / VARIANTS.len(), seed as usize % VARIANTS.len());
-    let (kind, span, keep_alive) = VARIANTS[variant];
+impl CrashPoints {
+    pub const fn new(run_at: fn(usize, Injection, bool, bool) -> Outcome) -> CrashPoints {
+        CrashPoints { run_at, places: OnceLock::new() }
+    }
+
+    fn places(&self) -> [usize; 2] {
+        let count = |keep_alive| {
+            let crash = Injection { kind: Kind::Crash, span: ms(0) };
+            let exists = |&place: &usize| {
+                (self.run_at)(place, crash, keep_alive, false).counts.faults.contains_key(SPRUNG)
+            };
+            Vec::from_iter(0..1 << 14).partition_point(exists).max(1)
+        };
+        *self.places.get_or_init(|| [false, true].map(count))
+    }
+
+    /// The number of seeds after which the script has no more places in any variant.
+    pub fn count(&self) -> u64 {
+        let [without, with] = self.places();
+        (without.max(with) * VARIANTS.len()) as u64
+    }
+
+    /// A variant that has run out of places begins again.
+    pub fn run(&self, seed: u64, traced: bool) -> Outcome {
+        let (kind, span, keep_alive) = VARIANTS[seed as usize % VARIANTS.len()];
+        let place = seed as usize / VARIANTS.len() % self.places()[usize::from(keep_alive)];
+        (self.run_at)(place, Injection { kind, span: ms(span) }, keep_alive, traced)
+    }
+}
+
+pub(super) static OF_PAGES: CrashPoints = CrashPoints::new(run_at);
+
+fn run_at(place: usize, injection: Injection, keep_alive: bool, traced: bool) -> Outcome {
     let scenario = Scenario { keep_alive, ..Scenario::calm(1, 52, 2, 1, 5) };
     World::run(scenario, traced, async move |world| {
         lifecycle::supervise(world);
         let stage = world.clone();
         world.spawn(async move {
-            stage
-                .failpoints
-                .spring(Failpoint::after(place, Injection { kind, span: ms(span) }))
-                .await;
+            stage.failpoints.spring(Failpoint::after(place, injection)).await;
             stage.count_fault(SPRUNG);
         });
         script(world).await;

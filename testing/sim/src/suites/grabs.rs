@@ -33,6 +33,9 @@ const PATIENCE: Duration = ms(20_000);
 /// The longest that large grabs may keep a client from a single page.
 const STARVATION_MAX: Duration = ms(2_000);
 
+/// How often a raced grab loses its race, if it gets so many attempts.
+const RACES: usize = 3;
+
 /// Time for a few dozen round trips, and far less than any timer's period.
 const AT_ONCE: Duration = ms(3);
 
@@ -112,10 +115,21 @@ async fn two_large_grabs(pool: &[Rc<World>], count: usize) {
     }
 }
 
-/// Makes an exact grab, from which another thread snatches one page. That thread keeps the page.
+/// Makes an exact grab. At each of its first attempts to pop the pages, another thread snatches so
+/// many that one is lacking. That thread keeps the pages of its first race, and returns the others.
 async fn raced_grab(client: &Rc<Client>, count: usize) -> Option<Vec<Handle>> {
-    let (rival, has_raced) = (client.clone(), Cell::new(false));
-    let race = move || _ = (!has_raced.replace(true)).then(|| rival.grab_at_once(1));
+    let (rival, races) = (client.clone(), Cell::new(0));
+    let race = move || {
+        let earlier = races.replace(races.get() + 1);
+        if earlier < RACES {
+            let levels = rival.cache.server_numbers().map(|at| rival.cache.levels(at));
+            let reserved: u64 = levels.map(|levels| levels.reserved).sum();
+            let pages = rival.grab_at_once(reserved as usize + 1 - count);
+            if earlier > 0 {
+                rival.give_back_anywhere(&pages);
+            }
+        }
+    };
     client.grab_raced(count..=count, PATIENCE, Some(Rc::new(race))).await.ok()
 }
 

@@ -120,7 +120,7 @@ impl Suite {
     pub fn usual_seeds(self) -> u64 {
         match self {
             Suite::Storms => 4_000,
-            Suite::CrashPoints => crash_points::count(),
+            Suite::CrashPoints => crash_points::OF_PAGES.count(),
             Suite::Coincidences => 4 * coincidences::COUNT,
             Suite::Preemptions => 1_000,
             Suite::Ordeals => ordeals::COUNT,
@@ -134,7 +134,7 @@ impl Suite {
             Suite::Leases => leases::COUNT,
             Suite::Parcels => 2_000,
             Suite::Groups => groups::LAST.end,
-            Suite::Handovers => parcels::count_crash_points(),
+            Suite::Handovers => parcels::HANDOVERS.count(),
             Suite::Removals => 500,
             Suite::Operators => operators::SCRIPTED.end,
             Suite::Reboots => 300,
@@ -152,13 +152,13 @@ impl Suite {
     pub fn run(self, seed: u64, traced: bool) -> Outcome {
         match self {
             Suite::Storms => storms::run(seed, traced),
-            Suite::CrashPoints => crash_points::run(seed, traced),
+            Suite::CrashPoints => crash_points::OF_PAGES.run(seed, traced),
             Suite::Coincidences => coincidences::run(seed, traced),
             Suite::Preemptions => pools::run_with_preemptions(seed, traced),
             Suite::Ordeals => ordeals::run(seed, traced),
             Suite::Transfers => storms::run_with_stalled_workers(seed, traced),
             Suite::Parcels => parcels::run(seed, traced),
-            Suite::Handovers => parcels::run_crash_point(seed, traced),
+            Suite::Handovers => parcels::HANDOVERS.run(seed, traced),
             Suite::Groups => groups::run(seed, traced),
             Suite::Crowds => crowds::run(seed, traced),
             Suite::Operations => operations::run(seed, traced),

@@ -7,7 +7,7 @@ use futures_util::future::{join, join_all};
 use keelring_protocol::Policy;
 use keelring_protocol::layout::Geometry;
 
-use super::crash_points::{SPRUNG, VARIANTS};
+use super::crash_points::{CrashPoints, SPRUNG};
 use super::storms;
 use crate::client::Client;
 use crate::executor::ms;
@@ -117,23 +117,15 @@ async fn outsleep_an_entry(world: &Rc<World>) {
     lifecycle::conclude(world).await;
 }
 
-/// The number of seeds after which the script has no more places.
-pub(super) fn count_crash_points() -> u64 {
-    let variants = VARIANTS.len() as u64;
-    let exists =
-        |at: &u64| run_crash_point(at * variants, false).counts.faults.contains_key(SPRUNG);
-    Vec::from_iter(0..1 << 12).partition_point(exists) as u64 * variants
-}
+pub(super) static HANDOVERS: CrashPoints = CrashPoints::new(run_crash_point);
 
 /// One fault between two verbs on the first of two servers.
-pub(super) fn run_crash_point(seed: u64, traced: bool) -> Outcome {
-    let (place, variant) = (seed as usize / VARIANTS.len(), seed as usize % VARIANTS.len());
-    let (kind, span, keep_alive) = VARIANTS[variant];
+fn run_crash_point(place: usize, injection: Injection, keep_alive: bool, traced: bool) -> Outcome {
     let mut scenario = Scenario { keep_alive, ..Scenario::calm(1, 8, 2, 1, 8) };
     scenario.geometry.parcel_slots = 12;
     World::run_pool(vec![scenario; 2], traced, async move |pool| {
         pool.iter().for_each(lifecycle::supervise);
-        let (stage, injection) = (pool[0].clone(), Injection { kind, span: ms(span) });
+        let stage = pool[0].clone();
         pool[0].spawn(async move {
             let steps = [&PARCEL_STEPS[..], &ENDING_STEPS].concat();
             stage.failpoints.spring(Failpoint::after(place, injection).among(steps)).await;
