@@ -27,7 +27,21 @@ counted silence at a sixteenth. A brief session is cut to a sixteenth as well, s
 times as long. A warden now leaves its own report out. Two wardens, or a warden and a client that gets
 in each time, still slow each other down in that way. That errs toward keeping a lease.
 
-## Two faults of the tests
+## What fresh seeds found
+
+Each of these came up once in thousands of seeds, so none has a planted bug. The seeds are those of the day.
+
+- **A server that was added again stayed suspect for ever** (`operations` 800012183). The removed
+  server's driver had ended in the middle of a probe, and the probe stayed overdue. The client then
+  took no page from the new server. A driver now begins with no probe outstanding.
+- **A take went on drawing tickets after a confirmed return had begun** (`storms` 800024218, 800024777
+  and 800029568). A take that loses its races draws up to six times. It now asks before each draw.
+- **A take of one batch took two** (`delays` 92, `distances` 800014656). The READ of the first body had
+  overtaken its CAS, so the batch did not count as won, and the second READ came only after the next draw.
+- **A server that the runtime had declined came back as a lender** with the next change of the settings
+  (`pools` 800014360), so a drained pool was never called empty. The membership now remembers the choice.
+
+## Three faults of the tests
 
 - `grabs` counts the polls at which a raced grab waits. A raced grab used to wait with its pages, and
   was polled again with them. It now puts them back at once, so the count fell to 100 in 400 seeds. The
@@ -35,3 +49,5 @@ in each time, still slow each other down in that way. That errs toward keeping a
 - `crash-points` and `handovers` counted the script's places with the keep-alive only, but 7 of the 16
   variants run without it. One run struck 35 faults too few, which is 5 places in each of those 7. With
   more places instead of fewer, the last would have gone untested. Both kinds are now counted.
+- The check of confirmed returns allowed a process one merge at a time, but a process that reclaims two
+  seats has two (`operations` 800013551). Each merge now has its own allowance of one batch.

@@ -121,6 +121,6 @@ impl UndrivenServer {
 
     /// Makes the client do without this server.
     pub fn decline(self) {
-        self.client.refiller.set_draining(self.number, true);
+        self.client.membership.decline(self.number);
     }
 }

@@ -453,6 +453,11 @@ impl Refiller {
         (plan, returns)
     }
 
+    /// Whether a confirmed return keeps the client from the rings. One may have begun since the plan.
+    pub(crate) fn are_takes_paused(&self) -> bool {
+        self.cache.platform().now() < Instant(self.cache.takes_from.load(Relaxed))
+    }
+
     /// Waits until the server's driver may have work.
     pub fn work(&self, server: usize) -> impl Future<Output = ()> + Unpin {
         self.servers[server].work.notified()

@@ -45,6 +45,8 @@ pub(crate) struct Membership {
 #[derive(Default)]
 struct Member {
     is_driven: Cell<bool>,
+    /// Whether the runtime has chosen to do without this server.
+    is_declined: Cell<bool>,
     /// What the server's own settings word says in this session. It can be ahead of every copy that we have
     /// read, or behind them.
     own_state: Cell<ServerState>,
@@ -102,6 +104,12 @@ impl Membership {
         let mut members = addresses.iter().enumerate().filter(|(_, address)| !address.is_empty());
         let undriven = members.find(|(server, _)| !self.servers[*server].is_driven.replace(true));
         undriven.map(|(server, address)| (server, address.clone()))
+    }
+
+    /// Hears that the caller of [`take_undriven`](Self::take_undriven) starts no driver after all.
+    pub fn decline(&self, server: usize) {
+        self.servers[server].is_declined.set(true);
+        self.refiller.set_draining(server, true);
     }
 
     /// Waits until [`take_undriven`](Self::take_undriven) may have a server.
@@ -191,7 +199,8 @@ impl Membership {
 
     /// Whether the client may take pages from this server.
     pub(super) fn lends(&self, server: usize) -> bool {
-        self.servers[server].own_state.get() == ServerState::Active
+        !self.servers[server].is_declined.get()
+            && self.servers[server].own_state.get() == ServerState::Active
             && self.settings.borrow().server_state(server) == ServerState::Active
     }
 

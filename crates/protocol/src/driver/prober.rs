@@ -38,6 +38,8 @@ impl Prober {
         refiller: &Refiller,
         server: usize,
     ) -> Infallible {
+        // The driver of an earlier server with this number may have ended in the middle of a probe.
+        refiller.expect_probe(server, None);
         loop {
             refiller.probe_asked_for(server).await;
             let path = self.path.borrow().clone();

@@ -208,7 +208,8 @@ impl<'a> Service<'a> {
     async fn transact(&mut self, takes: Takes) -> Result<(), Fault> {
         let (conn, batches, leaving) = (self.conn, takes.len(), self.seat.leaving.len());
         let was_by_ticket = takes.by_ticket > 0;
-        self.seat.transact(conn, takes.by_ticket, takes.skipped).await?;
+        let is_paused = || self.refiller.are_takes_paused();
+        self.seat.transact(conn, takes.by_ticket, takes.skipped, Some(&is_paused)).await?;
         if leaving > 0 && self.seat.leaving.len() >= leaving {
             self.give_backoff.fail(conn.now(), conn.runtime.phase(), 1);
         } else {

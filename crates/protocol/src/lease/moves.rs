@@ -51,6 +51,7 @@ impl Seat {
         conn: &Connection,
         takes: usize,
         skipped_batches: Vec<SlotRef>,
+        is_called_off: Option<&dyn Fn() -> bool>,
     ) -> Result<bool, Fault> {
         let geometry = &conn.layout.geometry;
         let short = |leaving: &[u32]| !leaving.is_empty() && geometry.is_short(leaving.len());
@@ -71,6 +72,7 @@ impl Seat {
         let gives = gives.take(gives_max.min(most)).count();
         let request = Request {
             takes: takes.min(most),
+            is_called_off,
             skipped_batches,
             gives,
             short: short(&self.leaving),
@@ -82,7 +84,7 @@ impl Seat {
     async fn claim_and_commit(
         &mut self,
         conn: &Connection,
-        request: Request,
+        request: Request<'_>,
     ) -> Result<bool, Fault> {
         if !self.may_commit(conn).await? {
             return Ok(false);

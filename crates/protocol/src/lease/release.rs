@@ -59,7 +59,7 @@ impl Seat {
                 return self.finish(conn).await;
             }
             let held = self.ledger.held();
-            let moved = self.transact(conn, 0, Vec::new()).await?;
+            let moved = self.transact(conn, 0, Vec::new(), None).await?;
             if self.ledger.held() < held && self.lease.word().state == SeatState::Live {
                 conn.runtime.report(Event::Releasing);
             }

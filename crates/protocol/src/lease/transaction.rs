@@ -35,12 +35,11 @@ impl Transaction {
         &mut self,
         conn: &Connection,
         owner_tag: OwnerTag,
-        request: Request,
+        request: Request<'_>,
         corrupt: &mut Vec<SlotRef>,
     ) -> Result<(), Fault> {
         assert!(!self.has_claims() && !self.is_staged(), "the last transaction is still open");
         self.claims.acquire(conn, owner_tag, request, (&mut self.tickets, &mut self.due)).await?;
-        self.claims.read_again(conn).await?;
         self.let_go_of_unreadable(conn, corrupt).await
     }
 

@@ -13,10 +13,12 @@ use crate::{Branch, Connection, Fault, Instant};
 const TRIPS_MAX: usize = TICKET_TRIPS_MAX + 1 + EXTRA_TRIES as usize;
 
 /// The slots that a client would like to claim.
-#[derive(Debug, Default)]
-pub(crate) struct Request {
+#[derive(Default)]
+pub(crate) struct Request<'a> {
     /// How many FULL slots to find by ticket.
     pub takes: usize,
+    /// Says whether the takes have been called off. No more tickets are then drawn for them.
+    pub is_called_off: Option<&'a dyn Fn() -> bool>,
     /// FULL slots that a sweep has found already.
     pub skipped_batches: Vec<SlotRef>,
     /// How many EMPTY slots to find by ticket.
@@ -141,7 +143,7 @@ impl Claims {
         &mut self,
         conn: &Connection,
         owner_tag: OwnerTag,
-        request: Request,
+        request: Request<'_>,
         (at_hand, due): (&mut Tickets, &mut Vec<CasOp>),
     ) -> Result<(), Fault> {
         assert!(self.moves().next().is_none(), "the claims of one commit are made together");
@@ -168,6 +170,9 @@ impl Claims {
             if conn.now() > request.until {
                 break;
             }
+            if request.is_called_off.is_some_and(|is_called_off| is_called_off()) {
+                lacking.0 = 0;
+            }
             let mut work = WorkList::new();
             due.iter().for_each(|cas_op| cas_op.add_to(&mut work));
             let posted: Vec<_> = attempts.iter().map(|a| a.post(conn, &mut work)).collect();
@@ -183,6 +188,7 @@ impl Claims {
             self.in_doubt.clear();
             due.clear();
 
+            let unreadable = self.unreadable.len();
             attempts = (attempts.into_iter().zip(posted))
                 .filter_map(|(attempt, posted)| {
                     let found = self.apply(conn, attempt, posted, &replies)?;
@@ -202,6 +208,9 @@ impl Claims {
                 own.get_or_insert(ticket);
                 attempts.push(give(ticket));
             }
+
+            // A batch that is readable at the second look counts as won, or we would take one too many.
+            self.read_again(conn, unreadable).await?;
 
             // Some success in each direction is enough: the caller comes back for more. A taker that
             // has caught up with the givers draws no more, since it would only skip their batches.
@@ -241,17 +250,17 @@ impl Claims {
         None
     }
 
-    /// Reads the bodies that failed their checksums once more. The first READ may have overtaken
-    /// the CAS that claimed the slot, and have come before the giver's WRITE.
-    pub async fn read_again(&mut self, conn: &Connection) -> Result<(), Fault> {
-        if self.unreadable.is_empty() {
+    /// Reads the `unreadable` bodies from the `first` on once more. The earlier READ may have
+    /// overtaken the CAS that claimed the slot, and have come before the giver's WRITE.
+    async fn read_again(&mut self, conn: &Connection, first: usize) -> Result<(), Fault> {
+        if self.unreadable.len() == first {
             return Ok(());
         }
         let (layout, mut work) = (&conn.layout, WorkList::labelled("take.claim"));
         let read = |claim: &SlotRef| work.read(layout.body(claim.slot), layout.body_len());
-        let reads: Vec<_> = self.unreadable.iter().map(read).collect();
+        let reads: Vec<_> = self.unreadable[first..].iter().map(read).collect();
         let replies = conn.post(work).await?;
-        for (claim, read) in std::mem::take(&mut self.unreadable).into_iter().zip(reads) {
+        for (claim, read) in self.unreadable.split_off(first).into_iter().zip(reads) {
             match layout.decode_body(claim.slot, claim.word.stamp, replies.bytes(read)) {
                 Some(ids) => {
                     conn.took(Branch::BodyReadAgain);

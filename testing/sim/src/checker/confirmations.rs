@@ -46,14 +46,22 @@ impl Checker {
 
     /// Hears that a process begins or ends the merge of a short batch with one from the ring.
     pub fn merges(&mut self, who: &Process, begins: bool) -> Verdict {
-        self.merging.insert(who.id(), if begins { who.env.scenario.geometry.batch } else { 0 });
+        let (now, merges) = (who.env.now(), self.merging.entry(who.id()).or_default());
+        if begins {
+            // A merge that finds no batch reports no end.
+            merges.retain(|&(began, _)| now <= began + UNDER_WAY);
+            merges.push((now, who.env.scenario.geometry.batch));
+        } else if !merges.is_empty() {
+            merges.remove(0);
+        }
         Ok(())
     }
 
     /// Hears that a process has claimed a page from the ring.
     pub(super) fn claimed(&mut self, who: &Rc<Process>, page: usize) -> Verdict {
         // A merge is the only way in which a few pages can be given to a deep ring.
-        if let Some(left @ 1..) = self.merging.get_mut(&who.id()) {
+        let mut merges = self.merging.get_mut(&who.id()).into_iter().flatten();
+        if let Some((_, left)) = merges.find(|(_, left)| *left > 0) {
             *left -= 1;
             return Ok(());
         }

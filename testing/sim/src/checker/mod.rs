@@ -128,8 +128,9 @@ pub(crate) struct Checker {
     choked_at: Time,
     /// The confirmed returns that may still keep their clients from the ring.
     confirmations: Vec<confirmations::Confirmation>,
-    /// For each process that is merging a short batch, how many more pages that merge may claim.
-    merging: BTreeMap<ClientId, u32>,
+    /// For each process that is merging a short batch, when each of its merges began, and how many
+    /// more pages that merge may claim. A process has a merge for each seat that it is reclaiming.
+    merging: BTreeMap<ClientId, Vec<(Time, u32)>>,
     /// When faults struck reclaimers at work.
     setbacks: Vec<Time>,
     /// The last renewal of each seat that a client holds.
