@@ -92,6 +92,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 146 | [Only an error that reaches the user clears the notice of a lost lease](146-who-clears-the-notice.md) | stands |
 | 147 | [A parcel on one server, and a wait for a full pool that may be zero](147-one-server-and-no-wait.md) | stands |
 | 148 | [DataFusion and Dask carry on without the pool](148-engines-without-the-pool.md) | stands |
+| 149 | [A store takes a dry ring for a full server, and waits for no proof](149-a-dry-ring-is-a-full-server.md) | stands |
 | 190 | [Spark keeps its own writers and reader, and the driver decides what is lost](190-spark-keeps-its-writers.md) | stands |
 | 191 | [A Spark task does not wait to hear that the pool is full](191-a-task-does-not-wait-for-a-full-pool.md) | stands |
 | 192 | [Spark beside its own shuffle](192-spark-beside-its-own-shuffle.md) | several targets are missed |

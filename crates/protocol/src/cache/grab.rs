@@ -91,7 +91,8 @@ pub struct Grab<'a, P: Platform + ?Sized> {
 pub(crate) struct GiveUp {
     /// The grab waits until this time in any case.
     pub at: Instant,
-    /// A finding that had run out before this time is too old to count.
+    /// A ring counts as dry if it was so at any moment after this time. While other calls take and
+    /// return the last pages, the rings are seldom all dry at once.
     pub findings_from: Instant,
 }
 
@@ -179,7 +180,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
                 refusal => refusal,
             });
         } else if now >= began + self.deadline
-            || empty_since.is_some_and(|since| since >= began)
+            || self.gives_up.is_none() && empty_since.is_some_and(|since| since >= began)
             || is_first && cache.shortage.should_fail_fast(now, self.deadline)
         {
             self.leave_demand(lacking, began);
@@ -295,9 +296,8 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         // This comes first, so that any finding which is missed below wakes the grab.
         cache.shortage.is_watching_rings.store(true, SeqCst);
         let counts = |&at: &usize| self.servers() >> at & 1 == 1 && cache.is_valid(at, now);
-        let findings = cache.lenders().filter(counts).map(|at| &cache.servers[at].dry_until);
-        let first_to_end = findings.map(|until| until.load(SeqCst)).min();
-        first_to_end.is_some_and(|until| until != 0 && Instant(until) >= findings_from)
+        let mut servers = cache.lenders().filter(counts).peekable();
+        servers.peek().is_some() && servers.all(|at| cache.servers[at].was_dry_after(findings_from))
     }
 
     /// The most useful true reason for a refusal.

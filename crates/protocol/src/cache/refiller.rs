@@ -593,8 +593,11 @@ impl Refiller {
         let source = planner.source(server).filter(|_| is_dry);
         let until = source.map(|source| source.searches_at().max(cache.platform().now()));
         cache.servers[server].dry_until.store(until.map_or(0, |until| until.0), SeqCst);
-        if is_dry && cache.shortage.is_watching_rings.swap(false, SeqCst) {
-            cache.platform().wake_workers();
+        if is_dry {
+            cache.servers[server].dry_at.store(cache.platform().now().0, SeqCst);
+            if cache.shortage.is_watching_rings.swap(false, SeqCst) {
+                cache.platform().wake_workers();
+            }
         }
     }
 

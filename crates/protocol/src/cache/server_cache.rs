@@ -42,6 +42,8 @@ pub(super) struct ServerCache {
     /// If the last search found no batch for this client, when the next search may begin. Otherwise
     /// zero. Unlike an [`Availability`], this proves nothing of the pages that other clients have.
     pub dry_until: AtomicU64,
+    /// When a search last found no batch, whatever has happened since.
+    pub dry_at: AtomicU64,
     /// Whether the server is in the pool and is not being drained.
     pub lends: AtomicBool,
     /// The size of the server in pages, or zero before the first session.
@@ -95,6 +97,11 @@ impl ServerCache {
             2 => Availability::Corrupt(Instant(word >> 2)),
             _ => Availability::Unknown,
         }
+    }
+
+    /// Whether the ring is known to have been dry at some moment after `time`.
+    pub fn was_dry_after(&self, time: Instant) -> bool {
+        self.dry_until.load(SeqCst).max(self.dry_at.load(SeqCst)) > time.0
     }
 
     /// Voids the findings of all sweeps that have begun by `now`, finished or not.

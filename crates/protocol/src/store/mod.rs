@@ -167,6 +167,7 @@ impl<H: Host> Store<H> {
             let refusal = match self.host.grab(grab.giving_up(GiveUp { at, findings_from })).await {
                 Ok(more) => {
                     pages.extend(more);
+                    findings_from = self.now();
                     continue;
                 }
                 Err(Refusal::Empty) if !pages.is_empty() => Refusal::TooFew,
@@ -184,6 +185,9 @@ impl<H: Host> Store<H> {
             unasked |= self.host.cache().unreachable_lenders(self.now());
             let is_servers_fault = !matches!(refusal, Refusal::Contention | Refusal::OverLimit);
             let left = server.filter(|_| may_move && is_servers_fault);
+            // A call that has no pages to let others have does all its waiting in grabs. The policy
+            // may give back what it has gathered for a grab that is not there to take it.
+            let pauses = !pages.is_empty() || self.now() < began + deadline;
             if is_full || left.is_some() {
                 // Two chunks that each kept half of what is free would both fail.
                 self.put_back(pages);
@@ -197,7 +201,9 @@ impl<H: Host> Store<H> {
             if is_full {
                 let silent = std::mem::take(&mut unasked) & self.host.cache().may_have_room(began);
                 if self.now() < full_at {
-                    self.pause(full_at - self.now()).await;
+                    if pauses {
+                        self.pause(full_at - self.now()).await;
+                    }
                 } else if silent != 0 && self.home.is_none() && is_servers_fault {
                     // The pool is not full while a server that had room may be about to answer.
                     self.pause(Duration::MAX).await;
