@@ -11,7 +11,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import eventually, is_all_free
+from conftest import POOL_SIZE, eventually, is_all_free
 
 import keelring
 
@@ -50,8 +50,8 @@ with pytest.warns(RuntimeWarning, match="choose a smaller pool"):
 
 
 def test_errors_keep_their_type_when_pickled(client):
-    with pytest.raises(keelring.PoolFullError) as raised:
-        client.grab(10**6)
+    with client.grab(1), pytest.raises(keelring.PoolFullError) as raised:
+        client.grab(POOL_SIZE // keelring.PAGE_SIZE)
     copy = pickle.loads(pickle.dumps(raised.value))
     assert (type(copy), str(copy)) == (keelring.PoolFullError, str(raised.value))
 

@@ -98,7 +98,7 @@ def test_a_bad_range_changes_nothing(client):
 
 @pytest.mark.parametrize("count", [POOL_SIZE // PAGE_SIZE + 1, 2**40, 2**63])
 def test_a_grab_beyond_the_pool_takes_nothing(client, count):
-    with pytest.raises(keelring.PoolFullError):
+    with pytest.raises(keelring.InvalidError, match="the whole pool has only"):
         client.grab(count)
     assert len(client.grab(POOL_SIZE // PAGE_SIZE)) == POOL_SIZE // PAGE_SIZE
 

@@ -408,6 +408,16 @@ fn parcels_that_compete_for_the_last_pages_all_find_the_pool_full() {
 }
 
 #[test]
+fn a_parcel_that_is_larger_than_the_pool_finds_the_pool_full() {
+    let fixture = Fixture::new(1, small(66));
+    let client = fixture.client();
+    let group = client.join_group("job", HOUR).unwrap();
+    let hasty = StoreOptions::default().with_full_wait(Duration::ZERO);
+    let put = group.put_with(b"", &bytes(1, 700 * PAGE_SIZE), hasty);
+    assert!(put.as_ref().is_err_and(Error::is_full), "{put:?}");
+}
+
+#[test]
 fn many_ranges_are_read_together_and_each_fails_only_for_its_own_reason() {
     let mut fixture = Fixture::new(3, small(4_000));
     let options = Options::default().with_transfer_deadline(Duration::from_secs(4));

@@ -171,6 +171,8 @@ impl<H: Host> Store<H> {
                     continue;
                 }
                 Err(Refusal::Empty) if !pages.is_empty() => Refusal::TooFew,
+                // The caller did not choose the grab's size, and can fall back as at any full pool.
+                Err(Refusal::TooLarge(_)) => Refusal::TooFew,
                 Err(refusal) => refusal,
             };
             let is_full = match refusal {
