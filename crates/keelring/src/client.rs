@@ -286,16 +286,21 @@ impl Client {
         deadline: Duration,
     ) -> Result<()> {
         fork::check(self.number)?;
-        let (mut leases, mut stale) = ([None; SERVERS_MAX], None);
-        for page in pages {
-            if self.shared.holds(page.lease()) {
-                // If the server's lease changes meanwhile, the flush reports the older one as lost.
-                leases[page.server()].get_or_insert(page.lease().0);
-            } else {
-                stale.get_or_insert(page.lease());
+        let mut stale = None;
+        let drop_pages = || {
+            let mut leases = [None; SERVERS_MAX];
+            for page in pages {
+                if self.shared.holds(page.lease()) {
+                    // If the lease changes meanwhile, the flush reports the older one as lost.
+                    leases[page.server()].get_or_insert(page.lease().0);
+                } else {
+                    stale.get_or_insert(page.lease());
+                }
             }
-        }
-        self.flush_leases(leases.into_iter().flatten(), deadline)?;
+            leases.into_iter().flatten()
+        };
+        // The pages are dropped only once the flush has stopped this client's takes.
+        self.flush_leases(std::iter::once_with(drop_pages).flatten(), deadline)?;
         stale.map_or(Ok(()), |lease| self.shared.check(lease))
     }
 

@@ -59,6 +59,12 @@ pub const VISIT_GAP: Duration = Duration::from_millis(1);
 /// The longest back-off of a client that has few others ahead of it.
 pub const BACKOFF_MAX: Duration = Duration::from_nanos(RENEWAL.as_nanos() as u64 / 8);
 
+/// A refused grab's retry is expected for this long.
+pub const RETRY_GAP: Duration = Duration::from_nanos(RENEWAL.as_nanos() as u64 / 2);
+
+/// The longest that a retry is expected for, after a caller has shown that it retries slowly.
+pub const RETRY_GAP_MAX: Duration = Duration::from_secs(2);
+
 /// The most pages that a client keeps at its turn, if the ring has fewer batches than waiters. That
 /// is half of what promise 4 needs to be returned for each waiter.
 pub const RATION: usize = 128;

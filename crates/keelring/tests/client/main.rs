@@ -84,6 +84,23 @@ fn a_grab_that_is_larger_than_the_pool_is_an_error_whatever_its_deadline() {
 }
 
 #[test]
+fn a_confirmed_return_takes_nothing_back_while_it_still_hands_pages_in() {
+    let fixture = Fixture::new(1, small(1 << 16));
+    let (client, mut pages) = (fixture.client(), Vec::new());
+    client.grab_exact(1 << 16, TIMEOUT, &mut pages).unwrap();
+    let began = std::time::Instant::now();
+    let slowly = pages.into_iter().enumerate().map(|(at, page)| {
+        if at == 60_000 {
+            std::thread::sleep(Duration::from_millis(500));
+        }
+        page
+    });
+    client.return_confirmed(slowly, TIMEOUT).unwrap();
+    let stats = client.stats();
+    assert!(stats.reserved == 0 || began.elapsed() >= Duration::from_secs(1), "{stats:?}");
+}
+
+#[test]
 fn a_caller_that_never_waits_still_gets_pages() {
     let fixture = Fixture::new(2, small(1000));
     let options = Options::default().with_policy(Policy::PLAIN);

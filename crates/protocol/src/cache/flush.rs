@@ -22,9 +22,12 @@ pub struct Flush<'a, P: ?Sized> {
 
 impl<'a, P: Platform + ?Sized> Flush<'a, P> {
     /// Begins a flush of some leases, which are of different servers.
+    ///
+    /// The pause in takes begins before `leases` is read. A confirmed return hands its pages in
+    /// during that reading, so the client cannot take the first pages back before the last are in.
     pub fn new(cache: &'a Cache<P>, leases: impl IntoIterator<Item = u32>, until: Instant) -> Self {
         let mut flush = Flush { cache, until, servers: 0, requests: [(0, 0); SERVERS_MAX] };
-        cache.takes_from.store((cache.platform().now() + CONFIRMED_PAUSE).0, SeqCst);
+        cache.takes_from.fetch_max((cache.platform().now() + CONFIRMED_PAUSE).0, SeqCst);
         for lease in leases {
             let server = Handle::server_of(lease);
             flush.requests[server] = (lease, cache.servers[server].flushes.ask());

@@ -208,6 +208,7 @@ impl Refiller {
         let handed_out: u64 = cache.members().map(|(_, server)| server.handed_out()).sum();
         let demand = Demand {
             asked: handed_out + cache.shortage.refused.get(),
+            served: handed_out,
             waiting: cache.shortage.waiters.wanted(),
             refused: cache.shortage.waiters.take_refused(),
             largest: cache.shortage.waiters.take_largest(),

@@ -1,6 +1,7 @@
 //! The planner: one review decides what every server's driver takes and gives.
 
 mod gives;
+mod retry;
 mod reuse;
 mod takes;
 #[cfg(test)]
@@ -8,6 +9,7 @@ mod tests;
 mod trims;
 mod waits;
 
+use self::retry::Retry;
 use super::options::Policy;
 use super::rate::Rate;
 use super::source::{RingView, Source};
@@ -21,6 +23,8 @@ use crate::tuning::{LARGEST_MEMORY, OVERDUE_AFTER};
 pub(crate) struct Demand {
     /// The pages that grabs have ever got or been refused.
     pub asked: u64,
+    /// The pages that grabs have ever got.
+    pub served: u64,
     /// The pages that waiting grabs lack.
     pub waiting: usize,
     /// The largest grab that was refused since the last review.
@@ -96,13 +100,12 @@ pub(crate) struct Planner {
     demand: Rate,
     /// The largest recent grab.
     largest: Remembered,
-    /// The largest grab that was refused lately. Pages are fetched for its retry.
-    refused: Remembered,
+    refused: Retry,
     tick_at: Instant,
     /// When the reserved pages are next aged.
     age_at: Instant,
     /// Since when the reserves have had too few pages for any waiting grab while other clients
-    /// waited, and how many pages had left the reserves by then.
+    /// waited, and the count of popped pages at which half of those pages are gone.
     hoarding: Option<(Instant, u64)>,
     deferral: Deferral,
     /// The pages that the deferred grabs lacked.
@@ -119,7 +122,7 @@ impl Planner {
             sources: Vec::new(),
             demand: Rate::default(),
             largest: Remembered::default(),
-            refused: Remembered::default(),
+            refused: Retry::default(),
             tick_at: Instant::default(),
             age_at: Instant::default(),
             hoarding: None,
@@ -208,15 +211,8 @@ impl Planner {
 
     /// The pages that must be in the reserves for the waiting grabs, or for a refused grab's retry.
     fn wanted(&mut self, now: Instant, demand: Demand) -> usize {
-        if now >= self.refused.until || self.reserved() >= self.refused.pages {
-            self.refused.pages = 0;
-        }
-        if demand.refused > 0 {
-            let pages = self.refused.pages.max(demand.refused);
-            self.refused = Remembered { pages, until: now + RENEWAL / 2 };
-        }
-        let refused = Some(self.refused.pages).filter(|&pages| pages <= demand.allowance);
-        demand.waiting.min(demand.allowance).max(refused.unwrap_or(0))
+        self.refused.observe(now, &demand, self.reserved());
+        demand.waiting.max(self.refused.pages).min(demand.allowance)
     }
 
     /// The reserved pages that a waiting grab can count on. Those of suspect servers count only if

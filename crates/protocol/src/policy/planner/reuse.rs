@@ -24,7 +24,9 @@ impl Planner {
         let is_bridge = !window.reuses_first && wanted == 0;
         let goal = if is_bridge { window.low } else { self.goal(review) };
         let mut missing = if is_due { goal.saturating_sub(in_window) } else { 0 };
-        let mut allowed = demand.allowance.saturating_sub(reserved);
+        // Workers can grab a suspect server's pages too, so those count toward the limit.
+        let in_reach: usize = self.sources().map(|source| source.stock.reserved()).sum();
+        let mut allowed = demand.allowance.saturating_sub(in_reach);
         // A reserve may get a batch too many, so that no short batch is left to give.
         let rounding = if window.spare == 0 { 0 } else { window.batch };
         let slow_part = window.size / self.sources().count().max(1);

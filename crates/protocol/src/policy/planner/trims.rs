@@ -42,7 +42,9 @@ impl Planner {
     /// Gives up on a large grab whose pages other clients are waiting for, if no more pages are in
     /// sight. While nobody else is waiting, a grab may gather pages for as long as it likes.
     pub(super) fn stop_hoarding(&mut self, review: &mut Review, outlook: &mut Outlook) {
-        let Review { now, window, wanted, .. } = *review;
+        let Review { now, window, demand, .. } = *review;
+        // A grab that is beyond the client's limit can use no pages, however many have gathered.
+        let wanted = demand.waiting.max(self.refused.pages);
         if window.spare > 2 * self.hoarded_for {
             self.deferral = Deferral::default();
         }
@@ -50,8 +52,11 @@ impl Planner {
         let is_hoarding = (1..wanted).contains(&reserved)
             && lenders().any(|source| source.ring.is_contested())
             && lenders().all(|source| source.ring.depth == 0);
-        let popped = self.sources().map(|source| source.stock.popped).sum();
-        let since = self.hoarding.filter(|&(_, before)| before == popped).unwrap_or((now, popped));
+        // Small grabs that use a few of the pages are no reason to keep them all.
+        let popped: u64 = self.sources().map(|source| source.stock.popped).sum();
+        let begins_now = (now, popped + reserved.div_ceil(2) as u64);
+        let since =
+            self.hoarding.filter(|&(_, half_gone)| popped < half_gone).unwrap_or(begins_now);
         self.hoarding = is_hoarding.then_some(since);
         // Workers that could use the pages need a moment to wake.
         let give_up_at = since.0 + OVERDUE_AFTER;
