@@ -2,7 +2,8 @@
 //!
 //! The list is two counters, as in a ticket lock: how many clients have ever joined, and how many
 //! have left. The counters only advise who takes next, so any value is safe. A client that stops
-//! while it is on the list delays the others once, until one of them skips it.
+//! while it is on the list delays the others once, until one of them skips it. A skip drops
+//! every client ahead of the skipper, so those that are still running take their places again.
 
 use keelring_verbs::WorkList;
 
@@ -15,58 +16,101 @@ pub struct Waiting {
     pub others: usize,
     /// How many of those come first, if this client is on the list.
     pub ahead: Option<usize>,
-    /// A count that rises whenever a client leaves the list. It may wrap.
+    /// A word that changes whenever a client leaves the list.
     pub departures: u64,
 }
 
 /// One session's place on the list.
 #[derive(Default)]
 pub(crate) struct WaitList {
+    place: Option<Place>,
+}
+
+#[derive(Clone, Copy)]
+struct Place {
     /// How many clients had joined before we did.
-    number: Option<u64>,
+    number: u32,
+    /// The last skipper that we know of. The list has counted us since that skip.
+    skipper: u32,
+}
+
+/// What one departure adds to the list's second word.
+const DEPARTURE: u64 = 1 << 32;
+
+/// The list's two words. The second has `left` in its upper half, and `skipper` in its lower half.
+#[derive(Clone, Copy)]
+struct Counters {
+    joined: u32,
+    left: u32,
+    /// The number of the client that last skipped those ahead of it.
+    skipper: u32,
+}
+
+impl Counters {
+    fn new([first, second]: [u64; 2]) -> Counters {
+        Counters { joined: first as u32, left: (second >> 32) as u32, skipper: second as u32 }
+    }
+
+    /// Whether a skip has counted this place as having left.
+    fn has_skipped(&self, place: Place) -> bool {
+        self.skipper != place.skipper && beyond(self.skipper, place.number) > 0
+    }
 }
 
 /// How far `later` is beyond `earlier`, or zero. The counters may wrap.
-fn beyond(later: u64, earlier: u64) -> u64 {
-    (later.wrapping_sub(earlier) as i64).max(0) as u64
+fn beyond(later: u32, earlier: u32) -> u32 {
+    (later.wrapping_sub(earlier) as i32).max(0) as u32
 }
 
 impl WaitList {
     /// The list, as the counters last showed it.
     pub fn view(&mut self, conn: &Connection) -> Waiting {
-        let [joined, left] = conn.wait_list.get();
-        let clients = |count: u64| count.min(conn.layout.geometry.seats.into()) as usize;
+        let list @ Counters { joined, left, .. } = Counters::new(conn.wait_list.get());
+        let clients = |count: u32| count.min(conn.layout.geometry.seats.into()) as usize;
         let len = clients(beyond(joined, left));
-        // If the list is empty although we have joined it, somebody has skipped us.
-        self.number = self.number.filter(|&number| len > 0 || beyond(joined, number) == 0);
-        let others = len.saturating_sub(self.number.is_some().into());
-        let ahead = self.number.map(|number| clients(beyond(number, left)).min(others));
-        Waiting { others, ahead, departures: left }
+        let is_skipped = self.place.is_some_and(|place| list.has_skipped(place));
+        // If the list is empty although we have joined it, somebody has left in our stead.
+        self.place.take_if(|place| !is_skipped && len == 0 && beyond(joined, place.number) > 0);
+        let others = len.saturating_sub((self.place.is_some() && !is_skipped).into());
+        let ahead = self.place.map(|place| clients(beyond(place.number, left)).min(others));
+        Waiting { others, ahead, departures: conn.wait_list.get()[1] }
     }
 
-    /// Joins the list if we are not on it, or else drops the clients ahead of us if `skips` is set.
-    /// Either way this reads the counters. A crash leaves us on the list, until somebody skips us.
+    /// Joins the list, or takes our place again if we were skipped, or else drops the clients ahead
+    /// of us if `skips` is set. Either way this reads the counters. A crash leaves us on the list,
+    /// until somebody skips us.
     pub async fn poll(&mut self, conn: &Connection, skips: bool) -> Result<(), Fault> {
-        let ([joined, left], address) = (conn.wait_list.get(), conn.layout.wait_list());
-        let mut work = WorkList::labelled("wait");
-        // A client that was skipped may still leave, which puts `left` beyond `joined`.
-        let behind = beyond(left, joined);
-        let draw = self.number.is_none().then(|| work.faa(address, behind + 1));
-        if let Some(number) = self.number.filter(|_| skips) {
-            conn.took(Branch::WaitersSkipped);
-            work.cas(address + 8, left, number);
+        let (words, address) = (conn.wait_list.get(), conn.layout.wait_list());
+        let (list, mut work) = (Counters::new(words), WorkList::labelled("wait"));
+        // A client may leave before it has seen that it was skipped, which puts `left` too far.
+        let behind = beyond(list.left, list.joined);
+        let draw = self.place.is_none().then(|| work.faa(address, u64::from(behind) + 1));
+        match &mut self.place {
+            Some(place) if list.has_skipped(*place) => {
+                place.skipper = list.skipper;
+                work.faa(address + 8, DEPARTURE.wrapping_neg());
+            }
+            Some(place) if skips => {
+                conn.took(Branch::WaitersSkipped);
+                work.cas(address + 8, words[1], u64::from(place.number) * (DEPARTURE + 1));
+            }
+            _ => {}
         }
         work.fence();
         let replies = conn.post_and_read_counters(work).await?;
-        self.number = self.number.or(draw.map(|draw| replies.word(draw).wrapping_add(behind)));
+        if let Some(draw) = draw {
+            let number = (replies.word(draw) as u32).wrapping_add(behind);
+            self.place = Some(Place { number, skipper: list.skipper });
+        }
         Ok(())
     }
 
-    /// Leaves the list, if we are on it.
+    /// Leaves the list, if we are on it. A client that was skipped has been counted as gone already.
     pub async fn leave(&mut self, conn: &Connection) -> Result<(), Fault> {
-        if self.number.take().is_some() {
+        let list = Counters::new(conn.wait_list.get());
+        if self.place.take().is_some_and(|place| !list.has_skipped(place)) {
             let mut work = WorkList::labelled("wait");
-            work.faa(conn.layout.wait_list() + 8, 1);
+            work.faa(conn.layout.wait_list() + 8, DEPARTURE);
             work.fence();
             conn.post_and_read_counters(work).await?;
         }
