@@ -268,6 +268,8 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         shortage.note_refusal(began);
         // A caller that repeats a large grab is not asking for more each time.
         shortage.refused.add(pages.min(POP_MAX));
+        // Only the largest refusal is heard of, so one beyond the limit would hide all others.
+        let pages = if pages > self.cache.allowance() { 1 } else { pages };
         let waiters = &shortage.waiters;
         if waiters.refuse(pages.min(u32::MAX as usize)) && waiters.claim_wake_up() {
             self.cache.platform().wake_background();

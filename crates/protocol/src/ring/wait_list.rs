@@ -34,10 +34,7 @@ struct Place {
     skipper: u32,
 }
 
-/// What one departure adds to the list's second word.
-const DEPARTURE: u64 = 1 << 32;
-
-/// The list's two words. The second has `left` in its upper half, and `skipper` in its lower half.
+/// The list's two words. The second has `left` in its lower half, and `skipper` in its upper half.
 #[derive(Clone, Copy)]
 struct Counters {
     joined: u32,
@@ -48,7 +45,7 @@ struct Counters {
 
 impl Counters {
     fn new([first, second]: [u64; 2]) -> Counters {
-        Counters { joined: first as u32, left: (second >> 32) as u32, skipper: second as u32 }
+        Counters { joined: first as u32, left: second as u32, skipper: (second >> 32) as u32 }
     }
 
     /// Whether a skip has counted this place as having left.
@@ -66,7 +63,7 @@ impl WaitList {
     /// The list, as the counters last showed it.
     pub fn view(&mut self, conn: &Connection) -> Waiting {
         let list @ Counters { joined, left, .. } = Counters::new(conn.wait_list.get());
-        let clients = |count: u32| count.min(conn.layout.geometry.seats.into()) as usize;
+        let clients = |count: u32| count.min(conn.layout.geometry.seats) as usize;
         let len = clients(beyond(joined, left));
         let is_skipped = self.place.is_some_and(|place| list.has_skipped(place));
         // If the list is empty although we have joined it, somebody has left in our stead.
@@ -88,11 +85,12 @@ impl WaitList {
         match &mut self.place {
             Some(place) if list.has_skipped(*place) => {
                 place.skipper = list.skipper;
-                work.faa(address + 8, DEPARTURE.wrapping_neg());
+                work.faa(address + 8, 1_u64.wrapping_neg());
             }
             Some(place) if skips => {
                 conn.took(Branch::WaitersSkipped);
-                work.cas(address + 8, words[1], u64::from(place.number) * (DEPARTURE + 1));
+                let number = u64::from(place.number);
+                work.cas(address + 8, words[1], number << 32 | number);
             }
             _ => {}
         }
@@ -110,7 +108,7 @@ impl WaitList {
         let list = Counters::new(conn.wait_list.get());
         if self.place.take().is_some_and(|place| !list.has_skipped(place)) {
             let mut work = WorkList::labelled("wait");
-            work.faa(conn.layout.wait_list() + 8, DEPARTURE);
+            work.faa(conn.layout.wait_list() + 8, 1);
             work.fence();
             conn.post_and_read_counters(work).await?;
         }

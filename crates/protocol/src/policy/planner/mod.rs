@@ -212,7 +212,8 @@ impl Planner {
     /// The pages that must be in the reserves for the waiting grabs, or for a refused grab's retry.
     fn wanted(&mut self, now: Instant, demand: Demand) -> usize {
         self.refused.observe(now, &demand, self.reserved());
-        demand.waiting.max(self.refused.pages).min(demand.allowance)
+        let refused = Some(self.refused.pages).filter(|&pages| pages <= demand.allowance);
+        demand.waiting.min(demand.allowance).max(refused.unwrap_or(0))
     }
 
     /// The reserved pages that a waiting grab can count on. Those of suspect servers count only if

@@ -19,13 +19,18 @@ pub(super) struct Retry {
     gap: Duration,
     /// Whether the client has stopped expecting the retry.
     has_lapsed: bool,
+    /// Whether the reserves had the retry's pages at the last review.
+    is_at_hand: bool,
 }
 
 impl Retry {
     /// Hears of the refusals since the last review.
     pub fn observe(&mut self, now: Instant, demand: &Demand, reserved: usize) {
         let unserved_since = self.last.filter(|last| last.1 == demand.served).map(|last| last.0);
-        if now >= self.until || unserved_since.is_none() && reserved >= self.pages {
+        let is_at_hand = reserved >= self.pages;
+        let was_at_hand = std::mem::replace(&mut self.is_at_hand, is_at_hand && self.pages > 0);
+        let is_over = if is_at_hand { unserved_since.is_none() } else { was_at_hand };
+        if now >= self.until || is_over {
             self.pages = 0;
         }
         if demand.refused == 0 {
@@ -38,7 +43,10 @@ impl Retry {
             Some(_) => self.gap,
             None => RETRY_GAP,
         };
-        self.pages = self.pages.max(demand.refused);
+        self.is_at_hand = false;
+        // A retry that the limit forbids must not hide a later one that it allows.
+        let earlier = if self.pages > demand.allowance { 0 } else { self.pages };
+        self.pages = earlier.max(demand.refused);
         (self.until, self.last, self.has_lapsed) =
             (now + self.gap, Some((now, demand.served)), false);
     }

@@ -120,7 +120,7 @@ fn a_large_grab_goes_on_if_nobody_waits_or_pages_are_in_sight_or_in_use() {
     assert!(!gives_up(&mut hoarder(|client| client.reserve(0))));
     assert!(!gives_up(&mut hoarder(|client| client.reserve(BATCH))));
     let mut client = hoarder(|client| _ = client.review());
-    client.stock(0).popped += 1;
+    (0..2).for_each(|server| client.stock(server).popped += 100);
     assert!(!client.after(OVERDUE_AFTER).review().deferral.covers(BATCH, client.now));
 }
 
