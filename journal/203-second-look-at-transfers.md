@@ -32,8 +32,14 @@ That made the simulator kinder about silence than TCP is. The stream's bug is ou
 A fleet's reads after one pause (96 clients on four cores) failed their check once, before these fixes, on a busy machine. They recovered at once, and fell to a quarter of their rate four seconds later.
 The check held after the fixes, which do not concern it. Other programs on the same cores are the suspect, but that was not shown.
 
-A client that has lost its lease can read and list parcels on that server before it is told. The bytes are right, and the notice stays for the next grab or `put`.
-But promise 1 says that the client is told before *any* further call on that server succeeds.
+## A lost lease that parcels did not report
+
+A client that had lost its lease could read and list parcels on that server before it was told. The bytes were right, and the notice stayed for the next grab or `put`.
+But promise 1 says that the client is told before *any* further call on that server succeeds. A test cut off eleven clients until their pages were taken back, and each then made another kind of call.
+All eleven calls succeeded. Each call now looks for an unreported loss before it begins, and again before it succeeds. The second look is needed because a call that
+begins during the cut waits until the next lease has begun. As with grabs, a loss on any server counts. Looking only at the call's own servers was rejected on paper: a read learns them only from the parcel's root.
+The first version also reported the lease on a removed server, in place of `Gone`, and failed the test of removals. No call can succeed on such a server, so that loss still waits for a grab.
+A seal of pages needs no look, because their grab came after the report. The engines hold no pages in a reader, and call again. The simulator and loom do not run these functions, so there is no planted bug.
 
 ## The changed tests
 
@@ -49,4 +55,4 @@ But promise 1 says that the client is told before *any* further call on that ser
 | A failed append is not final, a lost lease is reported, and a lost server's test has a deadline of 2 s. | These follow the new behaviour, and assert more. |
 | The shared relay and fixture, and the tests of the benchmark | As strict. A held connection still delivers late, and a reset one still delivers what was sent. |
 
-The ports of the lab's launcher and of the outsider's processes were not compared line by line.
+A second reader compared the ports of the lab's launcher and of the outsider's processes line by line, and found the same commands, waits and draws.

@@ -159,6 +159,17 @@ def test_a_silent_server_and_then_an_empty_one_give_typed_errors():
         eventually(lambda: client.stats()["servers"][0]["reachable"])
 
 
+def test_a_read_of_a_parcel_reports_a_lost_lease_once(pool, client, group):
+    reference = group.put(b"rows")
+    for lost, server in enumerate([0, 1], start=1):
+        pool.replace_server(server)
+        eventually(lambda lost=lost: client.stats()["leases_lost"] == lost)
+        with pytest.raises(keelring.LeaseLostError):
+            client.read_parcel(reference)
+    with pytest.raises(keelring.ParcelGoneError):
+        client.read_parcel(reference)
+
+
 def test_a_forked_child_is_refused_and_harms_nothing(pool, client, group):
     pages, stream, reference = client.grab(), client.stream(), group.put(b"shared")
     pages.write(b"parent")

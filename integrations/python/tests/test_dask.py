@@ -55,6 +55,25 @@ def sample(rows, keys, seed):
     return pd.DataFrame({"key": rng.integers(0, keys, rows), "row": np.arange(rows, dtype=float)})
 
 
+def test_tasks_carry_on_after_their_process_has_lost_a_lease(pool):
+    job, frame = tasks.Job(str(pool.pool_file), "job", 1.0), sample(100, 10, 1)
+
+    def lose_a_lease(server):
+        before = job.client().stats()["leases_lost"]
+        pool.replace_server(server)
+        eventually(lambda: job.client().stats()["leases_lost"] > before)
+
+    with pool.connect() as driver:
+        lose_a_lease(0)
+        with tasks.past_losses(driver.join_group, "job") as group:
+            tasks.PartitionWriter(job, "stage", ["key"], 1)(frame)
+            nothing = np.zeros(1, tasks._LOCATION).tobytes()
+            index = job.put(group, nothing)
+            # The reduce task's one parcel is on the server that stays.
+            lose_a_lease(1 - index.server)
+            assert tasks.PartitionReader(job, index, 1, frame[:0])(0).empty
+
+
 def test_a_shuffle_keeps_every_value_and_brings_equal_keys_together(either):
     frame = sample(600, 40, 1).set_index(pd.Index(range(1000, 1600), name="id"))
     frame["text"] = pd.array(["a", None, "ü"] * 200, "string")

@@ -83,7 +83,8 @@ impl Session {
             let _ = self.client.set(Client::connect(&Pool::load(pool_file)?, options)?);
         }
         if self.must_join.load(Relaxed) {
-            let group = self.client()?.join_group(group, *keep)?;
+            let client = self.client()?;
+            let group = past_losses(|| client.join_group(group, *keep))?;
             self.groups.lock().unwrap().push(group);
             self.must_join.store(false, Relaxed);
         }
@@ -139,7 +140,9 @@ impl Session {
         let mut parcels: Vec<_> = ranges.iter().map(|range| self.open.get(&range.parcel)).collect();
         let unopened: Vec<usize> = (0..ranges.len()).filter(|&at| parcels[at].is_none()).collect();
         let references: Vec<ParcelRef> = unopened.iter().map(|&at| ranges[at].parcel).collect();
-        for (at, opened) in unopened.into_iter().zip(client.open_parcels(&references)) {
+        for (at, opened) in
+            unopened.into_iter().zip(each_past_losses(|| client.open_parcels(&references)))
+        {
             match opened {
                 Ok(parcel) => {
                     self.open.insert(ranges[at].parcel, parcels[at].insert(parcel).clone())
@@ -157,11 +160,15 @@ impl Session {
                 parcel.as_ref().filter(|it| !failures.contains_key(&it.reference().server()))
             {
                 let base = if range.offset < 0 { parcel.len() } else { 0 };
-                reads.push(ParcelRead::of(parcel, base.wrapping_add_signed(range.offset), into));
+                reads.push((parcel, base.wrapping_add_signed(range.offset), into));
                 places.push(at);
             }
         }
-        for (at, outcome) in places.into_iter().zip(client.read_parcels(reads)) {
+        let outcomes = each_past_losses(|| {
+            client
+                .read_parcels(reads.iter_mut().map(|(it, at, into)| ParcelRead::of(it, *at, into)))
+        });
+        for (at, outcome) in places.into_iter().zip(outcomes) {
             if let Err(error) = outcome {
                 failures.insert(ranges[at].parcel.server(), (at, format!("{error:#}")));
             }
@@ -170,7 +177,8 @@ impl Session {
     }
 
     pub fn free(&self, parcels: &[ParcelRef]) -> Result<()> {
-        Ok(self.client()?.free_parcels(parcels)?)
+        let client = self.client()?;
+        Ok(past_losses(|| client.free_parcels(parcels))?)
     }
 
     /// Frees every parcel whose shuffle is in the sorted list `dropped`.
@@ -179,7 +187,7 @@ impl Session {
         let is_dropped = |key: &[u8]| {
             key.try_into().is_ok_and(|key| dropped.binary_search(&i32::from_be_bytes(key)).is_ok())
         };
-        let mut parcels = self.noting_the_end(group.list_surviving())?;
+        let mut parcels = self.noting_the_end(past_losses(|| group.list_surviving()))?;
         parcels.retain(|parcel| is_dropped(&parcel.key));
         self.free(&parcels.iter().map(|parcel| parcel.reference).collect::<Vec<_>>())
     }
@@ -187,7 +195,7 @@ impl Session {
     /// Gives all the application's pages back.
     pub fn close_group(&self) -> Result<()> {
         let groups = self.groups.lock().unwrap().clone();
-        Ok(groups.iter().map(Group::close).fold(Ok(()), Result::and)?)
+        Ok(groups.iter().map(|group| past_losses(|| group.close())).fold(Ok(()), Result::and)?)
     }
 
     fn client(&self) -> Result<&Client> {
@@ -210,5 +218,27 @@ impl Session {
             self.must_join.store(true, Relaxed);
         }
         Ok(outcome?)
+    }
+}
+
+/// Calls again after each report of a lost lease, which is old news to a call that holds no pages.
+fn past_losses<T>(mut call: impl FnMut() -> keelring::Result<T>) -> keelring::Result<T> {
+    loop {
+        match call() {
+            Err(Error::LeaseLost { .. }) => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+/// The same for a call that has a result for each of its items.
+fn each_past_losses<T>(
+    mut call: impl FnMut() -> Vec<keelring::Result<T>>,
+) -> Vec<keelring::Result<T>> {
+    loop {
+        let outcomes = call();
+        if !outcomes.iter().any(|outcome| matches!(outcome, Err(Error::LeaseLost { .. }))) {
+            return outcomes;
+        }
     }
 }

@@ -63,8 +63,12 @@ impl C {
 
     /// The statistics, once every return is in the ring.
     pub fn flushed(&self) -> Stats {
-        let mut stats = Stats { size: size_of::<Stats>(), ..Stats::default() };
         ok(unsafe { keelring_flush(self.0, TIMEOUT_US) });
+        self.stats()
+    }
+
+    pub fn stats(&self) -> Stats {
+        let mut stats = Stats { size: size_of::<Stats>(), ..Stats::default() };
         ok(unsafe { keelring_get_stats(self.0, &mut stats) });
         stats
     }

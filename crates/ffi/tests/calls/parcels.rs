@@ -5,6 +5,7 @@ use std::ptr::{null, null_mut};
 
 use keelring_ffi::Status::*;
 use keelring_ffi::*;
+use keelring_harness::fixture::eventually;
 
 use crate::api::{C, ok, pool_of, read, write};
 
@@ -80,6 +81,22 @@ fn parcels_are_sealed_in_three_ways_and_read_by_another_client() {
     }
     drop(reader);
     fixture.assert_all_free();
+}
+
+#[test]
+fn a_read_reports_a_lost_lease_once() {
+    let fixture = pool_of(1, 1_000);
+    let (client, mut group, mut old) = (C::connect(&fixture), null_mut(), ParcelRef::default());
+    let mut byte = [1u8];
+    unsafe {
+        ok(keelring_join_group(client.0, c"job".as_ptr(), 0, &mut group));
+        ok(keelring_put_parcel(group, null(), 0, byte.as_ptr().cast(), 1, &mut old));
+        fixture.format(0, true).unwrap();
+        eventually(|| (client.stats().leases_lost == 1).then_some(()));
+        let mut read = || keelring_read_parcel(client.0, &old, 0, byte.as_mut_ptr().cast(), 1);
+        assert_eq!([read(), read()], [KEELRING_LEASE_LOST, KEELRING_GONE]);
+        ok(keelring_leave_group(group));
+    }
 }
 
 /// Every call that takes several handles, with one of another client last.

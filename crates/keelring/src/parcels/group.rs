@@ -13,7 +13,7 @@ use keelring_protocol::layout::{NAME_LEN_MAX, Part};
 use keelring_protocol::parcels::{Failure, KEEP_MAX, Listing, Member, Parcels};
 use keelring_protocol::store::StoreError;
 
-use super::ClientRef;
+use super::{ClientRef, reporting_loss};
 use crate::store::{Attempt, Store, explain};
 use crate::{
     Client, Invalid, ListedParcel, PAGE_SIZE, Page, ParcelRef, Result, StoreOptions, clock,
@@ -33,6 +33,9 @@ use crate::{
 /// the client has closed, and with [`Error::Forked`](crate::Error::Forked) in a forked child. A call
 /// waits for up to [`Options::transfer_deadline`](crate::Options::transfer_deadline), and so outlasts
 /// the restart of a server. Only joining and closing give up on a silent server after a few seconds.
+///
+/// After a lease is lost, the next call fails with [`Error::LeaseLost`](crate::Error::LeaseLost), and
+/// can be repeated. The membership does not depend on that lease.
 ///
 /// # Examples
 ///
@@ -76,6 +79,7 @@ impl Client {
     /// - [`ParcelError::TooManyGroups`](crate::ParcelError::TooManyGroups): no server has room.
     /// - [`Error::Busy`](crate::Error::Busy): no server answers. If only some do not, the group is
     ///   joined there when they come back.
+    /// - [`Error::LeaseLost`](crate::Error::LeaseLost): no call had reported that loss yet. Call again.
     pub fn join_group(&self, name: &str, keep: Duration) -> Result<Group> {
         static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
         let shared = self.shared()?;
@@ -88,15 +92,17 @@ impl Client {
             (ClientRef(self.shared_unchecked().clone()), NEXT_NUMBER.fetch_add(1, Relaxed));
         let group = Group(Arc::new(Membership { client, name: name.into(), number }));
         let (name, wanted) = (name.to_owned(), Arc::downgrade(&group.0));
-        let joined = shared.calls.run(async move |context| {
-            let member = context.parcels.join(&name, keep).await?;
-            // The caller may have stopped waiting, and has then left the group already.
-            if wanted.strong_count() > 0 {
-                context.members.borrow_mut().insert(number, member);
-            }
-            Ok::<_, Failure>(())
-        });
-        joined?.map(|()| group).map_err(|failure| explain(shared, failure))
+        let join = || {
+            shared.calls.run(async move |context| {
+                let member = context.parcels.join(&name, keep).await?;
+                // The caller may have stopped waiting, and has then left the group already.
+                if wanted.strong_count() > 0 {
+                    context.members.borrow_mut().insert(number, member);
+                }
+                Ok::<_, Failure>(())
+            })
+        };
+        reporting_loss(shared, || join()?.map(|()| group).map_err(|why| explain(shared, why)))
     }
 }
 
@@ -189,7 +195,9 @@ impl Group {
         let seal = async move |parcels: &Parcels, member: &Member| {
             parcels.seal(member, &key, (&pages, len), until).await
         };
-        self.call(until, seal).map_err(|failure| explain(shared, failure))
+        let seal = || self.call(until, seal).map_err(|failure| explain(shared, failure));
+        // The grab of a page came after the report of every earlier loss on that page's server.
+        if len > 0 { seal() } else { reporting_loss(shared, seal) }
     }
 
     /// Lists the group's parcels in the order of their keys, so that a process which has restarted
@@ -217,9 +225,12 @@ impl Group {
     }
 
     fn listing(&self) -> Result<Listing> {
-        let mut store = Store::new(self.client().get()?, StoreOptions::default(), None);
+        let shared = self.client().get()?;
+        let mut store = Store::new(shared, StoreOptions::default(), None);
         let until = store.until();
-        store.persist(async |_| self.call(until, async |at, member| at.list(member).await))
+        reporting_loss(shared, || {
+            store.persist(async |_| self.call(until, async |at, member| at.list(member).await))
+        })
     }
 
     /// Ends the group for all its members, and gives every parcel's pages back. Closing it again
@@ -232,8 +243,8 @@ impl Group {
     pub fn close(&self) -> Result<()> {
         let shared = self.client().get()?;
         let until = clock::now() + shared.io.deadline;
-        let closed = self.call(until, async |parcels, member| parcels.close(member).await);
-        closed.map_err(|failure| explain(shared, failure))
+        let close = || self.call(until, async |parcels, member| parcels.close(member).await);
+        reporting_loss(shared, || close().map_err(|failure| explain(shared, failure)))
     }
 
     pub(super) fn client(&self) -> &ClientRef {

@@ -9,6 +9,7 @@ use keelring_protocol::store::StoreError;
 
 use super::channels::{Channels, patiently};
 use super::parcel::{Parcel, check_range};
+use super::report_loss;
 use crate::store::{Attempt, explain};
 use crate::{Client, ParcelRef, Result};
 
@@ -44,6 +45,13 @@ impl Client {
     /// own result, which is what [`open_parcel`](Self::open_parcel) would give.
     #[must_use = "some parcels may not have been opened"]
     pub fn open_parcels(&self, references: &[ParcelRef]) -> Vec<Result<Parcel>> {
+        self.loss_for_each(references.len()).unwrap_or_else(|| {
+            let opened = self.open_all(references);
+            self.loss_for_each(references.len()).unwrap_or(opened)
+        })
+    }
+
+    fn open_all(&self, references: &[ParcelRef]) -> Vec<Result<Parcel>> {
         let mut references: Vec<_> = references.iter().copied().map(Ok).collect();
         let manifests = self.for_each(&mut references, async |channels, references, silent| {
             let references: Vec<_> = references.into_iter().map(|at| *at).collect();
@@ -57,7 +65,8 @@ impl Client {
     ///
     /// Each read has its own result, which is what [`Parcel::read_at`] would give. So a parcel that
     /// is gone, or a server that is silent, fails only its own reads. The opening and the reading
-    /// each wait for a silent server for up to the client's deadline.
+    /// each wait for a silent server for up to the client's deadline. If the call reports a lost
+    /// lease, every read has that error.
     ///
     /// # Examples
     ///
@@ -80,17 +89,34 @@ impl Client {
         &self,
         reads: impl IntoIterator<Item = ParcelRead<'a>>,
     ) -> Vec<Result<()>> {
-        let reads: Vec<_> = reads.into_iter().collect();
+        let mut reads: Vec<_> = reads.into_iter().collect();
+        self.loss_for_each(reads.len()).unwrap_or_else(|| {
+            let results = self.read_all(&mut reads);
+            let loss = self.loss_for_each(reads.len());
+            loss.inspect(|_| reads.iter_mut().for_each(|read| read.into.fill(0))).unwrap_or(results)
+        })
+    }
+
+    /// Reports a lost lease before or after a call, as [`reporting_loss`](super::reporting_loss) does.
+    /// Every item gets the error, because a caller may look at the first error only.
+    fn loss_for_each<T>(&self, items: usize) -> Option<Vec<Result<T>>> {
+        let loss = report_loss(self.shared().ok().filter(|_| items > 0)?).err()?;
+        Some((0..items).map(|_| Err(loss.repeat())).collect())
+    }
+
+    fn read_all(&self, reads: &mut [ParcelRead<'_>]) -> Vec<Result<()>> {
         let closed = reads.iter().filter(|read| read.open.is_none()).map(|read| read.reference);
         let closed = Vec::from_iter(BTreeSet::from_iter(closed));
-        let opened = self.open_parcels(&closed);
-        let range = |ParcelRead { reference, open, offset, into }| {
-            check_range(&reference, offset, into.len())?;
-            let opened = || &opened[closed.partition_point(|other| *other < reference)];
-            let parcel = open.map_or_else(|| opened().as_ref().map_err(|why| why.repeat()), Ok)?;
-            Ok((&*parcel.manifest, offset, into))
-        };
-        let mut ranges: Vec<_> = reads.into_iter().map(range).collect();
+        let opened = self.open_all(&closed);
+        let ranges =
+            reads.iter_mut().map(|&mut ParcelRead { reference, open, offset, ref mut into }| {
+                check_range(&reference, offset, into.len())?;
+                let opened = || &opened[closed.partition_point(|other| *other < reference)];
+                let parcel =
+                    open.map_or_else(|| opened().as_ref().map_err(|why| why.repeat()), Ok)?;
+                Ok((&*parcel.manifest, offset, &mut **into))
+            });
+        let mut ranges: Vec<_> = ranges.collect();
         self.for_each(&mut ranges, async |channels, ranges, silent| {
             let ranges = ranges.into_iter().map(|(at, offset, into)| (*at, *offset, &mut **into));
             Manifest::read_all(channels, &mut Vec::from_iter(ranges), silent).await

@@ -11,6 +11,8 @@ mod writer;
 
 use std::sync::Arc;
 
+use keelring_protocol::cache::Refusal;
+
 pub use group::Group;
 pub use many::ParcelRead;
 pub use parcel::Parcel;
@@ -32,4 +34,33 @@ impl ClientRef {
         }
         fork::check(self.0.number()).map(|()| &*self.0)
     }
+}
+
+/// Fails once for each lost lease that no call has reported. The error must reach the user.
+///
+/// No call can succeed on a server that has left the pool, so that loss waits for a call about pages.
+fn report_loss(shared: &Shared) -> Result<()> {
+    let lost = shared.cache.report_loss_among(|at| shared.pool.load().address(at).is_some());
+    lost.map_or(Ok(()), |lease| Err(shared.explain(Refusal::LeaseLost(lease))))
+}
+
+/// Makes a call that needs no page of this client, and so would not notice a lost lease by itself.
+///
+/// A loss that is known already stops the call from beginning. A loss that comes to light during the
+/// call replaces its success, because the call may have waited until the next lease had begun.
+fn reporting_loss<T>(shared: &Shared, call: impl FnOnce() -> Result<T>) -> Result<T> {
+    report_loss(shared)?;
+    let outcome = call()?;
+    report_loss(shared).map(|()| outcome)
+}
+
+/// The same for a read, which leaves its buffer unchanged or all zeros after an error.
+fn read_reporting_loss(
+    shared: &Shared,
+    into: &mut [u8],
+    read: impl FnOnce(&mut [u8]) -> Result<()>,
+) -> Result<()> {
+    report_loss(shared)?;
+    read(into)?;
+    report_loss(shared).inspect_err(|_| into.fill(0))
 }

@@ -6,8 +6,8 @@ use std::{fmt, io};
 use keelring_protocol::parcels::Manifest;
 use keelring_protocol::store::StoreError;
 
-use super::ClientRef;
 use super::channels::{Channels, patiently};
+use super::{ClientRef, read_reporting_loss, reporting_loss};
 use crate::{Client, Invalid, ParcelRef, Result, ServerSet};
 
 /// A parcel that is open for reading. It remembers where the parcel's pages are, which saves each
@@ -29,8 +29,9 @@ impl Client {
     ///
     /// The same as for [`Parcel::read_at`].
     pub fn open_parcel(&self, reference: &ParcelRef) -> Result<Parcel> {
-        let manifest = patiently(self.shared()?, async |at| Manifest::load(at, *reference).await)?;
-        Ok(Parcel::new(self, manifest))
+        let shared = self.shared()?;
+        let load = || patiently(shared, async |at| Manifest::load(at, *reference).await);
+        Ok(Parcel::new(self, reporting_loss(shared, load)?))
     }
 
     /// Opens a parcel, and fills `into` from it, starting at `offset`.
@@ -40,8 +41,11 @@ impl Client {
     /// The same as for [`Parcel::read_at`].
     pub fn read_parcel(&self, reference: &ParcelRef, offset: u64, into: &mut [u8]) -> Result<()> {
         check_range(reference, offset, into.len())?;
-        patiently(self.shared()?, async |channels| {
-            Manifest::load(channels, *reference).await?.read(channels, offset, into).await
+        let shared = self.shared()?;
+        read_reporting_loss(shared, into, |into| {
+            patiently(shared, async |channels| {
+                Manifest::load(channels, *reference).await?.read(channels, offset, into).await
+            })
         })
     }
 
@@ -56,14 +60,17 @@ impl Client {
     /// - [`Error::Busy`](crate::Error::Busy): the deadline passed, perhaps while a server was silent. If another client has died in
     ///   the middle of freeing the same parcel, this call waits for that client's lease to expire.
     /// - [`ParcelError::Corrupt`](crate::ParcelError::Corrupt): a parcel's list of pages is damaged.
+    /// - [`Error::LeaseLost`](crate::Error::LeaseLost): no call had reported that loss yet. Call again.
     pub fn free_parcels(&self, references: &[ParcelRef]) -> Result<()> {
-        patiently(self.shared()?, async |&Channels { shared, until, .. }| {
+        let shared = self.shared()?;
+        let free = async |&Channels { until, .. }: &Channels<'_>| {
             let references = references.to_vec();
             let freed = shared
                 .calls
                 .run_until(until, async move |at| at.parcels.free(&references, until).await);
             Ok(freed.map_err(StoreError::Final)??)
-        })
+        };
+        reporting_loss(shared, || patiently(shared, free))
     }
 }
 
@@ -109,10 +116,13 @@ impl Parcel {
     /// - [`Invalid::OutsideParcel`]: the range runs past the parcel's end.
     /// - [`Error::Busy`](crate::Error::Busy): [`Options::transfer_deadline`](crate::Options::transfer_deadline) has
     ///   passed. Until then the read waits for a silent server.
+    /// - [`Error::LeaseLost`](crate::Error::LeaseLost): no call had reported that loss yet. Call again.
     pub fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<()> {
         let shared = self.client.get()?;
         check_range(&self.reference(), offset, into.len())?;
-        patiently(shared, async |channels| self.manifest.read(channels, offset, into).await)
+        read_reporting_loss(shared, into, |into| {
+            patiently(shared, async |channels| self.manifest.read(channels, offset, into).await)
+        })
     }
 }
 

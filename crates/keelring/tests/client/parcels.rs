@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use keelring::admin::{self, Limit};
 use keelring::{
-    Busy, Client, Error, Group, Invalid, Options, PAGE_SIZE, ParcelError, ParcelRead, ParcelRef,
-    StoreOptions,
+    Busy, Client, Error, Group, Invalid, Options, PAGE_SIZE, Parcel, ParcelError, ParcelRead,
+    ParcelRef, StoreOptions,
 };
 
 use crate::small;
@@ -364,6 +364,86 @@ fn a_put_passes_on_the_news_of_a_lost_lease() {
     eventually(|| (client.stats().leases_lost == 1).then_some(()));
     assert!(matches!(group.put(b"", b"rows"), Err(Error::LeaseLost { server: 0, .. })));
     client.grab().unwrap();
+}
+
+/// Each kind of call has a client of its own, which is cut off until its pages have been taken back.
+/// The calls begin after the clients have found that out, or else while they are still cut off.
+fn calls_report_a_lost_lease(begin_while_cut: bool) {
+    type Call = fn(&Client, &Group, &Parcel, &mut [u8]) -> keelring::Result<()>;
+    let calls: [(&str, Call); 11] = [
+        ("join", |client, _, _, _| client.join_group("another", HOUR).map(drop)),
+        ("list", |_, group, _, _| group.list().map(drop)),
+        ("list_surviving", |_, group, _, _| group.list_surviving().map(drop)),
+        ("empty put", |_, group, _, _| group.put(b"", b"").map(drop)),
+        ("close", |_, group, _, _| group.close()),
+        ("free", |client, _, it, _| client.free_parcels(&[it.reference()])),
+        ("open", |client, _, it, _| client.open_parcel(&it.reference()).map(drop)),
+        ("open many", |client, _, it, _| {
+            client.open_parcels(&[it.reference()]).remove(0).map(drop)
+        }),
+        ("read", |client, _, it, into| client.read_parcel(&it.reference(), 0, into)),
+        ("read open", |_, _, it, into| it.read_at(0, into)),
+        ("read many", |client, _, it, into| {
+            assert!(client.read_parcels([]).is_empty());
+            client.read_parcels([ParcelRead::of(it, 0, into)]).remove(0)
+        }),
+    ];
+    let fixture = Fixture::new(1, small(20_000).with_seats(64));
+    let _warden = keelring::Warden::start(&fixture.pool, Options::default()).unwrap();
+    let members = calls.map(|(name, call)| {
+        let (relay, client) = fixture.relayed_client(None);
+        let group = client.join_group(name, HOUR).unwrap();
+        let parcel = client.open_parcel(&group.put(b"", b"rows").unwrap()).unwrap();
+        (name, call, relay, client.grab().unwrap(), client, group, parcel)
+    });
+    members.iter().for_each(|(_, _, relay, ..)| relay.hold(0..usize::MAX));
+    eventually(|| (fixture.audit(0).held == 0).then_some(()));
+
+    let witness = fixture.client();
+    let silent: Vec<_> = std::thread::scope(|scope| {
+        let threads = members.each_ref().map(|(name, call, relay, _, client, group, parcel)| {
+            let (witness, mut into) = (&witness, [0; 4]);
+            scope.spawn(move || {
+                if begin_while_cut {
+                    scope.spawn(|| {
+                        std::thread::sleep(Duration::from_millis(200));
+                        relay.hold(0..0);
+                    });
+                } else {
+                    relay.hold(0..0);
+                    eventually(|| (client.stats().leases_lost == 1).then_some(()));
+                }
+                let is_final = |it: &keelring::Result<()>| !matches!(it, Err(Error::Busy(_)));
+                let answer = |into: &mut [u8]| {
+                    eventually(|| Some(call(client, group, parcel, into)).filter(is_final))
+                };
+                match answer(&mut into) {
+                    Err(Error::LeaseLost { server: 0, .. }) => {}
+                    other => return Some((name, other)),
+                }
+                assert_eq!(into, [0; 4], "{name}");
+                if !begin_while_cut {
+                    assert_eq!(witness.join_group(name, HOUR).unwrap().list().unwrap().len(), 1);
+                    assert_eq!(read(witness, &parcel.reference()).unwrap(), b"rows");
+                }
+                answer(&mut into).unwrap();
+                assert_eq!(&into == b"rows", name.starts_with("read"));
+                None
+            })
+        });
+        threads.into_iter().filter_map(|thread| thread.join().unwrap()).collect()
+    });
+    assert!(silent.is_empty(), "these calls did not report the loss: {silent:?}");
+}
+
+#[test]
+fn every_call_reports_a_known_loss_of_lease_once_and_changes_nothing() {
+    calls_report_a_lost_lease(false);
+}
+
+#[test]
+fn every_call_reports_a_loss_of_lease_that_comes_to_light_while_it_waits() {
+    calls_report_a_lost_lease(true);
 }
 
 #[test]

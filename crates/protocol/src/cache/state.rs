@@ -209,6 +209,15 @@ impl<P: Platform + ?Sized> Cache<P> {
         self.servers.iter().find_map(|server| self.report_if(server, |_| true))
     }
 
+    /// The same, for the servers that `matters` chooses. It is called only if some loss is unreported.
+    pub fn report_loss_among(&self, matters: impl Fn(usize) -> bool) -> Option<u32> {
+        if self.unreported.load(Relaxed) == 0 {
+            return None;
+        }
+        let mut servers = self.members().filter(|&(number, _)| matters(number));
+        servers.find_map(|(_, server)| self.report_if(server, |_| true))
+    }
+
     /// Notes that a caller is being told that this lease is lost.
     pub fn report_loss(&self, lease: u32) {
         self.report_if(&self.servers[Handle::server_of(lease)], |lost| lost == lease);

@@ -129,7 +129,7 @@ class Exchange:
     @property
     def nbytes(self) -> int:
         """How many bytes this exchange has in the pool."""
-        parcels = self._membership[1].parcels() if self._membership else []
+        parcels = tasks.past_losses(self._membership[1].parcels) if self._membership else []
         return sum(reference.nbytes for _, reference in parcels)
 
     def close(self) -> None:
@@ -144,7 +144,7 @@ class Exchange:
             # server holds is freed when the group expires there.
             harmless = keelring.BusyError, keelring.LostError, keelring.UnusableError
             with contextlib.suppress(*harmless), pool:
-                group.close()
+                tasks.past_losses(group.close)
 
     def __enter__(self) -> Self:
         return self
@@ -166,7 +166,7 @@ class Exchange:
         # Others may need the room now. What this leaves behind goes when the exchange is closed.
         if self._membership and isinstance(error, keelring.PoolFullError):
             with contextlib.suppress(keelring.KeelringError):
-                self._membership[0].free_parcels(*stored)
+                tasks.past_losses(self._membership[0].free_parcels, *stored)
         if not self._fall_back:
             raise error
         message = f"using Dask's own shuffle, because the pool cannot take the rows: {error}"
@@ -183,7 +183,8 @@ class Exchange:
         with tasks.storing():
             if not self._membership:
                 pool = keelring.Client(self._job.pool_file)
-                self._membership = pool, pool.join_group(self._job.group, keep=self._keep)
+                joined = tasks.past_losses(pool.join_group, self._job.group, keep=self._keep)
+                self._membership = pool, joined
         group = self._membership[1]
 
         # The name makes the tasks new to Dask, which might otherwise reuse an earlier attempt's.

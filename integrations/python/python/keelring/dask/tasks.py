@@ -5,10 +5,10 @@ import functools
 import io
 import os
 import pickle
-from collections.abc import Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 import pandas as pd
@@ -19,6 +19,8 @@ from keelring.dask import partitioning
 
 # Where one block is. An index has a row of these for each output partition.
 _LOCATION = np.dtype([("parcel", "V32"), ("offset", "<u8"), ("size", "<u8")])
+
+_T = TypeVar("_T")
 
 
 class NotStored(Exception):
@@ -34,6 +36,14 @@ def storing() -> Iterator[None]:
         raise NotStored(error) from error
 
 
+def past_losses(call: Callable[..., _T], *args: Any, **options: Any) -> _T:
+    """Calls again after a lost lease. That is old news to tasks, which keep no pages."""
+    while True:
+        # Each lost lease is reported only once.
+        with contextlib.suppress(keelring.LeaseLostError):
+            return call(*args, **options)
+
+
 @dataclass(frozen=True)
 class Job:
     """What a task must know of its exchange. The pool's key is not part of that."""
@@ -47,11 +57,8 @@ class Job:
         return _connect(self.pool_file, Path(self.pool_file).read_bytes(), os.getpid())
 
     def put(self, group: keelring.Group, data: Any) -> keelring.ParcelRef:
-        """Stores a parcel. A lost lease is old news to tasks, which keep no pages of their own."""
-        while True:
-            # Each lost lease is reported only once.
-            with contextlib.suppress(keelring.LeaseLostError):
-                return group.put(data, full_wait=self.full_wait)
+        """Stores a parcel."""
+        return past_losses(group.put, data, full_wait=self.full_wait)
 
 
 @functools.lru_cache(maxsize=4)
@@ -83,7 +90,7 @@ class PartitionWriter:
             # Only the driver keeps the group alive, because workers outlive jobs. A worker is a
             # member just while it writes, and asks for no keep time. If this task runs after the
             # exchange has closed, it therefore makes a new group that expires after one lease.
-            with storing(), self.job.client().join_group(self.job.group) as group:
+            with storing(), past_losses(self.job.client().join_group, self.job.group) as group:
                 locations["parcel"] = bytes(self.job.put(group, file.getbuffer()))
         return pd.Series(locations.view(np.uint8))
 
@@ -115,13 +122,13 @@ class PartitionReader:
         """Reads every block of one output partition. It raises if any of them is missing."""
         client = self.job.client()
         row: Any = np.empty(self.map_count, _LOCATION)
-        client.read_parcel_into(self.index, row, offset=partition * row.nbytes)
+        past_losses(client.read_parcel_into, self.index, row, offset=partition * row.nbytes)
         reads = [
             (keelring.ParcelRef(parcel), np.empty(size, np.uint8), offset)
             for parcel, offset, size in row.tolist()
             if size
         ]
-        client.read_parcels_into(reads)
+        past_losses(client.read_parcels_into, reads)
         blocks = [pickle.loads(buffer) for _, buffer, _ in reads]
         del reads
         return concat(blocks) if blocks else self.meta.copy()

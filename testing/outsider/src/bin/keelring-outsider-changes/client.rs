@@ -289,7 +289,10 @@ impl<'a> Worker<'a> {
         let asked = now();
         let result = self.client.free_parcels(&[*reference]);
         self.save(&[self.event(Call::Free, object, asked).answered(&result)]);
-        result.is_ok()
+        match result {
+            Err(keelring::Error::LeaseLost { .. }) => self.free(object, reference),
+            _ => result.is_ok(),
+        }
     }
 
     pub fn read_parcel(&self, object: u64, stamp: u64, reference: &ParcelRef, whole: bool) {
@@ -314,5 +317,8 @@ impl<'a> Worker<'a> {
             (event.answer, event.lease) = (Answer::WrongBytes, event.answer as u32);
         }
         self.save(&[event]);
+        if event.answer == Answer::LeaseLost {
+            self.read_parcel(object, stamp, reference, whole);
+        }
     }
 }
