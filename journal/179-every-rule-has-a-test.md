@@ -18,11 +18,11 @@ Two of those failed, and `scripts/tuning.toml` named numbers that were gone.
 
 We use each option where it fits.
 
-- `scripts/rules.toml` switches off 232 conditions of `policy/`, and the planner's tests fail without each. Those tests take 0.1 s.
+- `scripts/rules.toml` switches off over 230 conditions of `policy/`, and the planner's tests fail without each. Those tests take 0.1 s.
   Four conditions survived the first version of the tests. The whole list was run on a copy of the folder that was compiled alone, and three entries through `scripts/mutants --rules`.
 - Twelve rules on which a promise rests are planted bugs. Six of those needed the new suite `turns`.
   A warden's report of its absence survived `leases` with one warden, and is caught with sixteen.
-- Each of the 21 numbers has a figure of the model, or a suite.
+- Each of the 23 numbers has a figure of the model, a suite, or a test of the planner.
 
 ## A wrong guess
 
