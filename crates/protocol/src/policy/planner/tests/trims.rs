@@ -118,6 +118,8 @@ fn a_large_grab_goes_on_if_nobody_waits_or_pages_are_in_sight_or_in_use() {
     assert!(!gives_up(&mut hoarder(|client| client.see_list(0, 0, 0, None))));
     assert!(!gives_up(&mut hoarder(|client| client.see(1, |ring| ring.depth = 1))));
     assert!(!gives_up(&mut hoarder(|client| client.reserve(0))));
+    let mut client = hoarder(|client| client.reserve(0));
+    assert!(client.review().review_at > client.now + OVERDUE_AFTER, "it has nothing to give up");
     assert!(!gives_up(&mut hoarder(|client| client.reserve(BATCH))));
     let mut client = hoarder(|client| _ = client.review());
     (0..2).for_each(|server| client.stock(server).popped += 100);
