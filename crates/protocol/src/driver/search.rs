@@ -3,7 +3,7 @@
 use crate::cache::{Availability, Plan};
 use crate::lease::Seat;
 use crate::ring::{Finding, SlotRef, Sweeper};
-use crate::tuning::TICKET_KEPT_FOR;
+use crate::tuning::{BACKOFF_MAX, TICKET_KEPT_FOR};
 use crate::{Branch, Connection, Fault, Instant};
 
 /// The batches that the next transaction tries to take.
@@ -49,7 +49,7 @@ impl Search {
             self.untried.clear();
         }
         if !self.untried.is_empty() {
-            if std::mem::take(&mut self.is_untried_stale) {
+            if std::mem::take(&mut self.is_untried_stale) || plan.polls {
                 let found =
                     seat.keep_during(conn, conn.reread_slots("sweep", &self.untried)).await?;
                 let mut found = found.into_iter();
@@ -90,6 +90,12 @@ impl Search {
     /// How many batches of the last sweep are worth a try.
     pub fn found(&self, now: Instant) -> usize {
         if now < self.untried_until { self.untried.len() } else { 0 }
+    }
+
+    /// Whether some of those batches have lain there for as long as a waiter's turn lasts. A newer
+    /// batch probably belongs to a waiter that has drawn its ticket and is about to claim it.
+    pub fn has_found_unclaimed(&self, now: Instant) -> bool {
+        self.found(now) > 0 && self.untried_until - now <= TICKET_KEPT_FOR - 2 * BACKOFF_MAX
     }
 
     /// Hears that a transaction got none of the batches that it tried for. Says whether the last

@@ -11,7 +11,6 @@ use crate::cache::{Availability, Plan, Refiller};
 use crate::lease::Seat;
 use crate::parcels::Queue;
 use crate::policy::Backoff;
-use crate::ring::WaitList;
 use crate::timing::TICK;
 use crate::transfer::DataPath;
 use crate::{Branch, Connection, Fault, Instant, RingView};
@@ -26,7 +25,6 @@ pub(super) struct Service<'a> {
     seat: &'a mut Seat,
     path: Arc<DataPath>,
     search: Search,
-    wait_list: WaitList,
     /// Paces the attempts to give while the ring or the ledgers have no room.
     give_backoff: Backoff,
     /// The returns that were last collected from the outbox.
@@ -44,7 +42,6 @@ impl<'a> Service<'a> {
             server: driver.number(),
             path: DataPath::new(conn),
             search: Search::default(),
-            wait_list: WaitList::default(),
             give_backoff: Backoff::default(),
             collected: usize::MAX,
             announced: Instant::default(),
@@ -72,7 +69,7 @@ impl<'a> Service<'a> {
             self.step().await?;
         }
 
-        self.wait_list.leave(conn).await?;
+        self.seat.wait_list.leave(conn).await?;
         // A write that is still on its way must land before its page changes hands.
         self.path.end();
         let mut backoff = Backoff::default();
@@ -110,7 +107,7 @@ impl<'a> Service<'a> {
         let plan = self.plan();
         let is_search = plan.takes > 0 || plan.polls;
         if plan.leaves {
-            self.wait_list.leave(conn).await?;
+            self.seat.wait_list.leave(conn).await?;
         }
         let takes = if is_search { self.find(&plan).await? } else { Takes::default() };
 
@@ -150,11 +147,11 @@ impl<'a> Service<'a> {
         RingView {
             geometry: conn.layout.geometry,
             depth: self.seat.batches_in_sight(conn) + found,
-            has_found: found > 0,
+            has_found: self.search.has_found_unclaimed(conn.now()),
             has_shallow_lane: conn.has_shallow_lane(),
             clients: conn.clients.get(),
             taken: conn.lanes().iter().fold(0, |sum, lane| lane.head.wrapping_add(sum)),
-            waiting: self.wait_list.view(conn),
+            waiting: self.seat.wait_list.view(conn),
         }
     }
 
@@ -182,7 +179,7 @@ impl<'a> Service<'a> {
     /// Finds the batches of a plan, and tells the workers if there are none.
     async fn find(&mut self, plan: &Plan) -> Result<Takes, Fault> {
         if plan.polls {
-            self.wait_list.poll(self.conn, plan.skips_ahead).await?;
+            self.seat.wait_list.poll(self.conn, plan.skips_ahead).await?;
         }
         let (takes, mut availability) = self.search.find(self.conn, self.seat, plan).await?;
         // The sweep leaves our own seat out, so our own returns must not be on their way.

@@ -10,7 +10,7 @@ use super::transaction::Transaction;
 use super::word::{Lease, Loss};
 use crate::layout::{ClientInfo, LeaseWord, SeatState};
 use crate::ledger::{Ledger, SegmentCache, Used};
-use crate::ring::SlotRef;
+use crate::ring::{SlotRef, WaitList};
 use crate::{Branch, Connection, Fault, Instant};
 
 /// How long a task computes before it lets the thread's others run.
@@ -33,6 +33,9 @@ pub(crate) struct Seat {
 
     /// What the lease word should say about pages that no worker is using.
     pub has_spare: bool,
+    /// Our place among the hungry clients. It outlives a session, or an outage would leave every
+    /// waiter on the list twice.
+    pub wait_list: WaitList,
     /// Pages of the ledger that are to be given. They leave this list when their move commits.
     pub leaving: Vec<u32>,
     /// Pages whose take has committed.
@@ -60,6 +63,7 @@ impl Seat {
             flight: Flight::default(),
             yielded_at: conn.now(),
             has_spare: false,
+            wait_list: WaitList::default(),
             leaving: Vec::new(),
             arrived: Vec::new(),
             filled: Vec::new(),

@@ -16,7 +16,8 @@ pub struct RingView {
     pub geometry: Geometry,
     /// About how many batches the client could take.
     pub depth: usize,
-    /// Whether the client's own sweep has found some of those. The counters do not show such batches.
+    /// Whether the client's own sweep has found some of those, and nobody has claimed them for a
+    /// while. The counters do not show such batches.
     pub has_found: bool,
     /// Whether some lane is shallow enough for a short batch.
     pub has_shallow_lane: bool,
