@@ -1,6 +1,6 @@
 # An attack on the refill policy
 
-**Status:** three defects are open. A reviewer who wrote none of the code read `policy/`, `cache/`, `driver/serve.rs`, `driver/search.rs` and
+**Status:** two defects are open. A reviewer who wrote none of the code read `policy/`, `cache/`, `driver/serve.rs`, `driver/search.rs` and
 `ring/wait_list.rs`, and tried each suspicion through the C library on real processes. The machine had 32 cores and a load of 100 to 180.
 
 ## Fixed
@@ -17,16 +17,18 @@
 
 The simulator starts its flush with all pages handed in, so it cannot show the first defect. The others have tests in `policy/planner/retry.rs`.
 
+**A finder took the batch that a waiter had drawn.** Between a waiter's ticket and its claim, its batch looks skipped, and any sweeper took it out of turn.
+With 300 hungry clients, and 256 pages returned for each in 2.5 s, 4 of 12 newcomers got nothing for 6 s. Our first guess was the list's count, but with that mended, 3 of 12 still starved.
+A finder now goes out of turn only after 112 ms, and all 12 are served within 1.4 s. No test in the tree shows this yet.
+We also let a waiter skip its sweep when its turn had come. Five of 80 seeds of `crowds` failed in that build, and we dropped it.
+
+**An outage left each waiter on the list twice.** With patient finders, seed 21 of `crowds` had a page in the ring for 1.3 s. Its list had 173 places for at most 100 clients, because a place was forgotten with its session.
+A place now belongs to the seat. Any departure still restarts the wait before a skip, so the places of many dead clients may last longer than they should.
+
 ## Open
 
-**A finder takes the batch that a waiter has drawn.** Between a waiter's ticket and its claim, its batch looks skipped, and any sweeper takes it out of turn.
-With 300 hungry clients, and 256 pages returned for each in 2.5 s, 4 of 12 newcomers got nothing for 6 s. Our first guess was the list's count, but with that mended, 3 of 12 still starved.
-We then let a finder go out of turn only after 112 ms. All 24 newcomers of two runs were served within 1.4 s, and so was a client 15 ms away.
-But then seed 21 of `crowds` fails: a page lies in the ring for 1.3 s while a client asks. We did not find out why, and so did not keep the change.
-Letting a waiter skip its sweep when its turn has come made five of 80 seeds fail.
-
-**A far client starves beside near ones.** With 8 hungry near clients, a client 5 ms away is served in 0.6 s. From 15 ms on it mostly gets nothing for 6 s.
-From 40 ms on, neither the change above nor a turn of 340 ms cures that. Its ticket is a CAS on a head that has probably moved since it was read.
+**A far client starves beside near ones.** With 8 hungry near clients, a client 15 ms away is now served within 1.2 s.
+From 40 ms on it got nothing for 6 s in every variant that we tried, even with a turn of 340 ms. Its ticket is a CAS on a head that has probably moved since it was read.
 
 **A flush starves a grab that was already waiting.** While one thread flushes every 2 ms, another thread's grab of 200,000 pages ends with Busy after 5 s, in a free pool.
 Promise 4 demands that, because only a grab that starts after the call ends the pause. The promise should count a waiting grab too.

@@ -77,7 +77,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 92 | [A waiting transfer wakes ten times a second](92-a-waiting-transfer-wakes-seldom.md) | stands |
 | 175 | [A client keeps its window full](175-one-window.md) | stands |
 | 176 | [Hungry clients take turns on a wait list](176-hungry-clients-take-turns.md) | stands |
-| 207 | [An attack on the refill policy](207-an-attack-on-the-refill-policy.md) | three defects are open |
+| 207 | [An attack on the refill policy](207-an-attack-on-the-refill-policy.md) | two defects are open |
 | 76 | [Heap headroom for the background thread](76-heap-headroom-for-the-background-thread.md) | stands |
 | 179 | [Every rule of the policy has a test that fails without it](179-every-rule-has-a-test.md) | stands |
 
