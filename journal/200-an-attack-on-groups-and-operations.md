@@ -1,6 +1,6 @@
 # An attack on groups, parcels and operations
 
-**Status:** five defects are fixed, and two are open.
+**Status:** seven defects are fixed. What remains is under [Open](#open).
 
 A reviewer who had written none of this code read `parcels`, `settings`, `admin`, the warden, the command and the node's identity, in order to break them.
 Each suspicion was then tried on real processes over loopback. A reboot was a node with a blank region and another boot id.
@@ -19,12 +19,31 @@ The first two have scripts in the suite `groups`, and three planted bugs. The ot
 that is written, no supervisor of a warden, and no channels of the library. Trying the listed address when the file's address fails would also mend the third,
 but it gives a server two addresses at once. That comparison was made only on paper.
 
+## A keep time that missed a server
+
+A member asked for 600 s while a server was down, on which the group had 4 s. Every member left before that server was back. The entry there ran out, which looked like a close,
+and the next join got a new, empty group. The options were compared on paper, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| The join waits until it has reached every entry. | Only this holds in every partition. But a job that restarts during an outage could not join, not even to close its group. |
+| A member stays until every entry has the time. | Its process may exit. |
+| A watcher asks the other servers before it ends an entry. | Every end would need every server. |
+| **The join marks the entries that it reaches, and their watchers pass the time on.** | The mark is a spare state code, so no word grows. If no watcher reaches both servers in time, the mark turns the missing entry into `PartlyLost`. |
+
+The first version marked at every join that missed a server. Two of 2,000 seeds of `parcels` then failed: one group was kept too long, and one gave `PartlyLost` where it should have ended. Now only a join that
+brings more time than an entry has left sets marks. The second version let an entry that had replaced a lost one stand in for it, and took the marks away. The new script `miss_a_server` caught that.
+
+## A server number that was removed twice
+
+A group without members got a false `PartlyLost`, because the settings remembered only the last retired format of a number. They now remember 16. A list without a bound would not fit their buffer.
+
 ## Open
 
-- **A longer keep time can miss a server.** A member asks for 600 s while a server is down, on which the group has 4 s. Every member leaves before that server
-  is back. The entry there runs out, and the next join gets a new, empty group. A joiner cannot tell that from a close that was cut off, so the record must learn to say which it was.
-- **A group without members gets a false `PartlyLost`** if one server number is removed in good order twice. The settings remember only the last retired format.
-  No parcel is lost, and `list_surviving` gives them all.
+- **A longer keep time can still come too late.** That needs a watcher of the missed server that cannot reach a marked one, for all the time that the entry has left. The parcels on that server are then lost, and a list says so.
+- **Two faults can leave no mark.** A joiner must die between its renewals on two servers that both answer, and a second joiner with the same keep time must then miss the server that lacks it.
+- **A close that misses a marked entry** gives its error as before. But the next join then gets the old group with `PartlyLost`, and must close it again.
+- **The 17th removal of one server number** still gives a false `PartlyLost` to a group that has had no member since the first.
 
 ## What held
 
@@ -43,3 +62,5 @@ The changed tests of groups and operations are as strict as before. Two things w
   some checks could not fail. They now use a flag that changes exactly where the path used to.
 - The checker forgets the holders when a forced format makes its claim. Only the new suite `operators` does that, and a forgotten holder still counts for its validity window.
   But a format that waited only a quarter of a lease passed that suite. The script now demands the whole lease, and that bug is planted.
+
+A second reader compared both changes with the checks before the port, and found them as strict.

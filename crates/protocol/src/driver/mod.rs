@@ -29,6 +29,7 @@ use watch::Watch;
 use crate::cache::Refiller;
 use crate::layout::ServerState;
 use crate::lease::Seat;
+use crate::parcels::Role;
 use crate::settings;
 use crate::timing::{MISPLACED_LEASES, RECONNECT, SCAN_PERIOD, SILENT_AFTER, VALIDITY_WINDOW};
 use crate::{Branch, Connection, Fault, Server, Unusable};
@@ -135,7 +136,7 @@ impl Driver {
         }
         conn.own_seat.set(seat.as_ref().map(Seat::index));
         let holding = pin!(self.hold(conn, seat, resumes, &catch_up));
-        let watching = pin!(watch.run(conn, Some(&self.membership.parcels.groups)));
+        let watching = pin!(watch.run(conn, Role::Client(&self.membership.parcels.groups)));
         let following = pin!(async {
             // A client that resumes its seat catches the node up only for the sake of later clients.
             let on_delay = |why: &Fault| {

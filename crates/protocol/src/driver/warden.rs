@@ -6,7 +6,7 @@ use futures_util::future::try_join3;
 
 use super::pause_after;
 use super::watch::Watch;
-use crate::parcels::free_orphans;
+use crate::parcels::{Role, free_orphans};
 use crate::settings::{self, Settings};
 use crate::timing::RENEWAL;
 use crate::{Connection, Fault, Server};
@@ -16,7 +16,7 @@ use crate::{Connection, Fault, Server};
 /// It also keeps the server's settings up to date. `exchange` takes in this server's copy, and
 /// returns the merge of all copies that the warden has seen on any server. `on_change` hears each
 /// fault, and `None` each time that a session begins. `dial` makes the way to another server, on which
-/// the warden looks for the roots of this server's parts.
+/// the warden looks for the roots of this server's parts, and for the other entries of its groups.
 pub async fn run_warden(
     server: &Server,
     dial: impl Fn(usize) -> Option<Server>,
@@ -35,7 +35,7 @@ pub async fn run_warden(
                         watch.seats.report_absence(&conn, since).await?;
                     }
                     let (mending, freeing) = (mend(&conn, &exchange), free_orphans(&conn, &dial));
-                    try_join3(watch.run(&conn, None), mending, freeing).await
+                    try_join3(watch.run(&conn, Role::Warden(&dial)), mending, freeing).await
                 };
                 let Err(fault) = working.await;
                 conn.session.end();

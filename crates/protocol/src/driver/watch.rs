@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use futures_util::future::try_join;
 
 use crate::lease::FailureDetector;
-use crate::parcels::{GroupWatcher, Groups};
+use crate::parcels::{GroupWatcher, Role};
 use crate::{Connection, Fault};
 
 /// The watch over a server's seats and groups. It outlives sessions.
@@ -21,12 +21,8 @@ impl Watch {
         self.groups.begin(conn).await
     }
 
-    /// Watches, and keeps `groups` alive, until the session fails.
-    pub async fn run(
-        &mut self,
-        conn: &Connection,
-        groups: Option<&Groups>,
-    ) -> Result<Infallible, Fault> {
-        try_join(self.seats.run(conn), self.groups.run(conn, groups)).await.map(|(never, _)| never)
+    /// Watches, and keeps a client's groups alive, until the session fails.
+    pub async fn run(&mut self, conn: &Connection, role: Role<'_>) -> Result<Infallible, Fault> {
+        try_join(self.seats.run(conn), self.groups.run(conn, role)).await.map(|(never, _)| never)
     }
 }

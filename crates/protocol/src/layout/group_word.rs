@@ -53,7 +53,7 @@ pub struct EntryId {
 /// long keep time: each subtracts the time for which it has seen the word stand still.
 ///
 /// The state is in bits 63..61, the generation in 60..40, the heartbeat in 39..24, and the time
-/// that is left in 23..0.
+/// that is left in 23..0. A live entry that is ahead has a state code of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct GroupWord {
     /// Where the entry is in its life.
@@ -62,24 +62,30 @@ pub struct GroupWord {
     pub generation: u32,
     /// Rises with each renewal.
     pub heartbeat: u16,
+    /// Whether this live entry may have more time than another of its group, which a join could not
+    /// reach. That other entry's end then does not prove the group's end.
+    pub is_ahead: bool,
     steps_left: u32,
 }
 
 impl GroupWord {
     const GENERATION_MASK: u32 = (1 << 21) - 1;
     const STEPS_MAX: u32 = (1 << 24) - 1;
+    const LIVE_AND_AHEAD: u64 = 5;
 
     /// The word of an entry that was never used.
     pub const FORMATTED: GroupWord = GroupWord {
         state: GroupState::Free,
         generation: GroupWord::GENERATION_MASK - 1,
         heartbeat: u16::MAX - 3,
+        is_ahead: false,
         steps_left: 0,
     };
 
     /// The packed word.
     pub fn word(self) -> u64 {
-        (self.state as u64) << 61
+        let code = if self.is_ahead { Self::LIVE_AND_AHEAD } else { self.state as u64 };
+        code << 61
             | u64::from(self.generation) << 40
             | u64::from(self.heartbeat) << 24
             | u64::from(self.steps_left)
@@ -88,11 +94,12 @@ impl GroupWord {
     /// Unpacks a word. The unused states read as quarantined, which endangers no page.
     pub fn from_word(word: u64) -> GroupWord {
         use GroupState::*;
-        let states = [Free, Creating, Live, Ending];
+        let states = [Free, Creating, Live, Ending, Quarantined, Live];
         GroupWord {
             state: states.get((word >> 61) as usize).copied().unwrap_or(Quarantined),
             generation: (word >> 40) as u32 & Self::GENERATION_MASK,
             heartbeat: (word >> 24) as u16,
+            is_ahead: word >> 61 == Self::LIVE_AND_AHEAD,
             steps_left: word as u32 & Self::STEPS_MAX,
         }
     }
@@ -120,8 +127,14 @@ impl GroupWord {
             state,
             generation: (self.generation + u32::from(is_new_group)) & Self::GENERATION_MASK,
             heartbeat: self.heartbeat.wrapping_add(1),
+            is_ahead: self.is_ahead && state == GroupState::Live,
             steps_left: steps.min(Self::STEPS_MAX.into()) as u32,
         }
+    }
+
+    /// The same with or without the mark of an entry that is ahead.
+    pub fn marked(self, is_ahead: bool) -> GroupWord {
+        GroupWord { is_ahead, ..self }
     }
 
     /// The same with up to `silence` less time left.

@@ -130,7 +130,10 @@ pub(super) async fn look_up(conn: &Connection, name: &str) -> Result<Lookup, Fau
     Ok(Lookup { namesakes: read_records(conn, &named).await?, vacant, is_crowded, opened })
 }
 
-async fn read_records(conn: &Connection, entries: &[Entry]) -> Result<Vec<Namesake>, Fault> {
+pub(super) async fn read_records(
+    conn: &Connection,
+    entries: &[Entry],
+) -> Result<Vec<Namesake>, Fault> {
     if entries.is_empty() {
         return Ok(Vec::new());
     }

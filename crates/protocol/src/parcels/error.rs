@@ -20,7 +20,7 @@ pub enum ParcelError {
         server: usize,
     },
     /// The group lives, but a server has lost its memory or was removed by force since the group had
-    /// an entry there. So a list could lack parcels.
+    /// an entry there, or a longer keep time never reached that entry. So a list could lack parcels.
     #[error(
         "server {server} has lost its share of the group, so a list could lack parcels; list the \
          surviving ones, or close the group and start again"

@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures_util::future::{join_all, try_join};
 use futures_util::{StreamExt, stream};
 
+use super::ahead::mark_ahead;
 use super::directory::{Namesake, choose, find_or_create, look_up};
 use super::ending::{end, ended};
 use super::entries::{still_in, update};
@@ -48,7 +49,7 @@ pub struct Listing {
 
 /// All of a client's memberships.
 pub(crate) struct Groups {
-    sessions: Rc<Sessions>,
+    pub(super) sessions: Rc<Sessions>,
     members: RefCell<Vec<Weak<Member>>>,
 }
 
@@ -63,6 +64,7 @@ impl Groups {
             let member = Rc::new(Member::new(name, keep));
             self.members.borrow_mut().push(Rc::downgrade(&member));
             let survey = self.gather(&member, Duration::ZERO, true).await;
+            member.brings_time.set(false);
             let refusal = match &survey.answered[..] {
                 // The group ended as we joined it, so the name is free for a new one.
                 _ if member.ended_on.get().is_some() => continue,
@@ -238,6 +240,9 @@ impl Groups {
             member.record.set(record);
             let own = survey.entries_of(&record);
             let live = own.iter().filter(|at| at.namesake.is_live());
+            if known.is_none() {
+                live.clone().for_each(|at| member.compare_time(&at.conn, at.namesake.entry.word));
+            }
             live.for_each(|at| member.adopt_time(at.namesake.entry.word));
             let ending = own.iter().find(|at| !at.namesake.is_live()).map(|at| at.conn.server);
             let gone = survey.worst(&record).filter(|(fate, _)| *fate == Fate::Ended);
@@ -270,6 +275,7 @@ impl Groups {
         creates: bool,
         full: &mut Vec<usize>,
     ) -> Result<bool, usize> {
+        mark_ahead(member, survey).await?;
         let mut record = member.record.get();
         let own = survey.entries_of(&record);
         let (mut new, has_ended) = (Vec::new(), member.ended_on.get().is_some());
@@ -352,6 +358,12 @@ impl Groups {
             }
             survey.silent = self.sessions.pool().filter(|at| silent.contains(at)).collect();
             self.heed_removals(&mut survey, member);
+            // An entry that is ending behind the others counts as lost already.
+            let mut found = survey.found.clone();
+            found.retain(|at| {
+                at.namesake.is_live() || !survey.is_behind((at.conn.server, at.token()))
+            });
+            survey.found = found;
 
             // A token that was recorded during the survey may name an entry that was created after its
             // server's lookup. Only a later lookup proves that such an entry is missing.
@@ -377,14 +389,15 @@ impl Groups {
             {
                 survey.removed.push(server);
             }
-            let Some(retired) = settings.retired_format(server) else { continue };
+            let retired = settings.retired_formats(server);
             let conn = survey.answered.iter().find(|conn| conn.server == server);
             let current = conn.map(|conn| conn.layout.format_id);
             for record in
                 survey.found.iter_mut().map(|at| &mut at.namesake.record).chain([&mut record])
             {
                 record.0[server].take_if(|token| {
-                    token.is_of_format(retired) && current.is_none_or(|id| !token.is_of_format(id))
+                    retired.iter().any(|id| token.is_of_format(*id))
+                        && current.is_none_or(|id| !token.is_of_format(id))
                 });
             }
         }

@@ -23,6 +23,8 @@ pub struct Member {
     /// The most time that any of the group's entries has had left. A group whose time runs out on one
     /// server has ended, so every entry must get the longest keep time that any member has chosen.
     longest: Cell<Duration>,
+    /// Whether the member is joining, and wants more time than one of the entries had.
+    pub(super) brings_time: Cell<bool>,
     /// Which group of that name this is. It is empty until the join has found or created one.
     pub(super) record: Cell<GroupRecord>,
     places: [Cell<Option<Place>>; SERVERS_MAX],
@@ -44,8 +46,8 @@ struct Place {
 
 impl Member {
     pub(super) fn new(name: &str, keep: Duration) -> Member {
-        let (longest, record, places, ended_on) = Default::default();
-        Member { name: name.into(), keep, longest, record, places, ended_on }
+        let (longest, brings_time, record, places, ended_on) = Default::default();
+        Member { name: name.into(), keep, longest, brings_time, record, places, ended_on }
     }
 
     /// The entry into which parts may be sealed on a server. The group may have ended since.
@@ -96,6 +98,14 @@ impl Member {
     /// The time that a renewal leaves in the group's word.
     pub(super) fn time(&self, conn: &Connection) -> Duration {
         (self.keep.max(conn.layout.geometry.lease) + RENEWAL_AGE_MAX).max(self.longest.get())
+    }
+
+    /// Hears the word of a live entry before the join has renewed any.
+    pub(super) fn compare_time(&self, conn: &Connection, word: GroupWord) {
+        // Every renewal gives a lease, so only a longer keep time can be news to an entry.
+        let is_news = self.keep > conn.layout.geometry.lease
+            && self.keep + RENEWAL_AGE_MAX > word.time_left();
+        self.brings_time.update(|brings| brings || is_news);
     }
 
     /// Hears the word of one of the group's live entries.

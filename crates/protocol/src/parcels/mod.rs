@@ -21,6 +21,7 @@
 //! | `sessions`  | the drivers' sessions, which the calls share |
 //! | `calls`     | a client's calls, which span servers |
 
+mod ahead;
 mod calls;
 mod directory;
 mod ending;
@@ -41,11 +42,10 @@ pub use calls::{KEEP_MAX, Parcels};
 pub use ending::end_group;
 pub(crate) use entries::{Entry, read_entries, read_names};
 pub use error::{Failure, ParcelError};
-pub(crate) use groups::Groups;
 pub use groups::{ListedParcel, Listing};
 pub use manifest::{Manifest, Outcomes, RangeRead, Reads, Remote, Span};
 pub use member::Member;
 pub(crate) use orphans::free_orphans;
 pub(crate) use queue::Queue;
 pub use reference::{BadReference, ParcelRef};
-pub(crate) use watcher::GroupWatcher;
+pub(crate) use watcher::{GroupWatcher, Role};

@@ -37,7 +37,8 @@ pub(super) enum Fate {
     Live,
     /// Its server has not answered.
     Unknown,
-    /// Its server has lost its memory, or was removed by force. The group goes on without it.
+    /// Its server has lost its memory or was removed by force, or the entry has ended while another is
+    /// ahead. The group goes on without it.
     Lost,
     /// It was closed, or its time ran out. The group gets no new member and no new entry.
     Ended,
@@ -60,10 +61,17 @@ impl Survey {
         let is_it = |at: &Found| (at.conn.server, at.token()) == (server, token);
         match self.answered.iter().find(|conn| conn.server == server) {
             _ if self.found.iter().any(|at| is_it(at) && at.namesake.is_live()) => Fate::Live,
+            Some(_) if self.is_behind((server, token)) => Fate::Lost,
             Some(conn) if token.is_of_format(conn.layout.format_id) => Fate::Ended,
             None if !self.removed.contains(&server) => Fate::Unknown,
             _ => Fate::Lost,
         }
+    }
+
+    /// Whether this entry's group has an entry that is ahead.
+    pub fn is_behind(&self, (server, token): (usize, Token)) -> bool {
+        let mut ahead = self.found.iter().filter(|at| at.namesake.entry.word.is_ahead);
+        ahead.any(|at| self.complete(at.identity()).0[server] == Some(token))
     }
 
     /// The worst fate among a record's entries, and a server on which that has come about.

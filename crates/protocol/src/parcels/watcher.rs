@@ -4,14 +4,17 @@
 //! group it posts nothing and sets no timer. Time counts against a group by the same evidence as
 //! against a seat, so a server's outage ends no group.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{try_join, try_join3};
 
+use super::ahead::pass_time_on;
 use super::directory::quarantined;
 use super::ending::{ended, ending, give_back, handicap};
 use super::entries::{Change, Entry, change_all, read_entries, read_range};
@@ -20,7 +23,7 @@ use crate::layout::{EntryId, GroupState, GroupWord, ServerState, SlotState};
 use crate::lease::{Evidence, Jobs, Scan, ServiceHistory, alongside};
 use crate::ring::SlotRef;
 use crate::timing::{LEASE, PAUSE, SCAN_PERIOD, with_drift};
-use crate::{Branch, Connection, Fault, Instant};
+use crate::{Branch, Connection, Fault, Instant, Server};
 
 /// The most seats through which one watcher gives pages back at once. Each seat serves all the groups
 /// that one scan has found ended.
@@ -28,6 +31,32 @@ const ENDINGS_MAX: usize = 4;
 
 /// A heartbeat may have come round since a scan that is older than this.
 const HEARTBEAT_AGE_MAX: Duration = Duration::from_secs(60);
+
+/// Who is watching.
+#[derive(Clone, Copy)]
+pub(crate) enum Role<'a> {
+    /// A client, which has groups of its own and a session with each server.
+    Client(&'a Groups),
+    /// A warden, with its way to another server.
+    Warden(&'a dyn Fn(usize) -> Option<Server>),
+}
+
+impl Role<'_> {
+    /// A session with another server, if that server can be used now.
+    pub(super) async fn reach(self, server: usize) -> Option<Rc<Connection>> {
+        match self {
+            Role::Client(groups) => groups.sessions.conn(server),
+            Role::Warden(dial) => dial(server)?.open().await.ok().map(Rc::new),
+        }
+    }
+
+    /// Ends a session if [`reach`](Self::reach) has begun it.
+    pub(super) fn release(self, conn: &Connection) {
+        if let Role::Warden(_) = self {
+            conn.session.end();
+        }
+    }
+}
 
 /// One process's watch over one server's groups. It outlives sessions.
 #[derive(Default)]
@@ -46,12 +75,8 @@ impl GroupWatcher {
         self.search.may_have_parts(conn).await.map(|found| conn.may_have_parts.set(found))
     }
 
-    /// Watches, and keeps `groups` alive, until the session fails. A warden has no groups.
-    pub async fn run(
-        &mut self,
-        conn: &Connection,
-        groups: Option<&Groups>,
-    ) -> Result<Infallible, Fault> {
+    /// Watches, and keeps a client's groups alive, until the session fails.
+    pub async fn run(&mut self, conn: &Connection, role: Role<'_>) -> Result<Infallible, Fault> {
         if self.format_id != conn.layout.format_id {
             *self = GroupWatcher { format_id: conn.layout.format_id, ..Self::default() };
         }
@@ -60,26 +85,35 @@ impl GroupWatcher {
                 conn.groups_changed.notified().await;
             }
         };
-        let Some(groups) = groups else {
+        let Role::Client(groups) = role else {
             first_group().await;
-            return self.watch(conn).await;
+            return self.watch(conn, role).await;
         };
         let watching = async {
             first_group().await;
-            try_join(self.watch(conn), groups.attend(conn)).await
+            try_join(self.watch(conn, role), groups.attend(conn)).await
         };
         try_join(watching, groups.extend_to(conn).map(Ok)).await.map(|((never, _), ())| never)
     }
 
-    async fn watch(&mut self, conn: &Connection) -> Result<Infallible, Fault> {
+    async fn watch(&mut self, conn: &Connection, role: Role<'_>) -> Result<Infallible, Fault> {
         let unproven = self.history.begin_session(conn.now());
         self.observations.values_mut().for_each(|(_, time)| *time = time.saturating_sub(unproven));
+        let is_passing = &Cell::new(false);
         let mut jobs = Jobs::new();
         loop {
-            let has_room = jobs.len() < ENDINGS_MAX;
+            let has_room = jobs.len() < ENDINGS_MAX + usize::from(is_passing.get());
             let ended = alongside(&mut jobs, self.scan(conn, has_room)).await?;
             if !ended.is_empty() {
                 jobs.push(Box::pin(give_back(conn, ended)));
+            }
+            let ahead = self.observations.iter().filter(|(_, (word, _))| word.is_ahead);
+            let ahead =
+                Vec::from_iter(ahead.map(|(&number, &(word, _))| Entry { number, word, count: 0 }));
+            if !ahead.is_empty() && !is_passing.replace(true) {
+                jobs.push(Box::pin(
+                    pass_time_on(conn, role, ahead).inspect(|_| is_passing.set(false)),
+                ));
             }
             let rest = async {
                 conn.may_have_parts.set(self.search.may_have_parts(conn).await?);

@@ -1,15 +1,15 @@
 //! The bytes of one copy of the settings: four counted lists, three revisions, and a checksum.
 
 use super::{
-    ADDRESS_LEN_MAX, EVICTIONS_MAX, FormatRecord, LIMIT_ENTRIES_MAX, Limit, Revision, SERVERS_MAX,
-    ServerEntry, Settings,
+    ADDRESS_LEN_MAX, EVICTIONS_MAX, FormatRecord, LIMIT_ENTRIES_MAX, Limit, RETIRED_FORMATS_MAX,
+    Revision, SERVERS_MAX, ServerEntry, Settings,
 };
 use crate::layout::{ClientId, HEADER_LEN, NAME_LEN_MAX, Reader, SettingsWord, checksum};
 
 // The largest settings fit their buffer.
 const _: () = assert!(
     4 * 2
-        + SERVERS_MAX * (27 + ADDRESS_LEN_MAX + 25 + HEADER_LEN)
+        + SERVERS_MAX * (20 + 8 * RETIRED_FORMATS_MAX + ADDRESS_LEN_MAX + 25 + HEADER_LEN)
         + LIMIT_ENTRIES_MAX * (18 + NAME_LEN_MAX)
         + EVICTIONS_MAX * 16
         + 3 * 8
@@ -26,7 +26,8 @@ impl Settings {
             out.extend([server, u8::from(entry.is_removed) << 1 | u8::from(entry.is_draining)]);
             out.extend([entry.added.0, entry.revised.0].map(u64::to_le_bytes).as_flattened());
             put_text(&mut out, &entry.address);
-            out.extend(entry.retired_format.to_le_bytes());
+            out.push(entry.retired_formats.len() as u8);
+            out.extend(entry.retired_formats.iter().flat_map(|id| id.to_le_bytes()));
         }
         out.extend((self.formats.len() as u16).to_le_bytes());
         for (&server, FormatRecord { revision, boot, place, header }) in &self.formats {
@@ -71,7 +72,7 @@ impl Settings {
                 added: Revision(reader.u64()?),
                 revised: Revision(reader.u64()?),
                 address: text(reader, ADDRESS_LEN_MAX)?,
-                retired_format: reader.u64()?,
+                retired_formats: (0..byte(reader)?).map(|_| reader.u64()).collect::<Option<_>>()?,
             };
             settings.servers.insert((usize::from(server) < SERVERS_MAX).then_some(server)?, entry);
         }

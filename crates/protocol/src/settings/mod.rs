@@ -23,6 +23,9 @@ pub use crate::layout::SERVERS_MAX;
 /// The longest `host:port` of a server, in bytes.
 pub const ADDRESS_LEN_MAX: usize = 255;
 
+/// How many removals of one server number the settings remember. Their buffer has room for 24.
+const RETIRED_FORMATS_MAX: usize = 16;
+
 /// The most limits that may be set at once, the default included.
 pub const LIMITS_MAX: usize = 192;
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use keelring_verbs::ServerHello;
 
-use super::{ADDRESS_LEN_MAX, Revision, SERVERS_MAX, Settings};
+use super::{ADDRESS_LEN_MAX, RETIRED_FORMATS_MAX, Revision, SERVERS_MAX, Settings};
 use crate::layout::{Header, ServerState};
 
 /// The greater of two entries wins a merge, so the order of the fields matters: a removal beats
@@ -21,8 +21,8 @@ pub(super) struct ServerEntry {
     pub is_draining: bool,
     /// Empty only in what is left of a corrupt copy.
     pub address: String,
-    /// The format of the last server of this number that was removed in good order, or zero.
-    pub retired_format: u64,
+    /// The formats of the last servers of this number that were removed in good order, newest first.
+    pub retired_formats: Vec<u64>,
 }
 
 /// The latest format of a server. A warden needs this to repeat the format after a reboot.
@@ -108,19 +108,21 @@ impl Settings {
         assert!(address.len() <= ADDRESS_LEN_MAX);
         let (added, revised, address) = (revision, revision, address.into());
         let entry = self.server_entry(server);
-        let retired_format = entry.retired_format;
-        let new = ServerEntry { added, revised, address, retired_format, ..Default::default() };
+        let retired_formats = entry.retired_formats.clone();
+        let new = ServerEntry { added, revised, address, retired_formats, ..Default::default() };
         *entry = new.max(entry.clone());
     }
 
     /// Notes that a server is being removed in good order, so that no group loses a part with it.
     pub(crate) fn retire_format(&mut self, server: usize, format_id: u64) {
-        self.server_entry(server).retired_format = format_id;
+        let retired = &mut self.server_entry(server).retired_formats;
+        retired.insert(0, format_id);
+        retired.truncate(RETIRED_FORMATS_MAX);
     }
 
-    /// The format of the last server of this number that was removed in good order.
-    pub(crate) fn retired_format(&self, server: usize) -> Option<u64> {
-        self.servers.get(&(server as u8)).map(|entry| entry.retired_format).filter(|id| *id != 0)
+    /// The formats of the last servers of this number that were removed in good order.
+    pub(crate) fn retired_formats(&self, server: usize) -> &[u64] {
+        self.servers.get(&(server as u8)).map_or(&[], |entry| &entry.retired_formats)
     }
 
     /// Whether an addition of the node at `address` wrote this header, and has not been undone.

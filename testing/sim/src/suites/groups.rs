@@ -13,6 +13,7 @@ use keelring_protocol::parcels::{Failure, Manifest, Member, ParcelError, ParcelR
 use keelring_protocol::timing::LEASE;
 use keelring_protocol::{Policy, Runtime};
 
+use super::operations;
 use crate::checker::REFUSAL_LIMIT;
 use crate::client::Client;
 use crate::direct::{Direct, at_once};
@@ -28,8 +29,11 @@ use crate::{Outcome, fabric, fleet, lifecycle, operator};
 /// The number of scripts that take turns.
 const COUNT: u64 = 13;
 
-/// The last seeds that the tests run. They run two further scripts.
-pub(super) const LAST: std::ops::Range<u64> = 12 * COUNT..12 * COUNT + 40;
+/// The seeds after the turns. They run two further scripts.
+const LAST: std::ops::Range<u64> = 12 * COUNT..12 * COUNT + 40;
+
+/// The seeds after those, which run two scripts about a group without members.
+pub(super) const MISSED: std::ops::Range<u64> = LAST.end..LAST.end + 60;
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -37,10 +41,14 @@ const HOUR: Duration = Duration::from_secs(3_600);
 const RECLAIM: Duration = ms(5_000);
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
-    let script = if LAST.contains(&seed) { COUNT + seed % 2 } else { seed % COUNT };
+    let script = match seed {
+        _ if LAST.contains(&seed) => COUNT + seed % 2,
+        _ if MISSED.contains(&seed) => COUNT + 2 + u64::from(seed.is_multiple_of(6)),
+        _ => seed % COUNT,
+    };
     let (servers, pages, batch, seats, parcel_slots) = match script {
         4 | 5 => (1, 4_096, 16, 64, 256),
-        7 | 14 => (2, 64, 2, 16, 24),
+        7 | 14 | 16 => (2, 64, 2, 16, 24),
         9 => (2, 2_048, 4, 256, 4_096),
         _ => (2, 16, 2, 16, 24),
     };
@@ -67,7 +75,9 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             11 => delay_a_root(pool).await,
             12 => end_by_name(pool).await,
             13 => mix_keep_times(pool).await,
-            _ => delay_a_root_on_a_draining_server(pool).await,
+            14 => delay_a_root_on_a_draining_server(pool).await,
+            15 => miss_a_server(pool).await,
+            _ => replace_a_server_often(pool).await,
         }
     })
 }
@@ -444,6 +454,63 @@ async fn mix_keep_times(pool: &[Rc<World>]) {
     drop(early);
     world.sleep(3 * LEASE).await;
     runner.expect(&*runner.join("job", LEASE).await, vec![parcel]).await;
+}
+
+/// A join chooses an hour while a server is down on which the group has only a lease. Every member
+/// leaves before that server is back. The group must last, with all its parcels if any watcher reaches
+/// both servers. Otherwise a list must say that it lacks some.
+async fn miss_a_server(pool: &[Rc<World>]) {
+    let (world, rng) = (&pool[0], &pool[0].rng);
+    let (first, missed) = (Runner::start(pool, ms(0)).await, rng.within(0..=1));
+    let worker = first.join("job", LEASE).await;
+    let parcels = first.seal_on_both(&worker).await;
+    pool[missed].node.restart(world.now(), ms(2_000));
+    world.sleep(ms(100)).await;
+    drop((first.join("job", HOUR).await, worker));
+    // The watchers are wardens, or a client that is no member, or one that is cut off from the other server.
+    let watchers = rng.within(0..=2);
+    if watchers == 0 {
+        first.client().close();
+        start_wardens(pool);
+    }
+    let span = ms(rng.pick(&[2_000, 6_500, 20_000])) + rng.up_to(ms(1_000));
+    if watchers == 2 {
+        first.suffer(1 - missed, Kind::CutBoth, span + ms(2_000));
+    }
+    world.sleep(span).await;
+
+    let second = Runner::start(pool, ms(0)).await;
+    for _ in 0..2 {
+        let member = second.join("job", LEASE).await;
+        let listing = second.client().parcels.list(&member).await.expect("both servers answer");
+        let has = |server: usize| listing.parcels.iter().any(|at| at.reference == parcels[server]);
+        if !has(1 - missed) || has(missed) == listing.loss.is_some() || !has(missed) && watchers < 2
+        {
+            world.fail("parcel_gone", format!("a group had {parcels:?}, and lists {listing:?}"));
+        }
+        drop(member);
+        world.sleep(3 * LEASE).await;
+    }
+    // A close still makes room for a new group.
+    second.close(&*second.join("job", LEASE).await).await.expect("both servers answer");
+    second.expect(&*second.join("job", LEASE).await, vec![]).await;
+}
+
+/// One server number is removed in good order and added again, several times, while a group has no
+/// member. The group has lost nothing.
+async fn replace_a_server_often(pool: &[Rc<World>]) {
+    let (world, writer) = (&pool[1], Runner::start(pool, ms(0)).await);
+    let parcel = writer.seal(&*writer.join("job", HOUR).await, 0, 1).await;
+    writer.client().close();
+    for _ in 0..world.rng.within(2..=4) {
+        operator::insist(pool, async |it: &Operator| it.drain(1).await).await;
+        world.sleep(ms(1_000)).await;
+        operator::insist(pool, async |it: &Operator| it.remove(1, false).await).await;
+        operations::switch_off(world);
+        operations::add(pool, world).await;
+    }
+    let reader = Runner::start(pool, ms(0)).await;
+    reader.expect(&*reader.join("job", HOUR).await, vec![parcel]).await;
 }
 
 /// An operator ends a group under its running member, one server at a time. The member must not bring

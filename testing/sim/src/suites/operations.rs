@@ -119,12 +119,12 @@ async fn withdraw(pool: &[Rc<World>], world: &Rc<World>) {
     add(pool, world).await;
 }
 
-fn switch_off(world: &Rc<World>) {
+pub(super) fn switch_off(world: &Rc<World>) {
     world.is_removed.set(true);
     restart_blank(world, world.rng.up_to(ms(500)));
 }
 
-async fn add(pool: &[Rc<World>], world: &Rc<World>) {
+pub(super) async fn add(pool: &[Rc<World>], world: &Rc<World>) {
     trace!(world, "operator", "adds server {}", world.index);
     if world.is_removed.take() {
         world.count_fault("server_added");
