@@ -12,6 +12,7 @@ impl Planner {
         let Review { now, window, wanted, demand, .. } = *review;
         let may_take = now >= demand.takes_from;
         if may_take {
+            self.hedge(review);
             self.fill_window(review);
             self.fill_slow_reserves(review);
             self.fill_awaited_reserves(review);
@@ -67,6 +68,25 @@ impl Planner {
         // A client that has been served goes to the back of every list.
         self.sources_mut().for_each(|at| at.work.leaves = at.ring.waiting.ahead.is_some());
         kept
+    }
+
+    /// A refill that is late may be stuck in a queue at its server. So the client asks the fastest of
+    /// the other servers too, for at most half a window beyond its goal.
+    fn hedge(&mut self, review: &Review) {
+        let Review { now, window, demand, .. } = *review;
+        let prompt = || self.sources().filter(|source| source.is_prompt);
+        let is_late = self.in_window() < window.low / 2 && prompt().any(|at| at.work.quota > 0);
+        let most = (self.goal(review) + window.size / 2).min(demand.allowance);
+        let missing = most.saturating_sub(prompt().map(Source::level).sum());
+        let is_idle =
+            |at: &&mut Source| at.is_prompt && !at.is_fetching() && now >= at.backoff.until();
+        let fastest = self.sources_mut().filter(is_idle).min_by_key(|at| at.stock.refill_time);
+        if let Some(Source { ring, work, .. }) =
+            fastest.filter(|_| is_late && missing > window.size / 4)
+        {
+            work.quota = (missing / ring.batch()).min(ring.spare_batches()).min(MOVES_MAX);
+            work.is_rationed = false;
+        }
     }
 
     fn fill_window(&mut self, review: &Review) {

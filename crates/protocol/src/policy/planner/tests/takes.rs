@@ -224,3 +224,22 @@ fn only_new_work_wakes_a_driver() {
         assert!(work.exceeds(none) && !work.exceeds(work));
     }
 }
+
+#[test]
+fn a_late_refill_is_hedged_once_at_the_fastest_other_server() {
+    let mut client = Client::new(STOCKED);
+    let Window { size, low, .. } = client.window();
+    for (server, millis) in [1, 9, 8, 9].into_iter().enumerate() {
+        client.stock(server).refill_time = ms(millis);
+    }
+    let asked = size.div_ceil(BATCH) - low / 2 / BATCH;
+    client.source(0).work.quota = asked;
+    client.reserve(low / 2);
+    client.review();
+    assert_eq!(client.quotas(), [asked, 0, 0, 0], "the refill is not late yet");
+    client.reserve(low / 2 - 1);
+    for _ in 0..2 {
+        client.review();
+        assert_eq!(client.quotas(), [asked, 0, 4, 0]);
+    }
+}
