@@ -110,6 +110,8 @@ impl<'a> Service<'a> {
             self.seat.wait_list.leave(conn).await?;
         }
         let takes = if is_search { self.find(&plan).await? } else { Takes::default() };
+        // A confirmed return may have begun during the search.
+        let takes = if self.refiller.are_takes_paused() { Takes::default() } else { takes };
 
         let now = conn.now();
         let give_at =
