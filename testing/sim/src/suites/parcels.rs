@@ -166,6 +166,11 @@ async fn script(pool: &[Rc<World>]) {
             // One closes a group while the other seals into it.
             at(2_200).await;
             _ = shipper.seal(&closed, 1).await;
+            // Faults strike the first server only, and a parcel of one page may be on the second.
+            if !is_first {
+                at(2_300).await;
+                _ = shipper.seal(&closed, 18).await;
+            }
             at(2_400).await;
             match is_first {
                 true => shipper.close(&closed).await,
