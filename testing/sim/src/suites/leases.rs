@@ -110,12 +110,19 @@ async fn expect_loss(world: &World, client: &Client) {
 /// A client sleeps while others take its seat in turn, until the generation is over half a lap on.
 /// The node restarts, and the client wakes. A bystander must keep its lease.
 async fn generation_wraps(world: &Rc<World>) {
-    let (sleeper, _bystander) = (start_holder(world).await, start_holder(world).await);
-    let wakes_at = world.now() + ms(60_000);
+    let ((sleeper, seat), _bystander) =
+        (start_seated_holder(world).await, start_holder(world).await);
+    let generation =
+        || LeaseWord::from_word(world.node.word(world.node.layout.lease_word(seat))).generation;
+    let (known, wakes_at) = (generation(), world.now() + ms(60_000));
     inject(world, Kind::Pause, 60_000, &sleeper.process);
     let is_free = || count_seats(world, SeatState::Free) == 1;
     lifecycle::expect(world, "the seat is free", ms(10_000), is_free).await;
-    for _ in 0..17_000 {
+    // A join advances the generation by a varying amount, so the number of turns alone says nothing.
+    for turn in 0.. {
+        if turn >= 17_000 && (generation().wrapping_sub(known) as i16) < 0 {
+            break;
+        }
         let client = Client::start(world, Policy::PLAIN);
         while is_free() {
             world.sleep(ms(1)).await;
@@ -263,7 +270,8 @@ async fn endless_troubles(world: &Rc<World>) {
 }
 
 /// Other clients keep being cut off and coming back. The warden itself is never disturbed, so it
-/// must keep to the deadline for a client that dies meanwhile.
+/// must keep to the deadline for a client that dies meanwhile. So must a warden that was disturbed
+/// long before that death, although clients have been coming back ever since.
 async fn troubled_bystanders(world: &Rc<World>) {
     let victim = start_holder(world).await;
     for bystander in &world.clients()[..12] {
@@ -271,6 +279,16 @@ async fn troubled_bystanders(world: &Rc<World>) {
         world.sleep(ms(200)).await;
     }
     world.sleep(ms(5_000)).await;
+    inject(world, Kind::Crash, 0, &victim.process);
+    world.sleep(ms(25_000)).await;
+
+    let victim = start_holder(world).await;
+    for bystander in &world.clients()[..12] {
+        repeat(world, &bystander.process, Kind::CutBoth, 2_100, ms(3_600), ms(35_000));
+        world.sleep(ms(300)).await;
+    }
+    inject(world, Kind::ServerPause, 650, &victim.process);
+    world.sleep(ms(15_000)).await;
     inject(world, Kind::Crash, 0, &victim.process);
     world.sleep(ms(25_000)).await;
 }
