@@ -66,7 +66,10 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             2 => lose_a_server(pool).await,
             3 => meet_a_twin(pool).await,
             4 => close_from_afar(pool).await,
-            5 => slow_down_an_ender(pool).await,
+            5 => {
+                slow_down_an_ender(pool).await;
+                overtake_a_creator(pool).await;
+            }
             6 => count_an_ending_group(pool).await,
             7 => drain_a_server(pool).await,
             8 => ask_for_an_unknown_server(pool).await,
@@ -276,6 +279,28 @@ async fn meet_a_twin(pool: &[Rc<World>]) {
     members.remove(1 - stays);
     world.sleep(3 * LEASE).await;
     runners[stays].expect(&members[0], parcels).await;
+}
+
+/// A creator is paused between its claim of an entry and the WRITE of the name. Another creates the
+/// group in a second entry meanwhile, and each is paused before it links. Both must get one group.
+async fn overtake_a_creator(pool: &[Rc<World>]) {
+    let (world, runners) = (&pool[0], join_all([(); 2].map(|()| Runner::start(pool, ms(0)))).await);
+    let pause = |runner: &Runner, step| {
+        let pause = Injection { kind: Kind::Pause, span: ms(700) };
+        Failpoint::at_step(step, 0, pause).only_for(&runner.client().process)
+    };
+    let overtaker = async {
+        world.failpoints.spring(pause(&runners[0], "group.name")).await;
+        world.sleep(ms(100)).await;
+        runners.iter().for_each(|runner| world.failpoints.arm(pause(runner, "group.link")));
+        runners[1].join("other job", LEASE).await
+    };
+    let (second, first) = join(overtaker, runners[0].join("other job", LEASE)).await;
+    let members = [first, second];
+    let parcels = join_all((0..2).map(|at| runners[at].seal(&members[at], 0, 1))).await;
+    for (runner, member) in runners.iter().zip(&members) {
+        runner.expect(member, parcels.clone()).await;
+    }
 }
 
 /// Seals some groups, and gives their names.
