@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use keelring_protocol::admin::{self, Operator};
 use keelring_protocol::cache::Handle;
+use keelring_protocol::layout::GroupWord;
 use keelring_protocol::layout::{GroupState, PAGE_SIZE};
 use keelring_protocol::parcels::{Failure, Manifest, Member, ParcelError, ParcelRef, end_group};
 use keelring_protocol::timing::LEASE;
@@ -33,7 +34,10 @@ const COUNT: u64 = 13;
 const LAST: std::ops::Range<u64> = 12 * COUNT..12 * COUNT + 40;
 
 /// The seeds after those, which run two scripts about a group without members.
-pub(super) const MISSED: std::ops::Range<u64> = LAST.end..LAST.end + 60;
+const MISSED: std::ops::Range<u64> = LAST.end..LAST.end + 60;
+
+/// The last seeds, in which a joiner dies half-way.
+pub(super) const HALF_JOINED: std::ops::Range<u64> = MISSED.end..MISSED.end + 4;
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -44,6 +48,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let script = match seed {
         _ if LAST.contains(&seed) => COUNT + seed % 2,
         _ if MISSED.contains(&seed) => COUNT + 2 + u64::from(seed.is_multiple_of(6)),
+        _ if HALF_JOINED.contains(&seed) => COUNT + 4,
         _ => seed % COUNT,
     };
     let (servers, pages, batch, seats, parcel_slots) = match script {
@@ -78,6 +83,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             11 => delay_a_root(pool).await,
             12 => end_by_name(pool).await,
             13 => mix_keep_times(pool).await,
+            17 => die_between_renewals(pool).await,
             14 => delay_a_root_on_a_draining_server(pool).await,
             15 => miss_a_server(pool).await,
             _ => replace_a_server_often(pool).await,
@@ -460,6 +466,26 @@ async fn delay_a_root_on_a_draining_server(pool: &[Rc<World>]) {
     let (parcel, ()) = join(sealer.seal_pages(&member, &pages), cut).await;
     world.sleep(ms(3_000)).await;
     sealer.expect(&member, vec![parcel]).await;
+}
+
+/// A joiner chose an hour, and died when it had renewed only server 0's entry. The running member must
+/// pass that time on, or server 1 would give its parcel up long before server 0.
+async fn die_between_renewals(pool: &[Rc<World>]) {
+    let world = &pool[0];
+    start_wardens(pool);
+    let runner = Runner::start(pool, ms(0)).await;
+    let member = runner.join("job", LEASE).await;
+    let parcel = runner.seal(&member, 1, 1).await;
+    for address in (0..world.node.layout.groups as u16).map(|at| world.node.layout.group_word(at)) {
+        let word = GroupWord::from_word(world.node.word(address));
+        if word.state == GroupState::Live {
+            world.node.set_word(address, word.becoming(GroupState::Live, HOUR).word());
+        }
+    }
+    world.sleep(ms(2_000)).await;
+    drop(member);
+    world.sleep(3 * LEASE).await;
+    runner.expect(&*runner.join("job", LEASE).await, vec![parcel]).await;
 }
 
 /// The member that chooses an hour never reaches server 1. A member that chooses only a lease does,

@@ -133,7 +133,7 @@ impl Suite {
             Suite::Distances => 1_000,
             Suite::Leases => leases::COUNT,
             Suite::Parcels => 2_000,
-            Suite::Groups => groups::MISSED.end,
+            Suite::Groups => groups::HALF_JOINED.end,
             Suite::Handovers => parcels::HANDOVERS.count(),
             Suite::Removals => 500,
             Suite::Operators => operators::SCRIPTED.end,
@@ -144,7 +144,7 @@ impl Suite {
             Suite::Links => 8 * links::COUNT,
             Suite::Hiccups => 16 * hiccups::COUNT,
             Suite::Grabs => 50 * grabs::COUNT,
-            Suite::Turns => 20 * turns::COUNT,
+            Suite::Turns => turns::SKIPPED.end,
         }
     }
 

@@ -17,7 +17,10 @@ use crate::scenario::Scenario;
 use crate::world::World;
 
 /// The seeds after which the scripts repeat, with other details.
-pub(super) const COUNT: u64 = 6;
+const COUNT: u64 = 6;
+
+/// The seeds after twenty rounds of those scripts. They run two scripts about skipped batches.
+pub(super) const SKIPPED: std::ops::Range<u64> = 20 * COUNT..20 * COUNT + 8;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
@@ -27,6 +30,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         ..Scenario::calm(seed, pages, batch, rng.pick(&[1, 2]), 16)
     };
     match seed % COUNT {
+        0 | 2 | 4 if SKIPPED.contains(&seed) => ordeal(pool(64, 8), traced, stray_scan_start),
+        _ if SKIPPED.contains(&seed) => ordeal(pool(64, 8), traced, behind_a_slow_list),
         0 => ordeal(pool(64, 8), traced, async |world| newcomer(world, |list| list).await),
         // Others have skipped the newcomer, and waiters that were skipped have left all the same.
         1 => ordeal(pool(64, 8), traced, async |world| newcomer(world, |[n, _]| [n, n]).await),
@@ -112,10 +117,8 @@ async fn reused_page(world: &Rc<World>) {
 /// The heads have passed every batch. A client's sweep finds them all, and the client takes one.
 /// When it needs another, that finding has expired, and must not keep it from a new sweep.
 async fn expired_finding(world: &Rc<World>) {
-    let (node, geometry) = (&world.node, world.scenario.geometry);
-    for lane in 0..geometry.lanes {
-        node.set_word(node.layout.head(lane), node.word(node.layout.tail(lane)));
-    }
+    let geometry = world.scenario.geometry;
+    skip_every_batch(world);
     let client = Client::start(world, Policy::PLAIN);
     for _ in 0..3 {
         if let Err(refusal) = client.grab(geometry.batch as usize, ms(1_000)).await {
@@ -123,4 +126,38 @@ async fn expired_finding(world: &Rc<World>) {
         }
         world.sleep(ms(1_000)).await;
     }
+}
+
+fn skip_every_batch(world: &World) {
+    let node = &world.node;
+    for lane in 0..world.scenario.geometry.lanes {
+        node.set_word(node.layout.head(lane), node.word(node.layout.tail(lane)));
+    }
+}
+
+/// The heads have passed every batch, and a stray word says that sweeps may start at the tails.
+async fn stray_scan_start(world: &Rc<World>) {
+    let node = &world.node;
+    skip_every_batch(world);
+    for lane in 0..world.scenario.geometry.lanes {
+        node.set_word(node.layout.scan_start(lane), node.word(node.layout.tail(lane)) << 24);
+    }
+    ask(&Client::start(world, Policy::PLAIN), ms(1_000)).await;
+}
+
+/// The counters show one batch, which is for the front of a long list that keeps moving. The heads
+/// have passed all other batches. A waiter at the back must find those without waiting for its turn.
+async fn behind_a_slow_list(world: &Rc<World>) {
+    let (node, list) = (&world.node, world.node.layout.wait_list());
+    skip_every_batch(world);
+    node.set_word(node.layout.head(0), node.word(node.layout.tail(0)) - 1);
+    node.set_word(list, 1_000);
+    let client = Client::start(world, Policy::PLAIN);
+    let move_on = async {
+        for _ in 0..100 {
+            world.sleep(ms(20)).await;
+            node.set_word(list + 8, node.word(list + 8) + 1);
+        }
+    };
+    join(ask(&client, ms(1_000)), move_on).await;
 }
