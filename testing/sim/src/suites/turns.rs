@@ -19,8 +19,8 @@ use crate::world::World;
 /// The seeds after which the scripts repeat, with other details.
 const COUNT: u64 = 6;
 
-/// The seeds after twenty rounds of those scripts. They run two scripts about skipped batches.
-pub(super) const SKIPPED: std::ops::Range<u64> = 20 * COUNT..20 * COUNT + 8;
+/// The seeds after twenty rounds of those scripts. They run three further scripts.
+pub(super) const FURTHER: std::ops::Range<u64> = 20 * COUNT..20 * COUNT + 12;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
@@ -30,8 +30,9 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         ..Scenario::calm(seed, pages, batch, rng.pick(&[1, 2]), 16)
     };
     match seed % COUNT {
-        0 | 2 | 4 if SKIPPED.contains(&seed) => ordeal(pool(64, 8), traced, stray_scan_start),
-        _ if SKIPPED.contains(&seed) => ordeal(pool(64, 8), traced, behind_a_slow_list),
+        0 | 3 if FURTHER.contains(&seed) => ordeal(pool(64, 8), traced, stray_scan_start),
+        1 | 4 if FURTHER.contains(&seed) => ordeal(pool(64, 8), traced, still_hungry),
+        _ if FURTHER.contains(&seed) => ordeal(pool(64, 8), traced, behind_a_slow_list),
         0 => ordeal(pool(64, 8), traced, async |world| newcomer(world, |list| list).await),
         // Others have skipped the newcomer, and waiters that were skipped have left all the same.
         1 => ordeal(pool(64, 8), traced, async |world| newcomer(world, |[n, _]| [n, n]).await),
@@ -160,4 +161,23 @@ async fn behind_a_slow_list(world: &Rc<World>) {
         }
     };
     join(ask(&client, ms(1_000)), move_on).await;
+}
+
+/// A waiter at the back of a long list finds skipped batches, and needs several. After each it must
+/// go to the back of the list once, and not again and again.
+async fn still_hungry(world: &Rc<World>) {
+    let (node, list) = (&world.node, world.node.layout.wait_list());
+    skip_every_batch(world);
+    node.set_word(list, 1_000);
+    let client = Client::start(world, Policy::PLAIN);
+    let move_on = async {
+        for _ in 0..100 {
+            world.sleep(ms(20)).await;
+            node.set_word(list + 8, node.word(list + 8) + 1);
+            if node.word(list) > 1_020 {
+                world.fail("starved", format!("{} keeps giving up its place", client.process));
+            }
+        }
+    };
+    _ = join(client.grab_anywhere(32..=32, ms(1_500)), move_on).await;
 }
