@@ -17,17 +17,16 @@ use crate::{Error, LeaseId, Result, StoreOptions, clock};
 pub(super) struct Channels<'a> {
     pub shared: &'a Shared,
     pub until: Instant,
-    /// Whether a READ waits for a silent server.
-    pub waits: bool,
 }
 
 /// Repeats work on stored parcels until their servers answer, or the client's deadline has passed.
+/// A READ itself does not wait for a silent server, so that each attempt can find the server removed.
 pub(super) fn patiently<T>(
     shared: &Shared,
     mut work: impl AsyncFnMut(&Channels<'_>) -> Attempt<T>,
 ) -> Result<T> {
     let mut store = Store::new(shared, StoreOptions::default(), None);
-    let channels = Channels { shared, until: store.until(), waits: true };
+    let channels = Channels { shared, until: store.until() };
     store.persist(async |_| work(&channels).await)
 }
 
@@ -87,9 +86,6 @@ impl Remote for Channels<'_> {
                     Extent { address: address.wrapping_sub(first_page), local, len },
                 );
             }
-        }
-        if self.waits {
-            plan.wait_out_silence();
         }
         // SAFETY: the extents are separate parts of buffers that are borrowed for the call.
         unsafe { attempt(self.shared, &mut plan) }.map_err(classify)

@@ -133,7 +133,7 @@ impl Client {
         let mut results: Vec<_> =
             items.iter().map(|item| item.as_ref().err().map(|why| Err(why.repeat()))).collect();
         let round = async |channels: &Channels<'_>| {
-            let (channels, mut silent) = (Channels { waits: false, ..*channels }, 0);
+            let (channels, mut silent) = (*channels, 0);
             while results.iter().any(Option::is_none) {
                 let left = items.iter_mut().zip(&mut results).filter(|(_, it)| it.is_none());
                 let (items, results): (Vec<_>, Vec<_>) = left.unzip();
