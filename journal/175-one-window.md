@@ -46,7 +46,7 @@ We expected that to replace `CAP_SYS_NICE`. It made things worse, presumably bec
 **Tickets drawn ahead and postponed finishes** (`X=pipe=1` in 74399f5). They save two of a transaction's four round trips when transactions follow each other closely. With the short slice on both sides,
 `bursts` missed 0.096% with them and 0.081% without. In `overload` the ring carried at most 48 M pages/s with them, and 50 M without. So we removed tickets drawn ahead altogether.
 
-**Visiting the servers in turn** (TURN). A busy client refills between its ticks, and then visits all servers again at the tick. In this variant each refill went to the server with the fullest outbox,
+**Visiting the servers in turn** (e7fb699). A busy client refills between its ticks, and then visits all servers again at the tick. In this variant each refill went to the server with the fullest outbox,
 and the ticks brought no further visits.
 
 | | Visits at the ticks | Visits in turn |
@@ -62,6 +62,22 @@ A quarter fewer round trips saved only 4% of the processor time, so the backgrou
 
 **Filling the whole window from returns** (`X=bridge=0` in 74399f5). Returns now refill the reserves only up to the low watermark. At 38 M pages/s the ring carried 31 to 37 M with the whole window, and 36 M now. That is within the noise,
 and we kept the variant that reuses less.
+
+## Asking a second server
+
+On machines whose hosts were busy, `bursts` refused up to 0.6% of its grabs. A client in a burst has no returns to reuse, and its refill goes to one or two servers. So a client whose refill is late
+now asks the fastest other server too (95bf649).
+
+| Refused in `bursts`, %, in turn | Without | With |
+|---|---|---|
+| No added delay | 0.12, 0.38, 0.090, 0.64 | 0.013, **7.0**, 0.022, 0.074 |
+| One server answers 8 to 16 ms later | 6.5 | **10.3** |
+| All servers answer 5 to 10 ms later | 9.2 | 7.3 |
+
+We kept it, because it won three of the four plain pairs. The evidence is thin. In the run with 7%, probes of two servers were late too, and we cannot rule out that the extra requests made that worse.
+
+**The last two rows are an open weakness.** A burst begins with the equal share of the window, which lasts about 50 ms at that rate, and the window does not grow with the time of a refill as TCP's does.
+The next thing to try is a low watermark of at least the rate times the refill time.
 
 ## What it costs
 

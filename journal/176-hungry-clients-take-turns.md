@@ -33,6 +33,11 @@ The simulator found each of these within 1,500 seeds.
 - The changed timing exposed an older hole. After an outage, a node that admitted four connections a second let a warden in. Only clients reported their absence, so a failure detector took that gap for the end of the queue,
   and evicted live clients. A warden now reports its absence too.
 
+## What is still open
+
+- **A client that is 40 ms or more away can starve beside near hungry clients.** [A reviewer](207-an-attack-on-the-refill-policy.md) reproduced that on real processes. Its ticket is a CAS on a head that has moved, while the batch that is left for it wanders between lanes.
+- Seed 2327 of `parcels` finds a late return at a30cf41. The prompt server is dry, and of two slow servers the client asks only the one with the deeper ring, whose refill takes 840 ms.
+
 ## The confirmed return
 
 For a second after a confirmed return begins, its client takes nothing from the ring, unless a worker starts a grab. One word in the cache holds that time, and the next grab clears it.

@@ -34,3 +34,19 @@ After the executor's end, Spark's own shuffle repeated 8 of 24 map tasks, and Ke
 
 The full pool is the clearest miss. In those runs 13% of the outputs still reached the pool. So a probe had found room, and the next tasks probably waited for
 [a slow refusal](191-a-task-does-not-wait-for-a-full-pool.md) again.
+
+## On real machines
+
+These runs are of a30cf41, after [the slow refusal was cured](149-a-dry-ring-is-a-full-server.md). Four workers of 4 cores, a master and four memory servers each had a virtual machine, 2 ms apart. A shuffle had 1.2 GiB.
+The command was `integrations/spark/tests/bench.py` with `--master` and `--pool`.
+
+| Case | Own shuffle, s | Keelring, s | Ratio of medians | Target |
+|---|---|---|---|---|
+| plain | 3.92, 4.24, 3.80 | 5.30, 4.81, 5.05 | **1.29** | 1.05 |
+| the pool runs full | 3.64, 3.60, 3.32 | 4.32, 3.88, 6.59 | **1.20** | 1.1 |
+| the pool is full | 3.18, 3.61, 3.53 | 3.75, 3.46, 3.39 | 0.98 | 1.1 |
+| 20,000 blocks | 1.41, 1.22, 1.58 | 1.52, 1.21, 1.33 | 0.95 | 1.3 |
+| an executor is ended | 11.13, 9.61, 9.78 | 4.31, 4.16, 11.58 | 0.44 | a clear win |
+
+Every byte crosses the network twice with Keelring, and only three quarters of the bytes cross it once with Spark's own shuffle. On these machines the network costs processor time, which probably explains the plain case.
+We did not look into the one slow run after an executor's end. It repeated no map task.

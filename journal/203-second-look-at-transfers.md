@@ -56,3 +56,8 @@ A seal of pages needs no look, because their grab came after the report. The eng
 | The shared relay and fixture, and the tests of the benchmark | As strict. A held connection still delivers late, and a reset one still delivers what was sent. |
 
 A second reader compared the ports of the lab's launcher and of the outsider's processes line by line, and found the same commands, waits and draws.
+
+## A later finding
+
+The whole test run then found that a read of an open parcel waited out its 30 s when the silent server was removed meanwhile. The client had left its seat there, so no lease ended to stop the READ.
+The READ now gives up on a silent server, and the call repeats it until its deadline. Each attempt asks whether the server is still in the pool.

@@ -208,6 +208,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [footprint.md](runs/footprint.md) | A client's memory and idle cost, and a run of fifteen minutes |
 | [independent-check-final.md](runs/independent-check-final.md) | The last independent check: every promise through the C library, and the full size |
 | [independent-check-of-the-client.md](runs/independent-check-of-the-client.md) | An independent check of parcels, transfers and an operator's changes |
+| [independent-check-through-c.md](runs/independent-check-through-c.md) | A third checker, written from the contract and the C header, on sixteen clients |
 | [independent-check.md](runs/independent-check.md) | The runs and findings of a second checker, written from the documents alone |
 | [first-client-performance.md](runs/first-client-performance.md) | Redis, many machines, recovery and plots, before the cache was rewritten |
 | [main-job-after.md](runs/main-job-after.md) | Uneven traffic, after the cache was rewritten |
