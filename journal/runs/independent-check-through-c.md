@@ -43,3 +43,7 @@ On 2db2775, a 1 MB put with a `full_wait` of 0.1 s took 3.6 s to answer Empty. T
 ## What was not checked
 
 The check did not cover RDMA, performance, operators' commands, queued transfers or streamed parcels. Reclaim and false Empty were checked exactly only during the drains. No refusal streak reached 1 s, so the starvation rule was never triggered. The warden's death was not confirmed to interrupt a reclaim.
+
+## After the last fix
+
+Another reviewer repeated the three runs unchanged on 2194ca1, with 890,947, 961,512 and 887,418 calls. No promise was seen broken. The last free page arrived 1.50 s after the workers idled.

@@ -102,6 +102,8 @@ branches! {
     Merging,
     /// A short batch was merged with one from the ring.
     Merged,
+    /// A merge got no batch from the ring.
+    NothingToMerge,
     /// An idle reserve was given back.
     ReserveTrimmed,
     /// A ledger's oldest segment was dropped.

@@ -62,6 +62,8 @@ impl Seat {
             conn.took(Branch::Merging);
             if self.claim_and_commit(conn, Request { takes: 1, ..Request::default() }).await? {
                 conn.took(Branch::Merged);
+            } else {
+                conn.took(Branch::NothingToMerge);
             }
             self.leaving.append(&mut self.arrived);
             self.finish(conn).await?;

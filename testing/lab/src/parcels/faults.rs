@@ -255,7 +255,7 @@ fn patiently<T>(mut call: impl FnMut() -> keelring::Result<T>) -> keelring::Resu
     loop {
         match call() {
             Err(Error::Busy(_)) if clock.now() < 0.0 => sleep(Duration::from_millis(20)),
-            Err(Error::LeaseLost { .. }) => {}
+            Err(Error::LeaseLost { .. }) if clock.now() < 0.0 => {}
             outcome => return outcome,
         }
     }

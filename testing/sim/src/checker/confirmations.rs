@@ -48,7 +48,7 @@ impl Checker {
     pub fn merges(&mut self, who: &Process, begins: bool) -> Verdict {
         let (now, merges) = (who.env.now(), self.merging.entry(who.id()).or_default());
         if begins {
-            // A merge that finds no batch reports no end.
+            // A merge whose session breaks reports no end.
             merges.retain(|&(began, _)| now <= began + UNDER_WAY);
             merges.push((now, who.env.scenario.geometry.batch));
         } else if !merges.is_empty() {
