@@ -133,12 +133,12 @@ impl Client {
         let mut results: Vec<_> =
             items.iter().map(|item| item.as_ref().err().map(|why| Err(why.repeat()))).collect();
         let round = async |channels: &Channels<'_>| {
-            let (channels, mut silent) = (*channels, 0);
+            let mut silent = 0;
             while results.iter().any(Option::is_none) {
                 let left = items.iter_mut().zip(&mut results).filter(|(_, it)| it.is_none());
                 let (items, results): (Vec<_>, Vec<_>) = left.unzip();
                 let items = items.into_iter().flatten().collect();
-                let outcomes = match work(&channels, items, silent).await {
+                let outcomes = match work(channels, items, silent).await {
                     Err(StoreError::Refused(Refusal::Unreachable(more))) if more & !silent != 0 => {
                         silent |= more;
                         continue;

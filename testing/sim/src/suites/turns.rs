@@ -146,6 +146,16 @@ async fn stray_scan_start(world: &Rc<World>) {
     ask(&Client::start(world, Policy::PLAIN), ms(1_000)).await;
 }
 
+/// Lets a waiter leave the list every 20 ms, for two seconds, so that nobody may skip the front.
+async fn move_list_on(world: &World, after_each: impl Fn()) {
+    let (node, left) = (&world.node, world.node.layout.wait_list() + 8);
+    for _ in 0..100 {
+        world.sleep(ms(20)).await;
+        node.set_word(left, node.word(left) + 1);
+        after_each();
+    }
+}
+
 /// The counters show one batch, which is for the front of a long list that keeps moving. The heads
 /// have passed all other batches. A waiter at the back must find those without waiting for its turn.
 async fn behind_a_slow_list(world: &Rc<World>) {
@@ -154,13 +164,7 @@ async fn behind_a_slow_list(world: &Rc<World>) {
     node.set_word(node.layout.head(0), node.word(node.layout.tail(0)) - 1);
     node.set_word(list, 1_000);
     let client = Client::start(world, Policy::PLAIN);
-    let move_on = async {
-        for _ in 0..100 {
-            world.sleep(ms(20)).await;
-            node.set_word(list + 8, node.word(list + 8) + 1);
-        }
-    };
-    join(ask(&client, ms(1_000)), move_on).await;
+    join(ask(&client, ms(1_000)), move_list_on(world, || {})).await;
 }
 
 /// A waiter at the back of a long list finds skipped batches, and needs several. After each it must
@@ -170,14 +174,10 @@ async fn still_hungry(world: &Rc<World>) {
     skip_every_batch(world);
     node.set_word(list, 1_000);
     let client = Client::start(world, Policy::PLAIN);
-    let move_on = async {
-        for _ in 0..100 {
-            world.sleep(ms(20)).await;
-            node.set_word(list + 8, node.word(list + 8) + 1);
-            if node.word(list) > 1_020 {
-                world.fail("starved", format!("{} keeps giving up its place", client.process));
-            }
+    let move_on = move_list_on(world, || {
+        if node.word(list) > 1_020 {
+            world.fail("starved", format!("{} keeps giving up its place", client.process));
         }
-    };
+    });
     _ = join(client.grab_anywhere(32..=32, ms(1_500)), move_on).await;
 }
