@@ -1,6 +1,6 @@
 # The units are tested in a guest, and a local pool fits its machine
 
-**Status:** adopted, in `packaging`, `scripts/systemd-test` and `crates/node/src/room.rs`. The options were compared on paper.
+**Status:** adopted, in `packaging`, `scripts/systemd-test` and `crates/node/src/region/room.rs`. The options were compared on paper.
 
 ## Starting and purging
 

@@ -1,6 +1,6 @@
 # No deadline destroys shared progress, and a full link is not a dead one
 
-**Status:** adopted, in `crates/protocol/src/transfer` (1ef21da).
+**Status:** adopted, in `crates/protocol/src/client/transfer` (1ef21da).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Probe before calling a server silent
 
-**Status:** adopted, in `crates/protocol/src/driver/prober.rs`.
+**Status:** adopted, in `crates/protocol/src/client/driver/prober.rs`.
 
 ## The trade-off
 

@@ -1,6 +1,6 @@
 # A scattered return is one cache miss, so it must be short
 
-**Status:** stands. The code is `Handle::give_back` in `crates/ffi/src/handle.rs`, and `crates/keelring/src/registry.rs`.
+**Status:** stands. The code is `Handle::give_back` in `crates/ffi/src/handle.rs`, and `crates/keelring/src/os/registry.rs`.
 
 ## The problem
 

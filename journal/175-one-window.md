@@ -1,6 +1,6 @@
 # A client keeps its window full
 
-**Status:** adopted, in `crates/protocol/src/policy/`. It supersedes 41, 49, 90 and 91, and amends 43 and 48.
+**Status:** adopted, in `crates/protocol/src/client/policy/`. It supersedes 41, 49, 90 and 91, and amends 43 and 48.
 
 ## The problem
 

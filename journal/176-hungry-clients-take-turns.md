@@ -1,6 +1,6 @@
 # Hungry clients take turns on a wait list
 
-**Status:** adopted, in `crates/protocol/src/policy/`. It amends 43 and 48.
+**Status:** adopted, in `crates/protocol/src/client/policy/`. It amends 43 and 48.
 
 ## The problem
 

@@ -8,7 +8,7 @@
 Whoever can run code on a server would not build a ring from one-sided verbs. They
 would put the free list in Redis. A comparison with a naive use of it (one `LPOP` a page) would prove
 nothing, so `--set pool.redis=true` runs any workload on the best Redis allocator that we could
-build: [testing/lab/src/redis](../testing/lab/src/redis/mod.rs).
+build: [testing/lab/src/allocators/redis](../testing/lab/src/allocators/redis/mod.rs).
 
 ## The options
 

@@ -1,6 +1,6 @@
 # One cache, with no state in the workers
 
-**Status:** adopted in 006a8d3, in `crates/protocol/src/cache/`. It supersedes the hand-off of
+**Status:** adopted in 006a8d3, in `crates/protocol/src/client/cache/`. It supersedes the hand-off of
 [decision 08](08-no-thread-waits-for-a-worker.md) and [decision 30](30-each-side-frees-its-own-memory.md), and keeps their rules.
 
 ## The problem

@@ -1,6 +1,6 @@
 # One budget for the reserves
 
-**Status:** superseded by [decision 175](175-one-window.md). It was adopted, in `crates/protocol/src/policy/`. It supersedes the policy of decisions
+**Status:** superseded by [decision 175](175-one-window.md). It was adopted, in `crates/protocol/src/client/policy/`. It supersedes the policy of decisions
 [13](13-refuse-early-in-a-shortage.md), [14](14-refill-at-each-renewal.md), [27](27-one-planner-for-all-servers.md),
 [28](28-a-large-fleet-takes-turns.md), [29](29-keep-pages-where-they-will-be-used.md) and [31](31-fewer-larger-transactions.md).
 

@@ -1,6 +1,6 @@
 # A dry ring is visited at a fixed rate
 
-**Status:** adopted, in `crates/protocol/src/policy/backoff.rs`, `ring/scan_start.rs` and `driver/search.rs`.
+**Status:** adopted, in `crates/protocol/src/client/policy/backoff.rs`, `ring/scan_start.rs` and `driver/search.rs`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A server that is late with a reply is suspect
 
-**Status:** adopted, in `crates/protocol/src/cache/`.
+**Status:** adopted, in `crates/protocol/src/client/cache/`.
 
 ## The problem
 

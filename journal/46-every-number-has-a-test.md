@@ -1,6 +1,6 @@
 # Every tuning number has a test that fails without it
 
-**Status:** adopted in `2986829` and `a0c5670`. The numbers are in `crates/protocol/src/tuning.rs`. There were 21, and are now 23.
+**Status:** adopted in `2986829` and `a0c5670`. The numbers are in `crates/protocol/src/base/tuning.rs`. There were 21, and are now 23.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A client that the ring cannot keep up with reuses its own returns
 
-**Status:** adopted, in `crates/protocol/src/policy/planner/reuse.rs`. It amends [decision 18](18-returns-go-through-the-ring.md).
+**Status:** adopted, in `crates/protocol/src/client/policy/planner/reuse.rs`. It amends [decision 18](18-returns-go-through-the-ring.md).
 
 ## The problem
 

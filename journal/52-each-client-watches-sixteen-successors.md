@@ -44,7 +44,7 @@ client, so hardly anybody reads every seat. The window is also a sample from whi
 | After half a lease, a detector sets the lease word's suspected bit. | The count survives the death of every watcher. This replaces the periodic read. | `suspicion-forgotten`, `suspicion-evicts` |
 | A client does not rely on a newcomer until the newcomer has stayed for a lease and a quarantine. | Short-lived clients would otherwise hide a dead seat for ever. | `newcomers-trusted` |
 
-A lone survivor of 640 clients has reclaimed the other 639 seats after 5.2 to 5.6 s, when they hold no pages. [`timing.rs`](../crates/protocol/src/timing.rs) checks the sum for the worst case.
+A lone survivor of 640 clients has reclaimed the other 639 seats after 5.2 to 5.6 s, when they hold no pages. [`timing.rs`](../crates/protocol/src/base/timing.rs) checks the sum for the worst case.
 
 ## What it costs
 

@@ -1,6 +1,6 @@
 # A node on the wrong region costs no data
 
-**Status:** adopted, in `crates/node/src/identity.rs` and `crates/protocol/src/driver`.
+**Status:** adopted, in `crates/node/src/region/identity.rs` and `crates/protocol/src/client/driver`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A full file system fails one write
 
-**Status:** adopted, in `crates/node/src/space.rs`.
+**Status:** adopted, in `crates/node/src/region/space.rs`.
 
 ## The problem
 

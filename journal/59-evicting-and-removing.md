@@ -1,6 +1,6 @@
 # Evicting a client, and removing a server
 
-**Status:** adopted, in `crates/protocol/src/admin/{evict,remove}.rs` and `crates/protocol/src/driver/membership.rs`.
+**Status:** adopted, in `crates/protocol/src/admin/{evict,remove}.rs` and `crates/protocol/src/client/driver/membership.rs`.
 
 Both operations take something from a client that may be running, paused or cut off. The options were compared on paper,
 and planted bugs show that the chosen steps are needed.

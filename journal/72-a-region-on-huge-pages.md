@@ -1,6 +1,6 @@
 # A region on huge pages
 
-**Status:** adopted (1f30b31), in `crates/node/src/huge_pages.rs`.
+**Status:** adopted (1f30b31), in `crates/node/src/region/huge_pages.rs`.
 
 ## The problem
 

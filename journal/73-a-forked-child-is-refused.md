@@ -1,6 +1,6 @@
 # A forked child is refused
 
-**Status:** adopted, in `crates/keelring/src/fork.rs`.
+**Status:** adopted, in `crates/keelring/src/os/fork.rs`.
 
 ## The problem
 

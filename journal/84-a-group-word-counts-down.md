@@ -1,6 +1,6 @@
 # A group's word counts down
 
-**Status:** adopted in 3d616f6, in `crates/protocol/src/parcels`.
+**Status:** adopted in 3d616f6, in `crates/protocol/src/client/parcels`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A refill stays owed until a server can be asked
 
-**Status:** superseded by [decision 175](175-one-window.md). It was adopted, in `crates/protocol/src/policy/planner/takes.rs`. It helps in the model, but [on real machines](97-640-machines.md) the worst second still missed 6.2%. The model has delay and no loss.
+**Status:** superseded by [decision 175](175-one-window.md). It was adopted, in `crates/protocol/src/client/policy/planner/takes.rs`. It helps in the model, but [on real machines](97-640-machines.md) the worst second still missed 6.2%. The model has delay and no loss.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Bulk returns take turns, and a surge doubles the refill
 
-**Status:** superseded by [decision 175](175-one-window.md). It was adopted, in `crates/protocol/src/policy/planner/`. It reverses a choice of [decision 41](41-one-budget-for-the-reserves.md). `bursts` still misses its target.
+**Status:** superseded by [decision 175](175-one-window.md). It was adopted, in `crates/protocol/src/client/policy/planner/`. It reverses a choice of [decision 41](41-one-budget-for-the-reserves.md). `bursts` still misses its target.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A restarted node catches up before it gives out a new seat
 
-**Status:** adopted, in `crates/protocol/src/driver/catch_up.rs`. It closes the defect that [decision 59](59-evicting-and-removing.md#after-a-removal) left open.
+**Status:** adopted, in `crates/protocol/src/client/driver/catch_up.rs`. It closes the defect that [decision 59](59-evicting-and-removing.md#after-a-removal) left open.
 
 ## The problem
 

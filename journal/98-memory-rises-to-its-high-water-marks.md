@@ -1,6 +1,6 @@
 # Memory rises to its high-water marks
 
-**Status:** measured. The library is unchanged. The soak is `workloads/soak.toml`, and the samples are in `testing/lab/src/samples.rs`.
+**Status:** measured. The library is unchanged. The soak is `workloads/soak.toml`, and the samples are in `testing/lab/src/local/samples.rs`.
 
 ## The problem
 

@@ -9,14 +9,15 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use keelring_protocol::Unusable;
-use keelring_protocol::cache::{Cache, Flush, Grab, Refusal, SERVERS_MAX, Sink};
+use keelring_protocol::client::cache::{Cache, Flush, Grab, Refusal, SERVERS_MAX, Sink};
 
-use crate::clock::CycleCounter;
 use crate::io::{CHANNELS_MAX, is_io_thread};
-use crate::platform::{Os, block_on};
+use crate::os::clock::CycleCounter;
+use crate::os::platform::{Os, block_on};
+use crate::os::{clock, fork};
 use crate::shared::Shared;
 use crate::sinks::{SliceSink, VecSink};
-use crate::{Error, Invalid, LeaseId, Options, Page, Pool, Result, Stats, clock, fork, runtime};
+use crate::{Error, Invalid, LeaseId, Options, Page, Pool, Result, Stats, runtime};
 
 /// A connection to a pool, for all the threads of a process. Dropping it closes it.
 ///

@@ -1,6 +1,6 @@
 //! The name of a lease.
 
-use keelring_protocol::cache::Handle;
+use keelring_protocol::client::cache::Handle;
 
 /// One client's one lease on one server. A process repeats an id only after 131,072 later leases
 /// of the same client, or 134 million later clients.

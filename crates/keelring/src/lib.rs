@@ -42,41 +42,32 @@
 #![warn(missing_debug_implementations, clippy::missing_errors_doc)]
 
 pub mod admin;
-mod calls;
 mod client;
-mod clock;
+mod data;
 mod error;
-mod fork;
-mod invalid;
 mod io;
 mod lease_id;
-mod lock;
-#[cfg(feature = "prometheus")]
-pub mod metrics;
 mod options;
+mod os;
 mod page;
-mod parcels;
-mod platform;
 mod pool;
-mod registry;
 mod runtime;
-mod server_set;
 mod shared;
 mod sinks;
 mod stats;
-mod store;
-pub mod stream;
-mod sync;
-mod transfer;
-mod warden;
 
+pub use admin::warden::Warden;
 pub use client::Client;
+pub use data::parcels::{Group, Parcel, ParcelRead, ParcelWriter};
+pub use data::stream;
+pub use data::transfer::{Buffer, ReadRange, RegisteredMemory, Transfer, WriteRange};
+pub use error::invalid::Invalid;
+pub use error::server_set::ServerSet;
 pub use error::{Busy, Error, Result};
-pub use invalid::Invalid;
 pub use io::TransferStats;
+pub use keelring_protocol::client::parcels::{BadReference, ListedParcel, ParcelError, ParcelRef};
+pub use keelring_protocol::client::store::StoreOptions;
 pub use keelring_protocol::layout::PAGE_SIZE;
-pub use keelring_protocol::parcels::{BadReference, ListedParcel, ParcelError, ParcelRef};
-pub use keelring_protocol::store::StoreOptions;
 pub use keelring_protocol::{Policy, Unusable};
 pub use keelring_verbs::RdmaDevice;
 pub use keelring_verbs::{ConnectError, Key};
@@ -85,12 +76,10 @@ pub use lease_id::LeaseId;
 pub use options::Intercept;
 pub use options::Options;
 pub use page::Page;
-pub use parcels::{Group, Parcel, ParcelRead, ParcelWriter};
 pub use pool::{Pool, Transport};
-pub use server_set::ServerSet;
+#[cfg(feature = "prometheus")]
+pub use stats::metrics;
 pub use stats::{ServerStats, Stats};
-pub use transfer::{Buffer, ReadRange, RegisteredMemory, Transfer, WriteRange};
-pub use warden::Warden;
 
 /// Parts of the client that Keelring's other crates reuse. They are not for users.
 ///
@@ -99,10 +88,10 @@ pub use warden::Warden;
 pub mod parts {
     #[cfg(feature = "testing")]
     pub use crate::{
-        clock::{CycleCounter, now},
-        platform::block_on,
+        os::clock::{CycleCounter, now},
+        os::platform::block_on,
+        os::sync::EventCount,
         runtime::outrank_workers,
-        sync::EventCount,
     };
-    pub use crate::{page::return_if, platform::thread_hint};
+    pub use crate::{os::platform::thread_hint, page::return_if};
 }

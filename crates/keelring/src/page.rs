@@ -3,11 +3,12 @@
 use std::fmt;
 use std::mem::ManuallyDrop;
 
-use keelring_protocol::cache::{Handle, Platform, Pushed, ReturnSet};
+use keelring_protocol::client::cache::{Handle, Platform, Pushed, ReturnSet};
 
-use crate::platform::thread_hint;
+use crate::os::platform::thread_hint;
+use crate::os::{fork, registry};
 use crate::shared::Shared;
-use crate::{Error, LeaseId, Result, fork, registry};
+use crate::{Error, LeaseId, Result};
 
 impl LeaseId {
     /// Says whether the pages of this lease can be used. An error counts as being told of a loss.

@@ -5,18 +5,17 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use arc_swap::ArcSwap;
-use keelring_protocol::cache::{Cache, Refusal};
+use keelring_protocol::client::cache::{Cache, Refusal};
 use keelring_protocol::{Fault, Unusable};
 
-use crate::calls::Calls;
 use crate::io::Io;
-use crate::platform::{self, Os};
-use crate::registry::ClientNumber;
+use crate::os::clock;
+use crate::os::platform::{self, Os};
+use crate::os::registry::ClientNumber;
+use crate::os::sync::EventFd;
+use crate::runtime::calls::Calls;
 use crate::stats::ServerCounters;
-use crate::sync::EventFd;
-use crate::{
-    Busy, Error, Invalid, LeaseId, Options, Pool, Result, ServerSet, ServerStats, Stats, clock,
-};
+use crate::{Busy, Error, Invalid, LeaseId, Options, Pool, Result, ServerSet, ServerStats, Stats};
 
 /// The open clients, by number. Only opening and closing a client write here.
 static CLIENTS: [RwLock<Option<Arc<Shared>>>; LeaseId::CLIENTS_MAX] =

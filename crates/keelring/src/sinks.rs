@@ -2,7 +2,7 @@
 
 use std::mem::MaybeUninit;
 
-use keelring_protocol::cache::{Handle, Sink};
+use keelring_protocol::client::cache::{Handle, Sink};
 
 use crate::Page;
 

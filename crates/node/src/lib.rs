@@ -10,42 +10,27 @@
 //! With the feature `ibverbs`, a real NIC executes the verbs. The node then only sets up queue
 //! pairs, and revokes the queue pairs of clients that have stopped renewing their leases.
 
-mod acceptor;
-mod barrier;
-mod channel;
-mod connection;
-mod credentials;
-mod execute;
-mod huge_pages;
-mod identity;
-mod lag;
-mod listener;
+mod admission;
 #[cfg(feature = "local")]
 pub mod local;
-mod machine;
-mod nic;
 mod node;
-mod peer;
-mod pending;
 #[cfg(feature = "ibverbs")]
 mod rdma;
 mod region;
-mod room;
-mod space;
-mod worker;
+mod tcp;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
-pub use credentials::Credential;
+pub use admission::credentials::Credential;
+pub use admission::listener::{Admitted, Listener};
 use keelring_verbs::Keyring;
-pub use listener::{Admitted, Listener};
 pub use node::Node;
+pub use region::room::Room;
+pub use region::space::{Contents, NoSpace};
 pub use region::{Origin, Region};
-pub use room::Room;
-pub use space::{Contents, NoSpace};
 
 /// What a node offers, and to whom.
 #[derive(Clone, Debug)]

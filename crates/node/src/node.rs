@@ -11,7 +11,7 @@ use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 use tokio::task::LocalSet;
 
-use crate::acceptor::Acceptor;
+use crate::tcp::acceptor::Acceptor;
 use crate::{Config, Error, Origin};
 
 /// A running memory node. Dropping the node stops it, and leaves the region for the next node.

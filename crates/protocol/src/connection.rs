@@ -8,12 +8,12 @@ use keelring_verbs::{
     Bytes, Fabric, Replies, Session, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList,
 };
 
+use crate::base::notify::Notify;
+use crate::base::round_trips::RoundTrips;
 use crate::layout::{
     ClientInfo, FORMAT_WORD, FormatWord, HEADER_LEN, Header, HolderWord, Layout, LeaseWord,
     ServerState, SettingsWord,
 };
-use crate::notify::Notify;
-use crate::round_trips::RoundTrips;
 use crate::{Branch, Event, Fault, Instant, Runtime, Unusable};
 
 /// The most bytes that one round trip of a long transfer carries.

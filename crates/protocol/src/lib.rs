@@ -2,7 +2,7 @@
 //! lose nothing when they crash.
 //!
 //! This crate has no sockets, threads or clocks. A [`Runtime`] supplies time and randomness. A
-//! [`Fabric`](keelring_verbs::Fabric) supplies the verbs, and a [`Platform`](cache::Platform) wakes
+//! [`Fabric`](keelring_verbs::Fabric) supplies the verbs, and a [`Platform`](client::cache::Platform) wakes
 //! the workers. The simulator has its own versions of all three, and so runs the code that ships.
 //!
 //! # The invariant
@@ -25,53 +25,33 @@
 //!
 //! | module    | idea |
 //! |-----------|------|
-//! | [`timing`] | the periods on which the promises rest |
+//! | [`base`] | time, errors, events, and the numbers on which promises and performance rest |
 //! | [`layout`] | what a server's memory holds, and how each word is packed |
-//! | [`tuning`] | every number that shapes performance, with its reason |
 //! | `connection`  | one session with a formatted server |
 //! | [`settings`] | what an operator can change while the pool runs |
 //! | `ring`    | tickets, claims on slots, and the sweep for skipped batches |
 //! | `ledger`  | the log of what a seat holds |
-//! | `lease`    | the lease, and moving batches between the ring and a ledger |
-//! | `lease::detector`   | finding and reclaiming the seats of dead clients |
-//! | `policy` | how many pages a client takes from which server, and when it gives |
-//! | [`cache`] | the reserves and outboxes between the workers and the background thread |
-//! | [`parcels`] | groups, and the pages that are sealed into them |
-//! | [`store`] | how parcels and streams get pages, and wait for their servers |
-//! | [`transfer`] | reading and writing the contents of pages |
-//! | `driver`    | one client's whole life on one server |
-//! | `background` | the one constructor of a client, [`Background::new`] |
+//! | `lease`    | the lease, moving batches between the ring and a ledger, and reclaiming dead clients |
+//! | [`client`] | a client's cache, policy, drivers, transfers and parcels |
 //! | [`admin`] | format, snapshot, audit and repair |
 
 #![forbid(unsafe_code)]
 
 pub mod admin;
-mod background;
-pub mod cache;
+pub mod base;
+pub mod client;
 mod connection;
-mod driver;
-mod event;
-mod fault;
 pub mod layout;
 mod lease;
 mod ledger;
-pub mod notify;
-pub mod parcels;
-mod policy;
 mod ring;
-mod round_trips;
-mod runtime;
 pub mod settings;
-pub mod store;
-pub mod timing;
-pub mod transfer;
-pub mod tuning;
 
-pub use background::{Background, ClientConfig, UndrivenServer};
+pub use base::event::{Branch, Event, Grounds};
+pub use base::fault::{Fault, Unusable};
+pub use base::runtime::{Instant, Runtime};
+pub use client::driver::{AddressListener, SessionListener, run_warden};
+pub use client::policy::{Policy, RingView};
+pub use client::{Background, ClientConfig, UndrivenServer};
 pub use connection::{Connection, Server};
-pub use driver::{AddressListener, SessionListener, run_warden};
-pub use event::{Branch, Event, Grounds};
-pub use fault::{Fault, Unusable};
-pub use policy::{Policy, RingView};
 pub use ring::Waiting;
-pub use runtime::{Instant, Runtime};

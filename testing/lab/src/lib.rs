@@ -13,40 +13,28 @@
 //! trusts the allocator's records.
 
 pub mod agent;
-mod allocator;
-mod calls;
+mod allocators;
 mod clock;
-mod cluster;
 pub mod cold_grab;
 pub mod data;
-mod distribution;
-mod fleet;
-mod freezes;
-mod lines;
+mod local;
 pub mod machines;
 mod nemesis;
 pub mod parcels;
-pub mod plot;
 mod process;
 mod record;
-mod recovery;
-mod redis;
 mod report;
 pub mod restart;
 mod run;
-mod samples;
-mod server_cpu;
-mod service;
-mod summary;
-mod table;
 pub mod workload;
 
-pub use cluster::Cluster;
-pub use distribution::Distribution;
+pub use local::cluster::Cluster;
+pub use local::samples::{Footprint, MetadataUse, Sample};
 pub use nemesis::relay;
 pub use process::{catch_interrupts, check_interrupt};
+pub use record::distribution::Distribution;
 pub use record::{Mark, Record};
+pub use report::plot;
 pub use report::{Percentiles, Report, Second};
 pub use run::{Progress, run};
-pub use samples::{Footprint, MetadataUse, Sample};
 pub use workload::Workload;

@@ -22,6 +22,7 @@
 
 mod blocking;
 mod configuration;
+pub(crate) mod warden;
 
 use keelring_protocol::admin as protocol;
 pub use keelring_protocol::admin::{Audit, Format, GroupSnapshot, SeatSnapshot, Snapshot, Speed};
@@ -139,7 +140,7 @@ pub fn audit(pool: &Pool, server: usize) -> Result<Audit> {
 /// Fails with the [errors of all these calls](self#errors). It is harmless to repeat.
 pub fn end_group(pool: &Pool, server: usize, name: &str) -> Result<bool> {
     BlockingConnection::new(pool, server)?.run(async |server| {
-        keelring_protocol::parcels::end_group(&server.open().await?, name).await
+        keelring_protocol::client::parcels::end_group(&server.open().await?, name).await
     })
 }
 

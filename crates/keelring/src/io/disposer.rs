@@ -6,7 +6,7 @@
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 
 use super::io_thread::IDLE_MAX;
-use crate::lock::lock;
+use crate::os::lock::lock;
 
 /// A thread that drops things in order. It exists only while it has work.
 #[derive(Default)]

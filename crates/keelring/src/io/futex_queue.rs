@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use keelring_protocol::transfer::WaitQueue;
+use keelring_protocol::client::transfer::WaitQueue;
 use rustix::thread::futex;
 
 /// A count of wake-ups. The kernel queues the sleepers on it, in order of arrival.
@@ -30,7 +30,7 @@ impl WaitQueue for FutexQueue {
 mod tests {
     use std::sync::atomic::AtomicUsize;
 
-    use keelring_protocol::transfer::Slots;
+    use keelring_protocol::client::transfer::Slots;
 
     use super::*;
 

@@ -11,15 +11,15 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use keelring_protocol::transfer::{ChannelPool, Job, JobError, Pipeline, Waiting};
+use keelring_protocol::client::transfer::{ChannelPool, Job, JobError, Pipeline, Waiting};
 use keelring_verbs::channel::Class;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd};
 
 use super::route::Route;
 use super::share::Share;
 use super::sleep;
-use crate::clock;
-use crate::lock::lock;
+use crate::os::clock;
+use crate::os::lock::lock;
 
 /// Starting a thread takes about as long as one transfer, so a short wait is enough to spread that.
 pub(super) const IDLE_MAX: Duration = Duration::from_millis(200);

@@ -17,8 +17,10 @@ mod sleep;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use keelring_protocol::cache::{Cache, Handle, SERVERS_MAX};
-use keelring_protocol::transfer::{ChannelPool, DataPath, Job, JobError, Pipeline, Waiting};
+use keelring_protocol::client::cache::{Cache, Handle, SERVERS_MAX};
+use keelring_protocol::client::transfer::{
+    ChannelPool, DataPath, Job, JobError, Pipeline, Waiting,
+};
 use keelring_verbs::channel::{Class, Direction};
 
 use counters::Counters;
@@ -30,7 +32,7 @@ use route::Route;
 pub(crate) use share::Completion;
 use share::Share;
 
-use crate::platform::Os;
+use crate::os::platform::Os;
 use crate::{Busy, Error, Invalid, Options, ServerSet};
 
 /// The most channels of one class that a client may keep to one server.

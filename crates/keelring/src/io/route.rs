@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
 use keelring_protocol::Instant;
-use keelring_protocol::cache::Cache;
-use keelring_protocol::transfer::{DataPath, Host, Wire};
+use keelring_protocol::client::cache::Cache;
+use keelring_protocol::client::transfer::{DataPath, Host, Wire};
 use keelring_verbs::channel::{Channel, ChannelError, Class, Direction, Extent, Progress};
 
 use super::futex_queue::FutexQueue;
-use crate::platform::{self, Os};
-use crate::{LeaseId, clock};
+use crate::LeaseId;
+use crate::os::clock;
+use crate::os::platform::{self, Os};
 
 /// Only [`Io::run`](super::Io::run) and the I/O threads push jobs into pipelines over a route, and
 /// their callers answer for those jobs' memory.

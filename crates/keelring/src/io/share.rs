@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keelring_protocol::transfer::JobError;
+use keelring_protocol::client::transfer::JobError;
 
 /// A transfer whose jobs run on I/O threads.
 pub(crate) trait Completion: Send + Sync {

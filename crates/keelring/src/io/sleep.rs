@@ -4,11 +4,11 @@ use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 use keelring_protocol::Instant;
-use keelring_protocol::transfer::{Pipeline, Waiting};
+use keelring_protocol::client::transfer::{Pipeline, Waiting};
 use rustix::event::{PollFd, PollFlags};
 
 use super::route::Route;
-use crate::clock;
+use crate::os::clock;
 
 /// A thread in a pool's queue wakes this often, in case all the borrowers are stalled and the
 /// server has meanwhile become unreachable. It loses its place in the queue then.

@@ -15,7 +15,7 @@ use keelring_verbs::{Keyring, Keys};
 use crate::{Error, Invalid, Key, RdmaDevice, Result};
 
 // The cache has room for every server that the settings can name.
-const _: () = assert!(Pool::SERVERS_MAX == keelring_protocol::cache::SERVERS_MAX);
+const _: () = assert!(Pool::SERVERS_MAX == keelring_protocol::client::cache::SERVERS_MAX);
 
 /// What a pool file says.
 ///

@@ -9,8 +9,9 @@ use keelring_verbs::Pending;
 use tokio::task::LocalSet;
 
 use super::thread_times;
+use crate::os::clock;
 use crate::stats::ServerCounters;
-use crate::{Error, Options, Pool, Result, clock};
+use crate::{Error, Options, Pool, Result};
 
 /// An event loop on the calling thread.
 pub(crate) struct OsRuntime {

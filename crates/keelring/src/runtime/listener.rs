@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
 use std::time::Duration;
 
-use keelring_protocol::cache::{PageListener, Platform};
-use keelring_protocol::transfer::DataPath;
+use keelring_protocol::client::cache::{PageListener, Platform};
+use keelring_protocol::client::transfer::DataPath;
 use keelring_protocol::{Fault, Instant, SessionListener, Unusable};
 
 use super::thread_times::ThreadTimes;
+use crate::LeaseId;
 use crate::options::OnRefill;
+use crate::os::clock;
 use crate::shared::Shared;
-use crate::{LeaseId, clock};
 
 /// The least time between two readings of the thread's times. Each reading opens a file.
 const THREAD_TIMES_PERIOD: Duration = Duration::from_secs(2);

@@ -1,6 +1,7 @@
 //! The background thread: a driver for each server, and the refiller that plans for them all. Each
 //! is a task of its own, so a silent server holds up no other.
 
+pub mod calls;
 mod event_loop;
 mod headroom;
 mod keys;
@@ -29,10 +30,11 @@ pub(crate) use keys::reload as reload_keys;
 use listener::{RefillHook, ServerListener};
 pub use priority::outrank_workers;
 
-use crate::calls::Context;
+use self::calls::Context;
+use crate::os::clock;
 use crate::shared::Shared;
 use crate::stats::ServerCounters;
-use crate::{Busy, Error, Options, Result, clock};
+use crate::{Busy, Error, Options, Result};
 
 /// A closing client waits this long for a server that does not answer.
 const CLOSE_SILENCE: Duration = Duration::from_secs(1);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keelring_protocol::Instant;
 
-use crate::clock;
+use crate::os::clock;
 
 thread_local! {
     /// For how long this thread had been awake when it last fell asleep.

@@ -6,21 +6,21 @@
 #![allow(dead_code, reason = "only the library uses every part of its files")]
 #![allow(clippy::modulo_one, reason = "the models have a single cursor")]
 
-#[path = "../../src/sync/event_count.rs"]
+#[path = "../../src/os/sync/event_count.rs"]
 mod event_count;
-#[path = "../../../protocol/src/cache/flushes.rs"]
+#[path = "../../../protocol/src/client/cache/flushes.rs"]
 mod flushes;
-#[path = "../../../protocol/src/cache/handle.rs"]
+#[path = "../../../protocol/src/client/cache/handle.rs"]
 mod handle;
-#[path = "../../../protocol/src/cache/lease_state.rs"]
+#[path = "../../../protocol/src/client/cache/lease_state.rs"]
 mod lease_state;
-#[path = "../../../protocol/src/cache/reserve.rs"]
+#[path = "../../../protocol/src/client/cache/reserve.rs"]
 mod reserve;
-#[path = "../../../protocol/src/cache/return_set.rs"]
+#[path = "../../../protocol/src/client/cache/return_set.rs"]
 mod return_set;
-#[path = "../../../protocol/src/transfer/slots.rs"]
+#[path = "../../../protocol/src/client/transfer/slots.rs"]
 mod slots;
-#[path = "../../../protocol/src/cache/waiters.rs"]
+#[path = "../../../protocol/src/client/cache/waiters.rs"]
 mod waiters;
 
 mod channels;
@@ -42,7 +42,7 @@ macro_rules! prove {
 #[test]
 fn the_reserve() {
     prove!(
-        "protocol/src/cache/reserve.rs",
+        "protocol/src/client/cache/reserve.rs",
         grabs::a_reserve_grows_under_a_worker,
         grabs::a_reserve_is_never_overdrawn,
         grabs::workers_share_out_a_reserve_that_laps
@@ -52,7 +52,7 @@ fn the_reserve() {
 #[test]
 fn the_lease_state() {
     prove!(
-        "protocol/src/cache/lease_state.rs",
+        "protocol/src/client/cache/lease_state.rs",
         grabs::whoever_sees_the_next_lease_finds_the_loss,
         grabs::a_loss_is_reported_once,
         grabs::a_loss_is_reported_between_the_pages_of_two_leases
@@ -62,7 +62,7 @@ fn the_lease_state() {
 #[test]
 fn the_return_set() {
     prove!(
-        "protocol/src/cache/return_set.rs",
+        "protocol/src/client/cache/return_set.rs",
         returns::no_return_is_left_behind_by_a_sleeper,
         returns::a_return_brings_its_workers_writes,
         returns::workers_that_share_a_cursor_lose_no_page,
@@ -73,7 +73,7 @@ fn the_return_set() {
 #[test]
 fn the_flushes() {
     prove!(
-        "protocol/src/cache/flushes.rs",
+        "protocol/src/client/cache/flushes.rs",
         returns::a_flush_never_hides_a_loss,
         returns::a_flush_covers_what_its_worker_has_seen,
         returns::a_flush_covers_earlier_returns
@@ -83,7 +83,7 @@ fn the_flushes() {
 #[test]
 fn the_waiters() {
     prove!(
-        "protocol/src/cache/waiters.rs",
+        "protocol/src/client/cache/waiters.rs",
         wake_ups::a_refusal_is_seen_or_wakes_the_background_thread,
         wake_ups::every_waiter_is_seen_in_the_end
     );
@@ -91,13 +91,13 @@ fn the_waiters() {
 
 #[test]
 fn the_event_count() {
-    prove!("keelring/src/sync/event_count.rs", wake_ups::no_sleeper_misses_the_news);
+    prove!("keelring/src/os/sync/event_count.rs", wake_ups::no_sleeper_misses_the_news);
 }
 
 #[test]
 fn the_slots_of_a_pool_of_channels() {
     prove!(
-        "protocol/src/transfer/slots.rs",
+        "protocol/src/client/transfer/slots.rs",
         channels::two_givers_strand_no_slot,
         channels::no_waiter_sleeps_beside_a_free_slot,
         channels::a_stalled_waiter_holds_up_no_sleeper

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use super::format::{Format, Survey};
 use super::operator::{ChangeError, Operator, PoolSettings};
+use crate::base::timing::TICK;
 use crate::layout::{Header, ServerState};
 use crate::settings::{self, ADDRESS_LEN_MAX, Limit, Revision, SERVERS_MAX, Settings};
-use crate::timing::TICK;
 use crate::{Fault, Server, Unusable};
 
 impl Operator<'_> {

@@ -4,12 +4,12 @@
 use keelring_verbs::WorkList;
 use serde::Serialize;
 
+use crate::base::timing::TICK;
+use crate::client::parcels::read_entries;
 use crate::connection::CHUNK;
 use crate::layout::{LeaseWord, Part, SeatState, Slot, SlotState};
 use crate::ledger::{Recovered, segments_by_seat};
-use crate::parcels::read_entries;
 use crate::ring::SlotRef;
-use crate::timing::TICK;
 use crate::{Connection, Fault};
 
 /// Where an audit found a page.

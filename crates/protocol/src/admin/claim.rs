@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
+use crate::base::timing::{TICK, WRITE_AGE_MAX, with_drift};
 use crate::connection::CHUNK;
 use crate::layout::{FORMAT_WORD, FormatWord};
-use crate::timing::{TICK, WRITE_AGE_MAX, with_drift};
 use crate::{Connection, Fault, Instant, Unusable};
 
 /// A claimed region, and the WRITEs that are yet to be posted.

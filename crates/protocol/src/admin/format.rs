@@ -9,12 +9,12 @@ use std::time::Duration;
 use keelring_verbs::{ServerHello, Session, WorkList};
 
 use super::claim::FormatClaim;
+use crate::client::parcels::read_entries;
 use crate::connection::decode_header;
 use crate::layout::{
     FORMAT_WORD, FormatWord, Geometry, GroupWord, HEADER_LEN, Header, LeaseWord, RECORD_LEN,
     SETTINGS_WORD, SeatState, Slot, SlotState, Stamp,
 };
-use crate::parcels::read_entries;
 use crate::settings::{self, Revision, Settings};
 use crate::{Connection, Fault, Server, Unusable};
 

@@ -2,11 +2,11 @@
 //! server.
 
 use super::audit::audit_renewing;
+use crate::base::timing::TICK;
 use crate::connection::CasOp;
 use crate::layout::{LeaseWord, MOVES_MAX, SeatState, Slot, SlotState};
 use crate::lease::Seat;
 use crate::ring::SlotRef;
-use crate::timing::TICK;
 use crate::{Connection, Fault, Unusable};
 
 /// Discards what cannot be read, puts every page that is then nowhere back in the ring, and says

@@ -6,9 +6,9 @@
 
 use super::format::{Format, Survey};
 use super::operator::{Operator, PoolSettings};
+use crate::base::timing::{MISPLACED_LEASES, with_drift};
 use crate::layout::Header;
 use crate::settings::{self, Stored};
-use crate::timing::{MISPLACED_LEASES, with_drift};
 use crate::{Connection, Fault, Unusable};
 
 /// What a warden has made of a server that cannot be used.

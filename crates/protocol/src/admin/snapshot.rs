@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use crate::client::parcels::{Entry, read_entries, read_names};
 use crate::connection::CHUNK;
 use crate::layout::{
     ClientId, ClientInfo, Geometry, GroupState, OwnerTag, Part, SeatState, ServerState, Slot,
     SlotState,
 };
-use crate::parcels::{Entry, read_entries, read_names};
 use crate::ring::SlotRef;
 use crate::{Connection, Fault};
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::Layout;
-use crate::timing::{LEASE, QUARANTINE};
+use crate::base::timing::{LEASE, QUARANTINE};
 
 /// The size of a page in bytes.
 pub const PAGE_SIZE: usize = 4096;

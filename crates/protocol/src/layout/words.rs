@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::timing::HEARTBEAT_STEP;
+use crate::base::timing::HEARTBEAT_STEP;
 
 /// The lap in which a slot was last filled, or in which a sweep closed it as a hole. A slot's stamp
 /// only rises.

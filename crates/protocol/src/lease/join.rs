@@ -8,8 +8,8 @@ use keelring_verbs::WorkList;
 
 use super::seat::Seat;
 use super::word::Lease;
+use crate::base::timing::LEASE;
 use crate::layout::{ClientId, ClientInfo, HolderWord, LeaseWord, SeatState};
-use crate::timing::LEASE;
 use crate::{Branch, Connection, Fault, Unusable};
 
 /// How many seats a joiner reads at first, and by what factor that grows if none of them is free.

@@ -13,9 +13,9 @@
 
 use keelring_verbs::WorkList;
 
+use crate::base::timing::{BROKEN_COMMITS_FREE, RENEWAL};
 use crate::connection::CasOp;
 use crate::layout::{MOVES_MAX, Slot, SlotState};
-use crate::timing::{BROKEN_COMMITS_FREE, RENEWAL};
 use crate::{Branch, Connection, Fault, Instant};
 
 /// The most slot words, and the most owner words, from which a seat judges the server's room.

@@ -7,11 +7,11 @@ use keelring_verbs::WorkList;
 
 use super::seat::Seat;
 use super::word::Lease;
+use crate::base::timing::{RECLAIMER_LEASE, WRITE_AGE_MAX, with_drift};
 use crate::connection::CasOp;
 use crate::layout::{ClientInfo, Layout, LeaseWord, OwnerTag, SeatState};
 use crate::ledger::{Recovered, Segment, segments_by_seat};
 use crate::ring::SlotRef;
-use crate::timing::{RECLAIMER_LEASE, WRITE_AGE_MAX, with_drift};
 use crate::{Branch, Connection, Event, Fault, Grounds, Instant};
 
 /// Reclaims a seat whose lease word has stood still at `expired` for its whole lease, and gives
@@ -92,7 +92,13 @@ impl Seat {
         let pages = ledger.held();
         (self.ledger, self.client_info.held) = (ledger, pages as u64);
         self.give_everything_back(conn).await?;
-        conn.runtime.report(Event::Reclaimed { seat: index, pages, client, found, grounds });
+        let why = match found {
+            SeatState::Evicted => "an operator evicted it",
+            SeatState::Live => "it stopped renewing its lease",
+            SeatState::Resuming => "it stopped while it was reconnecting",
+            _ => "its lease had ended, and whoever was taking its pages back stopped too",
+        };
+        conn.runtime.report(Event::Reclaimed { seat: index, pages, client, why, grounds });
 
         // Reclaim 6: begin the seat's quarantine.
         self.renew_until(conn, writes_end).await?;

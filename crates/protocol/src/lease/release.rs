@@ -5,8 +5,8 @@ use std::time::Duration;
 use keelring_verbs::WorkList;
 
 use super::seat::Seat;
+use crate::base::timing::{WRITE_AGE_MAX, with_drift};
 use crate::layout::{LeaseWord, MOVES_MAX, SeatState};
-use crate::timing::{WRITE_AGE_MAX, with_drift};
 use crate::{Connection, Event, Fault, Instant};
 
 /// How long to wait when the ring or the ledgers have no room.

@@ -13,8 +13,10 @@ use std::time::Duration;
 use futures_util::future::{Either, select};
 use keelring_verbs::{Replies, WorkList};
 
+use crate::base::timing::{
+    PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, WRITE_AGE_MAX,
+};
 use crate::layout::{FORMAT_WORD, FormatWord, HolderWord, LeaseWord, OwnerTag, SeatState};
-use crate::timing::{PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, WRITE_AGE_MAX};
 use crate::{Branch, Connection, Fault, Instant, Unusable};
 
 /// After this many CASes by others, a lease word may have wrapped round to a value that we know.

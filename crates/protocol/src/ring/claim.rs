@@ -4,9 +4,9 @@ use keelring_verbs::{Bytes, Replies, Word, WorkList};
 
 use super::SlotRef;
 use super::ticket::{PendingTicket, Ticket, TicketRequest, Tickets, pass_occupied_slots};
+use crate::base::tuning::{EXTRA_TRIES, TICKET_TRIPS_MAX};
 use crate::connection::CasOp;
 use crate::layout::{MOVES_MAX, OwnerTag, Slot, SlotState};
-use crate::tuning::{EXTRA_TRIES, TICKET_TRIPS_MAX};
 use crate::{Branch, Connection, Fault, Instant};
 
 /// The most round trips in all. The last round trips only use up tickets that are already drawn.

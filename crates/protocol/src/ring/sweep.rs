@@ -12,9 +12,9 @@ use keelring_verbs::WorkList;
 
 use super::SlotRef;
 use super::scan_start::SharedStart;
+use crate::base::tuning::{BARE_SCAN_AGE, HOLE_AGE};
 use crate::connection::{CHUNK, CasOp, Lane};
 use crate::layout::{LeaseWord, MOVES_MAX, SeatState, Slot, SlotState};
-use crate::tuning::{BARE_SCAN_AGE, HOLE_AGE};
 use crate::{Branch, Connection, Fault, Instant};
 
 /// The most holes that one sweep closes, and the most skipped batches that it remembers. That many

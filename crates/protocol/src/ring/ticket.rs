@@ -5,9 +5,9 @@
 
 use keelring_verbs::{Replies, Word, WorkList};
 
+use crate::base::tuning::{DEEP_LANE, TICKET_KEPT_FOR};
 use crate::connection::Lane;
 use crate::layout::Slot;
-use crate::tuning::{DEEP_LANE, TICKET_KEPT_FOR};
 use crate::{Branch, Connection, Fault, Instant};
 
 /// The most slots of each lane that a giver reads in search of room. All lanes fit in one work list.

@@ -11,7 +11,7 @@ use keelring_check::{PageId, Seen, Span};
 use super::meter::thread_cpu_ns;
 use super::notes::Notes;
 use super::{Allocator, Site};
-use crate::service::Timed;
+use crate::record::service::Timed;
 
 pub(super) struct Contents<'a, A> {
     site: Site<'a, A>,

@@ -2,7 +2,7 @@
 
 use hdrhistogram::Histogram;
 
-use crate::distribution::Distribution;
+use crate::record::distribution::Distribution;
 
 pub(super) fn histogram() -> Histogram<u64> {
     Histogram::new_with_max(3_600_000_000_000, 1).expect("an hour is a valid bound")

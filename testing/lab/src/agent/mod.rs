@@ -19,6 +19,7 @@ mod probe;
 mod recorder;
 mod run_queue;
 mod service_log;
+pub mod table;
 mod worker;
 mod worker_pool;
 
@@ -42,11 +43,12 @@ use ownership::Registry;
 use recorder::Recorder;
 pub(crate) use worker::MISS_NS;
 
-use crate::allocator::{Allocator, Counters};
+use self::table::Table;
+use crate::allocators::redis;
+use crate::allocators::{Allocator, Counters};
 use crate::clock::Clock;
-use crate::table::Table;
 use crate::workload::Interface;
-use crate::{Record, Workload, redis};
+use crate::{Record, Workload};
 
 /// The subcommand of the `keelring` binary that must call [`main`].
 pub const SUBCOMMAND: &str = "bench-agent";

@@ -3,8 +3,8 @@
 use keelring::{Busy, Error};
 use keelring_check::{Seen, Span, Traffic};
 
-use crate::calls::Calls;
-use crate::service::Timed;
+use crate::record::calls::Calls;
+use crate::record::service::Timed;
 
 /// A thread that goes without a core for this long may have delayed pages, so that is recorded.
 pub(super) const STALL_S: f64 = 0.4;

@@ -15,10 +15,10 @@ use super::meter::Meter;
 use super::notes::{Notes, STALL_S};
 use super::service_log::ServiceLog;
 use super::{Agent, Counters, Message};
-use crate::calls::Calls;
 use crate::process::private_bytes;
+use crate::record::calls::Calls;
+use crate::record::service::SLICE_S;
 use crate::record::{Record, Tick};
-use crate::service::SLICE_S;
 
 pub(super) struct Recorder<'a> {
     agent: &'a Agent,

@@ -8,8 +8,8 @@ use keelring_check::ClientId;
 
 use super::histogram::{empty, histogram};
 use super::notes::Notes;
-use crate::calls::Calls;
-use crate::service::{SLICE_S, Service, Slice, Tally, Timed};
+use crate::record::calls::Calls;
+use crate::record::service::{SLICE_S, Service, Slice, Tally, Timed};
 
 #[derive(Default)]
 pub(super) struct ServiceLog {

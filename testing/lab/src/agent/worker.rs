@@ -21,7 +21,7 @@ use super::worker_pool::{self, WorkerPool};
 use super::{Allocator, Site};
 use crate::Workload;
 use crate::clock::Clock;
-use crate::service::{LATE_S, Timed};
+use crate::record::service::{LATE_S, Timed};
 
 /// A grab is a miss if it takes longer than this for each 64 pages.
 pub(crate) const MISS_NS: i64 = 12_000;

@@ -23,7 +23,7 @@ use record_file::{Header, Part, Writer};
 
 use crate::agent::{Order, Role};
 use crate::clock::Clock;
-use crate::fleet::Fleet;
+use crate::local::fleet::Fleet;
 use crate::nemesis::{Nemesis, Relays};
 use crate::run::{self, await_agents, load_progress, roles};
 use crate::workload::{Kind, Target};

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Share;
 use super::poller::{Observations, Poller};
-use crate::fleet::Fleet;
+use crate::local::fleet::Fleet;
 use crate::{Record, Workload};
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -19,7 +19,7 @@ pub(crate) use relay::Relays;
 use relay::Slowed;
 
 use crate::agent::{Role, client_name};
-use crate::fleet::{Fleet, Hit};
+use crate::local::fleet::{Fleet, Hit};
 use crate::workload::{Injection, Kind, Target, Victim};
 use crate::{Cluster, Mark, Workload};
 

@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use super::{Checker, Verdict};
-use crate::client_view::ClientView;
-use crate::executor::{Time, ms};
-use crate::process::Process;
+use crate::base::executor::{Time, ms};
+use crate::checker::client_view::ClientView;
+use crate::machines::process::Process;
 
 /// A second on a clock that runs fast.
 const ABSTENTION: Duration = ms(995);

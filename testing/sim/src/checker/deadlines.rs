@@ -10,10 +10,10 @@ use keelring_protocol::admin::Holder;
 use keelring_protocol::layout::{Slot, SlotState};
 
 use super::{Checker, Ownership, Page, Stage, Verdict};
-use crate::client_view::{ClientView, Refusal};
-use crate::environment::Environment;
-use crate::executor::{Time, extend, ms};
-use crate::orders::NOTICE;
+use crate::base::executor::{Time, extend, ms};
+use crate::base::orders::NOTICE;
+use crate::checker::client_view::{ClientView, Refusal};
+use crate::machines::environment::Environment;
 
 /// A page that is grabbable goes to a client that asks for this long, unless another gets it.
 pub(crate) const REFUSAL_LIMIT: Duration = ms(300);

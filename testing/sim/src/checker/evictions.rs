@@ -10,8 +10,8 @@ use keelring_protocol::admin::Holder;
 use keelring_protocol::layout::{LeaseWord, SeatState};
 
 use super::{Checker, Ownership, PAUSE_MAX, Verdict};
-use crate::executor::Time;
-use crate::process::Process;
+use crate::base::executor::Time;
+use crate::machines::process::Process;
 
 /// The round trips on a client's own slow link that count as time in which it was stopped: so many
 /// if its session has lasted, and so many if it had to connect again.

@@ -4,6 +4,7 @@
 //! which pages each has in its hands. The other is the server's memory, which the shipped audit
 //! reads after every step that changes it.
 
+pub mod client_view;
 mod confirmations;
 mod deadlines;
 mod evictions;
@@ -20,17 +21,17 @@ use std::time::Duration;
 use keelring_protocol::Connection;
 use keelring_protocol::Event;
 use keelring_protocol::admin::Holder;
+use keelring_protocol::base::timing::VALIDITY_WINDOW;
 use keelring_protocol::layout::ClientId;
-use keelring_protocol::timing::VALIDITY_WINDOW;
 
 pub(crate) use deadlines::REFUSAL_LIMIT;
 pub(crate) use parcels::{Attendance, ParcelLog};
 pub(crate) use server::CheckedServer;
 pub(crate) use starvation::{Answer, DemandLog};
 
-use crate::client_view::ClientView;
-use crate::executor::{Time, ms};
-use crate::process::Process;
+use self::client_view::ClientView;
+use crate::base::executor::{Time, ms};
+use crate::machines::process::Process;
 
 /// Nothing, or the name of a broken promise and a description of how it was broken.
 pub(crate) type Verdict = Result<(), (&'static str, String)>;

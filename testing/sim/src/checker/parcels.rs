@@ -5,15 +5,15 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use keelring_protocol::admin::Holder;
-use keelring_protocol::cache::Handle;
-use keelring_protocol::parcels::{ListedParcel, ParcelRef};
+use keelring_protocol::client::cache::Handle;
+use keelring_protocol::client::parcels::{ListedParcel, ParcelRef};
 
 use super::deadlines::RECLAIM;
 use super::server::CheckedServer;
 use super::{Checker, Verdict};
-use crate::environment::Environment;
-use crate::executor::{Time, ms};
-use crate::process::Process;
+use crate::base::executor::{Time, ms};
+use crate::machines::environment::Environment;
+use crate::machines::process::Process;
 
 /// After a fault of its own, a member is given this long to reconnect and renew.
 const RECOVERY: Duration = ms(1_000);

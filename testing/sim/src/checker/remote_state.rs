@@ -8,10 +8,10 @@ use keelring_protocol::layout::{FORMAT_WORD, FormatWord};
 use keelring_verbs::{Op, Verb};
 
 use super::{Checker, Ownership, Page, Stage, Verdict};
-use crate::direct::{Direct, at_once};
-use crate::environment::Environment;
-use crate::executor::Time;
-use crate::process::Process;
+use crate::base::executor::Time;
+use crate::machines::direct::{Direct, at_once};
+use crate::machines::environment::Environment;
+use crate::machines::process::Process;
 
 impl Checker {
     /// Hears that the node has taken a step, for `mover` if that still waits for the replies.

@@ -9,9 +9,9 @@ use keelring_protocol::layout::ClientId;
 use keelring_protocol::{Branch, Event};
 
 use super::{Checker, Verdict};
-use crate::client_view::ClientView;
-use crate::environment::Environment;
-use crate::process::{Host, Process};
+use crate::checker::client_view::ClientView;
+use crate::machines::environment::Environment;
+use crate::machines::process::{Host, Process};
 
 pub(crate) struct CheckedServer {
     pub env: Rc<Environment>,

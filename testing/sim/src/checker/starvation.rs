@@ -9,10 +9,10 @@ use keelring_protocol::layout::ClientId;
 
 use super::Verdict;
 use super::deadlines::RETURN;
-use crate::client_view::ClientView;
-use crate::executor::{Time, ms};
-use crate::orders::NOTICE;
-use crate::process::Process;
+use crate::base::executor::{Time, ms};
+use crate::base::orders::NOTICE;
+use crate::checker::client_view::ClientView;
+use crate::machines::process::Process;
 
 /// The limit if more than one other client was refused. Otherwise the limit is [`RETURN`].
 const STARVATION: Duration = ms(5_000);

@@ -10,10 +10,10 @@ use keelring_verbs::{
 
 use super::endpoints::Endpoints;
 use super::pipeline::Pipeline;
-use crate::executor::{Time, extend, ms};
-use crate::link::{Link, Queue};
-use crate::process::Process;
-use crate::trace::trace;
+use crate::base::executor::{Time, extend, ms};
+use crate::base::trace::trace;
+use crate::machines::link::{Link, Queue};
+use crate::machines::process::Process;
 use crate::world::World;
 
 /// Both ends of a session, and what is on its way between them.

@@ -6,8 +6,8 @@ use std::rc::Rc;
 use keelring_verbs::keep_alive::SessionDeadline;
 use keelring_verbs::{KeepAliveToken, ServerHello};
 
-use crate::executor::{Time, ms};
-use crate::process::Process;
+use crate::base::executor::{Time, ms};
+use crate::machines::process::Process;
 use crate::world::World;
 
 pub(super) struct Endpoints {

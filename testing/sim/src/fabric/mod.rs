@@ -1,5 +1,6 @@
 //! A fabric that is as weak as the verbs' contract allows.
 
+pub mod channel;
 mod connection;
 mod endpoints;
 mod pipeline;

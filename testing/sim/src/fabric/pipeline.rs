@@ -17,9 +17,9 @@ use keelring_protocol::layout::{LeaseWord, SlotState};
 use keelring_verbs::{InDoubt, KeepAliveToken, Op, Replies, Verb, WorkList};
 
 use super::endpoints::{Endpoints, timestamp};
-use crate::executor::{Signal, Time, extend, ms};
-use crate::node::{len, with_offsets, word};
-use crate::trace::{describe, trace};
+use crate::base::executor::{Signal, Time, extend, ms};
+use crate::base::trace::{describe, trace};
+use crate::machines::node::{len, with_offsets, word};
 
 /// A work list that has been posted.
 struct Posted {

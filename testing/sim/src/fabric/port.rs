@@ -6,8 +6,8 @@ use keelring_protocol::Server;
 use keelring_verbs::{ConnectError, Fabric, Pending, SILENCE_MAX, Session};
 
 use super::connection::{Connection, Handle};
-use crate::environment::POOL;
-use crate::process::Process;
+use crate::machines::environment::POOL;
+use crate::machines::process::Process;
 use crate::world::World;
 
 /// Attempts to reach the node within one connect.

@@ -6,8 +6,8 @@ use keelring_protocol::Branch;
 use serde::Serialize;
 
 use super::Model;
-use crate::executor::{Time, ms, us};
-use crate::outcome::Counts;
+use crate::base::executor::{Time, ms, us};
+use crate::base::outcome::Counts;
 use crate::world::World;
 
 /// How often the reserves are added up. The traffic changes only at these moments.

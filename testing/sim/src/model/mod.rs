@@ -9,6 +9,7 @@
 mod figures;
 mod node;
 mod traffic;
+pub mod watching;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -23,10 +24,11 @@ use figures::{Log, SAMPLE_PERIOD};
 use node::ComputeNode;
 pub use traffic::Traffic;
 
-use crate::executor::{ms, us};
-use crate::scenario::Scenario;
+use crate::Violation;
+use crate::actors::fleet;
+use crate::base::executor::{ms, us};
+use crate::base::scenario::Scenario;
 use crate::world::World;
-use crate::{Violation, fleet};
 
 /// How long the fleet rests after it has filled the pool, so that it forgets that demand.
 const REST: Duration = ms(3_000);

@@ -4,13 +4,13 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use keelring_protocol::cache::{Grab, Handle};
+use keelring_protocol::client::cache::{Grab, Handle};
 
 use super::Model;
 use super::figures::{Log, SAMPLE_PERIOD};
 use super::traffic::{Returns, Traffic};
-use crate::client::Client;
-use crate::executor::{Time, ms};
+use crate::actors::client::Client;
+use crate::base::executor::{Time, ms};
 use crate::world::World;
 
 /// The worker threads of a node. A run that finds all of them waiting is dropped.

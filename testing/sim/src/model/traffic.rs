@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::executor::ms;
+use crate::base::executor::ms;
 use crate::world::World;
 
 /// A stage grabs for the first of these times, and the next stage begins after the second.

@@ -5,21 +5,23 @@ use std::rc::Rc;
 
 use keelring_protocol::Policy;
 use keelring_protocol::admin::Operator;
+use keelring_protocol::base::timing::QUARANTINE;
 use keelring_protocol::layout::{LeaseWord, Slot};
-use keelring_protocol::timing::QUARANTINE;
 
 use super::leases::{inject, start_holder};
 use super::ordeals::{grab_all, ordeal};
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::{fleet, operator};
+use crate::base::executor::{Time, ms, us};
+use crate::base::scenario::Scenario;
 use crate::checker::REFUSAL_LIMIT;
-use crate::client::Client;
-use crate::client_view::Refusal;
-use crate::executor::{Time, ms, us};
-use crate::failpoints::Failpoint;
-use crate::injection::{Injection, Kind};
-use crate::process::Process;
-use crate::scenario::Scenario;
+use crate::checker::client_view::Refusal;
+use crate::machines::process::Process;
+use crate::run::{faults, lifecycle};
 use crate::world::World;
-use crate::{Outcome, faults, fleet, lifecycle, operator};
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
 
 /// The seeds after which the scripts repeat, with other details.
 pub(super) const COUNT: u64 = 12;

@@ -5,15 +5,17 @@ use std::sync::OnceLock;
 
 use keelring_protocol::Policy;
 
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::fleet;
+use crate::actors::worker::Worker;
+use crate::base::executor::ms;
+use crate::base::scenario::Scenario;
 use crate::checker::REFUSAL_LIMIT;
-use crate::client::Client;
-use crate::executor::ms;
-use crate::failpoints::Failpoint;
-use crate::injection::{Injection, Kind};
-use crate::scenario::Scenario;
-use crate::worker::Worker;
+use crate::run::lifecycle;
 use crate::world::World;
-use crate::{Outcome, fleet, lifecycle};
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
 
 /// The faults, and whether the keep-alive is on.
 const VARIANTS: [(Kind, u64, bool); 16] = [

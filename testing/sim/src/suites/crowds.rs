@@ -2,9 +2,9 @@
 
 use super::storms;
 use crate::Outcome;
-use crate::executor::{ms, us};
-use crate::rng::Rng;
-use crate::scenario::Scenario;
+use crate::base::executor::{ms, us};
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);

@@ -5,15 +5,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::Policy;
-use keelring_protocol::cache::Handle;
+use keelring_protocol::client::cache::Handle;
 
-use crate::client::Client;
-use crate::executor::{ms, us};
-use crate::injection::{Injection, Kind};
-use crate::rng::Rng;
-use crate::scenario::Scenario;
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::fleet;
+use crate::base::executor::{ms, us};
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
+use crate::run::{faults, lifecycle};
 use crate::world::World;
-use crate::{Outcome, faults, fleet, lifecycle};
+use crate::world::injection::{Injection, Kind};
 
 /// The seeds after which the scripts repeat, with other details.
 pub(super) const COUNT: u64 = 6;

@@ -14,14 +14,16 @@ use keelring_protocol::admin;
 use keelring_protocol::layout::{FORMAT_WORD, HEADER_LEN, Header, Layout, LeaseWord};
 
 use super::storms;
-use crate::executor::ms;
+use crate::Outcome;
+use crate::actors::fleet;
+use crate::base::executor::ms;
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
+use crate::base::trace::trace;
 use crate::fabric;
-use crate::injection::{Injection, Kind};
-use crate::rng::Rng;
-use crate::scenario::Scenario;
-use crate::trace::trace;
+use crate::run::lifecycle;
 use crate::world::World;
-use crate::{Outcome, fleet, lifecycle};
+use crate::world::injection::{Injection, Kind};
 
 /// The bytes of a fuzzer's input that describe one corruption.
 const SCRIBBLE_LEN: usize = 12;

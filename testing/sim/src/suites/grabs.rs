@@ -7,19 +7,20 @@ use std::time::Duration;
 
 use futures_util::future::{join, join3};
 use keelring_protocol::Policy;
-use keelring_protocol::cache::Handle;
+use keelring_protocol::client::cache::Handle;
 
 use super::ordeals::grab_all;
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::base::executor::ms;
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
 use crate::checker::REFUSAL_LIMIT;
-use crate::client::Client;
-use crate::executor::ms;
-use crate::failpoints::Failpoint;
-use crate::faults;
-use crate::injection::{Injection, Kind};
-use crate::rng::Rng;
-use crate::scenario::Scenario;
+use crate::run::faults;
+use crate::run::lifecycle;
 use crate::world::World;
-use crate::{Outcome, lifecycle};
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
 
 /// The seeds after which the scripts repeat, with other details.
 pub(super) const COUNT: u64 = 8;

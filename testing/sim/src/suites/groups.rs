@@ -7,25 +7,29 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use keelring_protocol::admin::{self, Operator};
-use keelring_protocol::cache::Handle;
+use keelring_protocol::base::timing::LEASE;
+use keelring_protocol::client::cache::Handle;
+use keelring_protocol::client::parcels::{
+    Failure, Manifest, Member, ParcelError, ParcelRef, end_group,
+};
 use keelring_protocol::layout::GroupWord;
 use keelring_protocol::layout::{GroupState, PAGE_SIZE};
-use keelring_protocol::parcels::{Failure, Manifest, Member, ParcelError, ParcelRef, end_group};
-use keelring_protocol::timing::LEASE;
 use keelring_protocol::{Policy, Runtime};
 
 use super::operations;
+use crate::actors::client::Client;
+use crate::actors::shipper::Shipper;
+use crate::actors::{fleet, operator};
+use crate::base::executor::{ms, us};
+use crate::base::scenario::Scenario;
 use crate::checker::REFUSAL_LIMIT;
-use crate::client::Client;
-use crate::direct::{Direct, at_once};
-use crate::executor::{ms, us};
-use crate::failpoints::Failpoint;
-use crate::faults::{restart_blank, slow_link};
-use crate::injection::{Injection, Kind};
-use crate::scenario::Scenario;
-use crate::shipper::Shipper;
+use crate::machines::direct::{Direct, at_once};
+use crate::run::faults::{restart_blank, slow_link};
+use crate::run::lifecycle;
 use crate::world::World;
-use crate::{Outcome, fabric, fleet, lifecycle, operator};
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
+use crate::{Outcome, fabric};
 
 /// The number of scripts that take turns.
 const COUNT: u64 = 13;

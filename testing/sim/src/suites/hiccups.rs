@@ -5,16 +5,17 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use futures_util::future::{join, join_all, select};
-use keelring_protocol::transfer::{ChannelPool, Pipeline, Waiting};
+use keelring_protocol::client::transfer::{ChannelPool, Pipeline, Waiting};
 use keelring_verbs::channel::{Class, Direction};
 
 use super::links::{AMPLE, Holder, require};
-use crate::executor::{ms, us};
-use crate::injection::Kind;
-use crate::route::Request;
-use crate::scenario::Scenario;
+use crate::Outcome;
+use crate::actors::route::Request;
+use crate::base::executor::{ms, us};
+use crate::base::scenario::Scenario;
+use crate::run::{faults, lifecycle};
 use crate::world::World;
-use crate::{Outcome, faults, lifecycle};
+use crate::world::injection::Kind;
 
 /// The seeds after which the scripts repeat, with other details.
 pub(super) const COUNT: u64 = 3;

@@ -8,16 +8,18 @@ use keelring_protocol::Policy;
 use keelring_protocol::layout::{LeaseWord, SeatState};
 
 use super::ordeals::{grab_all, ordeal};
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::fleet;
+use crate::base::executor::ms;
+use crate::base::scenario::Scenario;
 use crate::checker::REFUSAL_LIMIT;
-use crate::client::Client;
-use crate::executor::ms;
-use crate::failpoints::Failpoint;
-use crate::faults;
-use crate::injection::{Injection, Kind};
-use crate::process::Process;
-use crate::scenario::Scenario;
+use crate::machines::process::Process;
+use crate::run::faults;
+use crate::run::lifecycle;
 use crate::world::World;
-use crate::{Outcome, fleet, lifecycle};
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
 
 /// The seeds after which the runs repeat, with other details.
 pub(super) const COUNT: u64 = 56;

@@ -7,22 +7,23 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all, select};
 use keelring_protocol::Policy;
-use keelring_protocol::cache::Handle;
+use keelring_protocol::base::timing::LEASE;
+use keelring_protocol::client::cache::Handle;
+use keelring_protocol::client::transfer::{ChannelPool, JobError, Pipeline, Waiting};
 use keelring_protocol::layout::PAGE_SIZE;
-use keelring_protocol::timing::LEASE;
-use keelring_protocol::transfer::{ChannelPool, JobError, Pipeline, Waiting};
 use keelring_verbs::channel::{Class, Direction};
 
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::route::Request;
+use crate::base::executor::{Time, ms, us};
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
 use crate::checker::REFUSAL_LIMIT;
-use crate::client::Client;
-use crate::executor::{Time, ms, us};
-use crate::injection::{Injection, Kind};
-use crate::link::Queue;
-use crate::rng::Rng;
-use crate::route::Request;
-use crate::scenario::Scenario;
+use crate::machines::link::Queue;
+use crate::run::{faults, lifecycle};
 use crate::world::World;
-use crate::{Outcome, faults, lifecycle};
+use crate::world::injection::{Injection, Kind};
 
 /// The seeds after which the scripts repeat, with other details.
 pub(super) const COUNT: u64 = 10;

@@ -8,15 +8,17 @@ use keelring_protocol::admin::{ChangeError, Format, Operator};
 use keelring_protocol::settings::{Limit, Settings};
 
 use super::{pools, storms};
-use crate::executor::{Time, ms};
-use crate::failpoints::Failpoint;
-use crate::faults::restart_blank;
-use crate::injection::{Injection, Kind};
-use crate::operator::{self, address, insist};
-use crate::rng::Rng;
-use crate::trace::trace;
+use crate::Outcome;
+use crate::actors::fleet;
+use crate::actors::operator::{self, address, insist};
+use crate::base::executor::{Time, ms};
+use crate::base::rng::Rng;
+use crate::base::trace::trace;
+use crate::run::faults::restart_blank;
+use crate::run::lifecycle;
 use crate::world::World;
-use crate::{Outcome, fleet, lifecycle};
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);

@@ -10,19 +10,20 @@ use keelring_protocol::admin::{Format, Operator};
 use keelring_protocol::layout::ClientId;
 use keelring_protocol::settings::{self, EVICTIONS_MAX, Limit, Settings};
 
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::fleet;
+use crate::actors::operator::{self, address, insist, persist, troubled};
+use crate::base::executor::{Time, ms, us};
+use crate::base::orders::NOTICE;
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
 use crate::checker::Checker;
-use crate::client::Client;
-use crate::executor::{Time, ms, us};
-use crate::failpoints::Failpoint;
-use crate::faults::restart_blank;
-use crate::injection::{Injection, Kind};
-use crate::lifecycle::{self, expect};
-use crate::operator::{self, address, insist, persist, troubled};
-use crate::orders::NOTICE;
-use crate::rng::Rng;
-use crate::scenario::Scenario;
+use crate::run::faults::restart_blank;
+use crate::run::lifecycle::{self, expect};
 use crate::world::World;
-use crate::{Outcome, fleet};
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
 
 /// Long enough for a client to outwait its own pause, and a dead operator's claim.
 const PATIENCE: Duration = ms(20_000);

@@ -3,19 +3,21 @@
 use std::rc::Rc;
 
 use keelring_protocol::Policy;
-use keelring_protocol::timing::{QUARANTINE, SCAN_PERIOD};
+use keelring_protocol::base::timing::{QUARANTINE, SCAN_PERIOD};
 
 use super::storms;
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::fleet;
+use crate::base::executor::ms;
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
 use crate::checker::REFUSAL_LIMIT;
-use crate::client::Client;
-use crate::client_view::Refusal;
-use crate::executor::ms;
-use crate::failpoints::Failpoint;
-use crate::injection::{Injection, Kind};
-use crate::rng::Rng;
-use crate::scenario::Scenario;
+use crate::checker::client_view::Refusal;
+use crate::run::lifecycle;
 use crate::world::World;
-use crate::{Outcome, fleet, lifecycle};
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
 
 /// The seeds after which the ordeals repeat, with other details.
 pub(super) const COUNT: u64 = 36;

@@ -9,15 +9,17 @@ use keelring_protocol::layout::Geometry;
 
 use super::crash_points::{CrashPoints, SPRUNG};
 use super::storms;
-use crate::client::Client;
-use crate::executor::ms;
-use crate::failpoints::{Failpoint, PARCEL_STEPS};
-use crate::injection::{Injection, Kind};
-use crate::rng::Rng;
-use crate::scenario::Scenario;
-use crate::shipper::Shipper;
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::fleet;
+use crate::actors::shipper::Shipper;
+use crate::base::executor::ms;
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
+use crate::run::lifecycle;
 use crate::world::World;
-use crate::{Outcome, fleet, lifecycle};
+use crate::world::failpoints::{Failpoint, PARCEL_STEPS};
+use crate::world::injection::{Injection, Kind};
 
 /// The steps that the end of a group takes besides its own.
 const ENDING_STEPS: [&str; 5] = ["join", "adopt.close", "give.commit", "give.finish", "vacate"];

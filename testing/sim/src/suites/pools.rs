@@ -7,8 +7,8 @@ use keelring_protocol::layout::Geometry;
 
 use super::storms;
 use crate::Outcome;
-use crate::rng::Rng;
-use crate::scenario::Scenario;
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);

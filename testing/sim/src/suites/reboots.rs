@@ -7,20 +7,21 @@ use std::time::Duration;
 
 use keelring_protocol::Policy;
 use keelring_protocol::admin::{Format, Operator, Revival};
+use keelring_protocol::base::timing::MISPLACED_LEASES;
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord};
-use keelring_protocol::timing::MISPLACED_LEASES;
 
-use crate::client::Client;
-use crate::executor::{ms, us};
-use crate::faults::restart_blank;
-use crate::injection::{Injection, Kind};
-use crate::lifecycle::{self, expect};
-use crate::operator::{self, address, troubled, until_done};
-use crate::orders::NOTICE;
-use crate::rng::Rng;
-use crate::scenario::Scenario;
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::fleet;
+use crate::actors::operator::{self, address, troubled, until_done};
+use crate::base::executor::{ms, us};
+use crate::base::orders::NOTICE;
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
+use crate::run::faults::restart_blank;
+use crate::run::lifecycle::{self, expect};
 use crate::world::World;
-use crate::{Outcome, fleet};
+use crate::world::injection::{Injection, Kind};
 
 /// Several times what a warden waits.
 const LONG: Duration = ms(60_000);

@@ -8,13 +8,15 @@ use std::time::Duration;
 use keelring_protocol::Policy;
 use keelring_protocol::admin::Operator;
 
-use crate::client::Client;
-use crate::executor::ms;
-use crate::rng::Rng;
-use crate::scenario::Scenario;
-use crate::trace::trace;
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::operator;
+use crate::base::executor::ms;
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
+use crate::base::trace::trace;
+use crate::run::lifecycle;
 use crate::world::World;
-use crate::{Outcome, lifecycle, operator};
 
 /// Long enough for an operator who is killed again and again.
 const DOWNTIME: Duration = Duration::from_secs(600);

@@ -5,23 +5,25 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use keelring_protocol::Policy;
-use keelring_protocol::cache::Refusal;
+use keelring_protocol::client::cache::Refusal;
+use keelring_protocol::client::parcels::{Failure, Manifest};
+use keelring_protocol::client::store::{StoreError, StoreOptions};
 use keelring_protocol::layout::Geometry;
-use keelring_protocol::parcels::{Failure, Manifest};
-use keelring_protocol::store::{StoreError, StoreOptions};
 
 use super::operations::set_limit;
 use super::{pools, storms};
-use crate::client::{Chunk, Client, Storer};
-use crate::executor::ms;
-use crate::failpoints::Failpoint;
-use crate::injection::{Injection, Kind};
-use crate::link::Queue;
-use crate::rng::Rng;
-use crate::scenario::Scenario;
-use crate::shipper::Shipper;
+use crate::Outcome;
+use crate::actors::client::{Chunk, Client, Storer};
+use crate::actors::fleet;
+use crate::actors::shipper::Shipper;
+use crate::base::executor::ms;
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
+use crate::machines::link::Queue;
+use crate::run::lifecycle;
 use crate::world::World;
-use crate::{Outcome, fleet, lifecycle};
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
 
 /// The seeds after which the scripts repeat, with other details.
 pub(super) const COUNT: u64 = 10;

@@ -10,14 +10,16 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use keelring_protocol::layout::Geometry;
 
-use crate::executor::{ms, us};
-use crate::failpoints::{Failpoint, STEPS};
-use crate::injection::{Injection, Kind};
-use crate::rng::Rng;
-use crate::scenario::Scenario;
-use crate::trace::trace;
+use crate::Outcome;
+use crate::actors::fleet;
+use crate::base::executor::{ms, us};
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
+use crate::base::trace::trace;
+use crate::run::lifecycle;
 use crate::world::World;
-use crate::{Outcome, fleet, lifecycle};
+use crate::world::failpoints::{Failpoint, STEPS};
+use crate::world::injection::{Injection, Kind};
 
 #[derive(Debug)]
 struct Storm {

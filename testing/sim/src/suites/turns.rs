@@ -9,11 +9,11 @@ use keelring_protocol::Policy;
 
 use super::ordeals::{grab_all, ordeal};
 use crate::Outcome;
+use crate::actors::client::Client;
+use crate::base::executor::ms;
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
 use crate::checker::REFUSAL_LIMIT;
-use crate::client::Client;
-use crate::executor::ms;
-use crate::rng::Rng;
-use crate::scenario::Scenario;
 use crate::world::World;
 
 /// The seeds after which the scripts repeat, with other details.

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use crate::timing::{
+use crate::base::timing::{
     ADMISSION_GAP_MAX, ADMISSION_SLOWDOWN, BRIEF_SESSION, LEASE_ROUND_TRIPS, SCAN_WAIT_MAX, TICK,
 };
 use crate::{Connection, Instant};
@@ -118,7 +118,7 @@ impl ServiceHistory {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::timing::{LEASE, RECONNECT};
+    use crate::base::timing::{LEASE, RECONNECT};
 
     const fn ms(count: u64) -> Duration {
         Duration::from_millis(count)

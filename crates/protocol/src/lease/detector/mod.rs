@@ -27,9 +27,9 @@ use observation::Observation;
 use window::Window;
 
 use super::reclaim::{end_quarantine, reclaim};
+use crate::base::timing::{RECLAIMER_LEASE, SCAN_PERIOD, TICK, WARDEN_HEAD_START};
 use crate::connection::CasOp;
 use crate::layout::{Layout, SeatState};
-use crate::timing::{RECLAIMER_LEASE, SCAN_PERIOD, TICK, WARDEN_HEAD_START};
 use crate::{Branch, Connection, Fault, Grounds, Instant};
 
 /// The most seats that one detector reclaims at once.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use super::evidence::Evidence;
 use crate::Instant;
+use crate::base::timing::{OBSERVATION_AGE_MAX, RECLAIMER_LEASE, VALIDITY_WINDOW, with_drift};
 use crate::layout::{Geometry, HolderWord, LeaseWord, SeatState};
-use crate::timing::{OBSERVATION_AGE_MAX, RECLAIMER_LEASE, VALIDITY_WINDOW, with_drift};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Observation {

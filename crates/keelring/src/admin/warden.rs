@@ -1,0 +1,249 @@
+//! A process that only watches, so that dead clients' pages come back even if no client is left.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fmt;
+use std::pin::pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use futures_util::future::{join3, select};
+use keelring_protocol::admin::Revival;
+use keelring_protocol::settings::Settings;
+use keelring_protocol::{Fault, Unusable, run_warden};
+use tokio::sync::oneshot;
+
+use crate::admin::as_operator;
+use crate::os::lock::lock;
+use crate::runtime::{OsRuntime, outrank_workers, reload_keys, server};
+use crate::stats::ServerCounters;
+use crate::{Error, Options, Pool, Result, ServerStats, Stats};
+
+/// How often a warden compares its threads with the pool's servers, and reads its keys.
+const REVIEW_PERIOD: Duration = Duration::from_millis(500);
+
+/// Watches every seat of a pool and reclaims the dead ones. It holds no seat and no page, and any
+/// number may run. Dropping a warden stops it, and another failure detector then finishes its work.
+///
+/// It follows servers that are added or removed, and gives each server the changes to the pool's
+/// settings that this server has missed. It formats a server whose machine has rebooted.
+pub struct Warden {
+    shared: Arc<Shared>,
+    supervisor: Option<JoinHandle<()>>,
+}
+
+/// What a warden's threads share.
+struct Shared {
+    file: Pool,
+    options: Options,
+    /// The merge of every copy that any thread has read.
+    settings: Mutex<Settings>,
+    /// For each server number, what was done there and whether the server can be used.
+    servers: [(Arc<ServerCounters>, AtomicBool); Pool::SERVERS_MAX],
+    is_stopping: AtomicBool,
+}
+
+/// The thread that watches one server. Dropping this ends it.
+struct Watcher {
+    address: String,
+    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Warden {
+    /// Starts watching, on one thread for each server, since recovering a large client takes a
+    /// core. Servers that cannot be used yet are tried again, and [`stats`](Self::stats) says why.
+    ///
+    /// # Errors
+    ///
+    /// - [`Error::Invalid`]: the pool fails [`Pool::check`].
+    /// - [`Error::Io`]: this machine has no thread or file descriptor to spare.
+    ///
+    /// # Examples
+    ///
+    /// ```
+    /// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+    /// let warden = keelring::Warden::start(&pool, keelring::Options::default())?;
+    /// println!("{} pages taken back from dead clients", warden.stats().pages_reclaimed);
+    /// # Ok::<(), keelring::Error>(())
+    /// ```
+    pub fn start(pool: &Pool, options: Options) -> Result<Warden> {
+        pool.check()?;
+        let (settings, servers, is_stopping) = Default::default();
+        let shared =
+            Arc::new(Shared { file: pool.clone(), options, settings, servers, is_stopping });
+        let mut watchers = BTreeMap::new();
+        shared.match_watchers(pool, &mut watchers)?;
+        let supervised = shared.clone();
+        let supervisor = spawn(move || supervised.supervise(watchers))?;
+        Ok(Warden { shared, supervisor: Some(supervisor) })
+    }
+
+    /// What the warden has done so far.
+    pub fn stats(&self) -> Stats {
+        let (mut stats, pool) = (Stats::default(), self.shared.pool());
+        for (server, (counters, reachable)) in self.shared.servers.iter().enumerate() {
+            let address = pool.address(server).unwrap_or_default().to_owned();
+            let reachable = reachable.load(Relaxed) && !address.is_empty();
+            counters.add_to(&mut stats, ServerStats { address, reachable, ..Default::default() });
+        }
+        stats.servers.truncate(pool.servers.len());
+        stats
+    }
+}
+
+impl Shared {
+    fn merge(&self, copy: &Settings) -> Settings {
+        let mut settings = lock(&self.settings);
+        settings.merge(copy);
+        settings.clone()
+    }
+
+    /// The pool, with its servers as they are now.
+    fn pool(&self) -> Pool {
+        self.file.with_servers(self.merge(&Settings::default()).addresses(&self.file.servers))
+    }
+
+    /// Formats a server whenever a reboot has left it blank, and logs why a blank server must wait.
+    async fn revive(&self, server: usize, address: &str, is_blank: &Cell<bool>) {
+        let mut last = None;
+        loop {
+            tokio::time::sleep(2 * REVIEW_PERIOD).await;
+            if !is_blank.get() {
+                last = None;
+                continue;
+            }
+            let pool = self.pool();
+            let outcome = as_operator(&pool, async |it| it.revive(server, address).await).await;
+            let news = match outcome {
+                Ok(Revival::NotBlank) | Err(Fault::Unusable(Unusable::Contested)) => continue,
+                Ok(revival) => revival.to_string(),
+                Err(fault) => format!("it cannot be formatted: {fault}"),
+            };
+            if last.replace(news.clone()).as_ref() != Some(&news) {
+                log::warn!("server {server} ({address}) came up blank; {news}");
+            }
+        }
+    }
+
+    /// Catches the node up whenever a session has begun, since the node may have restarted.
+    async fn catch_up(&self, server: usize, address: &str, is_due: &Cell<bool>) {
+        loop {
+            tokio::time::sleep(REVIEW_PERIOD).await;
+            if is_due.take() {
+                let pool = self.pool();
+                let outcome = as_operator(&pool, async |it| it.catch_up(server, address).await);
+                if outcome.await != Ok(true) && self.servers[server].1.load(Relaxed) {
+                    is_due.set(true);
+                }
+            }
+        }
+    }
+
+    fn supervise(self: Arc<Self>, mut watchers: BTreeMap<usize, Watcher>) {
+        let mut last_request = Default::default();
+        loop {
+            thread::park_timeout(REVIEW_PERIOD);
+            if self.is_stopping.load(Relaxed) {
+                return;
+            }
+            let (pool, request) = (self.pool(), self.merge(&Settings::default()).key_reload());
+            if let Err(error) = self.match_watchers(&pool, &mut watchers) {
+                log::warn!("cannot watch a new server yet: {error:#}");
+            }
+            reload_keys(&pool, std::mem::replace(&mut last_request, request) != request);
+        }
+    }
+
+    /// Ends and starts threads until there is one for each of the pool's servers.
+    fn match_watchers(
+        self: &Arc<Self>,
+        pool: &Pool,
+        watchers: &mut BTreeMap<usize, Watcher>,
+    ) -> Result<()> {
+        watchers.retain(|&server, watcher| pool.address(server) == Some(&watcher.address));
+        for server in pool.numbers() {
+            if let Entry::Vacant(entry) = watchers.entry(server) {
+                entry.insert(Watcher::start(self.clone(), pool.clone(), server)?);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Watcher {
+    fn start(shared: Arc<Shared>, pool: Pool, index: usize) -> Result<Watcher> {
+        let address = pool.servers[index].clone();
+        let ((stop, stopped), (started, start)) = (oneshot::channel(), std::sync::mpsc::channel());
+        let thread = spawn(move || {
+            // A starved reclaimer could renew a seat just often enough to keep a faster reclaimer
+            // away.
+            outrank_workers();
+            let runtime = match OsRuntime::new() {
+                Ok(runtime) => runtime,
+                Err(error) => return drop(started.send(Err(error))),
+            };
+            _ = started.send(Ok(()));
+            runtime.block_on(async {
+                let (counters, reachable) = &shared.servers[index];
+                let dial = |other| {
+                    let pool = Some(shared.pool()).filter(|pool| pool.address(other).is_some())?;
+                    Some(server(&pool, other, &shared.options, 0, Default::default()))
+                };
+                let server =
+                    server(&pool, index, &shared.options, fastrand::u64(..), counters.clone());
+                let (is_blank, has_reconnected) = (Cell::new(false), Cell::new(false));
+                let watching = run_warden(
+                    &server,
+                    dial,
+                    |copy| shared.merge(copy),
+                    |problem| {
+                        reachable.store(problem.is_none(), Relaxed);
+                        counters.set_problem(index, problem);
+                        has_reconnected.set(problem.is_none());
+                        use Unusable::{Blank, Unfinished};
+                        is_blank.set(matches!(problem, Some(Fault::Unusable(Blank | Unfinished))));
+                    },
+                );
+                let reviving = shared.revive(index, &pool.servers[index], &is_blank);
+                let catching_up = shared.catch_up(index, &pool.servers[index], &has_reconnected);
+                select(stopped, pin!(join3(watching, reviving, catching_up))).await;
+            });
+        })?;
+        let watcher = Watcher { address, running: Some((stop, thread)) };
+        start.recv().unwrap_or(Err(Error::Closed)).map(|()| watcher)
+    }
+}
+
+fn spawn(body: impl FnOnce() + Send + 'static) -> Result<JoinHandle<()>> {
+    let thread = thread::Builder::new().name("keelring".into()).spawn(body);
+    thread.map_err(Error::io("start a thread of the warden"))
+}
+
+impl Drop for Watcher {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            _ = thread.join();
+        }
+    }
+}
+
+impl fmt::Debug for Warden {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.debug_struct("Warden").field("pool", &self.shared.file).finish_non_exhaustive()
+    }
+}
+
+impl Drop for Warden {
+    fn drop(&mut self) {
+        self.shared.is_stopping.store(true, Relaxed);
+        if let Some(supervisor) = self.supervisor.take() {
+            supervisor.thread().unpark();
+            _ = supervisor.join();
+        }
+    }
+}

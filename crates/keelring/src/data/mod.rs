@@ -1,0 +1,6 @@
+//! The calls that store and fetch data: plain transfers, streams and parcels.
+
+pub mod parcels;
+mod store;
+pub mod stream;
+pub mod transfer;

@@ -1,0 +1,94 @@
+//! Runs the protocol's reads of parcels on the calling thread.
+
+use keelring_protocol::Instant;
+use keelring_protocol::client::cache::{Refusal, SERVERS_MAX};
+use keelring_protocol::client::parcels::{Reads, Remote, Span};
+use keelring_protocol::client::store::StoreError;
+use keelring_protocol::layout::Layout;
+use keelring_verbs::channel::{Direction, Extent};
+
+use crate::data::store::{Attempt, Store, classify};
+use crate::data::transfer::{Plan, attempt};
+use crate::os::clock;
+use crate::shared::Shared;
+use crate::{Error, LeaseId, Result, StoreOptions};
+
+/// READs that the calling thread posts and completes itself.
+#[derive(Clone, Copy)]
+pub(super) struct Channels<'a> {
+    pub shared: &'a Shared,
+    pub until: Instant,
+}
+
+/// Repeats work on stored parcels until their servers answer, or the client's deadline has passed.
+/// A READ itself does not wait for a silent server, so that each attempt can find the server removed.
+pub(super) fn patiently<T>(
+    shared: &Shared,
+    mut work: impl AsyncFnMut(&Channels<'_>) -> Attempt<T>,
+) -> Result<T> {
+    let mut store = Store::new(shared, StoreOptions::default(), None);
+    let channels = Channels { shared, until: store.until() };
+    store.persist(async |_| work(&channels).await)
+}
+
+impl Channels<'_> {
+    /// The client's lease on a server, and that server's layout.
+    fn server(&self, server: usize) -> Attempt<(LeaseId, Layout)> {
+        let known = self.shared.cache.lease(server).zip(self.shared.io.path(server));
+        let (lease, path) = known.ok_or(StoreError::Refused(Refusal::Unreachable(1 << server)))?;
+        Ok((LeaseId(lease), *path.layout()))
+    }
+}
+
+impl Remote for Channels<'_> {
+    type Error = StoreError<Error>;
+
+    async fn is_absent(&self, server: usize) -> Attempt<bool> {
+        let is_member = self.shared.pool.load().address(server).is_some();
+        if is_member && self.shared.cache.is_valid(server, clock::now()) {
+            return Ok(false);
+        }
+        let answer = self
+            .shared
+            .calls
+            .run_until(self.until, async move |at| at.parcels.is_absent(server).await);
+        Ok(answer.map_err(StoreError::Final)??)
+    }
+
+    async fn layout(&self, server: usize) -> Attempt<Layout> {
+        self.server(server).map(|(_, layout)| layout)
+    }
+
+    async fn read(&self, spans: &[Span], into: &mut [u8]) -> Attempt<()> {
+        self.read_in_turn(vec![(spans, into)], (&[], &mut [])).await
+    }
+
+    async fn read_in_turn(&self, first: Vec<Reads<'_>>, last: Reads<'_>) -> Attempt<()> {
+        let (mut plan, mut known) =
+            (Plan::new(Direction::Read, self.until - clock::now()), [None; SERVERS_MAX]);
+        let before_fence = first.len();
+        for (number, (spans, mut into)) in
+            first.into_iter().chain([(last.0, &mut *last.1)]).enumerate()
+        {
+            if number == before_fence {
+                plan.fence();
+            }
+            for &Span { server, address, len } in spans {
+                let (lease, first_page) = match known[server] {
+                    Some(known) => known,
+                    None => {
+                        *known[server].insert(self.server(server).map(|(id, at)| (id, at.page(0)))?)
+                    }
+                };
+                let local =
+                    into.split_off_mut(..len).expect("`into` has room for the spans").as_mut_ptr();
+                plan.add_extent(
+                    lease,
+                    Extent { address: address.wrapping_sub(first_page), local, len },
+                );
+            }
+        }
+        // SAFETY: the extents are separate parts of buffers that are borrowed for the call.
+        unsafe { attempt(self.shared, &mut plan) }.map_err(classify)
+    }
+}

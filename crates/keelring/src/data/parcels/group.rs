@@ -1,0 +1,289 @@
+//! A membership of a group.
+
+use std::fmt;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use keelring_protocol::Instant;
+use keelring_protocol::client::cache::{Handle, Refusal};
+use keelring_protocol::client::parcels::{Failure, KEEP_MAX, Listing, Member, Parcels};
+use keelring_protocol::client::store::StoreError;
+use keelring_protocol::layout::{NAME_LEN_MAX, Part};
+
+use super::{ClientRef, reporting_loss};
+use crate::data::store::{Attempt, Store, explain};
+use crate::os::clock;
+use crate::{Client, Invalid, ListedParcel, PAGE_SIZE, Page, ParcelRef, Result, StoreOptions};
+
+/// A membership of a group: a named lease that holds the parcels of one job.
+///
+/// The group lasts while any process has a `Group` of that name, and for its keep time after the
+/// last has been dropped or has died. Then its pages go back to the pool. Dropping a `Group`
+/// therefore frees nothing at once; [`close`](Self::close) does.
+///
+/// A group loses its pages on a server that loses its memory, and goes on without them. It ends on a
+/// server that no member reaches for the keep time while other clients do. Joining the name after
+/// that, or after a close, makes another group, which the old group's members cannot touch.
+///
+/// Clones are the same membership. Every call fails with [`Error::Closed`](crate::Error::Closed) once
+/// the client has closed, and with [`Error::Forked`](crate::Error::Forked) in a forked child. A call
+/// waits for up to [`Options::transfer_deadline`](crate::Options::transfer_deadline), and so outlasts
+/// the restart of a server. Only joining and closing give up on a silent server after a few seconds.
+///
+/// After a lease is lost, the next call fails with [`Error::LeaseLost`](crate::Error::LeaseLost), and
+/// can be repeated. The membership does not depend on that lease.
+///
+/// # Examples
+///
+/// ```
+/// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+/// use std::time::Duration;
+///
+/// use keelring::{Client, ParcelRef};
+///
+/// let writer = Client::open(&pool_file)?;
+/// let group = writer.join_group("query-17", Duration::from_secs(60))?;
+/// let message = group.put(b"partition 0", b"sorted rows")?.to_bytes();
+/// writer.close()?; // The parcel outlives its writer.
+///
+/// let (reader, reference) = (Client::open(&pool_file)?, ParcelRef::from_bytes(&message)?);
+/// let mut rows = [0; 4];
+/// reader.read_parcel(&reference, 7, &mut rows)?;
+/// assert_eq!(&rows, b"rows");
+/// reader.join_group("query-17", Duration::ZERO)?.close()?;
+/// # Ok::<(), keelring::Error>(())
+/// ```
+#[derive(Clone)]
+pub struct Group(Arc<Membership>);
+
+struct Membership {
+    client: ClientRef,
+    name: String,
+    /// The number under which the background thread keeps the [`Member`].
+    number: u64,
+}
+
+impl Client {
+    /// Joins the group of this name, and creates it if there is none.
+    ///
+    /// `keep` is how long the group outlasts its last member, and is raised to one lease. If the
+    /// members choose different times, the longest counts.
+    ///
+    /// # Errors
+    ///
+    /// - [`Invalid::GroupName`], [`Invalid::KeepTime`]: an argument is out of range.
+    /// - [`ParcelError::TooManyGroups`](crate::ParcelError::TooManyGroups): no server has room.
+    /// - [`Error::Busy`](crate::Error::Busy): no server answers. If only some do not, the group is
+    ///   joined there when they come back.
+    /// - [`Error::LeaseLost`](crate::Error::LeaseLost): no call had reported that loss yet. Call again.
+    pub fn join_group(&self, name: &str, keep: Duration) -> Result<Group> {
+        static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
+        let shared = self.shared()?;
+        if !(1..=NAME_LEN_MAX).contains(&name.len()) || name.contains(char::is_control) {
+            return Err(Invalid::GroupName.into());
+        } else if keep > KEEP_MAX {
+            return Err(Invalid::KeepTime.into());
+        }
+        let (client, number) =
+            (ClientRef(self.shared_unchecked().clone()), NEXT_NUMBER.fetch_add(1, Relaxed));
+        let group = Group(Arc::new(Membership { client, name: name.into(), number }));
+        let (name, wanted) = (name.to_owned(), Arc::downgrade(&group.0));
+        let join = || {
+            shared.calls.run(async move |context| {
+                let member = context.parcels.join(&name, keep).await?;
+                // The caller may have stopped waiting, and has then left the group already.
+                if wanted.strong_count() > 0 {
+                    context.members.borrow_mut().insert(number, member);
+                }
+                Ok::<_, Failure>(())
+            })
+        };
+        reporting_loss(shared, || join()?.map(|()| group).map_err(|why| explain(shared, why)))
+    }
+}
+
+impl Group {
+    /// The longest key of a parcel, in bytes.
+    pub const KEY_LEN_MAX: usize = Part::KEY_LEN_MAX;
+
+    /// The group's name.
+    pub fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    /// Makes a parcel of `bytes`, which go to the pool straight from the caller's memory. `key` is
+    /// for [`list`](Self::list), and need not be unique.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`ParcelWriter::append`](crate::ParcelWriter::append) and [`seal`](Self::seal) do.
+    pub fn put(&self, key: &[u8], bytes: &[u8]) -> Result<ParcelRef> {
+        self.put_with(key, bytes, StoreOptions::default())
+    }
+
+    /// The same as [`put`](Self::put), with a choice of how to get pages.
+    ///
+    /// ```
+    /// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+    /// use std::time::Duration;
+    ///
+    /// let client = keelring::Client::open(pool_file)?;
+    /// let group = client.join_group("query-17", Duration::from_secs(60))?;
+    /// let options = keelring::StoreOptions::default().with_full_wait(Duration::ZERO);
+    /// match group.put_with(b"map 3", b"sorted rows", options.with_one_server(true)) {
+    ///     Ok(reference) => println!("the rows are on server {}", reference.server()),
+    ///     Err(error) if error.is_full() => println!("the rows stay on disk"),
+    ///     Err(other) => return Err(other),
+    /// }
+    /// # Ok::<(), keelring::Error>(())
+    /// ```
+    ///
+    /// # Errors
+    ///
+    /// The same as for [`put`](Self::put).
+    pub fn put_with(&self, key: &[u8], bytes: &[u8], options: StoreOptions) -> Result<ParcelRef> {
+        check_key(key)?;
+        let mut store = Store::new(self.client().get()?, options, None);
+        self.seal_until(key, &mut store.write(bytes)?, bytes.len() as u64, store.until())
+    }
+
+    /// Whether the pages of a lease belong to this group's client, as far as that client knows. Only
+    /// such pages can be [sealed](Self::seal).
+    pub fn can_seal(&self, lease: crate::LeaseId) -> bool {
+        self.client().get().is_ok_and(|shared| shared.holds(lease))
+    }
+
+    /// Seals the first `len` bytes of pages that the caller has written. No byte is copied. From
+    /// now on the group holds the pages, and they outlive this process. `pages` is left empty.
+    ///
+    /// # Errors
+    ///
+    /// Bad input, and a loss of lease that is known already, leave `pages` as they were. The pages
+    /// are returned after any other error. Only if a lease was lost or the deadline passed in the
+    /// middle of the seal, may some stay with the group until it ends. The whole parcel may then
+    /// exist all the same.
+    ///
+    /// - [`Invalid`]: the key is too long, `len` does not end in the last page, or a page is
+    ///   another client's.
+    /// - [`Error::Parcel`](crate::Error::Parcel): the group has ended or is at its limit, or a
+    ///   server's parcel table is full.
+    /// - [`Error::LeaseLost`](crate::Error::LeaseLost): some of the pages are no longer ours.
+    /// - [`Error::Busy`](crate::Error::Busy): the deadline has passed.
+    pub fn seal(&self, key: &[u8], pages: &mut Vec<Page>, len: u64) -> Result<ParcelRef> {
+        self.seal_until(key, pages, len, clock::now() + self.client().get()?.io.deadline)
+    }
+
+    pub(super) fn seal_until(
+        &self,
+        key: &[u8],
+        pages: &mut Vec<Page>,
+        len: u64,
+        until: Instant,
+    ) -> Result<ParcelRef> {
+        let shared = self.client().get()?;
+        check_key(key)?;
+        if len.div_ceil(PAGE_SIZE as u64) != pages.len() as u64 {
+            return Err(Invalid::ParcelLength { len, pages: pages.len() }.into());
+        }
+        pages.iter().try_for_each(|page| shared.check(page.lease()))?;
+        let pages: Vec<Handle> = pages.drain(..).map(|page| Handle(page.into_raw())).collect();
+        let key = key.to_vec();
+        let seal = async move |parcels: &Parcels, member: &Member| {
+            parcels.seal(member, &key, (&pages, len), until).await
+        };
+        let seal = || self.call(until, seal).map_err(|failure| explain(shared, failure));
+        // The grab of a page came after the report of every earlier loss on that page's server.
+        if len > 0 { seal() } else { reporting_loss(shared, seal) }
+    }
+
+    /// Lists the group's parcels in the order of their keys, so that a process which has restarted
+    /// finds them again. It reads each server's whole parcel table, so do not call it for each parcel.
+    ///
+    /// A parcel that has lost a part, with a server or to an unfinished free, may still be listed.
+    ///
+    /// # Errors
+    ///
+    /// A partial list is never given. So this fails if a server is silent until the deadline, if the group has ended on
+    /// one, and with [`ParcelError::PartlyLost`](crate::ParcelError::PartlyLost) once a server has lost
+    /// its share of the group.
+    pub fn list(&self) -> Result<Vec<ListedParcel>> {
+        let listing = self.listing()?;
+        listing.loss.map_or(Ok(listing.parcels), |loss| Err(loss.into()))
+    }
+
+    /// Lists as [`list`](Self::list) does, but leaves out the parcels that were lost with a server.
+    ///
+    /// # Errors
+    ///
+    /// A server is silent, or the group has ended on one.
+    pub fn list_surviving(&self) -> Result<Vec<ListedParcel>> {
+        Ok(self.listing()?.parcels)
+    }
+
+    fn listing(&self) -> Result<Listing> {
+        let shared = self.client().get()?;
+        let mut store = Store::new(shared, StoreOptions::default(), None);
+        let until = store.until();
+        reporting_loss(shared, || {
+            store.persist(async |_| self.call(until, async |at, member| at.list(member).await))
+        })
+    }
+
+    /// Ends the group for all its members, and gives every parcel's pages back. Closing it again
+    /// does no harm. Joining the name again makes a new, empty group.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Busy`](crate::Error::Busy) if a server is silent. The group has then ended on the
+    /// others. On that server it ends when this is called again, or else after its keep time.
+    pub fn close(&self) -> Result<()> {
+        let shared = self.client().get()?;
+        let until = clock::now() + shared.io.deadline;
+        let close = || self.call(until, async |parcels, member| parcels.close(member).await);
+        reporting_loss(shared, || close().map_err(|failure| explain(shared, failure)))
+    }
+
+    pub(super) fn client(&self) -> &ClientRef {
+        &self.0.client
+    }
+
+    fn call<T: Send + 'static>(
+        &self,
+        until: Instant,
+        work: impl AsyncFnOnce(&Parcels, &Member) -> Result<T, Failure> + Send + 'static,
+    ) -> Attempt<T> {
+        let (shared, number) = (self.client().get().map_err(StoreError::Final)?, self.0.number);
+        let outcome = shared.calls.run_until(until, async move |context| {
+            let member: Option<Rc<Member>> = context.members.borrow().get(&number).cloned();
+            work(&context.parcels, &*member.ok_or(Failure::Refused(Refusal::Closed))?).await
+        });
+        Ok(outcome.map_err(StoreError::Final)??)
+    }
+}
+
+pub(super) fn check_key(key: &[u8]) -> Result<()> {
+    match key.len() {
+        ..=Group::KEY_LEN_MAX => Ok(()),
+        len => Err(Invalid::ParcelKey { len }.into()),
+    }
+}
+
+impl Drop for Membership {
+    fn drop(&mut self) {
+        if let Ok(shared) = self.client.get() {
+            let number = self.number;
+            shared.calls.post(async move |context| {
+                context.members.borrow_mut().remove(&number);
+            });
+        }
+    }
+}
+
+impl fmt::Debug for Group {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.debug_struct("Group").field("name", &self.name()).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,123 @@
+//! A parcel whose bytes come bit by bit.
+
+use std::{fmt, io};
+
+use keelring_protocol::layout::Part;
+
+use super::group::{Group, check_key};
+use crate::data::store::Store;
+use crate::{PAGE_SIZE, Page, ParcelRef, Result, StoreOptions};
+
+/// Small appends are gathered until they fill a part.
+const BUFFER_LEN: usize = Part::PAGES_MAX * PAGE_SIZE;
+
+/// A parcel that is being written. Its pages are this process's until it is sealed, and dropping it
+/// returns them. It keeps at most 1 MiB in local memory.
+///
+/// ```
+/// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+/// use std::io::{Read, Write};
+///
+/// let client = keelring::Client::open(pool_file)?;
+/// let group = client.join_group("query-17", std::time::Duration::from_secs(60))?;
+/// let mut writer = group.writer();
+/// writeln!(writer, "{} rows", 12)?;
+/// let reference = writer.seal(b"summary")?;
+///
+/// let mut text = String::new();
+/// client.open_parcel(&reference)?.read_to_string(&mut text)?;
+/// assert_eq!(text, "12 rows\n");
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+pub struct ParcelWriter {
+    group: Group,
+    options: StoreOptions,
+    /// These are full, and `buffer` has the bytes that follow them.
+    pages: Vec<Page>,
+    buffer: Vec<u8>,
+}
+
+impl Group {
+    /// Begins a parcel whose bytes come bit by bit.
+    pub fn writer(&self) -> ParcelWriter {
+        self.writer_with(StoreOptions::default())
+    }
+
+    /// The same as [`writer`](Self::writer), with a choice of how to get pages.
+    pub fn writer_with(&self, options: StoreOptions) -> ParcelWriter {
+        ParcelWriter { group: self.clone(), options, pages: Vec::new(), buffer: Vec::new() }
+    }
+}
+
+impl ParcelWriter {
+    /// Appends bytes. A long run of them goes to the pool straight from the caller's memory.
+    ///
+    /// # Errors
+    ///
+    /// Nothing has then been appended, and the writer can still be used.
+    ///
+    /// - An error that [`is_full`](crate::Error::is_full): the pool had no room for
+    ///   [`StoreOptions::full_wait`].
+    /// - [`Error::Busy`](crate::Error::Busy): no server took the bytes before the deadline. Bytes
+    ///   that meet a silent server move to another.
+    /// - [`Error::LeaseLost`](crate::Error::LeaseLost): this is the one call that reports that loss.
+    ///   Trying again works, but earlier bytes may have been under that lease.
+    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        let (shared, buffered) = (self.group.client().get()?, self.buffer.len());
+        if buffered + bytes.len() < BUFFER_LEN {
+            self.buffer.extend_from_slice(bytes);
+            return Ok(());
+        }
+        let (first, rest) = bytes.split_at(buffered.next_multiple_of(PAGE_SIZE) - buffered);
+        let (whole, last) = rest.split_at(rest.len() - rest.len() % PAGE_SIZE);
+        self.buffer.extend_from_slice(first);
+        let mut store = Store::new(shared, self.options, self.pages.first().map(Page::server));
+        let stored = store.write(&self.buffer).and_then(|at| Ok([at, store.write(whole)?]));
+        self.pages
+            .extend(stored.inspect_err(|_| self.buffer.truncate(buffered))?.into_iter().flatten());
+        self.buffer.clear();
+        self.buffer.extend_from_slice(last);
+        Ok(())
+    }
+
+    /// How many bytes have been appended.
+    pub fn len(&self) -> u64 {
+        self.pages.len() as u64 * PAGE_SIZE as u64 + self.buffer.len() as u64
+    }
+
+    /// Whether nothing has been appended.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Seals what has been appended into a parcel of the group.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`append`](Self::append) and [`Group::seal`] do.
+    pub fn seal(mut self, key: &[u8]) -> Result<ParcelRef> {
+        let (shared, len) = (self.group.client().get()?, self.len());
+        check_key(key)?;
+        let mut store = Store::new(shared, self.options, self.pages.first().map(Page::server));
+        self.pages.append(&mut store.write(&self.buffer)?);
+        self.group.seal_until(key, &mut self.pages, len, store.until())
+    }
+}
+
+impl io::Write for ParcelWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.append(bytes)?;
+        Ok(bytes.len())
+    }
+
+    /// Does nothing, since nobody can read the bytes before they are sealed.
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl fmt::Debug for ParcelWriter {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.debug_struct("ParcelWriter").field("len", &self.len()).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,147 @@
+//! Runs the protocol's [`Store`] on the calling thread, for parcels and streams.
+
+use std::mem::ManuallyDrop;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use keelring_protocol::Instant;
+use keelring_protocol::client::cache::{Cache, Grab, Handle, Refusal};
+use keelring_protocol::client::store::{self, Host, StoreError};
+use keelring_protocol::client::transfer::JobError;
+use keelring_verbs::channel::Direction;
+
+use crate::data::transfer::{Plan, attempt};
+use crate::os::clock;
+use crate::os::platform::{Os, block_on};
+use crate::shared::Shared;
+use crate::{Busy, Error, PAGE_SIZE, Page, Result, StoreOptions, io};
+
+/// The outcome of one attempt. Making one tells nobody of a lost lease, so it may be dropped.
+pub(crate) type Attempt<T> = Result<T, StoreError<Error>>;
+
+/// One call that stores or fetches bytes. Its errors must reach the user.
+pub(crate) struct Store<'a> {
+    shared: &'a Shared,
+    inner: store::Store<&'a Shared>,
+}
+
+impl<'a> Store<'a> {
+    /// A call that begins now. `first_server` has the first of the bytes that it continues.
+    pub fn new(shared: &'a Shared, options: StoreOptions, first_server: Option<usize>) -> Self {
+        let inner = store::Store::new(shared, options, shared.io.deadline).after(first_server);
+        Store { shared, inner }
+    }
+
+    pub fn until(&self) -> Instant {
+        self.inner.until()
+    }
+
+    pub fn time_left(&self) -> Duration {
+        self.inner.time_left()
+    }
+
+    pub fn grab(&mut self, count: usize) -> Result<Vec<Page>> {
+        finish(self.shared, self.inner.grab(count)).map(own)
+    }
+
+    pub fn write(&mut self, bytes: &[u8]) -> Result<Vec<Page>> {
+        finish(self.shared, self.inner.write(bytes)).map(own)
+    }
+
+    pub fn recover(&mut self, error: StoreError<Error>) -> Result<()> {
+        finish(self.shared, self.inner.recover(error))
+    }
+
+    pub fn persist<T>(&mut self, attempt: impl AsyncFnMut(Duration) -> Attempt<T>) -> Result<T> {
+        finish(self.shared, self.inner.persist(attempt))
+    }
+}
+
+/// Runs protocol code whose steps block instead of yielding, and makes its failure the user's error.
+fn finish<T>(shared: &Shared, work: impl Future<Output = Attempt<T>>) -> Result<T> {
+    work.now_or_never().expect("a blocking call never yields").map_err(|why| explain(shared, why))
+}
+
+/// The user's error for a failure.
+pub(crate) fn explain(shared: &Shared, error: impl Into<StoreError<Error>>) -> Error {
+    match error.into() {
+        StoreError::Refused(refusal) => shared.explain(refusal),
+        StoreError::TimedOut => Busy::TimedOut.into(),
+        StoreError::Final(error) => error,
+    }
+}
+
+fn own(pages: Vec<Handle>) -> Vec<Page> {
+    pages.into_iter().map(Page).collect()
+}
+
+/// A transfer of consecutive parts of `bytes`, to or from the starts of the pages. Unless it
+/// `waits` for its servers, it fails early, so that the bytes can go elsewhere.
+pub(crate) fn plan<'a>(
+    direction: Direction,
+    pages: impl IntoIterator<Item = &'a Page>,
+    bytes: *mut [u8],
+    deadline: Duration,
+    waits: bool,
+) -> Result<Plan> {
+    let mut plan = Plan::new(direction, deadline);
+    for (page, at) in pages.into_iter().zip((0..bytes.len()).step_by(PAGE_SIZE)) {
+        plan.add(page, 0, bytes.cast::<u8>().wrapping_add(at), PAGE_SIZE.min(bytes.len() - at))?;
+    }
+    if waits {
+        plan.wait_out_silence();
+    } else {
+        plan.give_up_when_stuck();
+    }
+    Ok(plan)
+}
+
+/// Says whether waiting can mend a transfer's failure.
+pub(crate) fn classify((server, failure): (usize, JobError)) -> StoreError<Error> {
+    match failure {
+        JobError::Unreachable => StoreError::Refused(Refusal::Unreachable(1 << server)),
+        JobError::TimedOut => StoreError::TimedOut,
+        _ => StoreError::Final(io::explain(server, failure)),
+    }
+}
+
+impl Host for &Shared {
+    type Platform = Os;
+    type Error = Error;
+
+    fn cache(&self) -> &Cache<Os> {
+        &self.cache
+    }
+
+    fn random(&self, bound: usize) -> usize {
+        fastrand::Rng::with_seed(clock::now().0).usize(..bound)
+    }
+
+    async fn sleep_until(&self, until: Instant) {
+        std::thread::sleep(until - clock::now());
+    }
+
+    async fn grab(&self, mut grab: Grab<'_, Os>) -> Result<Vec<Handle>, Refusal> {
+        let mut pages = Vec::new();
+        block_on(&self.cache.platform().workers, || grab.poll(&mut pages)).map(|_| pages)
+    }
+
+    fn give_back(&self, pages: Vec<Handle>) {
+        drop(own(pages));
+    }
+
+    async fn write(
+        &self,
+        pages: &[Handle],
+        bytes: &[u8],
+        deadline: Duration,
+        waits: bool,
+    ) -> Attempt<()> {
+        let pages: Vec<_> = pages.iter().map(|&page| ManuallyDrop::new(Page(page))).collect();
+        let (pages, bytes) = (pages.iter().map(|page| &**page), std::ptr::from_ref(bytes));
+        let mut plan = plan(Direction::Write, pages, bytes.cast_mut(), deadline, waits)
+            .map_err(StoreError::Final)?;
+        // SAFETY: `bytes` is borrowed for the call, and a write only reads it.
+        unsafe { attempt(self, &mut plan) }.map_err(classify)
+    }
+}

@@ -1,0 +1,108 @@
+//! Divides a caller's ranges into one job for each server.
+
+use std::time::Duration;
+
+use keelring_protocol::Instant;
+use keelring_protocol::client::transfer::{Job, JobError};
+use keelring_verbs::channel::{Class, Direction, Extent, LIST_BYTES_MAX};
+
+use crate::os::clock;
+use crate::shared::Shared;
+use crate::{Invalid, LeaseId, PAGE_SIZE, Page, Result};
+
+/// A transfer of up to this many bytes uses the small channels.
+const SMALL_BYTES_MAX: usize = 8 * PAGE_SIZE;
+
+/// A whole transfer: a job for each server that it touches.
+pub(crate) struct Plan {
+    pub(super) direction: Direction,
+    pub(super) jobs: Vec<Job>,
+    pub(super) began: Instant,
+    deadline: Instant,
+    /// How many bytes the transfer moves.
+    pub(super) len: usize,
+}
+
+impl Plan {
+    /// A transfer that begins now, and moves nothing so far.
+    pub fn new(direction: Direction, deadline: Duration) -> Plan {
+        let began = clock::now();
+        Plan { direction, jobs: Vec::new(), began, deadline: began + deadline, len: 0 }
+    }
+
+    /// Adds `len` bytes at `offset` of a page, and the local memory for them.
+    pub fn add(&mut self, page: &Page, offset: usize, local: *mut u8, len: usize) -> Result<()> {
+        if offset.saturating_add(len) > PAGE_SIZE {
+            return Err(Invalid::PageOverrun { offset, len }.into());
+        }
+        let address = u64::from(page.index()) * PAGE_SIZE as u64 + offset as u64;
+        self.add_extent(page.lease(), Extent { address, local, len });
+        Ok(())
+    }
+
+    /// Adds any bytes of a server's pages, held by this client or not. `lease` is the client's
+    /// lease on that server, and the address counts from the start of page zero.
+    pub fn add_extent(&mut self, lease: LeaseId, extent: Extent) {
+        let known = self.jobs.iter().rposition(|job| job.lease == lease.0).unwrap_or_else(|| {
+            let (direction, deadline) = (self.direction, self.deadline);
+            self.jobs.push(Job {
+                lease: lease.0,
+                direction,
+                extents: Vec::new(),
+                fence: None,
+                deadline,
+                is_patient: false,
+                can_move: false,
+            });
+            self.jobs.len() - 1
+        });
+        assert!(extent.len <= LIST_BYTES_MAX, "an extent must fit in one list");
+        self.len += extent.len;
+        let Job { extents, fence, .. } = &mut self.jobs[known];
+        let is_fenced = *fence == Some(extents.len());
+        match extents.last_mut() {
+            _ if extent.len == 0 => {}
+            Some(last) if !is_fenced && continues(last, &extent) => last.len += extent.len,
+            _ => extents.push(extent),
+        }
+    }
+
+    /// Makes the extents that are added from now on run after the earlier ones of their server. A
+    /// plan has at most one such fence.
+    pub fn fence(&mut self) {
+        self.jobs.iter_mut().for_each(|job| job.fence = Some(job.extents.len()));
+    }
+
+    /// Makes the jobs that were added so far wait for a silent server until their deadline.
+    #[allow(dead_code, reason = "streams and parcels are about to use this")]
+    pub fn wait_out_silence(&mut self) {
+        self.jobs.iter_mut().for_each(|job| job.is_patient = true);
+    }
+
+    /// Makes the transfer fail when a channel is stuck, because other servers can take the bytes.
+    pub fn give_up_when_stuck(&mut self) {
+        self.jobs.iter_mut().for_each(|job| job.can_move = true);
+    }
+
+    /// Fails unless the client holds the lease of every job.
+    pub(super) fn check(&self, shared: &Shared) -> Result<()> {
+        self.jobs.iter().try_for_each(|job| shared.check(LeaseId(job.lease)))
+    }
+
+    /// Fails as [`check`](Self::check) does, but leaves the notice of a lost lease.
+    pub(super) fn check_quietly(&self, shared: &Shared) -> Result<(), (usize, JobError)> {
+        let lost = self.jobs.iter().find(|job| !shared.holds(LeaseId(job.lease)));
+        lost.map_or(Ok(()), |job| Err((LeaseId(job.lease).server(), JobError::Unreachable)))
+    }
+
+    pub(super) fn class(&self) -> Class {
+        if self.len <= SMALL_BYTES_MAX { Class::Small } else { Class::Bulk }
+    }
+}
+
+/// Whether two extents are neighbours on both sides, and can be one verb.
+fn continues(last: &Extent, next: &Extent) -> bool {
+    last.address.wrapping_add(last.len as u64) == next.address
+        && last.local.wrapping_add(last.len) == next.local
+        && last.len + next.len <= LIST_BYTES_MAX
+}

@@ -1,0 +1,81 @@
+//! Clients that a process has inherited through `fork`.
+//!
+//! The child gets a copy of each client's reserves, but not its background thread. A grab there
+//! would give out a page that the parent also gives out, and a read would wait for ever. So a
+//! handler that runs in the child marks every open client as inherited, and each call first looks
+//! at that mark. The fast paths are spared even that. The handler stops the cache's fast grabs and ends
+//! the child's copies of the leases, and only a background thread could undo either.
+//!
+//! An inherited client is never stopped or freed. Its descriptors are shared with the parent, and
+//! its locks may belong to threads that the child does not have. It keeps its number, so that its
+//! pages are never mistaken for those of a client that the child opens.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8};
+
+use keelring_protocol::client::cache::Cache;
+
+use crate::os::platform::Os;
+use crate::{Error, LeaseId, Result};
+
+const CLOSED: u8 = 0;
+const OPEN: u8 = 1;
+const INHERITED: u8 = 2;
+
+/// The state of each client number. It becomes `INHERITED` only in a child that has one thread so
+/// far, so no access needs an ordering.
+static STATES: [AtomicU8; LeaseId::CLIENTS_MAX] = [const { AtomicU8::new(CLOSED) }; _];
+
+/// The cache of each client that is `OPEN`.
+static CACHES: [AtomicPtr<Cache<Os>>; LeaseId::CLIENTS_MAX] =
+    [const { AtomicPtr::new(std::ptr::null_mut()) }; _];
+
+/// Fails if the client with this number was opened by an ancestor of this process.
+#[inline]
+pub(crate) fn check(client: usize) -> Result<()> {
+    if is_inherited(client) { Err(Error::Forked) } else { Ok(()) }
+}
+
+#[inline]
+pub(crate) fn is_inherited(client: usize) -> bool {
+    STATES[client].load(Relaxed) == INHERITED
+}
+
+/// Records that a client is open, so that a later child will refuse it.
+///
+/// # Safety
+///
+/// The cache must live until [`closed`] has been called with this number.
+pub(crate) unsafe fn opened(client: usize, cache: &Cache<Os>) -> Result<()> {
+    // A `Once` could be forked while another thread runs it, and would then block in the child.
+    // Racing threads may each install the handler, which does no harm.
+    static IS_INSTALLED: AtomicBool = AtomicBool::new(false);
+    if !IS_INSTALLED.load(Acquire) {
+        // SAFETY: the handler only touches atomics, which is allowed in a forked child.
+        match unsafe { libc::pthread_atfork(None, None, Some(mark_inherited)) } {
+            0 => IS_INSTALLED.store(true, Release),
+            code => {
+                let error = std::io::Error::from_raw_os_error(code);
+                return Err(Error::io("install a handler for fork")(error));
+            }
+        }
+    }
+    CACHES[client].store(std::ptr::from_ref(cache).cast_mut(), Relaxed);
+    STATES[client].store(OPEN, Release);
+    Ok(())
+}
+
+/// Records that a client of this process has closed. Call this before its number is freed.
+pub(crate) fn closed(client: usize) {
+    STATES[client].store(CLOSED, Relaxed);
+}
+
+extern "C" fn mark_inherited() {
+    for (state, cache) in STATES.iter().zip(&CACHES).filter(|it| it.0.load(Acquire) == OPEN) {
+        state.store(INHERITED, Relaxed);
+        // SAFETY: the client was open at the fork, so its cache lives, as `opened` demands.
+        let cache = unsafe { &*cache.load(Relaxed) };
+        cache.stop_fast_grabs();
+        cache.platform().registration.end_leases();
+    }
+}

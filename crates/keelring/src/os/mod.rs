@@ -1,0 +1,8 @@
+//! What the client needs from the operating system: clocks, locks, wake-ups and `fork`.
+
+pub mod clock;
+pub mod fork;
+pub mod lock;
+pub mod platform;
+pub mod registry;
+pub mod sync;

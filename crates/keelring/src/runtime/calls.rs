@@ -1,0 +1,132 @@
+//! Calls that a worker has the background thread make, because they need its sessions or its seats.
+//!
+//! The background thread never waits for a worker, which may have lost its processor. It only tries
+//! the queue's lock, and a worker that held the lock wakes it afterwards.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+use std::sync::{Arc, Mutex};
+use std::thread::Thread;
+use std::time::Duration;
+
+use keelring_protocol::Instant;
+use keelring_protocol::client::cache::{Cache, Platform};
+use keelring_protocol::client::parcels::{Member, Parcels};
+use tokio::task::spawn_local;
+
+use crate::os::clock;
+use crate::os::lock::lock;
+use crate::os::platform::Os;
+use crate::{Busy, Error, Result};
+
+/// A call keeps to its own deadline, and then knows best why it failed. A caller waits this much
+/// longer, for the calls that have none.
+const GRACE: Duration = Duration::from_secs(1);
+
+/// What calls may use.
+pub(crate) struct Context {
+    pub parcels: Rc<Parcels>,
+    /// The client's memberships, by the numbers of their [`Group`](crate::Group)s.
+    pub members: RefCell<BTreeMap<u64, Rc<Member>>>,
+}
+
+type Call = Box<dyn FnOnce(Rc<Context>) + Send>;
+
+/// The calls that the background thread has yet to start.
+pub(crate) struct Calls {
+    cache: Arc<Cache<Os>>,
+    deadline: Duration,
+    /// Whether the background thread has ended.
+    is_closed: AtomicBool,
+    has_calls: AtomicBool,
+    queue: Mutex<Vec<Call>>,
+}
+
+impl Calls {
+    /// For the client that has this cache, and whose calls take up to `deadline`.
+    pub fn new(cache: Arc<Cache<Os>>, deadline: Duration) -> Calls {
+        let (is_closed, has_calls, queue) = Default::default();
+        Calls { cache, deadline, is_closed, has_calls, queue }
+    }
+
+    /// Starts a call, and does not wait for it. If the background thread has ended, it is dropped.
+    pub fn post(&self, call: impl AsyncFnOnce(&Context) + Send + 'static) {
+        let start = |context: Rc<Context>| drop(spawn_local(async move { call(&context).await }));
+        lock(&self.queue).push(Box::new(start));
+        self.has_calls.store(true, SeqCst);
+        self.cache.platform().wake_background();
+        if self.is_closed.load(SeqCst) {
+            self.close();
+        }
+    }
+
+    /// Makes a call, and waits for its result.
+    pub fn run<T: Send + 'static>(
+        &self,
+        call: impl AsyncFnOnce(&Context) -> T + Send + 'static,
+    ) -> Result<T> {
+        self.run_until(clock::now() + self.deadline, call)
+    }
+
+    /// The same, for a call that has a deadline of its own.
+    pub fn run_until<T: Send + 'static>(
+        &self,
+        until: Instant,
+        call: impl AsyncFnOnce(&Context) -> T + Send + 'static,
+    ) -> Result<T> {
+        let (is_over, caller) = (AtomicBool::new(false), std::thread::current());
+        let reply = Arc::new(Reply { result: Mutex::new(None), is_over, caller });
+        let sender = Sender(reply.clone());
+        self.post(async move |context| sender.send(call(context).await));
+
+        let until = until + GRACE;
+        while !reply.is_over.load(Acquire) {
+            if clock::now() >= until {
+                return Err(Busy::TimedOut.into());
+            }
+            std::thread::park_timeout(until - clock::now());
+        }
+        lock(&reply.result).take().ok_or(Error::Closed)
+    }
+
+    /// Starts the calls that have been posted. Only the background thread does this.
+    pub fn start(&self, context: &Rc<Context>) {
+        if self.has_calls.load(SeqCst) && self.has_calls.swap(false, SeqCst) {
+            let calls = self.queue.try_lock().map(|mut queue| std::mem::take(&mut *queue));
+            calls.into_iter().flatten().for_each(|start| start(context.clone()));
+        }
+    }
+
+    /// Fails all calls that have not been started, and all later ones.
+    pub fn close(&self) {
+        self.is_closed.store(true, SeqCst);
+        let calls = std::mem::take(&mut *lock(&self.queue));
+        drop(calls);
+    }
+}
+
+struct Reply<T> {
+    /// The caller locks this only when the call is over.
+    result: Mutex<Option<T>>,
+    is_over: AtomicBool,
+    caller: Thread,
+}
+
+/// Wakes the caller when it is dropped, with a result or without.
+struct Sender<T>(Arc<Reply<T>>);
+
+impl<T> Sender<T> {
+    fn send(self, result: T) {
+        *lock(&self.0.result) = Some(result);
+    }
+}
+
+impl<T> Drop for Sender<T> {
+    fn drop(&mut self) {
+        self.0.is_over.store(true, Release);
+        self.0.caller.unpark();
+    }
+}

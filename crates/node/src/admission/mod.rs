@@ -1,0 +1,5 @@
+//! Lets in only the peers that prove the pool's key, for either transport.
+
+pub mod credentials;
+pub mod listener;
+mod pending;

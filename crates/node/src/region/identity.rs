@@ -1,0 +1,176 @@
+//! Whether a region's file is the very memory that a node last served.
+//!
+//! Serving an old state would hand out pages twice, so in doubt a region comes up blank. A small
+//! file beside it, the identity file, records the boot and the file's identity, which exposes a
+//! reboot and a copy under any name. Both files also count changes, which exposes an old copy that
+//! was poured back into the original file.
+//!
+//! The region records its own identity too. So the very memory that a node served is recognised
+//! even after a rename, or through a hard link, where its identity file is not found. That region
+//! can be neither served nor wiped, and the node refuses to start.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::UNIX_EPOCH;
+
+use memmap2::MmapRaw;
+use rustix::fs::{FlockOperation, SeekFrom, flock, seek};
+use rustix::io::Errno;
+use sha2::{Digest, Sha256};
+
+use crate::region::huge_pages::{hugetlb_page_len, size_and_label};
+use crate::{Error, retry_while};
+
+/// Both files begin with a label: the magic, the count of changes and the region's
+/// identity. Its length keeps the region on a page boundary for pages of up to 64 KiB.
+pub(crate) const LABEL_LEN: u64 = 64 << 10;
+pub(crate) const MAGIC: [u8; 16] = *b"keelring region\n";
+const CHANGES: usize = 2;
+const IDENTITY: usize = 3;
+const IDENTITY_LEN: usize = 6;
+
+/// The word of a region's label that holds the region's size. The file ends on a huge page.
+pub(crate) const REGION_LEN: usize = IDENTITY + IDENTITY_LEN;
+
+/// The words of an identity that name the file.
+const FILE: Range<usize> = 2..5;
+
+pub(crate) enum Label {
+    Present,
+    /// The file holds nothing at all.
+    Missing,
+}
+
+/// Opens or makes one of a node's files and locks it. Refuses a file that holds something else.
+pub(crate) fn open_labelled(path: &Path) -> Result<(File, Label), Error> {
+    let failed = |error| Error::File(path.into(), error);
+    let mut options = File::options();
+    let file =
+        options.read(true).write(true).create(true).mode(0o600).open(path).map_err(failed)?;
+    if !file.metadata().map_err(failed)?.is_file() {
+        return Err(Error::Foreign(path.into()));
+    }
+    let lock = || Ok(flock(&file, FlockOperation::NonBlockingLockExclusive)?);
+    retry_while(io::ErrorKind::WouldBlock, lock).map_err(|error| match error.kind() {
+        io::ErrorKind::WouldBlock => Error::InUse(path.into()),
+        _ => failed(error),
+    })?;
+    let mut start = Vec::new();
+    (&file).take(MAGIC.len() as u64).read_to_end(&mut start).map_err(failed)?;
+    if start == MAGIC {
+        Ok((file, Label::Present))
+    } else if is_empty(&file) {
+        Ok((file, Label::Missing))
+    } else {
+        Err(Error::Foreign(path.into()))
+    }
+}
+
+/// Whether the file is all holes. A hugetlbfs does not report holes, but counts its pages exactly.
+fn is_empty(file: &File) -> bool {
+    seek(file, SeekFrom::Data(0)) == Err(Errno::NXIO)
+        || hugetlb_page_len(file).is_some() && file.metadata().is_ok_and(|meta| meta.blocks() == 0)
+}
+
+/// A mapped file as words.
+pub(crate) fn words(map: &MmapRaw) -> &[AtomicU64] {
+    // SAFETY: the mapping is page-aligned, writable and lives as long as the borrow. Atomics allow
+    // whoever else maps the file to change it meanwhile.
+    unsafe { std::slice::from_raw_parts(map.as_ptr().cast(), map.len() / 8) }
+}
+
+#[derive(Debug)]
+pub(crate) struct IdentityFile(MmapRaw);
+
+impl IdentityFile {
+    pub(crate) fn open(region: &Path) -> Result<Self, Error> {
+        let mut path = region.as_os_str().to_owned();
+        path.push(".witness");
+        let path = PathBuf::from(path);
+        let (file, _) = open_labelled(&path)?;
+        let map = || {
+            size_and_label(&file, LABEL_LEN, &MAGIC)?;
+            MmapRaw::map_raw(&file)
+        };
+        map().map(Self).map_err(|error| Error::File(path, error))
+    }
+
+    pub(crate) fn verifies(&self, region: &File) -> io::Result<bool> {
+        let seen = words(&self.0);
+        let mut recorded = identity(region)?.into_iter().zip(&seen[IDENTITY..]);
+        if !recorded.all(|(actual, word)| word.load(SeqCst) == actual) {
+            return Ok(false);
+        }
+        let mut changes = [0; 8];
+        region.read_exact_at(&mut changes, 8 * CHANGES as u64)?;
+        Ok(u64::from_ne_bytes(changes) >= seen[CHANGES].load(SeqCst))
+    }
+
+    /// Whether a node has served this very file since the boot, beside another identity file.
+    pub(crate) fn belongs_elsewhere(&self, region: &File) -> io::Result<bool> {
+        let actual = identity(region)?;
+        let mut own = [[0; 8]; IDENTITY_LEN];
+        region.read_at(own.as_flattened_mut(), 8 * IDENTITY as u64)?;
+        let seen = &words(&self.0)[IDENTITY..];
+        let is_seen = FILE.into_iter().all(|at| seen[at].load(SeqCst) == actual[at]);
+        Ok(own.map(u64::from_ne_bytes) == actual && !is_seen)
+    }
+
+    /// Vouches for this file from now on. `label` is its start.
+    pub(crate) fn attest(&self, region: &File, label: &[AtomicU64]) -> io::Result<()> {
+        let seen = words(&self.0);
+        // The count goes on across a wipe, so that a copy from before the wipe stays stale.
+        label[CHANGES].fetch_max(seen[CHANGES].load(SeqCst), SeqCst);
+        self.note_change(label);
+        // The identity file comes first, or a crash could leave a region that seems to have
+        // another.
+        let actual = identity(region)?;
+        for record in [seen, label] {
+            for (actual, word) in actual.into_iter().zip(&record[IDENTITY..]) {
+                word.store(actual, SeqCst);
+            }
+        }
+        Ok(())
+    }
+
+    /// The region's count is raised first. So a crash can leave the region ahead of its identity
+    /// file, but never behind it.
+    pub(crate) fn note_change(&self, label: &[AtomicU64]) {
+        let changes = label[CHANGES].fetch_add(1, SeqCst) + 1;
+        words(&self.0)[CHANGES].fetch_max(changes, SeqCst);
+    }
+}
+
+/// Identifies this boot of the machine, and this file. Inode numbers are reused, so the file's time
+/// of creation is included where it is known.
+fn identity(file: &File) -> io::Result<[u64; IDENTITY_LEN]> {
+    let boot = boot_id()?;
+    let meta = file.metadata()?;
+    let born = meta.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let born = born.unwrap_or_default().as_nanos() as u64;
+    Ok([boot as u64, (boot >> 64) as u64, meta.dev(), meta.ino(), born, meta.len()])
+}
+
+fn boot_id() -> io::Result<u128> {
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    u128::from_str_radix(&boot.trim().replace('-', ""), 16).map_err(io::Error::other)
+}
+
+/// Identifies this boot, and this machine together with the region's real path. If only the first
+/// number has changed, the memory that was served at that path is certainly gone.
+pub(crate) fn boot_and_place(region: &Path) -> io::Result<(u64, u64)> {
+    let machine = std::fs::read("/etc/machine-id")
+        .ok()
+        .filter(|id| !id.is_empty())
+        .unwrap_or_else(|| rustix::system::uname().nodename().to_bytes().into());
+    let place = Sha256::new().chain_update(machine).chain_update(region.as_os_str().as_bytes());
+    let place = u64::from_le_bytes(place.finalize().as_chunks().0[0]);
+    let boot = boot_id()?;
+    Ok(((boot ^ (boot >> 64)) as u64, place))
+}

@@ -1,0 +1,263 @@
+//! The memory that a node serves: a sparse file, mapped, that outlives the process.
+
+mod huge_pages;
+mod identity;
+pub mod room;
+pub mod space;
+
+use std::path::Path;
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+use std::sync::atomic::{AtomicU64, fence};
+
+use keelring_verbs::ServerHello;
+use memmap2::MmapRaw;
+
+use self::huge_pages::{HUGE_PAGE_LEN, size_and_label};
+use self::identity::{IdentityFile, LABEL_LEN, REGION_LEN};
+use self::space::Space;
+use crate::{Contents, Error, NoSpace};
+
+const LEN_MAX: u64 = 64 << 40;
+
+/// Where a region's contents came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// The file is new, and so the region is blank.
+    Created,
+    /// This is the very memory that a node last served.
+    Kept,
+    /// The file was a copy, or from before a reboot. The region was made blank.
+    Wiped,
+}
+
+/// A node's bytes. All access is by whole atomic words, so an aligned word never tears.
+#[derive(Debug)]
+pub struct Region {
+    map: MmapRaw,
+    len: u64,
+    identity_file: IdentityFile,
+    origin: Origin,
+    boot: u64,
+    place: u64,
+    space: Space,
+}
+
+impl Region {
+    /// Opens or makes the region, and keeps other nodes out of it. A second, tiny file is kept
+    /// beside it, with `.witness` added to the name. Symbolic links are followed first, so that
+    /// every path to the region leads to the same `.witness` file.
+    pub fn open(path: &Path, len: u64) -> Result<Self, Error> {
+        if !(8..=LEN_MAX).contains(&len) || !len.is_multiple_of(8) {
+            return Err(Error::BadSize(len));
+        }
+        let failed = |error| Error::File(path.into(), error);
+        let (file, label) = identity::open_labelled(path)?;
+        let real_path = path.canonicalize().map_err(failed)?;
+        let identity_file = IdentityFile::open(&real_path)?;
+        if identity_file.belongs_elsewhere(&file).map_err(failed)? {
+            return Err(Error::Renamed(path.into()));
+        }
+        let origin = match label {
+            identity::Label::Missing => Origin::Created,
+            identity::Label::Present if identity_file.verifies(&file).map_err(failed)? => {
+                Origin::Kept
+            }
+            identity::Label::Present => Origin::Wiped,
+        };
+        if origin != Origin::Kept {
+            // A crash between any two of these steps leaves a file that is wiped again.
+            file.set_len(0).map_err(failed)?;
+            let mut label = [[0; 8]; REGION_LEN + 1];
+            label.as_flattened_mut()[..identity::MAGIC.len()].copy_from_slice(&identity::MAGIC);
+            label[REGION_LEN] = len.to_ne_bytes();
+            let file_len = (LABEL_LEN + len).next_multiple_of(HUGE_PAGE_LEN);
+            size_and_label(&file, file_len, label.as_flattened()).map_err(failed)?;
+        }
+        let map = MmapRaw::map_raw(&file).map_err(failed)?;
+        // A label from an earlier release has no size, and its file ends where the region does.
+        let held = match identity::words(&map)[REGION_LEN].load(SeqCst) {
+            0 => map.len() as u64 - LABEL_LEN,
+            recorded => recorded,
+        };
+        if held != len {
+            return Err(Error::Resized { path: path.into(), len: held });
+        }
+        identity_file.attest(&file, identity::words(&map)).map_err(failed)?;
+        let space = Space::new(file, &real_path, map.len()).map_err(failed)?;
+        let (boot, place) = identity::boot_and_place(&real_path).map_err(failed)?;
+        Ok(Self { map, len, identity_file, origin, boot, place, space })
+    }
+
+    /// What a node that has just started on this region says about itself.
+    pub(crate) fn first_hello(&self, keep_alive: bool) -> ServerHello {
+        ServerHello {
+            region_len: self.len,
+            incarnation: u64::from_le_bytes(keelring_verbs::random()),
+            boot: self.boot,
+            place: self.place,
+            uptime: std::time::Duration::ZERO,
+            keep_alive,
+        }
+    }
+
+    /// Whether the contents were kept.
+    pub fn origin(&self) -> Origin {
+        self.origin
+    }
+
+    /// The size in bytes.
+    #[expect(clippy::len_without_is_empty, reason = "a region is never empty")]
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    /// The first byte, on a page boundary, for registering the region with a NIC.
+    pub fn as_ptr(&self) -> *mut u8 {
+        self.words().as_ptr().cast_mut().cast()
+    }
+
+    /// Gives all of the region its memory, on huge pages where the file system has them. The driver
+    /// would do that too when it pins the region, but on one thread.
+    #[cfg(feature = "ibverbs")]
+    pub(crate) fn populate(&self, path: &Path) -> Result<(), Error> {
+        match self.space.allocate_all(&self.map).map_err(|error| Error::File(path.into(), error))? {
+            0 => Ok(()),
+            missing => Err(Error::Cramped { path: path.into(), missing }),
+        }
+    }
+
+    /// The size of the smallest page behind the region, or zero if the kernel does not say.
+    #[cfg(feature = "ibverbs")]
+    pub(crate) fn page_len(&self) -> u64 {
+        let smaps = std::fs::read_to_string("/proc/self/smaps").unwrap_or_default();
+        huge_pages::page_len_at(self.map.as_ptr().addr(), &smaps).unwrap_or(0)
+    }
+
+    /// Makes every copy that has been taken so far recognisably stale. Call it before changing
+    /// the region, or often if a NIC does the changing.
+    pub fn note_change(&self) {
+        self.identity_file.note_change(identity::words(&self.map));
+    }
+
+    /// Makes the file system provide memory for a range. Touching a page of a sparse file raises
+    /// SIGBUS if the file system is full, so this comes before every change to the region.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file system is full. Metadata can still draw on some space that was
+    /// put by, so that clients keep their leases and can return pages.
+    pub fn allocate(&self, address: u64, len: usize, contents: Contents) -> Result<(), NoSpace> {
+        let start = (LABEL_LEN + address) as usize;
+        self.space.allocate(&self.map, start..start + len, contents)
+    }
+
+    /// How many bytes of the region have memory, and how many more its file system can provide.
+    pub(crate) fn usage(&self) -> std::io::Result<(u64, u64)> {
+        let (allocated, available) = self.space.usage()?;
+        Ok((allocated.min(self.len()), available))
+    }
+
+    /// The aligned word at this address.
+    pub(crate) fn word(&self, address: u64) -> &AtomicU64 {
+        &self.words()[address as usize / 8]
+    }
+
+    /// On a tmpfs, even reading a page that was never written takes memory. A page for which
+    /// there is none was never written, and so reads as zeros.
+    pub(crate) fn read(&self, mut address: u64, mut into: &mut [u8]) {
+        if self.allocate(address, into.len(), Contents::Pages).is_ok() {
+            return self.read_allocated(address, into);
+        }
+        let page_len = self.space.page_len();
+        while !into.is_empty() {
+            let part;
+            (part, into) =
+                into.split_at_mut(into.len().min(page_len - address as usize % page_len));
+            match self.allocate(address, part.len(), Contents::Pages) {
+                Ok(()) => self.read_allocated(address, part),
+                Err(NoSpace) => part.fill(0),
+            }
+            address += part.len() as u64;
+        }
+    }
+
+    /// Names the memory from which the kernel can copy a range, in order. As in
+    /// [`read`](Self::read), a page that can get no memory reads as zeros.
+    pub(crate) fn sources(
+        &self,
+        mut address: u64,
+        len: usize,
+        mut each: impl FnMut(*const u8, usize),
+    ) {
+        static ZEROS: [u8; 4096] = [0; _];
+        let inside = |address: u64| self.as_ptr().wrapping_add(address as usize).cast_const();
+        if self.allocate(address, len, Contents::Pages).is_ok() {
+            return each(inside(address), len);
+        }
+        let end = address + len as u64;
+        while address < end {
+            let len = ((end - address) as usize).min(ZEROS.len() - address as usize % ZEROS.len());
+            let has_memory = self.allocate(address, len, Contents::Pages).is_ok();
+            each(if has_memory { inside(address) } else { ZEROS.as_ptr() }, len);
+            address += len as u64;
+        }
+    }
+
+    /// Has the processor translate these addresses now, all at once. A copy of scattered pages would
+    /// otherwise stop at each page to walk the page tables.
+    pub(crate) fn prefetch(&self, addresses: impl Iterator<Item = u64>) {
+        for byte in addresses.map(|address| self.as_ptr().wrapping_add(address as usize)) {
+            // SAFETY: a prefetch changes nothing, and cannot fault.
+            unsafe {
+                #[cfg(target_arch = "x86_64")]
+                std::arch::asm!("prefetcht0 [{}]", in(reg) byte, options(nostack, preserves_flags));
+                #[cfg(target_arch = "aarch64")]
+                std::arch::asm!("prfm pldl1keep, [{}]", in(reg) byte, options(nostack, preserves_flags));
+            }
+        }
+    }
+
+    fn read_allocated(&self, address: u64, into: &mut [u8]) {
+        let (head, rest) = into.split_at_mut(unaligned_len(address, into.len()));
+        let (body, tail) = rest.as_chunks_mut::<8>();
+        let body_at = address + head.len() as u64;
+        for (bytes, word) in body.iter_mut().zip(&self.words()[body_at as usize / 8..]) {
+            *bytes = word.load(Acquire).to_le_bytes();
+        }
+        for (at, part) in [(address, head), (body_at + 8 * body.len() as u64, tail)] {
+            if !part.is_empty() {
+                let word = self.word(at).load(Acquire).to_le_bytes();
+                part.copy_from_slice(&word[at as usize % 8..][..part.len()]);
+            }
+        }
+    }
+
+    pub(crate) fn write(&self, address: u64, from: &[u8]) {
+        let (head, rest) = from.split_at(unaligned_len(address, from.len()));
+        let (body, tail) = rest.as_chunks::<8>();
+        let body_at = address + head.len() as u64;
+        for (bytes, word) in body.iter().zip(&self.words()[body_at as usize / 8..]) {
+            word.store(u64::from_le_bytes(*bytes), Release);
+        }
+        for (at, part) in [(address, head), (body_at + 8 * body.len() as u64, tail)] {
+            if !part.is_empty() {
+                let _ = self.word(at).fetch_update(SeqCst, SeqCst, |old| {
+                    let mut word = old.to_le_bytes();
+                    word[at as usize % 8..][..part.len()].copy_from_slice(part);
+                    Some(u64::from_le_bytes(word))
+                });
+            }
+        }
+        // A later READ must not overtake this WRITE, as a load may overtake a store.
+        fence(SeqCst);
+    }
+
+    fn words(&self) -> &[AtomicU64] {
+        &identity::words(&self.map)[LABEL_LEN as usize / 8..][..self.len as usize / 8]
+    }
+}
+
+/// How many of `len` bytes at `address` come before the first word boundary.
+fn unaligned_len(address: u64, len: usize) -> usize {
+    len.min((address.wrapping_neg() % 8) as usize)
+}

@@ -1,0 +1,158 @@
+//! Turns TCP connections that have proved the key into sessions and channels, and hands each to a
+//! worker.
+
+use std::cell::Cell;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use keelring_verbs::handshake::{self, Hello, Purpose, Verdict};
+use keelring_verbs::keep_alive::{SessionDeadline, SessionTable, now};
+use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, ServerHello};
+use rustix::process::{Resource, getrlimit};
+use tokio::task::spawn_local;
+
+use crate::tcp::barrier::{ExecutionBarrier, Session};
+use crate::tcp::channel::Channel;
+use crate::tcp::connection::Connection;
+use crate::tcp::lag::LagMonitor;
+use crate::tcp::machine::Machine;
+use crate::tcp::nic::EmulatedNic;
+use crate::tcp::peer::Peer;
+use crate::tcp::worker::Worker;
+use crate::{Admitted, Config, Error, Listener, Origin, Region};
+
+/// The state of the thread that accepts connections.
+pub(crate) struct Acceptor {
+    pub(crate) listener: Listener,
+    pub(crate) origin: Origin,
+    machine: Arc<Machine>,
+    /// A third each serves sessions, small transfers and bulk transfers. So a renewal or a refill
+    /// never waits behind page data, nor a small read behind a large one.
+    workers: Vec<Worker>,
+    /// How many connections of each purpose have been handed to a worker.
+    admitted: [usize; 3],
+    /// Each open channel has a clone of this.
+    channel_count: Arc<()>,
+    session_table: SessionTable<Arc<Session>>,
+    pruned_at: Instant,
+    server_hello: ServerHello,
+    started: Instant,
+}
+
+impl Acceptor {
+    pub(crate) fn open(config: Config) -> Result<Self, Error> {
+        let listener = Listener::open(config.listen, config.keyring)?;
+        let region = Region::open(&config.region_path, config.region_len)?;
+        let origin = region.origin();
+        let server_hello = region.first_hello(config.keep_alive);
+        let ordinary = config.threads.max(1);
+        let nic = EmulatedNic::new(config.latency, config.atomics_per_s);
+        let barrier = ExecutionBarrier::new(3 * ordinary);
+        let lag = LagMonitor::new(ordinary + 1, now());
+        let machine = Arc::new(Machine { region, nic, barrier, lag });
+        let workers =
+            (0..3 * ordinary).map(|index| Worker::start(index, index < ordinary, machine.clone()));
+        let workers = workers.collect::<io::Result<_>>()?;
+        let (session_table, started) = (SessionTable::new(config.keep_alive), Instant::now());
+        Ok(Self {
+            listener,
+            origin,
+            machine,
+            workers,
+            admitted: [0; 3],
+            channel_count: Arc::new(()),
+            session_table,
+            pruned_at: started,
+            server_hello,
+            started,
+        })
+    }
+
+    pub(crate) async fn serve(&mut self) {
+        spawn_local(keep_checking_in(
+            self.machine.clone(),
+            self.workers_each(),
+            self.listener.refusals(),
+        ));
+        loop {
+            let client = self.listener.next(&self.machine.region).await;
+            if let Err(error) = self.admit(client).await {
+                log::debug!("lost a client while sending the server hello: {error}");
+            }
+            if self.pruned_at.elapsed() > KEEP_ALIVE {
+                self.pruned_at = Instant::now();
+                // A session that no connection refers to has nothing left to execute.
+                self.session_table.retain(|session| Arc::strong_count(session) > 1);
+            }
+        }
+    }
+
+    /// An answer always fits the empty send buffer, so no client can hold up the next one here.
+    async fn admit(&mut self, client: Admitted) -> io::Result<()> {
+        let Admitted { mut stream, hello, credential } = client;
+        let token = KeepAliveToken(now());
+        let session = match hello.purpose {
+            Purpose::TcpControl => self.begin(hello, token),
+            Purpose::TcpSmallChannel | Purpose::TcpBulkChannel => {
+                let session = self.session_table.get(hello.session);
+                session.filter(|session| self.has_room_for_channel(session)).cloned()
+            }
+            _ => return handshake::answer(&mut stream, Verdict::WrongTransport).await,
+        };
+        let Some(session) = session else {
+            return handshake::answer(&mut stream, Verdict::Stale).await;
+        };
+        let server_hello = ServerHello { uptime: self.started.elapsed(), ..self.server_hello };
+        handshake::answer(&mut stream, Verdict::Welcome(server_hello, token)).await?;
+        let socket = stream.into_std()?;
+        let channel =
+            |socket, session| Box::new(Channel::new(socket, session, self.channel_count.clone()));
+        let (kind, peer): (_, Box<dyn Peer>) = match hello.purpose {
+            Purpose::TcpSmallChannel => (1, channel(socket, session)),
+            Purpose::TcpBulkChannel => (2, channel(socket, session)),
+            _ => (0, Box::new(Connection::new(socket, session, credential))),
+        };
+        self.admitted[kind] += 1;
+        let each = self.workers_each();
+        self.workers[kind * each + self.admitted[kind] % each].hand(peer);
+        Ok(())
+    }
+
+    /// How many workers serve each kind of connection.
+    fn workers_each(&self) -> usize {
+        self.workers.len() / self.admitted.len()
+    }
+
+    /// Channels get at most half of the node's files, so that sessions always fit. Beyond a quarter,
+    /// a session gets no more than two, so that every client can still transfer.
+    fn has_room_for_channel(&self, session: &Arc<Session>) -> bool {
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        // The session table and the session's own connection have the other two references.
+        let share = if Arc::strong_count(session) < 2 + 2 { files / 2 } else { files / 4 };
+        Arc::strong_count(&self.channel_count) as u64 <= share
+    }
+
+    fn begin(&mut self, hello: Hello, token: KeepAliveToken) -> Option<Arc<Session>> {
+        let session =
+            Arc::new(Session::new(SessionDeadline::new(token, self.server_hello.keep_alive)));
+        for replaced in self.session_table.admit(hello.session, session.clone())? {
+            replaced.end();
+        }
+        Some(session)
+    }
+}
+
+/// Shows the lag monitor how far behind the listener is. This task queues with the handshakes.
+/// A listener that cannot accept is behind too.
+async fn keep_checking_in(machine: Arc<Machine>, thread: usize, refusals: Rc<Cell<bool>>) {
+    loop {
+        let time = now();
+        if refusals.take() {
+            machine.lag.fall_behind(time);
+        }
+        let due = machine.lag.check_in(thread, time);
+        tokio::time::sleep(Duration::from_nanos(due - time)).await;
+    }
+}

@@ -1,0 +1,12 @@
+//! The NIC that the node emulates over TCP.
+
+pub mod acceptor;
+mod barrier;
+mod channel;
+mod connection;
+mod execute;
+mod lag;
+mod machine;
+mod nic;
+mod peer;
+mod worker;

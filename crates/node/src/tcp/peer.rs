@@ -1,0 +1,71 @@
+//! What a worker needs from each connection that it serves.
+
+use std::io;
+use std::net::TcpStream;
+
+use keelring_verbs::tcp::Fault;
+
+use crate::tcp::machine::Machine;
+
+/// Sleeping and waking costs more than a wait this short, and would overshoot it.
+pub(crate) const SPIN_NS_MAX: u64 = 10_000;
+
+/// A session's own connection, or one of its channels. No call blocks on the socket.
+pub(crate) trait Peer: Send {
+    fn socket(&self) -> &TcpStream;
+
+    fn wants_to_read(&self) -> bool;
+
+    fn wants_to_write(&self) -> bool;
+
+    /// When to call [`respond`](Self::respond), if the socket is not what it waits for.
+    fn due(&self) -> Option<u64>;
+
+    /// Acts on a socket that is readable.
+    fn receive(&mut self, turn: &mut Turn<'_>) -> Result<(), Close>;
+
+    /// Acts on a request that is due, or on a socket that is writable.
+    fn respond(&mut self, turn: &mut Turn<'_>) -> Result<(), Close>;
+
+    /// Housekeeping, about once a second. It notices a dead session that has fallen silent.
+    fn sweep(&mut self, now: u64) -> Result<(), Close>;
+
+    fn close(self: Box<Self>, why: Close);
+}
+
+/// What a worker lends to the connection whose turn it is.
+pub(crate) struct Turn<'a> {
+    pub machine: &'a Machine,
+    /// The worker's place in the execution barrier.
+    pub worker: usize,
+    pub scratch: &'a mut [u8],
+}
+
+/// Why a connection ends.
+pub(crate) enum Close {
+    /// The client hung up, or the socket broke.
+    Gone,
+    /// We refuse to go on.
+    Refused(Fault),
+}
+
+impl Close {
+    pub fn log(&self, socket: &TcpStream) {
+        if let (Close::Refused(fault), Ok(peer)) = (self, socket.peer_addr()) {
+            let level = if *fault == Fault::Dead { log::Level::Debug } else { log::Level::Warn };
+            log::log!(level, "refused {fault} from {peer}");
+        }
+    }
+}
+
+impl From<Fault> for Close {
+    fn from(fault: Fault) -> Self {
+        Self::Refused(fault)
+    }
+}
+
+impl From<io::Error> for Close {
+    fn from(_: io::Error) -> Self {
+        Self::Gone
+    }
+}

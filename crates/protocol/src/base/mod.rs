@@ -1,0 +1,9 @@
+//! What every other module may use: time, the numbers, errors, events and wake-ups.
+
+pub(crate) mod event;
+pub(crate) mod fault;
+pub mod notify;
+pub(crate) mod round_trips;
+pub(crate) mod runtime;
+pub mod timing;
+pub mod tuning;

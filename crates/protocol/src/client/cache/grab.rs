@@ -1,0 +1,362 @@
+//! A grab that the fast path could not serve: it looks in every reserve, and then waits for the
+//! background thread or is refused.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
+use std::time::Duration;
+
+use super::handle::{Handle, SERVERS_MAX};
+use super::platform::Platform;
+use super::server_cache::Availability;
+use super::state::{Cache, POP_MAX, bits};
+use crate::Instant;
+use crate::base::timing::EMPTY_AGE_MAX;
+
+/// Why a call got no result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// No server has a free page.
+    Empty,
+    /// The only free pages are in batches of this server that fail their checksums.
+    Corrupt(usize),
+    /// Some pages are free, but fewer than the grab needs.
+    TooFew,
+    /// The grab needs more pages than the whole pool has, which is this many.
+    TooLarge(u64),
+    /// The grab would take the client beyond its limit.
+    OverLimit,
+    /// The background thread did not finish in time.
+    Contention,
+    /// These servers, one bit for each, have not answered lately.
+    Unreachable(u32),
+    /// This lease is lost.
+    LeaseLost(u32),
+    /// An operator has evicted the client.
+    Evicted,
+    /// The client is closing.
+    Closed,
+}
+
+/// Where a call stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Step<T> {
+    /// The call has ended.
+    Done(Result<T, Refusal>),
+    /// Poll again at this time, or after a [`Platform::wake_workers`] that follows the poll's start.
+    Wait(Instant),
+}
+
+/// Where a grab puts its pages.
+pub trait Sink {
+    /// Appends pages of one lease.
+    fn append(&mut self, lease: u32, indices: &[u32]);
+
+    /// Removes the page that was appended last.
+    fn remove_last(&mut self) -> Handle;
+}
+
+impl Sink for Vec<Handle> {
+    fn append(&mut self, lease: u32, indices: &[u32]) {
+        self.extend(indices.iter().map(|&index| Handle::new(lease, index)));
+    }
+
+    fn remove_last(&mut self) -> Handle {
+        self.pop().expect("a grab removes only what it appended")
+    }
+}
+
+/// A grab of at least `least` pages and at most `most`, or of none.
+///
+/// The grab takes no page until the reserves have enough for it. So the pages for a large grab
+/// gather in the reserves, where other threads can have them and the policy can give them back.
+#[derive(Debug)]
+pub struct Grab<'a, P: Platform + ?Sized> {
+    cache: &'a Cache<P>,
+    least: usize,
+    most: usize,
+    deadline: Duration,
+    /// When the grab was first polled.
+    began: Option<Instant>,
+    /// The pages in the sink. A grab never waits with any.
+    got: usize,
+    /// This grab's part of the pages that the background thread sees as wanted.
+    wanted: usize,
+    /// The only server whose pages will do, if there is one.
+    only: Option<usize>,
+    gives_up: Option<GiveUp>,
+}
+
+/// When a grab takes dry rings for a full pool, and does not wait for a proof that they are empty.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct GiveUp {
+    /// The grab waits until this time in any case.
+    pub at: Instant,
+    /// A ring counts as dry if it was so at any moment after this time. While other calls take and
+    /// return the last pages, the rings are seldom all dry at once.
+    pub findings_from: Instant,
+}
+
+impl<'a, P: Platform + ?Sized> Grab<'a, P> {
+    /// A grab that has not begun.
+    #[inline]
+    pub fn new(cache: &'a Cache<P>, least: usize, most: usize, deadline: Duration) -> Self {
+        let (began, only, gives_up) = (None, None, None);
+        Grab { cache, least, most, deadline, began, got: 0, wanted: 0, only, gives_up }
+    }
+
+    /// Takes only this server's pages, if a server is given. `least` must then be one. A refusal
+    /// speaks of that server alone.
+    #[must_use]
+    pub fn on(mut self, server: Option<usize>) -> Self {
+        self.only = server;
+        self
+    }
+
+    /// Ends the grab early if the pool is full. The refusal is then never
+    /// [`Contention`](Refusal::Contention) or [`Unreachable`](Refusal::Unreachable).
+    pub(crate) fn giving_up(mut self, when: GiveUp) -> Self {
+        self.gives_up = Some(when);
+        self
+    }
+
+    /// A bit for each server of the pool whose pages will do.
+    fn servers(&self) -> u32 {
+        self.cache.members.load(Acquire) & self.only.map_or(u32::MAX, |server| 1 << server)
+    }
+
+    /// Does what can be done now. The result is the number of pages that were put in the sink.
+    pub fn poll(&mut self, sink: &mut impl Sink) -> Step<usize> {
+        let (cache, now) = (self.cache, self.cache.platform().now());
+        let is_first = self.began.is_none();
+        let began = *self.began.get_or_insert(now);
+        if let Some(lease) = cache.report_any_loss() {
+            return self.refuse(Refusal::LeaseLost(lease));
+        } else if cache.is_closing() {
+            return self.refuse(Refusal::Closed);
+        } else if cache.is_evicted.load(Acquire) {
+            return self.refuse(Refusal::Evicted);
+        }
+        if self.least > 1
+            && let Some(pages) = cache.pool_pages().filter(|&pages| pages < self.least as u64)
+        {
+            return self.refuse(Refusal::TooLarge(pages));
+        }
+        if is_first {
+            cache.note_grab(self.least);
+        }
+        cache.platform().preemption_point();
+        if self.has_enough(now) {
+            self.gather(now, sink);
+        }
+        if self.got >= self.least {
+            return Step::Done(Ok(self.got));
+        }
+        if self.got > 0 {
+            self.put_back(sink);
+        }
+
+        if is_first {
+            cache.counters.cold_grabs.add(1);
+        }
+        cache.platform().preemption_point();
+        let deferral = cache.shortage.deferral();
+        let is_deferred = deferral.covers(self.least, now);
+        let lacking = if is_deferred { 0 } else { self.least };
+
+        // A finding that every server is empty ends the wait, if it was made during this very call.
+        cache.platform().preemption_point();
+        let empty_since = self.empty_since(now);
+        cache.platform().preemption_point();
+        if let Some(GiveUp { findings_from, .. }) = self.gives_up.filter(|when| now >= when.at)
+            && (is_deferred
+                || empty_since.is_some()
+                || self.least > cache.allowance()
+                || self.are_rings_dry(now, findings_from))
+            && !self.has_enough(now)
+        {
+            self.leave_demand(lacking, began);
+            return self.refuse(match self.explain(now, empty_since.is_some()) {
+                Refusal::Contention | Refusal::Unreachable(_) => Refusal::TooFew,
+                refusal => refusal,
+            });
+        } else if now >= began + self.deadline
+            || self.gives_up.is_none() && empty_since.is_some_and(|since| since >= began)
+            || is_first && cache.shortage.should_fail_fast(now, self.deadline)
+        {
+            self.leave_demand(lacking, began);
+            return self.refuse(self.explain(now, empty_since.is_some()));
+        }
+        self.want(lacking);
+        cache.platform().preemption_point();
+        if lacking > 0 && cache.shortage.waiters.claim_wake_up() {
+            cache.platform().wake_background();
+        }
+        let changes_at = if is_deferred { deferral.until } else { Instant::NEVER };
+        let gives_up_at = self.gives_up.map(|when| when.at).filter(|&at| at > now);
+        Step::Wait(changes_at.min(gives_up_at.unwrap_or(Instant::NEVER)).min(began + self.deadline))
+    }
+
+    /// Pops as many pages as the grab may have.
+    fn gather(&mut self, now: Instant, sink: &mut impl Sink) {
+        let cache = self.cache;
+        // A suspect server's pages are still good, but are a last resort. That pass leaves out no
+        // valid server, since a suspect may have answered after the first pass.
+        let cycles = cache.platform().cycles();
+        for is_last_resort in [false, true] {
+            for number in self.rotation() {
+                let server = &cache.servers[number];
+                cache.platform().preemption_point();
+                if server.is_valid(now) && (is_last_resort || server.is_answering(cycles)) {
+                    self.pop_from(number, sink);
+                }
+                if self.got == self.most {
+                    return;
+                }
+            }
+            if self.got >= self.least {
+                return;
+            }
+        }
+    }
+
+    fn pop_from(&mut self, number: usize, sink: &mut impl Sink) {
+        let (cache, mut indices, before) = (self.cache, [0; POP_MAX], self.got);
+        while let Some((lease, count)) =
+            cache.pop(&cache.servers[number], &mut indices[..POP_MAX.min(self.most - self.got)])
+        {
+            sink.append(lease, &indices[..count]);
+            self.got += count;
+        }
+        if self.got > before && usize::from(cache.choice().load(Relaxed)) != number {
+            cache.choice().store(number as u8, Relaxed);
+        }
+    }
+
+    /// The servers of the pool, starting with the one that this thread used last.
+    fn rotation(&self) -> impl Iterator<Item = usize> + use<P> {
+        let first = usize::from(self.cache.choice().load(Relaxed));
+        let members = self.servers().rotate_right(first as u32);
+        bits(members).map(move |offset| (first + offset) % SERVERS_MAX)
+    }
+
+    fn has_enough(&self, now: Instant) -> bool {
+        let mut pages = 0;
+        self.rotation().map(|number| &self.cache.servers[number]).any(|server| {
+            self.cache.platform().preemption_point();
+            pages += if server.is_valid(now) { server.reserve.len() } else { 0 };
+            pages >= self.least
+        })
+    }
+
+    /// Tells the background thread how many pages this grab is waiting for.
+    fn want(&mut self, pages: usize) {
+        let pages = pages.min(u32::MAX as usize);
+        let before = std::mem::replace(&mut self.wanted, pages);
+        if pages != before {
+            if let Some(server) = self.only {
+                let change = if pages > 0 { self.most } else { self.most.wrapping_neg() };
+                self.cache.servers[server].wanted.fetch_add(change, SeqCst);
+            }
+            self.cache.shortage.waiters.change_wanted(before, pages);
+        }
+    }
+
+    /// Tells the background thread of a refusal, so that a caller whose deadline is shorter than a
+    /// refill finds pages, or the truth, when it tries again.
+    fn leave_demand(&self, pages: usize, began: Instant) {
+        let shortage = &self.cache.shortage;
+        shortage.note_refusal(began);
+        // A caller that repeats a large grab is not asking for more each time.
+        shortage.refused.add(pages.min(POP_MAX));
+        // Only the largest refusal is heard of, so one beyond the limit would hide all others.
+        let pages = if pages > self.cache.allowance() { 1 } else { pages };
+        let waiters = &shortage.waiters;
+        if waiters.refuse(pages.min(u32::MAX as usize)) && waiters.claim_wake_up() {
+            self.cache.platform().wake_background();
+        }
+    }
+
+    /// When the oldest of the servers' findings was made, if all are recent and say "no pages".
+    fn empty_since(&self, now: Instant) -> Option<Instant> {
+        let servers = bits(self.servers()).map(|number| &self.cache.servers[number]);
+        let mut lenders = servers.filter(|server| server.lends.load(Relaxed));
+        // An operator cannot drain the last lender, so if we know of none, we are out of date.
+        self.cache.lenders().next()?;
+        lenders.try_fold(now, |oldest, server| match server.availability() {
+            Availability::Empty(at) | Availability::Corrupt(at) => {
+                self.cache.platform().preemption_point();
+                (now - at < EMPTY_AGE_MAX && server.is_valid(now)).then_some(oldest.min(at))
+            }
+            Availability::Unknown => None,
+        })
+    }
+
+    /// Whether every server that answers has been searched in vain. A server that is slow or has
+    /// just fallen silent has no such finding, and so is waited for.
+    fn are_rings_dry(&self, now: Instant, findings_from: Instant) -> bool {
+        let cache = self.cache;
+        // This comes first, so that any finding which is missed below wakes the grab.
+        cache.shortage.is_watching_rings.store(true, SeqCst);
+        let counts = |&at: &usize| self.servers() >> at & 1 == 1 && cache.is_valid(at, now);
+        let mut servers = cache.lenders().filter(counts).peekable();
+        servers.peek().is_some() && servers.all(|at| cache.servers[at].was_dry_after(findings_from))
+    }
+
+    /// The most useful true reason for a refusal.
+    fn explain(&self, now: Instant, are_rings_empty: bool) -> Refusal {
+        let cache = self.cache;
+        if self.least > cache.allowance() {
+            return Refusal::OverLimit;
+        } else if !are_rings_empty {
+            return match cache.unreachable_lenders(now) & self.servers() {
+                0 => Refusal::Contention,
+                servers => Refusal::Unreachable(servers),
+            };
+        }
+        let has_some = self.rotation().any(|at| cache.servers[at].reserve.len() > 0);
+        cache.platform().preemption_point();
+        let mut members = cache.members();
+        match members.find(|(_, server)| matches!(server.availability(), Availability::Corrupt(_)))
+        {
+            Some((number, _)) => Refusal::Corrupt(number),
+            None if has_some && self.least > 1 => Refusal::TooFew,
+            None if has_some => Refusal::Contention,
+            None => Refusal::Empty,
+        }
+    }
+
+    #[cold]
+    fn refuse(&mut self, refusal: Refusal) -> Step<usize> {
+        let counters = &self.cache.counters;
+        match refusal {
+            Refusal::Empty => counters.refused_empty.add(1),
+            Refusal::TooFew => counters.refused_too_few.add(1),
+            Refusal::OverLimit => counters.refused_over_limit.add(1),
+            Refusal::Contention => counters.refused_contention.add(1),
+            Refusal::Unreachable(_) => counters.refused_unreachable.add(1),
+            Refusal::TooLarge(_) | Refusal::Corrupt(_) => {}
+            Refusal::LeaseLost(_) | Refusal::Evicted | Refusal::Closed => {}
+        }
+        Step::Done(Err(refusal))
+    }
+
+    /// Returns the pages of a grab that other threads have raced. No caller has seen those pages.
+    fn put_back(&mut self, sink: &mut impl Sink) {
+        let (cache, mut servers) = (self.cache, 0);
+        cache.counters.put_back.add(self.got);
+        for _ in 0..std::mem::take(&mut self.got) {
+            let page = sink.remove_last();
+            servers |= 1 << page.server();
+            cache.give_back(page);
+        }
+        // These pages may have been free for long. A sweep that begins later finds them.
+        bits(servers).for_each(|at| cache.note_put_back(at));
+    }
+}
+
+impl<P: Platform + ?Sized> Drop for Grab<'_, P> {
+    #[inline]
+    fn drop(&mut self) {
+        self.want(0);
+    }
+}

@@ -1,0 +1,377 @@
+//! The state that workers and the background thread share, and the calls that never wait.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
+
+use crossbeam_utils::CachePadded;
+
+use super::counters::{Counters, ServerLevels};
+use super::handle::{Handle, SERVERS_MAX};
+use super::platform::Platform;
+use super::return_set::{Pushed, ReturnSet};
+use super::server_cache::{Availability, ServerCache};
+use super::shortage::Shortage;
+use super::sync::CURSORS;
+use crate::Instant;
+use crate::base::timing::PAUSE;
+
+/// The most pages in one pop. Its buffer is on the stack, which is cold in a thread that has just
+/// woken. Workers also add up the reserves each time that one has fallen by so many pages.
+pub(super) const POP_MAX: usize = 64;
+
+/// A client's pages that no worker has: a reserve for each server, and the returned pages.
+///
+/// A thread that has just woken pays for a walk of the page tables at each page of memory that it
+/// touches. So all that a warm grab reads here, for the first few servers, lies in one such page.
+#[repr(C, align(4096))]
+pub struct Cache<P: ?Sized> {
+    /// The number of lost leases that no caller has been told of.
+    unreported: AtomicU32,
+    /// A bit for each server that is in the pool.
+    pub(super) members: AtomicU32,
+    /// Until when the client takes nothing from a ring because of a flush, or zero if a grab has
+    /// begun since the last flush did.
+    pub(super) takes_from: AtomicU64,
+    /// The worker that brings the reserves below this wakes the background thread.
+    pub(super) wake_below: AtomicUsize,
+    /// For each thread hint, the server whose reserve those threads try first.
+    choices: [AtomicU8; CURSORS],
+    pub(super) is_closing: AtomicBool,
+    pub(super) is_evicted: AtomicBool,
+    /// The most pages that workers and reserves may have together.
+    pub(super) limit: AtomicU64,
+    /// A bit for each server that a transfer wants probed.
+    pub(super) probes: AtomicU32,
+    pub(super) returns: Arc<ReturnSet>,
+    pub(super) shortage: CachePadded<Shortage>,
+    pub(super) counters: CachePadded<Counters>,
+    pub(super) servers: [ServerCache; SERVERS_MAX],
+    platform: P,
+}
+
+impl<P: ?Sized> std::fmt::Debug for Cache<P> {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.debug_struct("Cache").field("counters", &*self.counters).finish_non_exhaustive()
+    }
+}
+
+impl<P: Platform> Cache<P> {
+    /// A cache that has no servers yet. `returns` may have served an earlier client.
+    pub fn new(platform: P, returns: Arc<ReturnSet>) -> Cache<P> {
+        Cache {
+            unreported: AtomicU32::new(0),
+            members: AtomicU32::new(0),
+            takes_from: AtomicU64::new(0),
+            wake_below: AtomicUsize::new(0),
+            choices: std::array::from_fn(|_| AtomicU8::new(0)),
+            is_closing: AtomicBool::new(false),
+            is_evicted: AtomicBool::new(false),
+            limit: AtomicU64::new(u64::MAX),
+            probes: AtomicU32::new(0),
+            returns,
+            shortage: CachePadded::default(),
+            counters: CachePadded::default(),
+            servers: Default::default(),
+            platform,
+        }
+    }
+}
+
+impl<P: Platform + ?Sized> Cache<P> {
+    /// Grabs one page, if the reserve that this thread used last has one. This is the fast path.
+    /// If it gives `None`, the caller goes on with a [`Grab`](super::Grab).
+    #[inline]
+    pub fn try_grab(&self) -> Option<Handle> {
+        self.try_grab_with(|| self.platform.cycles())
+    }
+
+    /// The same, for a caller that can read the platform's cycle counter without the platform.
+    #[inline(always)]
+    pub fn try_grab_with(&self, cycles: impl FnOnce() -> u64) -> Option<Handle> {
+        let server = &self.servers[self.likely_server()];
+        self.platform.preemption_point();
+        let has_news = self.unreported.load(Relaxed) != 0 || self.takes_from.load(Relaxed) != 0;
+        if has_news || !server.is_answering(cycles()) {
+            std::hint::cold_path();
+            return None;
+        }
+        let mut index = [0];
+        self.pop(server, &mut index).map(|(lease, _)| Handle::new(lease, index[0]))
+    }
+
+    /// The server whose page the calling thread is likely to get next.
+    #[inline(always)]
+    pub fn likely_server(&self) -> usize {
+        usize::from(self.choice().load(Relaxed)) % SERVERS_MAX
+    }
+
+    /// The server whose reserve the calling thread tries first.
+    #[inline]
+    pub(super) fn choice(&self) -> &AtomicU8 {
+        &self.choices[self.platform.thread_hint() % CURSORS]
+    }
+
+    /// Pops pages for a worker, and gives their lease and their number. The caller has checked the
+    /// server's validity window.
+    #[inline(always)]
+    pub(super) fn pop(&self, server: &ServerCache, out: &mut [u32]) -> Option<(u32, usize)> {
+        self.platform.preemption_point();
+        let popped = server.reserve.pop(out, || {
+            self.platform.preemption_point();
+            server.lease.settled().inspect(|_| self.platform.preemption_point())
+        })?;
+        if popped.left % POP_MAX < popped.count {
+            std::hint::cold_path();
+            self.wake_if_low();
+        }
+        if popped.was_raced {
+            self.choose_another_server();
+        }
+        Some((popped.admitted, popped.count))
+    }
+
+    /// Threads that run at the same time end up at different reserves, and so at different cache lines.
+    #[cold]
+    fn choose_another_server(&self) {
+        let current = usize::from(self.choice().load(Relaxed));
+        let members = self.server_numbers();
+        let next = members.clone().find(|&number| number > current).or(members.min());
+        self.choice().store(next.unwrap_or(current) as u8, Relaxed);
+    }
+
+    /// Hears that a grab has begun. That ends the pause in refills which follows a flush.
+    pub(super) fn note_grab(&self, pages: usize) {
+        self.shortage.waiters.note_size(pages);
+        if self.takes_from.load(Relaxed) != 0 && self.takes_from.swap(0, SeqCst) != 0 {
+            // Nothing was fetched during the pause, so this grab must wait and not fail at once.
+            self.shortage.end();
+            self.wake_if_low();
+        }
+    }
+
+    #[inline(never)]
+    fn wake_if_low(&self) {
+        let (low, cycles, mut reserved) =
+            (self.wake_below.load(Relaxed), self.platform.cycles(), 0);
+        let is_enough = self.members().any(|(_, server)| {
+            reserved += if server.is_answering(cycles) { server.reserve.len() } else { 0 };
+            reserved >= low
+        });
+        if !is_enough && self.wake_below.swap(0, Relaxed) != 0 {
+            self.platform.wake_background();
+        }
+    }
+
+    /// The deferred return. The background thread drops the page if its lease is gone.
+    pub fn give_back(&self, page: Handle) {
+        loop {
+            let pushed = self.returns.push(page, self.platform.thread_hint());
+            if pushed != Pushed::Done {
+                self.platform.wake_background();
+            }
+            if pushed != Pushed::Full || !self.holds(page.lease()) {
+                return;
+            }
+        }
+    }
+
+    /// Hears that a caller has returned pages of a server unused, so that server is not full.
+    pub(crate) fn note_put_back(&self, server: usize) {
+        self.servers[server].note_put_back(self.platform.now());
+    }
+
+    /// Has a server's driver find out whether that server is silent.
+    pub fn ask_for_probe(&self, server: usize) {
+        self.probes.fetch_or(1 << server, SeqCst);
+        self.platform.wake_background();
+    }
+
+    /// Whether the pages of a lease are still this client's.
+    #[inline]
+    pub fn holds(&self, lease: u32) -> bool {
+        self.servers[Handle::server_of(lease)].lease.current() == lease && !self.is_closing()
+    }
+
+    /// The current lease on a server, if that server is in the pool.
+    #[inline]
+    pub fn lease(&self, server: usize) -> Option<u32> {
+        (self.members.load(Acquire) >> server & 1 == 1)
+            .then(|| self.servers[server].lease.current())
+    }
+
+    /// Takes on the duty to tell the caller of some lost lease. Exactly one caller gets each.
+    #[inline]
+    pub fn report_any_loss(&self) -> Option<u32> {
+        if self.unreported.load(Relaxed) == 0 {
+            return None;
+        }
+        self.servers.iter().find_map(|server| self.report_if(server, |_| true))
+    }
+
+    /// The same, for the servers that `matters` chooses. It is called only if some loss is unreported.
+    pub fn report_loss_among(&self, matters: impl Fn(usize) -> bool) -> Option<u32> {
+        if self.unreported.load(Relaxed) == 0 {
+            return None;
+        }
+        let mut servers = self.members().filter(|&(number, _)| matters(number));
+        servers.find_map(|(_, server)| self.report_if(server, |_| true))
+    }
+
+    /// Notes that a caller is being told that this lease is lost.
+    pub fn report_loss(&self, lease: u32) {
+        self.report_if(&self.servers[Handle::server_of(lease)], |lost| lost == lease);
+    }
+
+    fn report_if(&self, server: &ServerCache, meant: impl Fn(u32) -> bool) -> Option<u32> {
+        server.lease.report(meant).inspect(|_| _ = self.unreported.fetch_sub(1, Relaxed))
+    }
+
+    /// Starts a server's next lease. Its reserve must be empty, so that no page of the lost lease
+    /// can be handed out under the next.
+    pub(super) fn replace_lease(&self, server: usize) {
+        assert_eq!(self.servers[server].reserve.len(), 0, "a reserve outlives its lease");
+        self.counters.leases_lost.add(1);
+        // The count rises first, so whoever sees the next lease also sees that a loss is unreported.
+        self.unreported.fetch_add(1, Relaxed);
+        if !self.servers[server].lease.lose(self.platform.next_lease(server)) {
+            self.unreported.fetch_sub(1, Relaxed);
+        }
+    }
+
+    /// Ends all grabs, and tells the background thread to give everything back.
+    pub fn close(&self) {
+        self.is_closing.store(true, SeqCst);
+        self.stop_fast_grabs();
+        self.platform.wake_background();
+        self.platform.wake_workers();
+    }
+
+    /// Makes [`try_grab`](Self::try_grab) fail until the background thread hears from a server. This
+    /// only stores to atomics.
+    pub fn stop_fast_grabs(&self) {
+        self.servers.iter().for_each(|server| server.answering.set(None));
+    }
+
+    /// Whether [`close`](Self::close) has been called.
+    #[inline]
+    pub fn is_closing(&self) -> bool {
+        self.is_closing.load(SeqCst)
+    }
+
+    /// Whether an operator has evicted the client.
+    pub(crate) fn is_evicted(&self) -> bool {
+        self.is_evicted.load(Acquire)
+    }
+
+    /// The servers that are in the pool, with their numbers.
+    #[inline]
+    pub(super) fn members(&self) -> impl Iterator<Item = (usize, &ServerCache)> + Clone {
+        bits(self.members.load(Acquire)).map(|number| (number, &self.servers[number]))
+    }
+
+    /// The numbers of the servers that are in the pool.
+    pub fn server_numbers(&self) -> impl Iterator<Item = usize> + Clone + use<P> {
+        bits(self.members.load(Acquire))
+    }
+
+    /// The numbers of those that are neither draining nor removed.
+    pub fn lenders(&self) -> impl Iterator<Item = usize> {
+        self.members().filter(|(_, server)| server.lends.load(Relaxed)).map(|(number, _)| number)
+    }
+
+    /// Whether a server's validity window is open.
+    pub fn is_valid(&self, server: usize, now: Instant) -> bool {
+        self.servers[server].is_valid(now)
+    }
+
+    /// Whether a server's reply is overdue, so that its pages are a last resort.
+    pub fn is_suspect(&self, server: usize) -> bool {
+        !self.servers[server].is_answering(self.platform.cycles())
+    }
+
+    /// Whether the last sweep of a server's ring found no page at all.
+    pub fn is_proved_empty(&self, server: usize) -> bool {
+        matches!(self.servers[server].availability(), Availability::Empty(_))
+    }
+
+    /// A bit for each lender whose ring was not dry when last seen, and which answers or may only be
+    /// pausing. A server whose session has ended is not among them.
+    pub(crate) fn may_have_room(&self, now: Instant) -> u32 {
+        let lenders = self.lenders().filter(|&at| {
+            let (server, until) = (&self.servers[at], self.servers[at].valid_until());
+            until != Instant::default() && now < until + PAUSE && server.dry_until.load(SeqCst) == 0
+        });
+        lenders.fold(0, |set, number| set | 1 << number)
+    }
+
+    /// A bit for each server of the pool whose validity window is closed.
+    pub(super) fn unreachable(&self, now: Instant) -> u32 {
+        let closed = self.members().filter(|(_, server)| !server.is_valid(now));
+        closed.fold(0, |set, (number, _)| set | 1 << number)
+    }
+
+    /// The servers that lend pages and are unreachable, with one bit for each.
+    pub(crate) fn unreachable_lenders(&self, now: Instant) -> u32 {
+        let lenders =
+            bits(self.unreachable(now)).filter(|&at| self.servers[at].lends.load(Relaxed));
+        lenders.fold(0, |set, number| set | 1 << number)
+    }
+
+    /// How many more pages the client's limit lets workers have.
+    pub(crate) fn allowance(&self) -> usize {
+        let held: u64 = self.members().map(|(_, server)| server.held()).sum();
+        usize::try_from(self.limit.load(Relaxed).saturating_sub(held)).unwrap_or(usize::MAX)
+    }
+
+    /// The pages of the whole pool, once the client has met every server.
+    pub(super) fn pool_pages(&self) -> Option<u64> {
+        let sizes = self.members().map(|(_, server)| Some(server.pages.get()).filter(|&it| it > 0));
+        sizes.sum::<Option<u64>>().filter(|&pages| pages > 0)
+    }
+
+    /// The pages in all reserves.
+    pub(super) fn reserved(&self) -> usize {
+        self.members().map(|(_, server)| server.reserve.len()).sum()
+    }
+
+    /// The pages that workers have ever been given.
+    pub fn grabbed(&self) -> u64 {
+        let handed_out: u64 = self.servers.iter().map(ServerCache::handed_out).sum();
+        handed_out.saturating_sub(self.counters.put_back.get())
+    }
+
+    /// The pages that workers have ever returned, and that have reached the ring.
+    pub fn returned(&self) -> u64 {
+        let Counters { delivered, put_back, unreserved, .. } = &*self.counters;
+        delivered.get().saturating_sub(put_back.get() + unreserved.get())
+    }
+
+    /// Where one server's pages are.
+    pub fn levels(&self, server: usize) -> ServerLevels {
+        let server = &self.servers[server];
+        let reserved = server.reserve.len() as u64;
+        ServerLevels { reserved, held: server.held(), outbox: server.outbox.get() }
+    }
+
+    /// The other counts.
+    pub fn counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    /// The platform that the cache was made with.
+    #[inline]
+    pub fn platform(&self) -> &P {
+        &self.platform
+    }
+}
+
+/// The positions of a set's bits, lowest first.
+#[inline]
+pub(super) fn bits(mut set: u32) -> impl Iterator<Item = usize> + Clone {
+    std::iter::from_fn(move || {
+        let lowest = (set != 0).then(|| set.trailing_zeros() as usize)?;
+        set &= set - 1;
+        Some(lowest)
+    })
+}

@@ -1,0 +1,131 @@
+//! A node whose process has restarted gives out no new seat until it has caught up.
+//!
+//! While a node was down, an operator may have removed its server by force. The region cannot know
+//! that, and neither does a client with an older pool file. Whatever such a client wrote there would
+//! be lost as soon as the client heard of the removal. So a client asks the other servers first.
+//!
+//! A forced removal is stored on every other server that lends pages. Either of two findings
+//! therefore proves that no removal has been missed:
+//!
+//! - A lending server that has itself caught up knows of none.
+//! - All other servers answer, and none knows of one. A pool whose nodes all restarted needs this.
+//!
+//! The client then gives the server the settings that it has missed, and records in the region that
+//! this run of the node has caught up. Later clients need to ask nobody.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use keelring_verbs::SILENCE_MAX;
+
+use super::Membership;
+use crate::base::notify::Notify;
+use crate::base::timing::{RECONNECT, SCAN_PERIOD};
+use crate::settings::{self, Settings};
+use crate::{Branch, Connection, Fault};
+
+/// The catching up of one session's node. It runs beside the driver's other work, so neither a
+/// holder nor the failure detector waits for it.
+pub(super) struct CatchUp {
+    is_member: Cell<bool>,
+    proved: Notify,
+}
+
+impl CatchUp {
+    pub fn new(conn: &Connection) -> CatchUp {
+        CatchUp { is_member: Cell::new(conn.has_caught_up()), proved: Notify::default() }
+    }
+
+    /// Whether the server is known to be still in the pool, so that we may take a new seat.
+    pub fn is_member(&self) -> bool {
+        self.is_member.get()
+    }
+
+    /// Waits until [`is_member`](Self::is_member) changes.
+    pub fn proved(&self) -> impl Future<Output = ()> + Unpin {
+        self.proved.notified()
+    }
+
+    /// Catches the node up, if that is needed. `on_delay` hears why that is taking long.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the session does, or if the other servers say that this one was removed.
+    pub async fn run(
+        &self,
+        conn: &Connection,
+        membership: &Membership,
+        address: &str,
+        on_delay: impl Fn(&Fault),
+    ) -> Result<(), Fault> {
+        if self.is_member() {
+            return Ok(());
+        }
+        while !prove_membership(conn, membership, address).await? {
+            // A new client opens all its sessions at once, so the others may be only moments away.
+            if conn.now() < conn.opened_at + SILENCE_MAX {
+                conn.sleep(RECONNECT).await;
+                continue;
+            }
+            on_delay(&Fault::Unreachable(format!(
+                "its node has restarted, and the servers that could say whether it is still in the \
+                 pool do not answer; bring one back, or run `keelring server confirm {}`",
+                conn.server
+            )));
+            conn.runtime.sleep_until(conn.runtime.next_tick(conn.now(), SCAN_PERIOD)).await;
+        }
+        // Our own join does not wait for the record, which a dead writer can hold up for a lease.
+        self.is_member.set(true);
+        self.proved.notify();
+        if !conn.has_caught_up() {
+            conn.took(Branch::CaughtUp);
+            settings::catch_up(conn, &membership.settings()).await?;
+        }
+        Ok(())
+    }
+}
+
+/// What another server has said, in answer to a READ that was posted after we met the node.
+struct Answer {
+    settings: Settings,
+    /// Whether the answer is enough by itself.
+    is_conclusive: bool,
+}
+
+/// Makes one attempt to prove that the server is still in the pool.
+async fn prove_membership(
+    conn: &Connection,
+    membership: &Membership,
+    address: &str,
+) -> Result<bool, Fault> {
+    if conn.has_caught_up() {
+        return Ok(true);
+    }
+    let addresses = membership.addresses();
+    let others = (0..addresses.len()).filter(|&at| at != conn.server && !addresses[at].is_empty());
+    let mut answers: FuturesUnordered<_> =
+        others.map(|other| ask(membership.parcels.conn(other))).collect();
+    let mut is_proved = true;
+    while let Some(answer) = answers.next().await {
+        let Some(answer) = answer else {
+            is_proved = false;
+            continue;
+        };
+        membership.merge(&answer.settings, conn.now());
+        if answer.is_conclusive {
+            is_proved = true;
+            break;
+        }
+    }
+    membership.check(conn.server, address)?;
+    membership.check_format(conn)?;
+    // If the list of servers has changed, we have not asked the right ones.
+    Ok(is_proved && addresses == membership.addresses())
+}
+
+async fn ask(conn: Option<Rc<Connection>>) -> Option<Answer> {
+    let (stored, is_conclusive) = settings::load_testimony(&*conn?).await.ok()?;
+    (!stored.is_corrupt).then_some(Answer { settings: stored.settings, is_conclusive })
+}

@@ -1,0 +1,21 @@
+//! What a driver tells its client about the session with one server.
+
+use std::sync::Arc;
+
+use crate::client::transfer::DataPath;
+use crate::{Fault, Instant};
+
+/// Hears how a client stands with one server. It runs on the background thread.
+pub trait SessionListener {
+    /// The seat is ours under a new session, and `path` leads to its pages.
+    fn opened(&self, path: Arc<DataPath>);
+
+    /// A renewal that was posted at this time has won.
+    fn renewed(&self, posted_at: Instant);
+
+    /// The server cannot be used for now.
+    fn shut(&self, why: &Fault);
+
+    /// Every page of this server is gone. Workers are told just after this call.
+    fn lease_lost(&self);
+}

@@ -1,0 +1,265 @@
+//! A client's standing in the pool: which servers it uses, under what limit, and whether it has
+//! been evicted. It follows from the pool file and from the settings that the drivers read.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use crate::base::notify::Notify;
+use crate::client::cache::Refiller;
+use crate::client::parcels::Parcels;
+use crate::layout::{ClientId, ServerState};
+use crate::settings::{Revision, SERVERS_MAX, Settings};
+use crate::{Connection, Fault, Instant, Unusable};
+
+// A page's handle has room for every server's number.
+const _: () = assert!(SERVERS_MAX == crate::client::cache::SERVERS_MAX);
+
+/// Hears the pool's addresses, by server number, each time that they change.
+pub type AddressListener = Box<dyn Fn(&[String])>;
+
+/// What all of a client's drivers know together.
+///
+/// The client's runtime starts a [`Driver`](super::Driver) for each server that
+/// [`take_undriven`](Self::take_undriven) names. A driver ends by itself when its server is removed.
+pub(crate) struct Membership {
+    pub(super) name: String,
+    pub(super) id: ClientId,
+    file: Vec<String>,
+    refiller: Rc<Refiller>,
+    pub(super) parcels: Rc<Parcels>,
+    on_addresses: AddressListener,
+    settings: RefCell<Settings>,
+    addresses: RefCell<Vec<String>>,
+    servers: [Member; SERVERS_MAX],
+    /// Tells the runtime that a server may lack a driver.
+    undriven: Notify,
+    /// The last request to reload the keys that we have seen, and the runtime's cue to do so.
+    key_reload: Cell<Option<Revision>>,
+    keys_wanted: Notify,
+    /// Stays set when the settings have dropped the eviction.
+    is_evicted: Cell<bool>,
+    /// When we last found that the settings have dropped evictions that we never saw.
+    missed_evictions_at: Cell<Option<Instant>>,
+}
+
+#[derive(Default)]
+struct Member {
+    is_driven: Cell<bool>,
+    /// Whether the runtime has chosen to do without this server.
+    is_declined: Cell<bool>,
+    /// What the server's own settings word says in this session. It can be ahead of every copy that we have
+    /// read, or behind them.
+    own_state: Cell<ServerState>,
+    /// Tells its driver to look at its standing again.
+    changed: Notify,
+    /// The last renewal of a lease that we have lost there, until we hold another.
+    lost_since: Cell<Option<Instant>>,
+}
+
+impl std::fmt::Debug for Membership {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.debug_struct("Membership").field("name", &self.name).finish_non_exhaustive()
+    }
+}
+
+/// The calls of the client's runtime.
+impl Membership {
+    /// For a client that operators see under this name and id. `file` has the addresses in its pool
+    /// file, by server number, with an empty address where a number is unused.
+    pub fn new(
+        name: String,
+        id: ClientId,
+        file: Vec<String>,
+        refiller: Rc<Refiller>,
+        parcels: Rc<Parcels>,
+        on_addresses: AddressListener,
+    ) -> Membership {
+        let (settings, addresses, servers, undriven, key_reload, keys_wanted) = Default::default();
+        let membership = Membership {
+            name,
+            id,
+            file,
+            refiller,
+            parcels,
+            on_addresses,
+            settings,
+            addresses,
+            servers,
+            undriven,
+            key_reload,
+            keys_wanted,
+            is_evicted: Cell::new(false),
+            missed_evictions_at: Cell::new(None),
+        };
+        membership.apply();
+        membership
+    }
+
+    /// The number and the address of a server that needs a driver. The caller must start one.
+    pub fn take_undriven(&self) -> Option<(usize, String)> {
+        if self.is_evicted() || self.refiller.cache().is_closing() {
+            return None;
+        }
+        let addresses = self.addresses.borrow();
+        let mut members = addresses.iter().enumerate().filter(|(_, address)| !address.is_empty());
+        let undriven = members.find(|(server, _)| !self.servers[*server].is_driven.replace(true));
+        undriven.map(|(server, address)| (server, address.clone()))
+    }
+
+    /// Hears that the caller of [`take_undriven`](Self::take_undriven) starts no driver after all.
+    pub fn decline(&self, server: usize) {
+        self.servers[server].is_declined.set(true);
+        self.refiller.set_draining(server, true);
+    }
+
+    /// Waits until [`take_undriven`](Self::take_undriven) may have a server.
+    pub fn undriven(&self) -> impl Future<Output = ()> + Unpin {
+        self.undriven.notified()
+    }
+
+    /// Waits until the client should read the keys in its pool file again: when it first meets a
+    /// server, when an operator asks, and when a node refuses its keys.
+    pub fn keys_wanted(&self) -> impl Future<Output = ()> + Unpin {
+        self.keys_wanted.notified()
+    }
+}
+
+/// The calls of the drivers.
+impl Membership {
+    /// Takes in one server's copy of the settings, and what its settings word says.
+    pub(super) fn learn(&self, conn: &Connection, copy: Option<&Settings>) {
+        let (server, own_state) = (conn.server, conn.settings_word().state());
+        let is_news = copy.is_some_and(|copy| self.take_in(copy, conn.now()));
+        if self.servers[server].own_state.replace(own_state) != own_state || is_news {
+            self.apply();
+        }
+        let asked = Some(self.settings.borrow().key_reload());
+        if self.key_reload.replace(asked) != asked {
+            self.want_keys();
+        }
+    }
+
+    /// Takes in a copy of the settings that was read for another purpose.
+    pub(super) fn merge(&self, copy: &Settings, now: Instant) {
+        if self.take_in(copy, now) {
+            self.apply();
+        }
+    }
+
+    fn take_in(&self, copy: &Settings, now: Instant) -> bool {
+        let mut settings = self.settings.borrow_mut();
+        let known = settings.evictions_revision();
+        let is_news = settings.merge(copy);
+        if settings.may_have_forgotten(known) {
+            self.missed_evictions_at.set(Some(now));
+        }
+        is_news
+    }
+
+    /// Hears that we have lost a lease that was last renewed at this time, or with `None`, that we
+    /// have taken a new one.
+    pub(super) fn set_lost_since(&self, server: usize, renewed_at: Option<Instant>) {
+        self.servers[server].lost_since.set(renewed_at);
+        if renewed_at.is_some() && self.missed_evictions_at.get().is_some() {
+            self.apply();
+        }
+    }
+
+    /// Fails if the pool has given this server a later format than the one that we have found.
+    pub(super) fn check_format(&self, conn: &Connection) -> Result<(), Fault> {
+        match self.settings.borrow().is_replaced(conn.server, Revision(conn.format_revision)) {
+            true => Err(Unusable::Replaced.into()),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn settings(&self) -> Settings {
+        self.settings.borrow().clone()
+    }
+
+    /// The pool's addresses, by server number.
+    pub(super) fn addresses(&self) -> Vec<String> {
+        self.addresses.borrow().clone()
+    }
+
+    pub(super) fn want_keys(&self) {
+        self.keys_wanted.notify();
+    }
+
+    /// Fails if the driver for this server and address must end.
+    pub(super) fn check(&self, server: usize, address: &str) -> Result<(), Fault> {
+        if self.is_evicted() {
+            Err(Unusable::Evicted.into())
+        } else if self.addresses.borrow().get(server).is_none_or(|current| current != address) {
+            Err(Unusable::Removed.into())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether the client may take pages from this server.
+    pub(super) fn lends(&self, server: usize) -> bool {
+        !self.servers[server].is_declined.get()
+            && self.servers[server].own_state.get() == ServerState::Active
+            && self.settings.borrow().server_state(server) == ServerState::Active
+    }
+
+    /// Waits until [`check`](Self::check) or [`check_format`](Self::check_format) may fail.
+    pub(super) fn changed(&self, server: usize) -> impl Future<Output = ()> + Unpin {
+        self.servers[server].changed.notified()
+    }
+
+    /// Forgets what a server's own word said, since a drain may be called off while we are away.
+    pub(super) fn session_ended(&self, server: usize) {
+        self.servers[server].own_state.take();
+        self.refiller.set_draining(server, !self.lends(server));
+    }
+
+    /// Hears that a driver has ended. Its number may be another server's by now.
+    pub(super) fn driver_ended(&self, server: usize) {
+        self.servers[server].is_driven.set(false);
+        self.undriven.notify();
+    }
+
+    fn is_evicted(&self) -> bool {
+        self.is_evicted.get()
+    }
+
+    /// The settings remember only so many evictions. A client that has lost a lease, and has slept
+    /// through more evictions than that, must assume that one of them was its own.
+    fn may_be_evicted(&self) -> bool {
+        let mut losses = self.servers.iter().filter_map(|member| member.lost_since.get());
+        self.settings.borrow().is_evicted(self.id)
+            || losses.any(|renewed_at| Some(renewed_at) < self.missed_evictions_at.get())
+    }
+
+    /// Makes the cache and the drivers follow the settings.
+    ///
+    /// To the cache, a server that was removed stays a server that is draining. Its number and its
+    /// lease id are used again if another server takes its place, since no page refers to them.
+    fn apply(&self) {
+        let addresses = self.settings.borrow().addresses(&self.file);
+        if addresses != *self.addresses.borrow() {
+            (self.on_addresses)(&addresses);
+            self.undriven.notify();
+        }
+        for (server, member) in self.servers.iter().enumerate() {
+            let is_listed = addresses.get(server).is_some_and(|address| !address.is_empty());
+            if is_listed && self.refiller.cache().lease(server).is_none() {
+                self.refiller.add_server(server);
+            }
+            if self.refiller.cache().lease(server).is_some() {
+                self.refiller.set_draining(server, !self.lends(server));
+                member.changed.notify();
+            }
+        }
+        self.parcels.follow(&self.settings.borrow(), &addresses);
+        self.addresses.replace(addresses);
+        let limit = self.settings.borrow().limit_of(&self.name);
+        self.refiller.set_limit(limit);
+        if self.may_be_evicted() {
+            self.is_evicted.set(true);
+            self.refiller.evict();
+        }
+    }
+}

@@ -1,0 +1,302 @@
+//! One client's whole life on one server: connect, join or resume, serve the workers, and after
+//! any fault begin again.
+
+mod catch_up;
+mod listener;
+mod membership;
+mod prober;
+mod search;
+mod serve;
+mod warden;
+mod watch;
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures_util::future::{Either, select, try_join};
+use keelring_verbs::{ConnectError, Silence};
+
+use catch_up::CatchUp;
+pub use listener::SessionListener;
+pub use membership::AddressListener;
+pub(crate) use membership::Membership;
+use prober::Prober;
+use serve::Service;
+pub use warden::run_warden;
+use watch::Watch;
+
+use crate::base::timing::{
+    MISPLACED_LEASES, RECONNECT, SCAN_PERIOD, SILENT_AFTER, VALIDITY_WINDOW,
+};
+use crate::client::cache::Refiller;
+use crate::client::parcels::Role;
+use crate::layout::ServerState;
+use crate::lease::Seat;
+use crate::settings;
+use crate::{Branch, Connection, Fault, Server, Unusable};
+
+/// A client's dealings with one server.
+pub(crate) struct Driver {
+    /// The server.
+    pub server: Server,
+    /// The address under which the membership lists it.
+    pub address: String,
+    /// The client's standing in the pool. All of a client's drivers share it.
+    pub membership: Rc<Membership>,
+    /// Says what to take and give. All of a client's drivers share it.
+    pub refiller: Rc<Refiller>,
+    /// Hears how the client stands with this server.
+    pub listener: Rc<dyn SessionListener>,
+    pub prober: Prober,
+}
+
+impl Driver {
+    /// Serves the workers until the client is closing and the seat has been left, or until the
+    /// server is removed or the client evicted. Dropping this is a crash.
+    pub async fn run(&self) {
+        let probing = self.prober.run(&*self.server.runtime, &self.refiller, self.number());
+        select(pin!(self.run_sessions()), pin!(probing)).await;
+    }
+
+    async fn run_sessions(&self) {
+        let (mut seat, mut watch) = (None, Watch::default());
+        // For how long other memory has answered since we last met our own.
+        let mut misplaced = Silence::new(self.server.runtime.now(), VALIDITY_WINDOW);
+        loop {
+            let began = self.server.runtime.now();
+            let fault = match self.open().await {
+                // An attempt that fails so soon was refused, and not lost.
+                Err(fault) if self.server.runtime.now() < began + SILENT_AFTER => {
+                    self.prober.give_up();
+                    fault
+                }
+                Err(fault) => fault,
+                Ok(conn) => {
+                    misplaced.reset(self.server.runtime.now());
+                    let conn = Rc::new(conn);
+                    self.membership.parcels.set_session(self.number(), Some(conn.clone()));
+                    let session = self.session(&conn, &mut seat, &mut watch);
+                    let outcome = self.prober.beside(&conn, session).await;
+                    self.prober.doubt(&self.refiller, self.number());
+                    self.membership.parcels.set_session(self.number(), None);
+                    conn.session.end();
+                    let Err(fault) = outcome else { return };
+                    fault
+                }
+            };
+            self.membership.session_ended(self.number());
+            if let Err(dismissal) = self.check_membership() {
+                // An evicted client leaves its seat as a dead one would. Its workers may be writing.
+                self.shut(&dismissal);
+                self.lose(&mut seat);
+                return self.membership.driver_ended(self.number());
+            }
+            if fault == Unusable::Refused(ConnectError::WrongKey).into() {
+                self.membership.want_keys();
+            }
+            self.shut(&fault);
+            let patience = seat.as_ref().map(|seat| MISPLACED_LEASES * seat.lease_len());
+            if fault.ends_lease()
+                || patience.is_some_and(|patience| misplaced.counted() >= patience)
+            {
+                self.lose(&mut seat);
+            }
+            if seat.is_none() && self.refiller.cache().is_closing() {
+                return;
+            }
+            pause_after(&self.server, &fault).await;
+            match fault.is_other_memory() {
+                true => _ = misplaced.look(self.server.runtime.now()),
+                false => misplaced.skip(self.server.runtime.now()),
+            }
+        }
+    }
+
+    async fn open(&self) -> Result<Connection, Fault> {
+        let conn = self.server.open().await?;
+        self.membership.check_format(&conn).map(|()| conn)
+    }
+
+    async fn session(
+        &self,
+        conn: &Connection,
+        seat: &mut Option<Seat>,
+        watch: &mut Watch,
+    ) -> Result<(), Fault> {
+        if seat.as_ref().is_some_and(|seat| seat.format_id() != conn.layout.format_id) {
+            self.lose(seat);
+        }
+        watch.begin(conn).await?;
+        // A failure detector without a seat reads every lease word, so we try to join first.
+        let resumes = seat.is_some();
+        let (mut copy_read, catch_up) = (None, CatchUp::new(conn));
+        if !resumes {
+            // A limit or an eviction binds a client before its first page.
+            self.read_settings(conn, &mut copy_read).await?;
+            *seat = self.try_to_join(conn, &catch_up).await?;
+        }
+        conn.own_seat.set(seat.as_ref().map(Seat::index));
+        let holding = pin!(self.hold(conn, seat, resumes, &catch_up));
+        let watching = pin!(watch.run(conn, Role::Client(&self.membership.parcels.groups)));
+        let following = pin!(async {
+            // A client that resumes its seat catches the node up only for the sake of later clients.
+            let on_delay = |why: &Fault| {
+                if !resumes {
+                    self.shut(why);
+                }
+            };
+            let catching_up = catch_up.run(conn, &self.membership, &self.address, on_delay);
+            try_join(self.follow_settings(conn, copy_read), catching_up)
+                .await
+                .map(|(never, ())| never)
+        });
+        match select(holding, select(watching, following)).await {
+            Either::Left((outcome, _)) => outcome,
+            Either::Right((Either::Left((Err(fault), _)) | Either::Right((Err(fault), _)), _)) => {
+                Err(fault)
+            }
+        }
+    }
+
+    /// Keeps the membership up to date, until the session fails or this driver must end. Every
+    /// renewal reads the settings word, so this posts nothing while that stays the same.
+    async fn follow_settings(
+        &self,
+        conn: &Connection,
+        mut copy_read: Option<u32>,
+    ) -> Result<Infallible, Fault> {
+        loop {
+            self.read_settings(conn, &mut copy_read).await?;
+            select(conn.settings_changed.notified(), self.membership.changed(self.number())).await;
+        }
+    }
+
+    /// Reads the server's settings, unless `copy_read` is the serial number of the current copy.
+    async fn read_settings(
+        &self,
+        conn: &Connection,
+        copy_read: &mut Option<u32>,
+    ) -> Result<(), Fault> {
+        let mut copy = None;
+        if *copy_read != Some(conn.settings_word().current) {
+            let stored = settings::load(conn).await?;
+            (*copy_read, copy) = (Some(stored.word.current), Some(stored.settings));
+        }
+        self.membership.learn(conn, copy.as_ref());
+        self.check_membership()?;
+        self.membership.check_format(conn)
+    }
+
+    fn check_membership(&self) -> Result<(), Fault> {
+        self.membership.check(self.number(), &self.address)
+    }
+
+    /// Gets the seat, and serves the workers from it.
+    async fn hold(
+        &self,
+        conn: &Connection,
+        seat: &mut Option<Seat>,
+        resumes: bool,
+        catch_up: &CatchUp,
+    ) -> Result<(), Fault> {
+        // While we have no seat, the failure detector goes on, and may free one.
+        while seat.is_none() && !self.refiller.cache().is_closing() {
+            let retry_at = conn.runtime.next_tick(conn.now(), SCAN_PERIOD);
+            let retry = select(catch_up.proved(), conn.runtime.sleep_until(retry_at));
+            select(pin!(self.refiller.closing(self.number())), retry).await;
+            *seat = self.try_to_join(conn, catch_up).await?;
+        }
+        let kept = seat;
+        let Some(seat) = kept else { return Ok(()) };
+        if resumes {
+            let may_have_left = seat.may_have_left();
+            match seat.resume(conn).await {
+                // Our own CAS has ended the lease, or else the seat was reclaimed with nothing in it.
+                Err(Fault::Fenced) if may_have_left => return Ok(()),
+                outcome => outcome?,
+            }
+        }
+        conn.own_seat.set(Some(seat.index()));
+
+        // If the node's memory went back in time, the clients that it has forgotten may use their
+        // pages for one more validity window. By then they have stopped, or have poisoned the
+        // server.
+        let wait = (VALIDITY_WINDOW + VALIDITY_WINDOW / 20)
+            .saturating_sub(conn.session.server_hello().uptime);
+        seat.renew_until(conn, conn.opened_at + wait).await?;
+        Service::new(self, conn, seat).run().await?;
+        if self.refiller.cache().is_closing() {
+            return seat.release(conn).await;
+        }
+        Err(self.leave_draining(conn, kept.take().expect("we have just served from it")).await)
+    }
+
+    /// Releases an empty seat on a draining server, and says why the session ends. If the release
+    /// fails, the seat is left to a failure detector, which costs us nothing.
+    async fn leave_draining(&self, conn: &Connection, mut seat: Seat) -> Fault {
+        self.shut(&Unusable::Draining.into());
+        seat.release(conn).await.err().unwrap_or(Unusable::Draining.into())
+    }
+
+    /// Takes a seat, unless none is free, the server is draining or has not caught up, or the
+    /// client is closing.
+    async fn try_to_join(
+        &self,
+        conn: &Connection,
+        catch_up: &CatchUp,
+    ) -> Result<Option<Seat>, Fault> {
+        if self.refiller.cache().is_closing() || !catch_up.is_member() {
+            return Ok(None);
+        }
+        // Reading and freeing parcels needs a seat, even on a server that lends nothing.
+        let lends = self.membership.lends(self.number());
+        if !lends && !conn.may_have_parts.get() {
+            self.shut(&Unusable::Draining.into());
+            return Ok(None);
+        }
+        let seat = match Seat::join(conn, &self.membership.name, self.membership.id).await {
+            Err(full @ Fault::Unusable(Unusable::NoSeat(_))) => {
+                self.shut(&full);
+                return Ok(None);
+            }
+            outcome => outcome?,
+        };
+        self.membership.set_lost_since(self.number(), None);
+        // The join read the settings word after it took the seat. If that word says that the server
+        // lends, a removal is yet to read the seats, and will find ours.
+        if conn.settings_word().state() == ServerState::Active || !lends {
+            return Ok(Some(seat));
+        }
+        conn.took(Branch::JoinedTooLate);
+        Err(self.leave_draining(conn, seat).await)
+    }
+
+    fn number(&self) -> usize {
+        self.server.index as usize
+    }
+
+    fn shut(&self, why: &Fault) {
+        if let Fault::Unusable(_) = why {
+            self.prober.give_up();
+        }
+        self.refiller.shut(self.number());
+        self.listener.shut(why);
+    }
+
+    fn lose(&self, seat: &mut Option<Seat>) {
+        if let Some(seat) = seat.take() {
+            self.listener.lease_lost();
+            self.refiller.lose_lease(self.number());
+            self.membership.parcels.queue(self.number()).lose_lease();
+            self.membership.set_lost_since(self.number(), Some(seat.renewed_at()));
+        }
+    }
+}
+
+/// Waits before the next session, by a random amount so that a fleet does not come back as one.
+async fn pause_after(server: &Server, fault: &Fault) {
+    let base = if matches!(fault, Fault::Unusable(_)) { 4 * RECONNECT } else { RECONNECT };
+    let pause = base / 64 * (32 + server.runtime.random(64) as u32);
+    server.runtime.sleep_until(server.runtime.now() + pause).await;
+}

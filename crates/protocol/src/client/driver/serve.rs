@@ -1,0 +1,253 @@
+//! The loop that serves a client's workers from its seat: it carries out the refiller's plans, and
+//! keeps the lease in between.
+
+use std::sync::Arc;
+
+use futures_util::future::select;
+
+use super::Driver;
+use super::search::{Search, Takes};
+use crate::base::timing::TICK;
+use crate::client::cache::{Availability, Plan, Refiller};
+use crate::client::parcels::Queue;
+use crate::client::policy::Backoff;
+use crate::client::transfer::DataPath;
+use crate::lease::Seat;
+use crate::{Branch, Connection, Fault, Instant, RingView};
+
+/// A seat at work under one session.
+pub(super) struct Service<'a> {
+    driver: &'a Driver,
+    refiller: &'a Refiller,
+    parcel_queue: &'a Queue,
+    server: usize,
+    conn: &'a Connection,
+    seat: &'a mut Seat,
+    path: Arc<DataPath>,
+    search: Search,
+    /// Paces the attempts to give while the ring or the ledgers have no room.
+    give_backoff: Backoff,
+    /// The returns that were last collected from the outbox.
+    collected: usize,
+    /// The renewal that workers were last told of, and the one after which we last compacted.
+    announced: Instant,
+    compacted: Instant,
+}
+
+impl<'a> Service<'a> {
+    pub fn new(driver: &'a Driver, conn: &'a Connection, seat: &'a mut Seat) -> Self {
+        Service {
+            refiller: &driver.refiller,
+            parcel_queue: driver.membership.parcels.queue(driver.number()),
+            server: driver.number(),
+            path: DataPath::new(conn),
+            search: Search::default(),
+            give_backoff: Backoff::default(),
+            collected: usize::MAX,
+            announced: Instant::default(),
+            compacted: Instant::default(),
+            driver,
+            conn,
+            seat,
+        }
+    }
+
+    /// Serves until the client closes, or has nothing left on a draining server.
+    pub async fn run(mut self) -> Result<(), Fault> {
+        let conn = self.conn;
+        self.seat.renew(conn).await?;
+        self.driver.prober.path.replace(Some(self.path.clone()));
+        self.driver.listener.opened(self.path.clone());
+        loop {
+            if !self.parcel_queue.is_idle() {
+                self.move_parts().await?;
+            }
+            self.hand_over();
+            if self.refiller.cache().is_closing() || self.is_drained() {
+                break;
+            }
+            self.step().await?;
+        }
+
+        self.seat.wait_list.leave(conn).await?;
+        // A write that is still on its way must land before its page changes hands.
+        self.path.end();
+        let mut backoff = Backoff::default();
+        while !self.path.is_idle() {
+            backoff.fail(conn.now(), conn.runtime.phase(), 1);
+            conn.runtime.sleep_until(backoff.until()).await;
+            self.seat.renew_or_yield(conn).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether the server lends nothing more, and every page that we had of it is back in its ring.
+    fn is_drained(&self) -> bool {
+        self.seat.held() == 0
+            && self.seat.is_finished()
+            && !self.driver.membership.lends(self.server)
+            && !self.conn.may_have_parts.get()
+            && !self.parcel_queue.awaits_root()
+    }
+
+    /// Seals or frees some parts of parcels. Freed pages serve the workers, unless they are many.
+    async fn move_parts(&mut self) -> Result<(), Fault> {
+        self.refiller.expect_reply(self.server, self.conn.now());
+        self.parcel_queue.serve(self.conn, self.seat, self.refiller).await?;
+        let is_batch = self.seat.arrived.len() >= self.conn.layout.geometry.batch as usize;
+        if is_batch || !self.driver.membership.lends(self.server) {
+            self.seat.leaving.append(&mut self.seat.arrived);
+        }
+        Ok(())
+    }
+
+    /// Does the next thing that needs doing, or waits for one.
+    async fn step(&mut self) -> Result<(), Fault> {
+        let conn = self.conn;
+        let plan = self.plan();
+        let is_search = plan.takes > 0 || plan.polls;
+        if plan.leaves {
+            self.seat.wait_list.leave(conn).await?;
+        }
+        let takes = if is_search { self.find(&plan).await? } else { Takes::default() };
+        // A confirmed return may have begun during the search.
+        let takes = if self.refiller.are_takes_paused() { Takes::default() } else { takes };
+
+        let now = conn.now();
+        let give_at =
+            if self.seat.leaving.is_empty() { Instant::NEVER } else { self.give_backoff.until() };
+        // Nobody can prove the pool empty while our lease word says that we have spare pages.
+        let renew_at = match self.seat.has_published_spare() && !plan.has_spare {
+            true => conn.runtime.next_tick(self.seat.renewed_at(), TICK),
+            false => self.seat.renewal_at(conn),
+        };
+        if takes.len() > 0 || now >= give_at {
+            // A commit also renews the lease.
+            self.transact(takes).await?;
+            self.seat.renew_or_yield(conn).await
+        } else if now >= renew_at || !self.seat.is_finished() {
+            // A renewal also finishes the slots.
+            self.seat.renew(conn).await
+        } else if self.compacted != self.seat.renewed_at() {
+            self.compacted = self.seat.renewed_at();
+            self.seat.compact(conn).await
+        } else {
+            // A search has taken time and changed the plan, so we wait only if there was none.
+            if !is_search && !plan.leaves {
+                let wake_at = renew_at.min(give_at);
+                self.refiller.expect_reply(self.server, wake_at);
+                let work = select(self.refiller.work(self.server), self.parcel_queue.work());
+                select(work, conn.runtime.sleep_until(wake_at)).await;
+            }
+            Ok(())
+        }
+    }
+
+    /// The ring, as its counters last showed it.
+    fn ring(&mut self) -> RingView {
+        let (conn, found) = (self.conn, self.search.found(self.conn.now()));
+        RingView {
+            geometry: conn.layout.geometry,
+            depth: self.seat.batches_in_sight(conn) + found,
+            has_found: self.search.has_found_unclaimed(conn.now()),
+            has_shallow_lane: conn.has_shallow_lane(),
+            clients: conn.clients.get(),
+            taken: conn.lanes().iter().fold(0, |sum, lane| lane.head.wrapping_add(sum)),
+            waiting: self.seat.wait_list.view(conn),
+        }
+    }
+
+    /// Gets the refiller's plan, and with it the pages to give.
+    fn plan(&mut self) -> Plan {
+        let ring = self.ring();
+        if ring.depth > 0 {
+            self.refiller.set_availability(self.server, Availability::Unknown);
+        }
+        if ring.is_our_turn() {
+            self.refiller.set_dry(self.server, false);
+        }
+        let (was_empty, leaving) = (self.seat.leaving.is_empty(), &mut self.seat.leaving);
+        let (plan, returns) = self.refiller.plan(self.server, ring, leaving);
+        if returns > 0 {
+            self.collected = returns;
+        }
+        if was_empty && leaving.len() > returns {
+            self.conn.took(Branch::ReserveTrimmed);
+        }
+        self.seat.has_spare = plan.has_spare;
+        plan
+    }
+
+    /// Finds the batches of a plan, and tells the workers if there are none.
+    async fn find(&mut self, plan: &Plan) -> Result<Takes, Fault> {
+        if plan.polls {
+            self.seat.wait_list.poll(self.conn, plan.skips_ahead).await?;
+        }
+        let (takes, mut availability) = self.search.find(self.conn, self.seat, plan).await?;
+        // The sweep leaves our own seat out, so our own returns must not be on their way.
+        let has_returns = takes.len() == 0
+            && (!self.seat.leaving.is_empty() || self.refiller.has_returns(self.server));
+        if has_returns || takes.len() > 0 {
+            availability = Availability::Unknown;
+        }
+        self.refiller.set_availability(self.server, availability);
+        let ring = self.ring();
+        if plan.polls {
+            self.refiller.polled(self.server, ring);
+        }
+        if plan.takes > 0 && takes.len() == 0 {
+            self.refiller.took(self.server, plan.takes, &mut Vec::new(), &mut self.seat.leaving);
+        }
+        // Our own returns come back to us, unless other clients are waiting for them.
+        let has_prospect = ring.is_our_turn() || has_returns && ring.waiting.others == 0;
+        self.refiller.set_dry(self.server, takes.len() == 0 && !has_prospect);
+        Ok(takes)
+    }
+
+    async fn transact(&mut self, takes: Takes) -> Result<(), Fault> {
+        let (conn, batches, leaving) = (self.conn, takes.len(), self.seat.leaving.len());
+        let was_by_ticket = takes.by_ticket > 0;
+        let is_paused = || self.refiller.are_takes_paused();
+        self.seat.transact(conn, takes.by_ticket, takes.skipped, Some(&is_paused)).await?;
+        if leaving > 0 && self.seat.leaving.len() >= leaving {
+            self.give_backoff.fail(conn.now(), conn.runtime.phase(), 1);
+        } else {
+            self.give_backoff.reset();
+        }
+        if batches > 0 && (!self.seat.arrived.is_empty() || !self.search.failed(was_by_ticket)) {
+            self.refiller.took(
+                self.server,
+                batches,
+                &mut self.seat.arrived,
+                &mut self.seat.leaving,
+            );
+        }
+        // The commit has won, so workers need not wait for the last round trip.
+        self.hand_over();
+        self.seat.finish(conn).await
+    }
+
+    /// Passes on to the workers what the seat has achieved: its lease, its takes and its gives.
+    fn hand_over(&mut self) {
+        let (renewed_at, seat) = (self.seat.renewed_at(), &mut *self.seat);
+        if std::mem::replace(&mut self.announced, renewed_at) != renewed_at {
+            self.path.renewed(renewed_at);
+            self.path.answered(self.conn);
+            self.refiller.trim_to_limit(self.server, &mut seat.leaving);
+            self.refiller.renewed(self.server, renewed_at);
+            self.driver.listener.renewed(renewed_at);
+        }
+        self.refiller.expect_reply(self.server, self.conn.now());
+        if seat.leaving.is_empty() {
+            self.refiller
+                .delivered(self.server, if seat.is_finished() { 0 } else { self.collected });
+        }
+        self.refiller.refill(self.server, &mut seat.arrived, &mut seat.leaving);
+    }
+}
+
+impl Drop for Service<'_> {
+    fn drop(&mut self) {
+        self.path.end();
+    }
+}

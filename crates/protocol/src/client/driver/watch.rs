@@ -1,0 +1,28 @@
+//! What every client and every warden does for the others on one server.
+
+use std::convert::Infallible;
+
+use futures_util::future::try_join;
+
+use crate::client::parcels::{GroupWatcher, Role};
+use crate::lease::FailureDetector;
+use crate::{Connection, Fault};
+
+/// The watch over a server's seats and groups. It outlives sessions.
+#[derive(Default)]
+pub(super) struct Watch {
+    pub seats: FailureDetector,
+    groups: GroupWatcher,
+}
+
+impl Watch {
+    /// Begins a session. A client then knows whether a draining server has parts, and so needs a seat.
+    pub async fn begin(&mut self, conn: &Connection) -> Result<(), Fault> {
+        self.groups.begin(conn).await
+    }
+
+    /// Watches, and keeps a client's groups alive, until the session fails.
+    pub async fn run(&mut self, conn: &Connection, role: Role<'_>) -> Result<Infallible, Fault> {
+        try_join(self.seats.run(conn), self.groups.run(conn, role)).await.map(|(never, _)| never)
+    }
+}

@@ -1,0 +1,142 @@
+//! Builds the part of a client that runs on its background thread. The library and the simulator
+//! both use this constructor, so they run the same parts with the same wiring.
+//!
+//! | module | idea |
+//! |---|---|
+//! | `policy` | how many pages a client takes from which server, and when it gives |
+//! | [`cache`] | the reserves and outboxes between the workers and the background thread |
+//! | [`transfer`] | reading and writing the contents of pages |
+//! | [`parcels`] | groups, and the pages that are sealed into them |
+//! | [`store`] | how parcels and streams get pages, and wait for their servers |
+//! | `driver` | one client's whole life on one server |
+
+pub mod cache;
+pub(crate) mod driver;
+pub mod parcels;
+pub(crate) mod policy;
+pub mod store;
+pub mod transfer;
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use self::cache::{Cache, PageListener, Platform, Refiller};
+use self::driver::{AddressListener, Driver, Membership, SessionListener};
+use self::parcels::Parcels;
+use crate::layout::ClientId;
+use crate::{Policy, Runtime, Server};
+
+/// What a client's [`Background`] is built from.
+pub struct ClientConfig {
+    /// The name under which operators see the client.
+    pub name: String,
+    /// Tells the client apart from others of that name.
+    pub id: ClientId,
+    /// The pool file's addresses, by server number. An unused number has an empty address.
+    pub addresses: Vec<String>,
+    /// How the client keeps its reserves.
+    pub policy: Policy,
+    /// The cache that the client's workers use. No other client may have had it.
+    pub cache: Arc<Cache<dyn Platform>>,
+    /// The client's clock and randomness.
+    pub runtime: Rc<dyn Runtime>,
+    /// Hears of the pages that pass between the cache and the servers.
+    pub on_pages: Rc<dyn PageListener>,
+    /// Hears the pool's addresses each time that they change.
+    pub on_addresses: AddressListener,
+}
+
+/// A client's refiller, parcels and membership, and the source of its drivers.
+///
+/// The owner runs [`run_timers`](Self::run_timers) and [`start_drivers`](Self::start_drivers) as
+/// tasks, and calls [`review`](Self::review) whenever the [`Platform`] wakes the background thread.
+#[derive(Clone)]
+pub struct Background {
+    runtime: Rc<dyn Runtime>,
+    refiller: Rc<Refiller>,
+    parcels: Rc<Parcels>,
+    membership: Rc<Membership>,
+}
+
+impl Background {
+    /// Builds a client. It posts no verb until its drivers run.
+    pub fn new(config: ClientConfig) -> Background {
+        let ClientConfig { name, id, addresses, policy, cache, runtime, on_pages, on_addresses } =
+            config;
+        let (phase, seed) = (runtime.phase(), runtime.random(u64::MAX));
+        let refiller = Rc::new(Refiller::new(cache, on_pages, policy, phase, seed));
+        let parcels = Rc::new(Parcels::new(id, refiller.clone(), runtime.clone()));
+        let membership =
+            Membership::new(name, id, addresses, refiller.clone(), parcels.clone(), on_addresses);
+        Background { runtime, refiller, parcels, membership: Rc::new(membership) }
+    }
+
+    /// The client's groups and parcels.
+    pub fn parcels(&self) -> &Rc<Parcels> {
+        &self.parcels
+    }
+
+    /// Gathers the workers' returns, and wakes the drivers that have work.
+    pub fn review(&self) {
+        self.refiller.review();
+    }
+
+    /// Reviews the levels whenever a timer calls for that, until the client is closing.
+    pub async fn run_timers(self) {
+        self.refiller.run(|until| self.runtime.sleep_until(until)).await;
+    }
+
+    /// Calls `start` at once for each server of the pool. The future, which never ends, does the
+    /// same for each server that is added later.
+    pub fn start_drivers<F: Fn(UndrivenServer)>(
+        self,
+        start: F,
+    ) -> impl Future<Output = ()> + use<F> {
+        let membership = self.membership.clone();
+        let start_all = move || {
+            while let Some((number, address)) = self.membership.take_undriven() {
+                start(UndrivenServer { number, address, client: self.clone() });
+            }
+        };
+        start_all();
+        async move {
+            loop {
+                membership.undriven().await;
+                start_all();
+            }
+        }
+    }
+
+    /// Waits until the client should read the keys in its pool file again: when it first meets a
+    /// server, when an operator asks, and when a node refuses its keys.
+    pub fn keys_wanted(&self) -> impl Future<Output = ()> + Unpin {
+        self.membership.keys_wanted()
+    }
+}
+
+/// A server of the pool for which the client has no driver yet.
+pub struct UndrivenServer {
+    number: usize,
+    address: String,
+    client: Background,
+}
+
+impl UndrivenServer {
+    /// The server's number in the pool.
+    pub fn number(&self) -> usize {
+        self.number
+    }
+
+    /// Serves the workers from this server until the client has closed or is evicted, or until the
+    /// server is removed. Dropping the future is a crash.
+    pub async fn drive(self, server: Server, listener: Rc<dyn SessionListener>) {
+        let Background { refiller, membership, .. } = self.client;
+        let (address, prober) = (self.address, Default::default());
+        Driver { server, address, membership, refiller, listener, prober }.run().await;
+    }
+
+    /// Makes the client do without this server.
+    pub fn decline(self) {
+        self.client.membership.decline(self.number);
+    }
+}

@@ -1,0 +1,356 @@
+//! A client's calls on groups and parcels. They run beside its drivers, on the drivers' sessions.
+//!
+//! No move involves two servers, so a parcel of several parts is sealed from the leaves to the root
+//! and freed in the same order. The root is what makes a parcel exist. If a client dies on the way,
+//! the parts that it leaves are the group's like any others, until a warden finds that they have no root.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join_all, select};
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use super::entries::read_each;
+use super::groups::{Groups, Listing};
+use super::manifest::{LEVELS_MAX, Remote, read_parts};
+use super::member::Member;
+use super::queue::{Outcome, Queue, Request, Work};
+use super::sessions::{READS_MAX, Sessions};
+use super::{Failure, ParcelError, ParcelRef};
+use crate::base::timing::TICK;
+use crate::client::cache::{Handle, Refiller, Refusal, SERVERS_MAX};
+use crate::layout::{ClientId, Link, Origin, Part, ServerState};
+use crate::settings::Settings;
+use crate::{Branch, Connection, Instant, Runtime};
+
+/// The longest time for which a group can be kept after its last member has stopped.
+pub const KEEP_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// The first pause before a move is tried again. It doubles up to a tick.
+const RETRY: Duration = Duration::from_millis(1);
+
+/// The most parts that one call has waiting for the drivers. That fills the commits of eight servers.
+const WINDOW: usize = 256;
+
+/// One client's groups and parcels. All of its drivers share this.
+pub struct Parcels {
+    id: ClientId,
+    refiller: Rc<Refiller>,
+    runtime: Rc<dyn Runtime>,
+    sessions: Rc<Sessions>,
+    queues: [Queue; SERVERS_MAX],
+    pub(crate) groups: Groups,
+}
+
+impl std::fmt::Debug for Parcels {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.debug_struct("Parcels").finish_non_exhaustive()
+    }
+}
+
+/// The calls of the client's runtime.
+impl Parcels {
+    /// For the client that has this refiller.
+    pub(crate) fn new(id: ClientId, refiller: Rc<Refiller>, runtime: Rc<dyn Runtime>) -> Parcels {
+        let sessions = Rc::new(Sessions::new(refiller.clone(), runtime.clone()));
+        let (groups, queues) = (Groups::new(sessions.clone()), Default::default());
+        Parcels { id, refiller, runtime, sessions, queues, groups }
+    }
+
+    /// Joins a group, or creates it, on every server that answers. The others follow when they do.
+    /// The name has 1 to 64 bytes and no control character, and `keep` is at most [`KEEP_MAX`].
+    ///
+    /// # Errors
+    ///
+    /// No server answers, or none that answers has room for another group.
+    pub async fn join(&self, name: &str, keep: Duration) -> Result<Rc<Member>, Failure> {
+        self.groups.join(name, keep).await
+    }
+
+    /// Seals pages that workers held into a parcel of `len` bytes, which just needs them all. No
+    /// write to them may be outstanding. The key has at most [`Part::KEY_LEN_MAX`] bytes.
+    ///
+    /// # Errors
+    ///
+    /// The pages are then on their way back to the ring. If a server fell silent, a lease was lost
+    /// or the deadline passed, some may stay with the group, and the whole parcel may exist after all.
+    pub async fn seal(
+        &self,
+        member: &Member,
+        key: &[u8],
+        (pages, len): (&[Handle], u64),
+        until: Instant,
+    ) -> Result<ParcelRef, Failure> {
+        let nonce = self.runtime.random(u64::MAX);
+        let mut level = self.cut_into_parts(pages, Part::new(nonce, len, &[])).await;
+        if level.is_empty() {
+            level.push((self.lease_of_lender()?, Part::new(nonce, len, &[])));
+        }
+        if let Err(failure) = self.admit(member, &level, until).await {
+            level.iter().for_each(|(lease, part)| self.refiller.take_back(*lease, &part.pages));
+            return Err(failure);
+        }
+
+        // Each level's first part has the lease of the first part below it, and so has the root.
+        let (sealer, server) = (self.id, Handle::server_of(level[0].0));
+        let _seat = self.queue(server).await_root();
+        let origin = |format_id| Origin { sealer, server: server as u8, format_id };
+        let origin = member.format_of(server).map(origin);
+        let mut sealed = Vec::new();
+        loop {
+            match &mut level[..] {
+                [(_, root)] => root.key = Some(key.to_vec()),
+                parts => parts.iter_mut().for_each(|(_, part)| part.origin = origin),
+            }
+            let leases: Vec<u32> = level.iter().map(|(lease, _)| *lease).collect();
+            // After one failure, the parts that have not been begun only return their pages.
+            let failed = Cell::new(None);
+            let seals = stream::iter(level).map(async |(lease, part)| {
+                if let Some(failure) = failed.get() {
+                    self.refiller.take_back(lease, &part.pages);
+                    return Err(failure);
+                }
+                let outcome = self.seal_part(member, lease, part, until).await;
+                outcome.inspect_err(|&failure| failed.set(Some(failure)))
+            });
+            let outcomes: Vec<_> = seals.buffered(WINDOW).collect().await;
+            sealed.extend(outcomes.iter().flatten());
+            let links: Vec<Link> = match outcomes.into_iter().collect::<Result<Vec<_>, _>>() {
+                Ok(parts) => parts.into_iter().map(|(_, link)| link).collect(),
+                // A root whose commit is in doubt must not turn up without its parts.
+                Err(failure) if leases.len() == 1 && !matches!(failure, Failure::Parcel(_)) => {
+                    return Err(failure);
+                }
+                Err(failure) => {
+                    self.runtime.report(crate::Event::Took(Branch::SealRolledBack));
+                    _ = self.free_parts(sealed, until).await;
+                    return Err(failure);
+                }
+            };
+            if let [root] = links[..] {
+                return Ok(ParcelRef { root, nonce, len });
+            }
+            // A part of links goes to a server that the parcel depends on anyway.
+            let parents = links.chunks(Part::LINKS_MAX).zip(leases.chunks(Part::LINKS_MAX));
+            level = parents.map(|(links, at)| (at[0], Part::new(nonce, len, links))).collect();
+        }
+    }
+
+    /// Frees parcels. One that is gone already counts as freed.
+    ///
+    /// # Errors
+    ///
+    /// Some of the parcels may then be partly freed. Calling this again finishes the job.
+    pub async fn free(&self, references: &[ParcelRef], until: Instant) -> Result<(), Failure> {
+        self.free_trees(references, LEVELS_MAX, until).await
+    }
+
+    /// Lists a group's parcels, in the order of their keys.
+    ///
+    /// # Errors
+    ///
+    /// A server is silent, or the group has ended on one.
+    pub async fn list(&self, member: &Member) -> Result<Listing, Failure> {
+        self.groups.list(member).await
+    }
+
+    /// Ends a group for all its members, and gives its pages back.
+    ///
+    /// # Errors
+    ///
+    /// A server is silent. The group has then ended on the others.
+    pub async fn close(&self, member: &Member) -> Result<(), Failure> {
+        self.groups.close(member).await
+    }
+
+    /// Whether the pool has no server of this number or has drained it, as [`Remote::is_absent`] asks.
+    ///
+    /// # Errors
+    ///
+    /// A server that might know is silent.
+    pub async fn is_absent(&self, server: usize) -> Result<bool, Failure> {
+        self.sessions.is_absent(server).await
+    }
+}
+
+/// The calls of the drivers and of their membership.
+impl Parcels {
+    /// Hears the pool's settings, and its addresses by server number.
+    pub(crate) fn follow(&self, settings: &Settings, addresses: &[String]) {
+        self.sessions.follow(settings, addresses);
+    }
+
+    /// Hears that a session has begun or ended.
+    pub(crate) fn set_session(&self, server: usize, conn: Option<Rc<Connection>>) {
+        self.sessions.set(server, conn);
+    }
+
+    /// The session of a server's driver, while it has one.
+    pub(crate) fn conn(&self, server: usize) -> Option<Rc<Connection>> {
+        self.sessions.conn(server)
+    }
+
+    pub(crate) fn queue(&self, server: usize) -> &Queue {
+        &self.queues[server]
+    }
+}
+
+impl Parcels {
+    /// The lease on some server that lends pages, for a parcel that has none.
+    fn lease_of_lender(&self) -> Result<u32, Failure> {
+        let (cache, now) = (self.refiller.cache(), self.runtime.now());
+        let lends = |&at: &usize| {
+            let is_active =
+                |conn: Rc<Connection>| conn.settings_word().state() == ServerState::Active;
+            cache.is_valid(at, now) && self.conn(at).is_some_and(is_active)
+        };
+        let leases: Vec<_> =
+            self.sessions.pool().filter(lends).filter_map(|at| cache.lease(at)).collect();
+        if leases.is_empty() {
+            let all = self.sessions.pool().fold(0, |set, server| set | 1 << server);
+            return Err(Failure::Refused(Refusal::Unreachable(all)));
+        }
+        Ok(leases[self.runtime.random(leases.len() as u64) as usize])
+    }
+
+    /// Cuts a parcel's pages into copies of `empty`, each with the pages of one lease.
+    async fn cut_into_parts(&self, pages: &[Handle], empty: Part) -> Vec<(u32, Part)> {
+        let (mut parts, mut newest) = (Vec::<(u32, Part)>::new(), [None::<usize>; SERVERS_MAX]);
+        for (position, page) in (0..).zip(pages) {
+            let open = newest[page.server()].map(|at| &mut parts[at]);
+            let open = open.filter(|(lease, _)| *lease == page.lease());
+            if !open.is_some_and(|(_, part)| part.push(position, page.index())) {
+                let mut part = empty.clone();
+                part.push(position, page.index());
+                newest[page.server()] = Some(parts.len());
+                parts.push((page.lease(), part));
+                if parts.len() % WINDOW == 0 {
+                    self.runtime.yield_now().await;
+                }
+            }
+        }
+        parts
+    }
+
+    /// Checks that the group has room for these parts, and an entry on each of their servers.
+    async fn admit(
+        &self,
+        member: &Member,
+        parts: &[(u32, Part)],
+        until: Instant,
+    ) -> Result<(), Failure> {
+        self.check_limit(member, parts.iter().map(|(_, part)| part.pages.len()).sum()).await?;
+        for server in BTreeSet::from_iter(parts.iter().map(|(at, _)| Handle::server_of(*at))) {
+            self.groups.entry(member, server, until - self.runtime.now()).await?;
+        }
+        Ok(())
+    }
+
+    /// A group counts as one holder, under its own name. Seals that race may all pass this check.
+    async fn check_limit(&self, member: &Member, pages: usize) -> Result<(), Failure> {
+        let Some(limit) = self.sessions.settings().limit_of(&member.name) else { return Ok(()) };
+        let counts = self.sessions.pool().map(async |server| {
+            let conn = self.conn(server)?;
+            Some(read_each(&conn, &[member.entry_on(&conn)?]).await.ok()?[0].pages())
+        });
+        let held = join_all(counts).await.into_iter().flatten().fold(0, u64::saturating_add);
+        match held.saturating_add(pages as u64) > limit {
+            true => Err(ParcelError::OverLimit.into()),
+            false => Ok(()),
+        }
+    }
+
+    /// Gives the part's format and link. Otherwise its pages are returned, or are in doubt.
+    async fn seal_part(
+        &self,
+        member: &Member,
+        lease: u32,
+        part: Part,
+        until: Instant,
+    ) -> Result<(u64, Link), Failure> {
+        let server = Handle::server_of(lease);
+        let group = self.groups.entry(member, server, until - self.runtime.now()).await;
+        let group = group.inspect_err(|_| self.refiller.take_back(lease, &part.pages))?;
+        match self.request(server, Work::Seal { lease, group, part }, until).await {
+            Ok(Outcome::Sealed { format_id, link }) => Ok((format_id, link)),
+            Ok(_) => unreachable!("a seal ends as sealed, or fails"),
+            Err(Failure::Parcel(ParcelError::GroupEnded { .. })) => {
+                Err(member.ended(server).into())
+            }
+            Err(failure) => Err(failure),
+        }
+    }
+
+    /// Frees parts, each after the parts that it links to. Only a few hundred are in hand at a time.
+    async fn free_trees(
+        &self,
+        tops: &[ParcelRef],
+        levels: usize,
+        until: Instant,
+    ) -> Result<(), Failure> {
+        for tops in tops.chunks(READS_MAX) {
+            if levels == 0 {
+                return Err(ParcelError::Corrupt { server: tops[0].root.server.into() }.into());
+            }
+            // The READ compares nonces, so a stale reference claims no slot of another parcel.
+            let found = read_parts(&*self.sessions, tops).await?.into_iter();
+            let found = found.filter(|at| !matches!(at, Err(ParcelError::Gone)));
+            let found = found.collect::<Result<Vec<_>, _>>()?;
+            let below = BTreeSet::from_iter(found.iter().flat_map(|at| at.linked()));
+            Box::pin(self.free_trees(&Vec::from_iter(below), levels - 1, until)).await?;
+            let parts = BTreeSet::from_iter(found.iter().map(|at| (at.layout.format_id, at.link)));
+            self.free_parts(parts.into_iter().collect(), until).await?;
+        }
+        Ok(())
+    }
+
+    async fn free_parts(&self, mut parts: Vec<(u64, Link)>, until: Instant) -> Result<(), Failure> {
+        // Each server has its own window, so a silent server keeps no other from freeing its parts.
+        parts.sort_unstable_by_key(|(_, link)| *link);
+        let servers =
+            parts.chunk_by(|(_, one), (_, other)| one.server == other.server).map(|parts| {
+                stream::iter(parts).map(Ok).try_for_each_concurrent(
+                    WINDOW,
+                    async |&(format_id, link)| {
+                        self.request(link.server.into(), Work::Free { format_id, link }, until)
+                            .await
+                            .map(drop)
+                    },
+                )
+            });
+        join_all(servers).await.into_iter().collect()
+    }
+
+    /// Has a server's driver do some work, and asks again for as long as the answer is "not yet".
+    async fn request(&self, server: usize, work: Work, until: Instant) -> Result<Outcome, Failure> {
+        let (request, queue, cache) =
+            (Request::new(work), self.queue(server), self.refiller.cache());
+        let mut pause = RETRY;
+        queue.push(&request);
+        loop {
+            let look_at = self.runtime.now() + TICK;
+            select(request.done.notified(), pin!(self.runtime.sleep_until(look_at))).await;
+            match request.outcome.take() {
+                Some(Outcome::Failed(failure)) => return Err(failure),
+                Some(Outcome::NotYet) => {
+                    self.runtime.sleep_until(self.runtime.now() + pause).await;
+                    pause = TICK.min(2 * pause);
+                    queue.push(&request);
+                }
+                Some(outcome) => return Ok(outcome),
+                None => {}
+            }
+            let failure = match self.runtime.now() >= until {
+                _ if cache.is_closing() => Failure::Refused(Refusal::Closed),
+                true if cache.is_valid(server, self.runtime.now()) => Failure::TimedOut,
+                true => Failure::unreachable(server),
+                false => continue,
+            };
+            queue.abandon(&request, &self.refiller);
+            return Err(failure);
+        }
+    }
+}

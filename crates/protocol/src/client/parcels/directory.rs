@@ -1,0 +1,292 @@
+//! Finding and creating the entries of one name on one server.
+//!
+//! The entries form levels, each as large as all before it. A name's hash picks one bucket in each
+//! level, and the name's entries lie in those buckets. A creator opens the next level when its
+//! buckets are getting full. So a lookup reads a few buckets however many groups there are, and a
+//! watcher reads few entries while there are few groups.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use keelring_verbs::WorkList;
+
+use super::entries::{Change, Entry, update};
+use crate::base::timing::{WRITE_AGE_MAX, with_drift};
+use crate::connection::CasOp;
+use crate::layout::{
+    EntryId, GROUP_NAME_LEN, GroupRecord, GroupState, GroupWord, RECORD_LEN, checksum,
+};
+use crate::{Branch, Connection, Fault};
+
+/// The entries in a bucket, and in the first level.
+const BUCKET: u32 = 32;
+
+/// For how many of its own round trips a joiner waits for another client that has claimed an entry.
+const CREATION_ROUND_TRIPS: u32 = 4;
+
+/// How much longer it waits if that entry has the very name that it wants.
+const NAMESAKE_WAIT: Duration = Duration::from_millis(500);
+
+/// The longest pause between two attempts to create a group.
+const RETRY: Duration = Duration::from_millis(4);
+
+/// An entry that has the name which was looked for.
+#[derive(Clone, Debug)]
+pub(super) struct Namesake {
+    pub entry: Entry,
+    pub record: GroupRecord,
+    /// The words from which `record` was read.
+    words: Vec<u64>,
+}
+
+impl Namesake {
+    pub fn is_live(&self) -> bool {
+        self.entry.word.state == GroupState::Live
+    }
+
+    /// Adds the tokens of `record` that this entry lacks, and says whether the entry was live after
+    /// that. A CAS that loses has met another member's. A crash leaves a record that lacks some
+    /// tokens, which the next member adds.
+    pub async fn link(&self, conn: &Connection, record: &GroupRecord) -> Result<bool, Fault> {
+        let (id, mut work) = (self.entry.id(), WorkList::labelled("group.link"));
+        for (server, token) in record.tokens().filter(|(at, _)| self.record.0[*at].is_none()) {
+            let address = conn.layout.group_record(id.entry) + 8 * server as u64;
+            work.cas(address, self.words[server], token.word(id));
+        }
+        work.fence();
+        let word = work.read_word(conn.layout.group_word(id.entry));
+        Ok(GroupWord::from_word(conn.post(work).await?.word(word)).is(id, GroupState::Live))
+    }
+}
+
+/// What a lookup has found in a name's buckets.
+pub(super) struct Lookup {
+    /// The entries of this name that are being created, are live or are ending.
+    pub namesakes: Vec<Namesake>,
+    /// The entries that are free, or are claimed but have no name yet. The best comes first.
+    vacant: Vec<Entry>,
+    /// Whether the buckets are so full that creators of other names would compete for entries.
+    is_crowded: bool,
+    /// How many entries were open.
+    opened: u32,
+}
+
+/// A name's bucket in each of the levels that make up the first `opened` entries. The newest level
+/// has the most room, and comes first.
+fn buckets(hash: u32, opened: u32) -> Vec<Range<u32>> {
+    let (mut buckets, mut start) = (Vec::new(), 0);
+    while start < opened {
+        let end = end_of_level(start).min(opened);
+        let first = start + hash % (end - start).div_ceil(BUCKET) * BUCKET;
+        buckets.insert(0, first..end.min(first + BUCKET));
+        start = end;
+    }
+    buckets
+}
+
+fn end_of_level(start: u32) -> u32 {
+    BUCKET.max(2 * start)
+}
+
+/// Reads a name's buckets, and the records of its entries.
+pub(super) async fn look_up(conn: &Connection, name: &str) -> Result<Lookup, Fault> {
+    let (layout, hash) = (&conn.layout, checksum([], name.as_bytes()));
+    let (opened, buckets, words, names, replies) = loop {
+        let (opened, mut work) = (conn.groups_used(), WorkList::labelled("group.read"));
+        let buckets = buckets(hash, opened);
+        let read_words =
+            |at: &Range<u32>| work.read(layout.group_word(at.start as u16), 16 * at.len());
+        let words: Vec<_> = buckets.iter().map(read_words).collect();
+        // An entry that was live when its word was read had its name by then.
+        work.fence();
+        let read_names = |at: &Range<u32>| {
+            work.read(layout.group_name(at.start as u16), GROUP_NAME_LEN * at.len())
+        };
+        let names: Vec<_> = buckets.iter().map(read_names).collect();
+        let replies = conn.post_and_read_counters(work).await?;
+        if conn.groups_used() == opened {
+            break (opened, buckets, words, names, replies);
+        }
+    };
+
+    let (mut named, mut vacant) = (Vec::new(), Vec::new());
+    for ((bucket, words), names) in buckets.iter().zip(words).zip(names) {
+        let words: Vec<u64> = replies.words(words).collect();
+        let entries = Entry::from_words(bucket.start as u16, &words);
+        let mut entries: Vec<_> =
+            entries.zip(replies.bytes(names).chunks(GROUP_NAME_LEN)).collect();
+        // Creators of one name pick the same entry, and those of different names seldom do.
+        entries.rotate_left((hash >> 16) as usize % bucket.len());
+        for (entry, bytes) in entries {
+            match (entry.word.state, || layout.decode_group_name(entry.id(), bytes)) {
+                (GroupState::Quarantined, _) => {}
+                (GroupState::Free, _) => vacant.push(entry),
+                (GroupState::Creating, found) if found().is_none() => vacant.push(entry),
+                (_, found) => named.extend((found().as_deref() == Some(name)).then_some(entry)),
+            }
+        }
+    }
+    let is_crowded = vacant.len() <= buckets.iter().map(Range::len).sum::<usize>() / 4;
+    Ok(Lookup { namesakes: read_records(conn, &named).await?, vacant, is_crowded, opened })
+}
+
+pub(super) async fn read_records(
+    conn: &Connection,
+    entries: &[Entry],
+) -> Result<Vec<Namesake>, Fault> {
+    if entries.is_empty() {
+        return Ok(Vec::new());
+    }
+    let (layout, mut work) = (&conn.layout, WorkList::labelled("group.read"));
+    let records: Vec<_> =
+        entries.iter().map(|at| work.read(layout.group_record(at.number), RECORD_LEN)).collect();
+    // If an entry is still in the same life afterwards, then no word that we have read is of a later
+    // life. So a CAS of ours that lands late cannot overwrite a later group's record.
+    work.fence();
+    let words: Vec<_> =
+        entries.iter().map(|at| work.read_word(layout.group_word(at.number))).collect();
+    let replies = conn.post(work).await?;
+    let namesake = |((before, record), word): ((&Entry, _), _)| {
+        let entry = Entry { word: GroupWord::from_word(replies.word(word)), ..*before };
+        let is_named = entry.word.may_have_parts() || entry.word.state == GroupState::Creating;
+        let words: Vec<u64> = replies.words(record).collect();
+        let record = GroupRecord::from_words(&words, entry.id());
+        (entry.id() == before.id() && is_named).then_some(Namesake { entry, record, words })
+    };
+    Ok(entries.iter().zip(records).zip(words).filter_map(namesake).collect())
+}
+
+/// An entry's word at the start of its quarantine. Its creator may post the WRITE of its name for a
+/// while after its claim, and the quarantine must not begin before that.
+pub(super) fn quarantined(conn: &Connection, word: GroupWord) -> GroupWord {
+    let time = conn.layout.geometry.quarantine + with_drift(WRITE_AGE_MAX);
+    word.becoming(GroupState::Quarantined, time)
+}
+
+/// The live entry to take among those that `will_do`. An entry that belongs to a group comes before
+/// an entry with an empty record, which a member leaves while it cannot reach its own group. To take
+/// the empty entry would start a second group beside the first, and those two could never become one.
+pub(super) fn choose<'a>(
+    namesakes: impl IntoIterator<Item = &'a Namesake>,
+    will_do: impl Fn(&Namesake) -> bool,
+) -> Option<&'a Namesake> {
+    let fit = namesakes.into_iter().filter(|at| at.is_live() && will_do(at));
+    fit.min_by_key(|at| at.record.is_empty())
+}
+
+/// Finds a live entry of this name that `will_do`, or creates one that has so much `time`. `None`
+/// means that the name's buckets are full.
+pub(super) async fn find_or_create(
+    conn: &Connection,
+    name: &str,
+    time: Duration,
+    will_do: impl Fn(&Namesake) -> bool,
+) -> Result<Option<Namesake>, Fault> {
+    let mut waiting_since = conn.now();
+    loop {
+        let posted_at = conn.now();
+        let Lookup { namesakes, vacant, is_crowded, opened } = look_up(conn, name).await?;
+        if let Some(found) = choose(&namesakes, &will_do) {
+            return Ok(Some(found.clone()));
+        }
+        let (waited, wait) =
+            (posted_at - waiting_since, RETRY + CREATION_ROUND_TRIPS * (conn.now() - posted_at));
+        let is_creating = |at: &Entry| at.word.state == GroupState::Creating;
+        if waited < wait && vacant.first().is_some_and(is_creating)
+            || waited < wait + NAMESAKE_WAIT && namesakes.iter().any(|at| is_creating(&at.entry))
+        {
+            // Somebody may be creating this very group.
+        } else if is_crowded && opened < conn.layout.groups {
+            let (address, to) = (conn.layout.groups_used(), end_of_level(opened));
+            let (from, to) = (opened.into(), to.min(conn.layout.groups).into());
+            conn.cas_all(&[CasOp { step: "group.claim", address, from, to }]).await?;
+            continue;
+        } else if let Some(free) = vacant.iter().find(|at| at.word.state == GroupState::Free) {
+            if create(conn, *free, name, time, &will_do).await? {
+                continue;
+            }
+            conn.took(Branch::CreationRaceLost);
+            waiting_since = conn.now();
+        } else {
+            return Ok(None);
+        }
+        conn.sleep(RETRY / 64 * (1 + conn.pick(64) as u32)).await;
+    }
+}
+
+/// Tries to make a free entry live, with an empty record. A crash here leaves a word that stands
+/// still, and the watchers put the entry in quarantine.
+async fn create(
+    conn: &Connection,
+    free: Entry,
+    name: &str,
+    time: Duration,
+    will_do: impl Fn(&Namesake) -> bool,
+) -> Result<bool, Fault> {
+    let layout = &conn.layout;
+    let word = free.word.becoming(GroupState::Creating, layout.geometry.lease);
+    let (id, claimed_at): (EntryId, _) = (Entry { word, ..free }.id(), conn.now());
+    let claim = Change { step: "group.claim", entry: free, to: word };
+    if !claim.make(conn).await? || conn.now() > claimed_at + WRITE_AGE_MAX {
+        return Ok(false);
+    }
+    let mut work = WorkList::labelled("group.name");
+    work.write(layout.group_name(id.entry), &layout.encode_group_name(id, name));
+    work.faa(layout.group_pages(id.entry), free.count.wrapping_neg() as u64);
+    conn.post(work).await?;
+
+    // Each creator looks the name up after it has written its own. So of two that want the same
+    // name, at least one sees the other, and goes on only if it can stop that other.
+    let mut is_alone = true;
+    for rival in look_up(conn, name).await?.namesakes {
+        if is_alone && rival.entry.number != id.entry {
+            let (entry, to) = (rival.entry, quarantined(conn, rival.entry.word));
+            is_alone = match entry.word.state {
+                GroupState::Creating => {
+                    Change { step: "group.create", entry, to }.make(conn).await?
+                }
+                _ => !(rival.is_live() && will_do(&rival)),
+            };
+        }
+    }
+    let conclude = |word: GroupWord| match is_alone {
+        true => word.becoming(GroupState::Live, time),
+        false => quarantined(conn, word),
+    };
+    let ours = update(conn, "group.create", (&[id], GroupState::Creating), conclude).await?;
+    Ok(is_alone && !ours.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::{Geometry, Layout};
+
+    #[test]
+    fn an_entry_of_a_group_is_chosen_before_an_empty_entry_wherever_it_lies() {
+        let word = GroupWord::from_word(0).becoming(GroupState::Live, NAMESAKE_WAIT);
+        let [empty, mut linked] = [0, 1].map(|number| Namesake {
+            entry: Entry { number, word, count: 0 },
+            record: GroupRecord::default(),
+            words: Vec::new(),
+        });
+        linked.record.0[0] = Some(Layout::new(Geometry::new(64), 7).token(linked.entry.id()));
+        for namesakes in [[&empty, &linked], [&linked, &empty]] {
+            assert_eq!(choose(namesakes, |_| true).unwrap().entry.number, 1);
+            assert_eq!(choose(namesakes, |at| at.record.is_empty()).unwrap().entry.number, 0);
+        }
+    }
+
+    #[test]
+    fn a_name_keeps_its_buckets_as_levels_open_and_every_entry_is_in_some_bucket() {
+        for entries in [1, 33, 1_088, 16_384] {
+            let mut is_reached = vec![false; entries as usize];
+            for hash in 0..256 {
+                let all = buckets(hash, entries);
+                assert!(all.len() <= 10 && all.ends_with(&buckets(hash, entries.min(64))));
+                all.into_iter().flatten().for_each(|at| is_reached[at as usize] = true);
+            }
+            assert!(!is_reached.contains(&false));
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Giving back the pages of groups that have ended. Any number of clients may do that at once, and
+//! whoever dies on the way is replaced by the next watcher.
+//!
+//! The work is done under a reclaimer's short lease, which a client that is far from the server
+//! cannot keep against a near one. So a far client first leaves the work to the others, and a client
+//! that has lost that lease stops.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::future::select;
+
+use super::directory::look_up;
+use super::entries::{Change, read_each, still_in, update};
+use super::moves::{self, Freed, parts_per_commit};
+use crate::base::timing::{LEASE_ROUND_TRIPS, RECLAIMER_LEASE, SCAN_PERIOD, TICK};
+use crate::layout::{EntryId, GroupState, GroupWord, SlotState};
+use crate::lease::Seat;
+use crate::ring::{SlotRef, closed_claims};
+use crate::{Branch, Connection, Fault, Unusable};
+
+/// The first pause before another look at the work of others. It doubles up to a tick.
+const RETRY: Duration = Duration::from_millis(2);
+
+/// For how long an entry rests after its group's end. No WRITE can still hit the entry, since its
+/// creator made it live only after the WRITE of the name. The rest keeps its generation from wrapping.
+const REST: Duration = Duration::from_secs(1);
+
+/// For how long a client with this round trip leaves the work to nearer ones.
+pub(super) fn handicap(round_trip: Duration) -> Duration {
+    match LEASE_ROUND_TRIPS * round_trip <= RECLAIMER_LEASE {
+        true => Duration::ZERO,
+        false => 2 * SCAN_PERIOD + 2 * round_trip,
+    }
+}
+
+/// The word with which somebody begins, or goes on, to give a group's pages back.
+pub(super) fn ending(word: GroupWord) -> GroupWord {
+    word.becoming(GroupState::Ending, RECLAIMER_LEASE)
+}
+
+/// The word of a group that has ended, and whose pages any watcher may give back at once.
+pub(super) fn ended(word: GroupWord) -> GroupWord {
+    word.becoming(GroupState::Ending, Duration::ZERO)
+}
+
+/// Ends every group of a name on one server, as an operator may, and waits until the pages are back.
+/// Says whether there was any. A member that finds its group ended on one server extends it to no other.
+///
+/// # Errors
+///
+/// The session has failed. The group may then have ended or not.
+pub async fn end_group(conn: &Connection, name: &str) -> Result<bool, Fault> {
+    let mut namesakes = look_up(conn, name).await?.namesakes;
+    namesakes.retain(|at| at.entry.word.may_have_parts());
+    for at in &namesakes {
+        end(conn, at.entry.id()).await?;
+    }
+    Ok(!namesakes.is_empty())
+}
+
+/// Ends a group on one server, and waits until its pages are back. A crash leaves that to a watcher.
+pub(crate) async fn end(conn: &Connection, id: EntryId) -> Result<(), Fault> {
+    let (mut pause, mut seen) = (RETRY, (None, conn.now()));
+    loop {
+        let posted_at = conn.now();
+        let entry = read_each(conn, &[id]).await?[0];
+        let (word, handicap) = (entry.word, handicap(conn.now() - posted_at));
+        if seen.0 != Some(word) {
+            seen = (Some(word), conn.now());
+        }
+        let is_live = word.is(id, GroupState::Live);
+        let wait = handicap + if is_live { Duration::ZERO } else { word.time_left() };
+        if !is_live && !word.is(id, GroupState::Ending) {
+            return Ok(());
+        } else if conn.now() - seen.1 >= wait && (!is_live || wait.is_zero()) {
+            if (Change { step: "group.end", entry, to: ending(word) }).make(conn).await? {
+                give_back(conn, vec![id]).await?;
+            }
+        } else if is_live {
+            Change { step: "group.end", entry, to: ended(word) }.make(conn).await?;
+        } else {
+            conn.sleep(pause).await;
+            pause = TICK.min(2 * pause);
+        }
+    }
+}
+
+/// Frees every part of some groups that are ENDING, and then lets their entries rest. It gives up if
+/// its seat is reclaimed.
+pub(super) async fn give_back(conn: &Connection, ids: Vec<EntryId>) -> Result<(), Fault> {
+    // Renewing the words keeps other watchers from doing the same work. Nothing else depends on it.
+    let renewing = async {
+        loop {
+            conn.sleep(TICK).await;
+            update(conn, "group.end", (&ids, GroupState::Ending), ending).await?;
+        }
+    };
+    match select(pin!(free_parts(conn, &ids)), pin!(renewing)).await.factor_first().0 {
+        Err(Fault::Fenced) => Ok(()),
+        outcome => outcome,
+    }
+}
+
+/// Ends when the groups have no part and can get none, or when somebody else has seen to that.
+async fn free_parts(conn: &Connection, ids: &[EntryId]) -> Result<(), Fault> {
+    // A sealer that claims a slot after this READ finds its group ended, and commits nothing.
+    let mut left = conn.read_slots("group.read", conn.layout.table()).await?;
+    // Had we been slow, an entry might belong to another group by now, and its parts with it.
+    let ending = still_in(conn, GroupState::Ending, ids).await?;
+    let mut ids: Vec<_> = ending.iter().map(|entry| entry.id()).collect();
+    let entries: BTreeSet<u16> = ids.iter().map(|id| id.entry).collect();
+    left.retain(|at| at.word.state != SlotState::Empty && entries.contains(&at.word.stamp.group()));
+
+    let mut pause = RETRY;
+    loop {
+        let (sealing, mut sealed): (Vec<_>, Vec<_>) =
+            left.into_iter().partition(|at| at.word.is_filling());
+        let is_abandoned = closed_claims(conn, &sealing).await?;
+        if !sealing.is_empty() {
+            conn.took(Branch::EndWaitedForSeal);
+        }
+        free_from_own_seat(conn, &mut sealed).await?;
+
+        // A slot that is still FILLING after its generation was closed will never have a part.
+        left = read_again(conn, &[sealing, sealed].concat()).await?;
+        left.retain(|at| !is_abandoned.contains(at));
+        let waiting: BTreeSet<u16> = left.iter().map(|at| at.word.stamp.group()).collect();
+        let done: Vec<_> = ids.extract_if(.., |id| !waiting.contains(&id.entry)).collect();
+        let resting = |word: GroupWord| word.becoming(GroupState::Quarantined, REST);
+        update(conn, "group.end", (&done, GroupState::Ending), resting).await?;
+        if ids.is_empty() {
+            return Ok(());
+        }
+        conn.sleep(pause).await;
+        pause = TICK.min(2 * pause);
+    }
+}
+
+/// Moves the parts' pages through a seat of its own to the ring, and leaves in `parts` those that
+/// may remain. A crash leaves that seat to be reclaimed after a reclaimer's short lease.
+pub(super) async fn free_from_own_seat(
+    conn: &Connection,
+    parts: &mut Vec<SlotRef>,
+) -> Result<(), Fault> {
+    // A seat is of no use while every part is in the hands of a freer that may be running.
+    let freeing: Vec<_> =
+        parts.iter().filter(|at| at.word.owner_tag().is_some()).copied().collect();
+    if freeing.len() == parts.len() && closed_claims(conn, &freeing).await?.is_empty() {
+        return Ok(());
+    }
+    let mut remaining = Vec::new();
+    let steps = async {
+        let mut seat = Seat::join_as_reclaimer(conn, "end of a group").await?;
+        let mut due: Vec<_> = parts.iter().map(SlotRef::as_full).collect();
+        // The first round undoes the frees of the dead, and the second frees those parts.
+        for _ in 0..2 {
+            remaining.clear();
+            for chunk in due.chunks(parts_per_commit(conn)) {
+                let outcomes = moves::free(&mut seat, conn, chunk).await?.into_iter().zip(chunk);
+                remaining
+                    .extend(outcomes.filter(|(is, _)| *is == Freed::NotYet).map(|(_, at)| *at));
+                seat.arrived.clear();
+            }
+            due.clone_from(&remaining);
+        }
+        seat.release(conn).await
+    };
+    match steps.await {
+        Ok(()) => *parts = remaining,
+        Err(Fault::Unusable(Unusable::NoSeat(_))) => {}
+        Err(fault) => return Err(fault),
+    }
+    Ok(())
+}
+
+/// Those of the slots that still have the same part, or the same claim for one, with their words.
+async fn read_again(conn: &Connection, slots: &[SlotRef]) -> Result<Vec<SlotRef>, Fault> {
+    let mut left = Vec::new();
+    for (before, now) in slots.iter().zip(conn.reread_slots("group.read", slots).await?) {
+        if now.word.stamp == before.word.stamp && now.word.state != SlotState::Empty {
+            left.push(now);
+        }
+    }
+    Ok(left)
+}

@@ -1,0 +1,83 @@
+//! Why a call on a group or a parcel fails.
+
+use crate::client::cache::Refusal;
+
+/// What is wrong with a group or a parcel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+#[non_exhaustive]
+pub enum ParcelError {
+    /// The pool has no such parcel. Somebody has freed it, or has begun to, or its group has ended,
+    /// or a server has lost its memory, or the reference is of another pool.
+    #[error(
+        "the parcel is gone: it was freed, its group ended, or a server lost its memory; \
+         make it again"
+    )]
+    Gone,
+    /// The group was closed, or none of its members reached this server for its keep time.
+    #[error("the group has ended on server {server}, and its parcels with it; join it anew")]
+    GroupEnded {
+        /// The server's place in the pool file.
+        server: usize,
+    },
+    /// The group lives, but a server has lost its memory or was removed by force since the group had
+    /// an entry there, or a longer keep time never reached that entry. So a list could lack parcels.
+    #[error(
+        "server {server} has lost its share of the group, so a list could lack parcels; list the \
+         surviving ones, or close the group and start again"
+    )]
+    PartlyLost {
+        /// The server's place in the pool file.
+        server: usize,
+    },
+    /// Every slot of a server's parcel table is in use.
+    #[error(
+        "server {server} has no room for another parcel; free some, make larger ones, or format \
+         with more --parcel-slots"
+    )]
+    TableFull {
+        /// The server's place in the pool file.
+        server: usize,
+    },
+    /// No group entry is free for the name. A join gets this only if that is so on every server.
+    #[error(
+        "server {server} has no room for another group; close some, or format with more --parcel-slots"
+    )]
+    TooManyGroups {
+        /// The server's place in the pool file.
+        server: usize,
+    },
+    /// The parcel would take its group beyond the most pages that the operator lets it hold.
+    #[error("the group is at its limit; free some parcels, or raise it with `keelring limit`")]
+    OverLimit,
+    /// The record of which pages a parcel has fails its checksum.
+    #[error(
+        "a parcel's list of pages on server {server} is damaged; run `keelring audit --repair`"
+    )]
+    Corrupt {
+        /// The server's place in the pool file.
+        server: usize,
+    },
+}
+
+/// Why a call of [`Parcels`](super::Parcels) failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// The reason is the group's or the parcel's.
+    Parcel(ParcelError),
+    /// The reason is one that a grab could have had too.
+    Refused(Refusal),
+    /// The deadline has passed, although the servers answer.
+    TimedOut,
+}
+
+impl Failure {
+    pub(super) fn unreachable(server: usize) -> Failure {
+        Failure::Refused(Refusal::Unreachable(1 << server))
+    }
+}
+
+impl From<ParcelError> for Failure {
+    fn from(error: ParcelError) -> Failure {
+        Failure::Parcel(error)
+    }
+}

@@ -1,0 +1,155 @@
+//! A client's membership of a group, and the renewal of its entries.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use super::ParcelError;
+use super::entries::{Change, Entry, change_all, read_each};
+use crate::base::timing::SCAN_PERIOD;
+use crate::client::cache::SERVERS_MAX;
+use crate::layout::{EntryId, GroupRecord, GroupState, GroupWord};
+use crate::{Connection, Fault};
+
+/// A member leaves the renewal to the others for one scan, so a group's last renewal can be this
+/// much older than its last member's end.
+const RENEWAL_AGE_MAX: Duration = SCAN_PERIOD.saturating_mul(2);
+
+/// A membership. The client renews the group for as long as this exists.
+#[derive(Debug)]
+pub struct Member {
+    pub(super) name: String,
+    keep: Duration,
+    /// The most time that any of the group's entries has had left. A group whose time runs out on one
+    /// server has ended, so every entry must get the longest keep time that any member has chosen.
+    longest: Cell<Duration>,
+    /// Whether the member is joining, and wants more time than one of the entries had.
+    pub(super) brings_time: Cell<bool>,
+    /// Which group of that name this is. It is empty until the join has found or created one.
+    pub(super) record: Cell<GroupRecord>,
+    places: [Cell<Option<Place>>; SERVERS_MAX],
+    /// The first server on which the group was found to have ended. From then on the member
+    /// creates the group nowhere, so that a closed group stays closed.
+    pub(super) ended_on: Cell<Option<usize>>,
+}
+
+/// The entry that a member renews on one server.
+#[derive(Clone, Copy, Debug)]
+struct Place {
+    format_id: u64,
+    id: EntryId,
+    /// Whether the entry and the group's other entries know of each other. Only then may it get parts.
+    is_linked: bool,
+    /// The heartbeat at our last scan or renewal.
+    heartbeat: Option<u16>,
+}
+
+impl Member {
+    pub(super) fn new(name: &str, keep: Duration) -> Member {
+        let (longest, brings_time, record, places, ended_on) = Default::default();
+        Member { name: name.into(), keep, longest, brings_time, record, places, ended_on }
+    }
+
+    /// The entry into which parts may be sealed on a server. The group may have ended since.
+    pub(super) fn entry_on(&self, conn: &Connection) -> Option<EntryId> {
+        self.place(conn).filter(|place| place.is_linked).map(|place| place.id)
+    }
+
+    /// The format under which the member last had an entry on a server.
+    pub(super) fn format_of(&self, server: usize) -> Option<u64> {
+        self.places[server].get().map(|place| place.format_id)
+    }
+
+    fn place(&self, conn: &Connection) -> Option<Place> {
+        self.places[conn.server].get().filter(|place| place.format_id == conn.layout.format_id)
+    }
+
+    /// Renews a live entry from now on, and makes sure that it has our keep time. A linked entry is
+    /// never exchanged for another.
+    pub(super) async fn settle_on(
+        &self,
+        conn: &Connection,
+        mut entry: Entry,
+        is_linked: bool,
+    ) -> Result<(), Fault> {
+        let (id, format_id, time) = (entry.id(), conn.layout.format_id, self.time(conn));
+        let (before, first) = (self.place(conn), entry.word);
+        if before.is_some_and(|place| place.is_linked) {
+            return Ok(());
+        }
+        self.places[conn.server].set(Some(Place { format_id, id, is_linked, heartbeat: None }));
+        // Another member's renewal will do, unless that member wants less time than we do.
+        while before.is_none_or(|place| place.id != id)
+            && entry.word.is(id, GroupState::Live)
+            && (entry.word.heartbeat == first.heartbeat || entry.word.time_left() < time)
+            && !renewal(entry, time).make(conn).await?
+        {
+            entry = read_each(conn, &[id]).await?[0];
+        }
+        Ok(())
+    }
+
+    /// Notes that the group has ended on a server, and gives the error that says so.
+    pub(super) fn ended(&self, server: usize) -> ParcelError {
+        self.ended_on.set(self.ended_on.get().or(Some(server)));
+        ParcelError::GroupEnded { server }
+    }
+
+    /// The time that a renewal leaves in the group's word.
+    pub(super) fn time(&self, conn: &Connection) -> Duration {
+        (self.keep.max(conn.layout.geometry.lease) + RENEWAL_AGE_MAX).max(self.longest.get())
+    }
+
+    /// Hears the word of a live entry before the join has renewed any.
+    pub(super) fn compare_time(&self, conn: &Connection, word: GroupWord) {
+        // Every renewal gives a lease, so only a longer keep time can be news to an entry.
+        let is_news = self.keep > conn.layout.geometry.lease
+            && self.keep + RENEWAL_AGE_MAX > word.time_left();
+        self.brings_time.update(|brings| brings || is_news);
+    }
+
+    /// Hears the word of one of the group's live entries.
+    pub(super) fn adopt_time(&self, word: GroupWord) {
+        self.longest.set(self.longest.get().max(word.time_left()));
+    }
+
+    fn saw(&self, conn: &Connection, id: EntryId, heartbeat: u16) {
+        if let Some(place) = self.place(conn).filter(|place| place.id == id) {
+            self.places[conn.server].set(Some(Place { heartbeat: Some(heartbeat), ..place }));
+        }
+    }
+}
+
+fn renewal(entry: Entry, time: Duration) -> Change {
+    let to = entry.word.becoming(GroupState::Live, time.max(entry.word.time_left()));
+    Change { step: "group.renew", entry, to }
+}
+
+/// Renews each member's entry on one server, unless another member has done so since our last scan.
+/// That takes two round trips for thousands of groups.
+pub(super) async fn renew(conn: &Connection, members: Vec<Rc<Member>>) -> Result<(), Fault> {
+    let placed = members.iter().filter_map(|member| Some((member, member.place(conn)?)));
+    let placed: Vec<_> = placed.collect();
+    let ids: Vec<_> = placed.iter().map(|(_, place)| place.id).collect();
+    let (mut renewers, mut renewals) = (Vec::new(), Vec::new());
+    for ((member, place), entry) in placed.into_iter().zip(read_each(conn, &ids).await?) {
+        let (word, time) = (entry.word, member.time(conn));
+        if !word.is(place.id, GroupState::Live) {
+            place.is_linked.then(|| member.ended(conn.server));
+            continue;
+        }
+        member.saw(conn, place.id, word.heartbeat);
+        place.is_linked.then(|| member.adopt_time(word));
+        if place.heartbeat.is_none_or(|seen| seen == word.heartbeat) || word.time_left() < time {
+            renewers.push(member);
+            renewals.push(renewal(entry, time));
+        }
+    }
+    // A CAS that loses has met another member's renewal, or a watcher that aged the word. Either
+    // way, the next scan finds out.
+    let won = change_all(conn, &renewals).await?;
+    for ((member, renewal), _) in renewers.iter().zip(renewals).zip(won).filter(|(_, won)| *won) {
+        member.saw(conn, renewal.entry.id(), renewal.to.heartbeat);
+    }
+    Ok(())
+}

@@ -1,0 +1,172 @@
+//! The drivers' sessions, which the calls on groups and parcels share, and the pool's settings.
+
+use std::cell::{Cell, Ref, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use keelring_verbs::Silence;
+use keelring_verbs::WorkList;
+
+use super::Failure;
+use super::manifest::{Remote, Span};
+use crate::base::timing::{PAUSE, RECONNECT};
+use crate::client::cache::{Refiller, Refusal, SERVERS_MAX};
+use crate::layout::{Layout, ServerState, SlotState};
+use crate::settings::{self, Settings};
+use crate::{Connection, Fault, Instant, Runtime};
+
+/// For how long a call waits for a server that cannot be used. That outlasts a reconnect.
+pub(super) const SILENCE_MAX: Duration = PAUSE;
+
+/// The most READs of parts in one work list.
+pub(super) const READS_MAX: usize = 512;
+
+/// One client's way to all servers.
+pub(super) struct Sessions {
+    pub refiller: Rc<Refiller>,
+    pub runtime: Rc<dyn Runtime>,
+    is_in_pool: [Cell<bool>; SERVERS_MAX],
+    conns: [RefCell<Option<Rc<Connection>>>; SERVERS_MAX],
+    settings: RefCell<Settings>,
+}
+
+impl Sessions {
+    pub fn new(refiller: Rc<Refiller>, runtime: Rc<dyn Runtime>) -> Sessions {
+        let (is_in_pool, conns, settings) = Default::default();
+        Sessions { refiller, runtime, is_in_pool, conns, settings }
+    }
+
+    /// Hears the pool's settings, and its addresses by server number.
+    pub fn follow(&self, settings: &Settings, addresses: &[String]) {
+        self.settings.borrow_mut().clone_from(settings);
+        for (server, is_in_pool) in self.is_in_pool.iter().enumerate() {
+            is_in_pool.set(addresses.get(server).is_some_and(|at| !at.is_empty()));
+        }
+    }
+
+    pub fn settings(&self) -> Ref<'_, Settings> {
+        self.settings.borrow()
+    }
+
+    /// Hears that a session has begun or ended.
+    pub fn set(&self, server: usize, conn: Option<Rc<Connection>>) {
+        self.conns[server].replace(conn);
+    }
+
+    /// The session of a server's driver, while it has one.
+    pub fn conn(&self, server: usize) -> Option<Rc<Connection>> {
+        self.conns[server].borrow().clone()
+    }
+
+    /// The numbers of the pool's servers.
+    pub fn pool(&self) -> impl Iterator<Item = usize> {
+        (0..SERVERS_MAX).filter(|&server| self.is_in_pool[server].get())
+    }
+
+    /// Runs round trips that are harmless to repeat, in as many sessions as that takes. It waits for
+    /// a session for as long as `patience`.
+    pub async fn on_server<T>(
+        &self,
+        server: usize,
+        patience: Duration,
+        work: impl AsyncFn(&Rc<Connection>) -> Result<T, Fault>,
+    ) -> Result<T, Failure> {
+        let mut waited = self.silence();
+        loop {
+            if let Some(conn) = self.conn(server)
+                && let Ok(outcome) = work(&conn).await
+            {
+                return Ok(outcome);
+            }
+            self.pause(server, &mut waited, patience).await?;
+        }
+    }
+
+    /// Begins to count the time for [`pause`](Self::pause).
+    pub fn silence(&self) -> Silence<Instant> {
+        Silence::new(self.runtime.now(), RECONNECT)
+    }
+
+    /// Whether a draining server has no part left. A client has no seat there, and so cannot read.
+    async fn is_drained(&self, server: usize) -> bool {
+        let look = async |conn: &Rc<Connection>| {
+            if !conn.has_caught_up() || conn.may_have_parts.get() {
+                return Ok(false);
+            }
+            // The watcher's finding may be older than the seal.
+            let table = conn.read_slots("parcel.read", conn.layout.table()).await?;
+            Ok(table.iter().all(|at| at.word.state == SlotState::Empty))
+        };
+        let is_draining = self.settings().server_state(server) == ServerState::Draining;
+        // A driver that has just left its seat pauses before its next session.
+        is_draining && self.on_server(server, 8 * RECONNECT, look).await.unwrap_or(false)
+    }
+
+    /// Waits before another attempt on a server, unless the call has `waited` for long enough.
+    pub async fn pause(
+        &self,
+        server: usize,
+        waited: &mut Silence<Instant>,
+        patience: Duration,
+    ) -> Result<(), Failure> {
+        if self.refiller.cache().is_closing() {
+            return Err(Failure::Refused(Refusal::Closed));
+        } else if waited.counted() >= patience {
+            return Err(Failure::unreachable(server));
+        }
+        self.runtime.sleep_until(self.runtime.now() + RECONNECT).await;
+        waited.look(self.runtime.now());
+        Ok(())
+    }
+}
+
+impl Remote for Sessions {
+    type Error = Failure;
+
+    /// A new server may have taken the number since we last heard, and may have parcels already.
+    /// Any one server may be alone in knowing that, so each of them is asked.
+    async fn is_absent(&self, server: usize) -> Result<bool, Failure> {
+        if self.is_in_pool[server].get() {
+            return Ok(self.is_drained(server).await);
+        }
+        let copies = self.pool().map(|other| {
+            self.on_server(other, SILENCE_MAX, async |conn| {
+                conn.read_counters().await?;
+                settings::load(conn).await
+            })
+        });
+        let copies = join_all(copies).await;
+        let mut known = self.settings().clone();
+        for copy in copies {
+            known.merge(&copy?.settings);
+        }
+        Ok(known.addresses(&[]).get(server).is_none_or(String::is_empty))
+    }
+
+    async fn layout(&self, server: usize) -> Result<Layout, Failure> {
+        self.on_server(server, SILENCE_MAX, async |conn| Ok(conn.layout)).await
+    }
+
+    async fn read(&self, spans: &[Span], mut into: &mut [u8]) -> Result<(), Failure> {
+        let mut by_server: [Vec<(u64, &mut [u8])>; SERVERS_MAX] = Default::default();
+        for span in spans {
+            let bytes = into.split_off_mut(..span.len).expect("`into` has room for the spans");
+            by_server[span.server].push((span.address, bytes));
+        }
+        let reads = by_server.iter_mut().enumerate().map(async |(server, reads)| {
+            for reads in reads.chunks_mut(READS_MAX) {
+                let mut work = WorkList::labelled("parcel.read");
+                let places: Vec<_> =
+                    reads.iter().map(|(at, into)| work.read(*at, into.len())).collect();
+                let post = async |conn: &Rc<Connection>| conn.post(work.clone()).await;
+                let replies = self.on_server(server, SILENCE_MAX, post).await?;
+                for ((_, into), place) in reads.iter_mut().zip(places) {
+                    into.copy_from_slice(replies.bytes(place));
+                }
+            }
+            Ok(())
+        });
+        join_all(reads).await.into_iter().collect()
+    }
+}

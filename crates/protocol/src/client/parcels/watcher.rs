@@ -1,0 +1,237 @@
+//! Timing the groups of one server, and ending those whose time is up.
+//!
+//! Every client and every warden runs a watcher for each server. On a server that has never had a
+//! group it posts nothing and sets no timer. Time counts against a group by the same evidence as
+//! against a seat, so a server's outage ends no group.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{try_join, try_join3};
+
+use super::ahead::pass_time_on;
+use super::directory::quarantined;
+use super::ending::{ended, ending, give_back, handicap};
+use super::entries::{Change, Entry, change_all, read_entries, read_range};
+use super::groups::Groups;
+use crate::base::timing::{LEASE, PAUSE, SCAN_PERIOD, with_drift};
+use crate::layout::{EntryId, GroupState, GroupWord, ServerState, SlotState};
+use crate::lease::{Evidence, Jobs, Scan, ServiceHistory, alongside};
+use crate::ring::SlotRef;
+use crate::{Branch, Connection, Fault, Instant, Server};
+
+/// The most seats through which one watcher gives pages back at once. Each seat serves all the groups
+/// that one scan has found ended.
+const ENDINGS_MAX: usize = 4;
+
+/// A heartbeat may have come round since a scan that is older than this.
+const HEARTBEAT_AGE_MAX: Duration = Duration::from_secs(60);
+
+/// Who is watching.
+#[derive(Clone, Copy)]
+pub(crate) enum Role<'a> {
+    /// A client, which has groups of its own and a session with each server.
+    Client(&'a Groups),
+    /// A warden, with its way to another server.
+    Warden(&'a dyn Fn(usize) -> Option<Server>),
+}
+
+impl Role<'_> {
+    /// A session with another server, if that server can be used now.
+    pub(super) async fn reach(self, server: usize) -> Option<Rc<Connection>> {
+        match self {
+            Role::Client(groups) => groups.sessions.conn(server),
+            Role::Warden(dial) => dial(server)?.open().await.ok().map(Rc::new),
+        }
+    }
+
+    /// Ends a session if [`reach`](Self::reach) has begun it.
+    pub(super) fn release(self, conn: &Connection) {
+        if let Role::Warden(_) = self {
+            conn.session.end();
+        }
+    }
+}
+
+/// One process's watch over one server's groups. It outlives sessions.
+#[derive(Default)]
+pub(crate) struct GroupWatcher {
+    format_id: u64,
+    history: ServiceHistory,
+    /// For each watched entry that is in use, its word and for how long that has stood still.
+    observations: BTreeMap<u16, (GroupWord, Duration)>,
+    search: PartSearch,
+}
+
+impl GroupWatcher {
+    /// Finds out whether the server may have parts, before the first scan does.
+    pub async fn begin(&mut self, conn: &Connection) -> Result<(), Fault> {
+        self.search = PartSearch::default();
+        self.search.may_have_parts(conn).await.map(|found| conn.may_have_parts.set(found))
+    }
+
+    /// Watches, and keeps a client's groups alive, until the session fails.
+    pub async fn run(&mut self, conn: &Connection, role: Role<'_>) -> Result<Infallible, Fault> {
+        if self.format_id != conn.layout.format_id {
+            *self = GroupWatcher { format_id: conn.layout.format_id, ..Self::default() };
+        }
+        let first_group = async || {
+            while conn.groups_used() == 0 {
+                conn.groups_changed.notified().await;
+            }
+        };
+        let Role::Client(groups) = role else {
+            first_group().await;
+            return self.watch(conn, role).await;
+        };
+        let watching = async {
+            first_group().await;
+            try_join(self.watch(conn, role), groups.attend(conn)).await
+        };
+        try_join(watching, groups.extend_to(conn).map(Ok)).await.map(|((never, _), ())| never)
+    }
+
+    async fn watch(&mut self, conn: &Connection, role: Role<'_>) -> Result<Infallible, Fault> {
+        let unproven = self.history.begin_session(conn.now());
+        self.observations.values_mut().for_each(|(_, time)| *time = time.saturating_sub(unproven));
+        let is_passing = &Cell::new(false);
+        let mut jobs = Jobs::new();
+        loop {
+            let has_room = jobs.len() < ENDINGS_MAX + usize::from(is_passing.get());
+            let ended = alongside(&mut jobs, self.scan(conn, has_room)).await?;
+            if !ended.is_empty() {
+                jobs.push(Box::pin(give_back(conn, ended)));
+            }
+            let ahead = self.observations.iter().filter(|(_, (word, _))| word.is_ahead);
+            let ahead =
+                Vec::from_iter(ahead.map(|(&number, &(word, _))| Entry { number, word, count: 0 }));
+            if !ahead.is_empty() && !is_passing.replace(true) {
+                jobs.push(Box::pin(
+                    pass_time_on(conn, role, ahead).inspect(|_| is_passing.set(false)),
+                ));
+            }
+            let rest = async {
+                conn.may_have_parts.set(self.search.may_have_parts(conn).await?);
+                conn.runtime.sleep_until(conn.runtime.next_tick(conn.now(), SCAN_PERIOD)).await;
+                Ok(())
+            };
+            alongside(&mut jobs, rest).await?;
+        }
+    }
+
+    /// Reads our share of the entries, and makes all the changes that are due with one work list.
+    /// Gives the groups whose pages we must give back, which needs `has_room`.
+    async fn scan(&mut self, conn: &Connection, has_room: bool) -> Result<Vec<EntryId>, Fault> {
+        let (posted_at, lease) = (conn.now(), conn.layout.geometry.lease);
+        let [first, wrapped] = share(conn).map(|range| read_range(conn, range));
+        let absences = conn.read_words("group.read", conn.layout.absences(), 1);
+        let (mut entries, wrapped, absences) = try_join3(first, wrapped, absences).await?;
+        let scan = Scan::answered(conn, posted_at, absences[0]);
+        let evidence = self.history.record_scan(scan, conn.now(), lease);
+        entries.extend(wrapped);
+        entries.retain(|entry| entry.word.state != GroupState::Free);
+        self.observe(&entries, &evidence, lease);
+
+        // Far closers go before far watchers, so that each does its own group and none does them all.
+        let handicap = if has_room { 2 * handicap(scan.round_trip) } else { Duration::MAX };
+        let change =
+            |entry: &Entry| due(conn, *entry, self.observations[&entry.number].1, handicap);
+        let changes: Vec<_> = entries.iter().filter_map(change).collect();
+        let won = changes.iter().zip(change_all(conn, &changes).await?).filter(|(_, won)| *won);
+        let mut ours = Vec::new();
+        for (&Change { entry, to, .. }, _) in won {
+            if to.state == GroupState::Ending {
+                conn.took(Branch::GroupExpired);
+                ours.extend((to == ending(entry.word)).then_some(entry.id()));
+            } else if to.state == entry.word.state {
+                let written = with_drift(entry.word.time_left() - to.time_left());
+                let silence = self.observations[&entry.number].1.saturating_sub(written);
+                self.observations.insert(entry.number, (to, silence));
+            }
+        }
+        Ok(ours)
+    }
+
+    fn observe(&mut self, entries: &[Entry], evidence: &Evidence, lease: Duration) {
+        let earlier = std::mem::take(&mut self.observations);
+        let observation = |Entry { number, word, .. }: &Entry| {
+            let silence = match earlier.get(number) {
+                _ if evidence.elapsed > HEARTBEAT_AGE_MAX => Duration::ZERO,
+                Some((before, silence)) if before == word => *silence + evidence.silence(lease),
+                _ => Duration::ZERO,
+            };
+            (*number, (*word, silence))
+        };
+        self.observations = entries.iter().map(observation).collect();
+    }
+}
+
+/// The entries that we watch. They lie among the entries as our failure detector's seats lie among
+/// the seats. So each entry has about sixteen watchers in a large fleet, and a lone survivor soon
+/// watches them all. A warden always does.
+fn share(conn: &Connection) -> [Range<u32>; 2] {
+    let (opened, seats) = (conn.groups_used(), conn.layout.geometry.seats);
+    let Some(seat) = conn.own_seat.get().map(u32::from) else { return [0..opened, 0..0] };
+    let start = opened * seat / seats;
+    let end = (opened * (seat + 1 + conn.watched_seats.get())).div_ceil(seats).min(start + opened);
+    [start..end.min(opened), 0..end.saturating_sub(opened)]
+}
+
+/// The change that is due after an entry's word has stood still for so long. We leave the work of an
+/// ending to others for as long as `handicap`.
+fn due(conn: &Connection, entry: Entry, silence: Duration, handicap: Duration) -> Option<Change> {
+    let word = entry.word;
+    let (step, to) = match (word.state, silence.checked_sub(with_drift(word.time_left()))) {
+        (GroupState::Live, Some(_)) if !handicap.is_zero() => ("group.end", ended(word)),
+        (GroupState::Live | GroupState::Ending, Some(overdue)) if overdue >= handicap => {
+            ("group.end", ending(word))
+        }
+        (GroupState::Ending, _) => return None,
+        (GroupState::Creating, Some(_)) => ("group.clean", quarantined(conn, word)),
+        (_, Some(_)) => ("group.clean", word.becoming(GroupState::Free, Duration::ZERO)),
+        // What we have counted goes into the word, so that it is not lost if we die. A session that
+        // may yet turn out too brief to count in full must not do that.
+        (_, None) if silence >= PAUSE && conn.now() - conn.opened_at >= PAUSE => {
+            ("group.age", word.aged(silence / 101 * 100))
+        }
+        (_, None) => return None,
+    };
+    Some(Change { step, entry, to })
+}
+
+/// Finds out whether a draining server still has parts, for whose sake clients keep their seats.
+#[derive(Default)]
+struct PartSearch {
+    /// A slot that had a part. While it keeps that, the rest of the table need not be read.
+    witness: Option<SlotRef>,
+    /// The groups' counts when the table was last found empty, and until when that finding stands.
+    empty: (Vec<u64>, Instant),
+}
+
+impl PartSearch {
+    async fn may_have_parts(&mut self, conn: &Connection) -> Result<bool, Fault> {
+        if conn.groups_used() == 0 || conn.settings_word().state() == ServerState::Active {
+            return Ok(conn.groups_used() > 0);
+        }
+        let has_part = |at: &SlotRef| at.word.state != SlotState::Empty;
+        let witness = conn.reread_slots("group.read", self.witness.as_slice()).await?;
+        self.witness = witness.into_iter().find(has_part);
+        if self.witness.is_some() {
+            return Ok(true);
+        }
+        let counts: Vec<u64> = read_entries(conn).await?.iter().map(Entry::pages).collect();
+        if counts != self.empty.0 || conn.now() >= self.empty.1 {
+            let table = conn.read_slots("group.read", conn.layout.table()).await?;
+            self.witness = table.into_iter().find(has_part);
+            if self.witness.is_none() {
+                self.empty = (counts, conn.now() + 8 * LEASE);
+            }
+        }
+        Ok(self.witness.is_some())
+    }
+}

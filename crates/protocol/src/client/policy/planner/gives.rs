@@ -1,0 +1,54 @@
+//! When returned pages go to the rings.
+
+use super::{Outlook, Planner, Review};
+use crate::client::policy::backoff::visit_period;
+use crate::client::policy::source::Source;
+use crate::layout::MOVES_MAX;
+
+impl Planner {
+    /// Plans to give the outboxes that are old, large or waited for.
+    ///
+    /// Returns wait for the tick if they can. A stage of a job ends on many clients at once, and
+    /// their ticks spread the gives out, so that those do not hold up the takes of the next stage.
+    pub(super) fn plan_gives(&mut self, review: &Review, outlook: &mut Outlook) {
+        let Review { now, is_tick, window, .. } = *review;
+        // At dry rings others may be waiting for our returns, but each give is a visit too.
+        let dry_linger = (window.spare == 0).then(|| visit_period(window.clients));
+        let linger = self.policy.linger.min(dry_linger.unwrap_or(self.policy.linger));
+        let (tick_at, mut has_returns) = (self.tick_at, false);
+        let large = 2 * MOVES_MAX * window.batch;
+        for source in self.sources_mut() {
+            let Source { stock, work, .. } = source;
+            let due_at = stock.outbox_since + linger;
+            let joins_tick = is_tick && (due_at <= tick_at || stock.outbox >= window.batch);
+            let is_due = stock.is_flushing || now >= due_at || joins_tick || stock.outbox >= large;
+            work.gives = stock.outbox > 0 && (work.gives || is_due);
+            if stock.outbox > 0 && !work.gives {
+                outlook.review_at = outlook.review_at.min(due_at);
+            }
+            has_returns |= stock.outbox > 0;
+        }
+        // The next review dates the returns that it finds to this review, so it must come in time.
+        // An outbox that has pages brings a review by itself.
+        let needs_first_return = !has_returns && now + linger < tick_at;
+        outlook.wake_after_returns =
+            outlook.wake_after_returns.min(if needs_first_return { 0 } else { large });
+    }
+}
+
+impl Source {
+    /// Hears that the driver is free to give. Says how many pages it gives from the outbox, and how
+    /// many from the reserve.
+    pub fn start_give(&mut self) -> (usize, usize) {
+        let Source { ring, stock, work, .. } = self;
+        let (batch, most) = (ring.batch(), MOVES_MAX * ring.batch());
+        let trim = std::mem::take(&mut work.trim).min(most);
+        // An outbox that fills a batch shares the round trips of a take.
+        let gives = work.gives || trim > 0 || work.quota > 0 && stock.outbox >= batch;
+        let returns = if gives { stock.outbox.min(most) } else { 0 };
+        work.gives &= returns < stock.outbox;
+        // The reserve tops a short batch up.
+        let least = if returns + trim > 0 { ring.least_give() } else { 0 };
+        (returns, trim.max(least.saturating_sub(returns)))
+    }
+}

@@ -1,0 +1,246 @@
+//! The planner: one review decides what every server's driver takes and gives.
+
+mod gives;
+mod retry;
+mod reuse;
+mod takes;
+#[cfg(test)]
+mod tests;
+mod trims;
+mod waits;
+
+use self::retry::Retry;
+use super::options::Policy;
+use super::rate::Rate;
+use super::source::{RingView, Source};
+use super::window::{Load, Window};
+use crate::Instant;
+use crate::base::timing::RENEWAL;
+use crate::base::tuning::{LARGEST_MEMORY, OVERDUE_AFTER};
+
+/// What the workers have asked for.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Demand {
+    /// The pages that grabs have ever got or been refused.
+    pub asked: u64,
+    /// The pages that grabs have ever got.
+    pub served: u64,
+    /// The pages that waiting grabs lack.
+    pub waiting: usize,
+    /// The largest grab that was refused since the last review.
+    pub refused: usize,
+    /// The largest grab that began since the last review.
+    pub largest: usize,
+    /// Until when nothing may be taken from a ring, because of a confirmed return.
+    pub takes_from: Instant,
+    /// How many more pages the client's limit lets workers have.
+    pub allowance: usize,
+}
+
+/// A time in which no pages are gathered for large grabs, because the last attempt kept pages from
+/// other clients in vain. Its length is random, so of two such clients one gets all that it needs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Deferral {
+    pub until: Instant,
+    /// Grabs of more pages than this are deferred.
+    pub above: usize,
+}
+
+impl Deferral {
+    pub fn covers(&self, pages: usize, now: Instant) -> bool {
+        pages > self.above && now < self.until
+    }
+}
+
+/// The part of a review's result that concerns the whole client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Outlook {
+    /// Review again at this time,
+    pub review_at: Instant,
+    /// or when the reserves fall below this,
+    pub wake_below: usize,
+    /// or after so many returns, of which zero means the first,
+    pub wake_after_returns: usize,
+    /// or, if this is set, when a grab begins to wait or is refused.
+    pub is_listening: bool,
+    /// Whether waiting for a few milliseconds is unlikely to get a grab its pages.
+    pub is_dry: bool,
+    /// Whether a grab is waiting, or was refused lately.
+    pub has_unmet_demand: bool,
+    pub deferral: Deferral,
+}
+
+/// What every part of one review works from.
+#[derive(Clone, Copy)]
+struct Review {
+    now: Instant,
+    is_tick: bool,
+    window: Window,
+    /// The pages that must be in the reserves for the waiting grabs, or for a refused grab's retry.
+    wanted: usize,
+    demand: Demand,
+}
+
+/// A size that is remembered until some time.
+#[derive(Clone, Copy, Debug, Default)]
+struct Remembered {
+    pages: usize,
+    until: Instant,
+}
+
+/// Follows one client's demand and its servers' rings. It only does arithmetic.
+#[derive(Debug)]
+pub(crate) struct Planner {
+    policy: Policy,
+    /// Sets this client's ticks apart from those of other clients.
+    phase: u64,
+    random: fastrand::Rng,
+    /// The servers, by number.
+    sources: Vec<Option<Source>>,
+    demand: Rate,
+    /// The largest recent grab.
+    largest: Remembered,
+    refused: Retry,
+    tick_at: Instant,
+    /// When the reserved pages are next aged.
+    age_at: Instant,
+    /// Since when the reserves have had too few pages for any waiting grab while other clients
+    /// waited, and the count of popped pages at which half of those pages are gone.
+    hoarding: Option<(Instant, u64)>,
+    deferral: Deferral,
+    /// The pages that the deferred grabs lacked.
+    hoarded_for: usize,
+}
+
+impl Planner {
+    /// A planner that has seen no demand and no server yet.
+    pub fn new(policy: Policy, phase: u64, seed: u64) -> Planner {
+        Planner {
+            policy,
+            phase,
+            random: fastrand::Rng::with_seed(seed),
+            sources: Vec::new(),
+            demand: Rate::default(),
+            largest: Remembered::default(),
+            refused: Retry::default(),
+            tick_at: Instant::default(),
+            age_at: Instant::default(),
+            hoarding: None,
+            hoarded_for: 0,
+            deferral: Deferral::default(),
+        }
+    }
+
+    /// Hears what a server's counters show. The first view of a session adds the server.
+    pub fn observe(&mut self, server: usize, now: Instant, ring: RingView) {
+        self.sources.resize(self.sources.len().max(server + 1), None);
+        let source = self.sources[server].get_or_insert_with(|| Source::new(ring));
+        source.follow_wait_list(now, &ring);
+        source.ring = ring;
+        source.others.observe(now, ring.taken.wrapping_sub(source.own_takes));
+    }
+
+    /// Hears that a server's session has ended.
+    pub fn forget(&mut self, server: usize) {
+        self.sources.get_mut(server).map(Option::take);
+    }
+
+    /// A server that has a session.
+    pub fn source(&mut self, server: usize) -> Option<&mut Source> {
+        self.sources.get_mut(server)?.as_mut()
+    }
+
+    fn sources(&self) -> impl Iterator<Item = &Source> + Clone {
+        self.sources.iter().flatten()
+    }
+
+    fn sources_mut(&mut self) -> impl Iterator<Item = &mut Source> {
+        self.sources.iter_mut().flatten()
+    }
+
+    /// Decides each server's [`Work`](super::source::Work). `reuse` is called to move the oldest
+    /// pages of a server's outbox to its reserve, and says since when the rest have been there.
+    pub fn review(
+        &mut self,
+        now: Instant,
+        demand: Demand,
+        reuse: impl FnMut(usize, usize) -> Instant,
+    ) -> Outlook {
+        self.demand.observe(now, demand.asked);
+        if demand.largest >= self.largest.pages || now >= self.largest.until {
+            self.largest = Remembered { pages: demand.largest, until: now + LARGEST_MEMORY };
+        }
+        self.find_prompt_servers();
+        let (pages_per_s, largest) = (self.demand.per_second(), self.largest.pages);
+        let load = Load { pages_per_s, largest, allowance: demand.allowance };
+        let window = Window::new(&self.policy, load, self.sources());
+        let is_tick = now >= self.tick_at;
+        self.tick_at = now.next_tick(RENEWAL, self.phase);
+
+        let mut outlook = Outlook {
+            review_at: self.tick_at,
+            wake_after_returns: usize::MAX,
+            ..Outlook::default()
+        };
+        let mut review = Review { now, is_tick, window, wanted: self.wanted(now, demand), demand };
+        self.stop_hoarding(&mut review, &mut outlook);
+        self.plan_trims(&review, &mut outlook);
+        self.reuse(&review, &mut outlook, reuse);
+        self.plan_gives(&review, &mut outlook);
+        self.plan_takes(&review, &mut outlook);
+
+        let is_over_limit = demand.waiting.max(self.refused.pages) > demand.allowance;
+        if is_over_limit && demand.waiting > 0 {
+            outlook.wake_after_returns = 0;
+        }
+        outlook.is_dry = window.spare == 0 || is_over_limit;
+        outlook.has_unmet_demand = demand.waiting > 0 || now < self.refused.until;
+        outlook.deferral = self.deferral;
+        outlook
+    }
+
+    /// A server is prompt unless it is suspect, or its refills take much longer than another's.
+    fn find_prompt_servers(&mut self) {
+        let lenders = self.sources().filter(|source| source.lends());
+        let fastest = lenders.map(|source| source.stock.refill_time).min().unwrap_or_default();
+        for source in self.sources_mut() {
+            source.is_prompt =
+                source.lends() && source.stock.refill_time <= 2 * fastest + OVERDUE_AFTER;
+        }
+    }
+
+    /// The pages that must be in the reserves for the waiting grabs, or for a refused grab's retry.
+    fn wanted(&mut self, now: Instant, demand: Demand) -> usize {
+        self.refused.observe(now, &demand, self.reserved());
+        let refused = Some(self.refused.pages).filter(|&pages| pages <= demand.allowance);
+        demand.waiting.min(demand.allowance).max(refused.unwrap_or(0))
+    }
+
+    /// The reserved pages that a waiting grab can count on. Those of suspect servers count only if
+    /// every server is suspect, since the delay is then probably this machine's.
+    fn reserved(&self) -> usize {
+        let has_lender = self.sources().any(Source::lends);
+        let counted = self.sources().filter(|source| source.lends() || !has_lender);
+        counted.map(|source| source.stock.reserved()).sum()
+    }
+
+    /// The reserved pages that count toward the window.
+    fn in_window(&self) -> usize {
+        self.sources().filter(|at| at.is_prompt).map(|source| source.stock.reserved()).sum()
+    }
+
+    /// The level to which a refill brings the reserves.
+    fn goal(&self, review: &Review) -> usize {
+        let Review { window, wanted, demand, .. } = *review;
+        // Dry rings allow no window, but a hungry client takes enough to last until its next visit.
+        let visit = super::backoff::visit_period(window.clients).min(self.policy.reserve);
+        let least = if wanted > 0 { self.demand.per_second() * visit.as_secs_f64() } else { 0.0 };
+        (window.size.max(least as usize) + wanted).min(demand.allowance)
+    }
+
+    /// A server's part of `pages`. The parts follow the rings' spare pages, which evens them out.
+    fn part_of(pages: usize, source: &Source, window: &Window) -> usize {
+        let spare = source.ring.spare_batches() * source.ring.batch();
+        (pages as f64 * spare as f64 / window.spare.max(1) as f64) as usize
+    }
+}

@@ -1,0 +1,166 @@
+//! How many batches a client takes, and from which rings.
+
+use super::{Outlook, Planner, Review};
+use crate::Instant;
+use crate::base::tuning::RATION;
+use crate::client::policy::source::Source;
+use crate::layout::MOVES_MAX;
+
+impl Planner {
+    /// Plans to fill the window, if a tick has come or the reserves cannot wait for one.
+    pub(super) fn plan_takes(&mut self, review: &Review, outlook: &mut Outlook) {
+        let Review { now, window, wanted, demand, .. } = *review;
+        let may_take = now >= demand.takes_from;
+        if may_take {
+            self.hedge(review);
+            self.fill_window(review);
+            self.fill_slow_reserves(review);
+            self.fill_awaited_reserves(review);
+        } else {
+            // Promise 4: confirmed pages must not come back here while no worker has a use for them.
+            self.sources_mut()
+                .for_each(|source| (source.work.quota, source.work.polls) = (0, false));
+            outlook.review_at = outlook.review_at.min(demand.takes_from);
+        }
+        self.plan_waits(review, may_take);
+
+        // Workers need not wake us for a refill that is under way, since its end brings a review.
+        // In a shortage they would otherwise do so at every call, and take the time that it needs.
+        let prompt = self.sources().filter(|source| source.is_prompt);
+        let suspect_at =
+            prompt.clone().filter(|at| at.is_fetching()).map(|at| at.stock.answers_until).min();
+        outlook.review_at = outlook.review_at.min(suspect_at.unwrap_or(Instant::NEVER));
+        let backoffs = self.sources().filter(|at| at.lends()).map(|source| source.backoff.until());
+        let can_refill = suspect_at.is_none() && backoffs.clone().any(|until| until <= now);
+        outlook.is_listening = can_refill;
+        let in_window = self.in_window();
+        if in_window < window.low.max(wanted)
+            || !can_refill
+            || self.sources().any(Source::is_awaited)
+        {
+            let next = backoffs.filter(|&until| until > now).min();
+            outlook.review_at = outlook.review_at.min(next.unwrap_or(Instant::NEVER));
+        }
+        // Workers add up the reserves of all servers that answer, slow servers included.
+        let beside_window = self.reserved().saturating_sub(in_window);
+        outlook.wake_below = match () {
+            () if !may_take => window.low,
+            () if can_refill && in_window >= window.low => window.low + beside_window,
+            () if in_window >= window.reuse_below => window.reuse_below + beside_window,
+            () => 0,
+        };
+    }
+
+    /// Hears that a driver has tried for `tried` batches of its quota, and got so many pages. Says
+    /// how many of those the client may keep.
+    pub fn took(&mut self, server: usize, now: Instant, tried: usize, pages: usize) -> usize {
+        let phase = self.phase;
+        let Some(source) = self.source(server) else { return pages };
+        if pages == 0 {
+            source.work.quota = 0;
+            source.backoff.fail(now, phase, source.ring.waiting.ahead.unwrap_or(0));
+            return 0;
+        }
+        source.work.quota = source.work.quota.saturating_sub(tried);
+        source.own_takes += tried as u64;
+        source.backoff.reset();
+        let kept = if source.work.is_rationed { pages.min(RATION) } else { pages };
+        // A client that has been served goes to the back of every list.
+        self.sources_mut().for_each(|at| at.work.leaves = at.ring.waiting.ahead.is_some());
+        kept
+    }
+
+    /// A refill that is late may be stuck in a queue at its server. So the client asks the fastest of
+    /// the other servers too, for at most half a window beyond its goal.
+    fn hedge(&mut self, review: &Review) {
+        let Review { now, window, demand, .. } = *review;
+        let prompt = || self.sources().filter(|source| source.is_prompt);
+        let is_late = self.in_window() < window.low / 2 && prompt().any(|at| at.work.quota > 0);
+        let most = (self.goal(review) + window.size / 2).min(demand.allowance);
+        let missing = most.saturating_sub(prompt().map(Source::level).sum());
+        let is_idle =
+            |at: &&mut Source| at.is_prompt && !at.is_fetching() && now >= at.backoff.until();
+        let fastest = self.sources_mut().filter(is_idle).min_by_key(|at| at.stock.refill_time);
+        if let Some(Source { ring, work, .. }) =
+            fastest.filter(|_| is_late && missing > window.size / 4)
+        {
+            work.quota = (missing / ring.batch()).min(ring.spare_batches()).min(MOVES_MAX);
+            work.is_rationed = false;
+        }
+    }
+
+    fn fill_window(&mut self, review: &Review) {
+        let Review { is_tick, window, wanted, .. } = *review;
+        let level = |planner: &Self, counts: fn(&Source) -> bool| -> usize {
+            planner.sources().filter(|at| counts(at)).map(Source::level).sum()
+        };
+        let in_window = level(self, |source| source.is_prompt);
+        let is_urgent = in_window < window.low.max(wanted);
+        if is_urgent || is_tick && !window.reuses_first {
+            let goal = self.goal(review);
+            let missing =
+                goal.saturating_sub(in_window + if is_urgent { 0 } else { window.batch / 2 });
+            self.distribute(review, goal, missing, |source| source.is_prompt);
+        }
+        // A waiting grab would rather have a slow server's pages than none.
+        let lacking = wanted.saturating_sub(level(self, Source::lends));
+        self.distribute(review, lacking, lacking, Source::lends);
+    }
+
+    /// Raises the quotas of the `chosen` servers by `pages` in all, toward their parts of `goal`.
+    fn distribute(
+        &mut self,
+        review: &Review,
+        goal: usize,
+        mut pages: usize,
+        chosen: fn(&Source) -> bool,
+    ) {
+        let Review { now, window, wanted, .. } = *review;
+        let is_hungry = self.reserved() < wanted;
+        let has_batch = |source: &&mut Source| {
+            let Source { ring, work, .. } = source;
+            let batches = if is_hungry { ring.open_batches() } else { ring.spare_batches() };
+            chosen(source) && now >= source.backoff.until() && work.quota < batches.min(MOVES_MAX)
+        };
+        // A transaction costs its round trips however little it moves. So a server that gets one
+        // anyway comes first, until it has twice its part.
+        let need = |source: &&mut Source| {
+            let (part, level) = (Self::part_of(goal, source, &window), source.level());
+            let is_visited = source.work.gives || source.work.quota > 0;
+            (is_visited && level < 2 * part, part as i64 - level as i64)
+        };
+        while pages > 0
+            && let Some(source) = self.sources_mut().filter(has_batch).max_by_key(need)
+        {
+            source.work.quota += 1;
+            source.work.is_rationed = false;
+            pages = pages.saturating_sub(source.ring.batch());
+        }
+    }
+
+    /// Takes for the grabs that need one server's pages, whatever the other reserves have.
+    fn fill_awaited_reserves(&mut self, review: &Review) {
+        for source in self.sources_mut().filter(|at| at.is_awaited() && !at.is_fetching()) {
+            let Source { ring, stock, work, backoff, .. } = source;
+            let batches = stock.wanted.min(review.demand.allowance).div_ceil(ring.batch());
+            if review.now >= backoff.until() {
+                (work.quota, work.is_rationed) =
+                    (batches.min(ring.open_batches()).min(MOVES_MAX), false);
+            }
+        }
+    }
+
+    /// A slow server is a flow of its own, with its part of a window. Pages that came back to that
+    /// server and were never taken again would otherwise collect there.
+    fn fill_slow_reserves(&mut self, review: &Review) {
+        let Review { now, window, .. } = *review;
+        for source in self.sources_mut().filter(|at| at.lends() && !at.is_prompt) {
+            let (part, level) = (Self::part_of(window.size, source, &window), source.level());
+            if 2 * level < part && now >= source.backoff.until() {
+                let batches = (part - level).div_ceil(source.ring.batch());
+                source.work.quota = (source.work.quota + batches).min(MOVES_MAX);
+                source.work.is_rationed = false;
+            }
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! When a client takes, from which rings, and what wakes it for that.
+
+use super::*;
+use crate::client::policy::Backoff;
+use crate::layout::MOVES_MAX;
+
+#[test]
+fn a_window_is_filled_at_the_tick_or_when_it_runs_low() {
+    let mut client = Client::new(STOCKED);
+    let Window { size, low, .. } = client.window();
+    client.reserve(low);
+    assert_eq!(client.review().wake_below, low);
+    assert_eq!(client.takes(), 0);
+    client.after(RENEWAL).review();
+    assert_eq!(client.takes(), 1);
+    client.reserve(size - BATCH / 4);
+    client.after(RENEWAL).review_afresh();
+    assert_eq!(client.takes(), 0, "the tick rounds to the nearest batch");
+    client.reserve(low - 1);
+    for _ in 0..2 {
+        client.review();
+        assert_eq!(client.takes(), 2, "batches that are on their way count");
+    }
+}
+
+#[test]
+fn a_client_that_prefers_its_own_returns_takes_nothing_at_the_tick() {
+    let mut client = Client::with(Policy::default().with_reuse(true), STOCKED, 0);
+    client.reserve(client.window().low);
+    client.after(RENEWAL).review();
+    assert_eq!(client.takes(), 0);
+}
+
+#[test]
+fn a_waiting_grab_gets_its_pages_on_top_of_the_window() {
+    let mut client = Client::full();
+    client.demand.waiting = 20 * BATCH;
+    client.review();
+    assert_eq!(client.takes(), 20);
+    client.demand.waiting = 1_000 * BATCH;
+    client.review();
+    assert_eq!(client.quotas(), [MOVES_MAX; 4]);
+}
+
+#[test]
+fn takes_follow_the_spare_pages_and_leave_a_dry_ring_to_the_hungry() {
+    let mut client = Client::new(STOCKED);
+    client.see(1, |ring| ring.depth = 100 * STOCKED);
+    client.review();
+    assert_eq!(client.quotas()[1], client.takes());
+
+    // A large grab gives the client a window, although only one batch is spare.
+    let mut client = Client::new(DRY);
+    client.see(0, |ring| ring.depth += 1);
+    client.demand.largest = BATCH;
+    client.fail(0);
+    client.review();
+    assert_eq!(client.takes(), 0);
+    client.demand.waiting = 1;
+    client.review();
+    assert_eq!(client.takes(), 1);
+}
+
+#[test]
+fn a_server_that_is_visited_anyway_is_taken_from_until_it_has_twice_its_part() {
+    let mut client = Client::new(STOCKED);
+    client.reserve(client.window().low - 1);
+    client.returns(1, 1);
+    client.stock(1).is_flushing = true;
+    client.review();
+    assert_eq!(client.quotas(), [0, 2, 0, 0]);
+
+    let mut client = Client::new(STOCKED);
+    client.review();
+    assert_eq!(client.quotas().iter().filter(|&&quota| quota > 0).count(), 2);
+}
+
+#[test]
+fn a_server_that_is_suspect_or_draining_is_neither_asked_nor_counted_on() {
+    let changes: [fn(&mut Stock); 2] = [|at| at.is_answering = false, |at| at.is_draining = true];
+    for change in changes {
+        let mut client = Client::new(STOCKED);
+        client.stock(3).pushed = 100 * BATCH as u64;
+        change(client.stock(3));
+        client.review();
+        assert!(client.quotas()[3] == 0 && client.takes() * BATCH >= client.window().size);
+
+        let mut client = Client::hungry(DRY);
+        client.stock(3).pushed = 1;
+        change(client.stock(3));
+        client.review();
+        assert!(client.quotas()[3] == 0 && client.takes() == 1);
+    }
+}
+
+#[test]
+fn a_slow_server_is_a_flow_of_its_own_beside_the_window() {
+    let quotas = |refill_ms: [u64; 2], slow_reserve: usize, fails: bool| {
+        let mut client = Client::new(STOCKED);
+        (0..4).for_each(|at| client.stock(at).refill_time = ms(refill_ms[at / 3]));
+        let third = client.window().size.div_ceil(3) as u64;
+        (0..3).for_each(|server| client.stock(server).pushed = third);
+        client.stock(3).pushed = slow_reserve as u64;
+        _ = fails.then(|| client.fail(3));
+        client.review();
+        client.quotas()
+    };
+    assert_eq!(quotas([1, 500], 0, false), [0, 0, 0, 3]);
+    assert_eq!(quotas([1, 500], 2 * BATCH, false), [0; 4], "over half of its part is there");
+    assert_eq!(quotas([1, 500], 0, true), [0; 4], "it has just failed");
+    assert_eq!(quotas([1, 40], 0, false), [0; 4], "a busy scheduler causes such delays");
+    assert_eq!(quotas([300, 500], 0, false), [0; 4], "the others are hardly faster");
+}
+
+#[test]
+fn a_slow_reserve_raises_the_level_at_which_workers_wake_the_client() {
+    let mut client = Client::new(STOCKED);
+    let Window { size, low, .. } = client.window();
+    client.stock(0).pushed = size as u64;
+    (client.stock(3).pushed, client.stock(3).refill_time) = (5_000, ms(500));
+    assert_eq!(client.review().wake_below, low + 5_000);
+}
+
+#[test]
+fn a_waiting_grab_takes_a_slow_servers_last_pages_if_no_other_has_any() {
+    let mut client = Client::new(0);
+    client.demand.waiting = 2 * BATCH;
+    client.see(3, |ring| ring.depth = DRY);
+    client.stock(3).refill_time = ms(500);
+    client.review();
+    assert_eq!(client.quotas(), [0, 0, 0, 2]);
+}
+
+#[test]
+fn a_grab_for_one_server_is_served_from_there_although_the_window_is_full() {
+    let awaiting = |change: fn(&mut Client)| {
+        let mut client = Client::new(STOCKED);
+        client.stock(0).pushed = client.window().size as u64;
+        (client.stock(1).wanted, client.demand.waiting) = (3 * BATCH, 3 * BATCH);
+        change(&mut client);
+        let review_at = client.review().review_at;
+        (client.quotas()[1], review_at - client.now)
+    };
+    assert_eq!(awaiting(|_| {}).0, 3);
+    assert_eq!(awaiting(|client| client.stock(1).pushed = 1).0, 0);
+    assert_eq!(awaiting(|client| client.stock(1).is_answering = false).0, 0);
+    assert_eq!(awaiting(|client| client.see_list(1, 5, 4, None)).0, 1);
+    assert_eq!(awaiting(|client| client.demand.allowance = 2 * BATCH).0, 2);
+    assert_eq!(awaiting(|client| client.source(1).work.quota = 1).0, 1);
+    let (quota, next_review) = awaiting(|client| _ = client.fail(1));
+    assert!(quota == 0 && next_review < ms(10));
+}
+
+#[test]
+fn nothing_is_taken_in_the_pause_after_a_confirmed_return() {
+    let mut client = Client::hungry(STOCKED);
+    client.review();
+    client.source(0).work.polls = true;
+    client.see_list(1, 0, 0, Some(0));
+    client.demand.takes_from = client.now + ms(100);
+    let outlook = client.review();
+    assert_eq!((client.takes(), client.work(|work| work.polls)), (0, [false; 4]));
+    assert!(client.source(1).work.leaves);
+    assert_eq!(outlook.review_at, client.demand.takes_from);
+    assert_eq!(outlook.wake_below, client.window().low, "a grab ends the pause");
+    client.after(ms(100)).review();
+    assert!(client.takes() > 0);
+}
+
+#[test]
+fn workers_do_not_wake_a_client_for_a_refill_that_is_under_way_until_that_is_late() {
+    let mut client = Client::full();
+    assert!(client.review().is_listening);
+    let (Window { low, reuse_below, .. }, suspect_at) = (client.window(), client.now + ms(60));
+    (0..4).for_each(|server| client.stock(server).answers_until = suspect_at);
+    client.reserve(low - 1);
+    let outlook = client.review();
+    assert!(!outlook.is_listening);
+    assert_eq!((outlook.review_at, outlook.wake_below), (suspect_at, reuse_below));
+    client.reserve(reuse_below - 1);
+    assert_eq!(client.review().wake_below, 0);
+}
+
+#[test]
+fn a_failed_take_is_tried_again_after_a_back_off_which_a_success_ends() {
+    let mut client = Client::new(STOCKED);
+    client.review();
+    let until = (0..4).map(|server| client.fail(server)).min().unwrap();
+    let outlook = client.review();
+    assert_eq!((client.takes(), outlook.review_at, outlook.is_listening), (0, until, false));
+    client.reserve(client.window().size);
+    assert_eq!(client.review().review_at, until, "it must listen to its workers again");
+    client.reserve(0);
+    client.planner.took(0, client.now, 1, BATCH);
+    client.see(0, |ring| ring.depth = 0);
+    assert_eq!(client.review().review_at, until, "the window is still low");
+    client.see(0, |ring| ring.depth = STOCKED);
+    client.review();
+    let quota = client.quotas()[0];
+    client.planner.took(0, client.now, 1, BATCH);
+    assert_eq!(client.quotas(), [quota - 1, 0, 0, 0]);
+}
+
+#[test]
+fn a_back_off_doubles_up_to_a_bound_and_is_longer_behind_a_crowd() {
+    let after = |failures: usize, phase: u64, ahead: usize| {
+        let mut backoff = Backoff::default();
+        (0..failures).for_each(|_| backoff.fail(Instant(0), phase, ahead));
+        backoff.until() - Instant(0)
+    };
+    assert_eq!(after(2, 0, 0), 2 * after(1, 0, 0));
+    assert!(after(20, 0, 0) < ms(100));
+    assert!(after(1, 0, 100) >= ms(100));
+    assert!(after(1, 0, 10_000) < crate::base::timing::EMPTY_AGE_MAX);
+    assert_ne!(after(1, 0, 0), after(1, 1_000_000, 0));
+}
+
+#[test]
+fn only_new_work_wakes_a_driver() {
+    let none = Work::default();
+    let (takes, trims) = (Work { quota: 1, ..none }, Work { trim: 1, ..none });
+    let (polls, leaves) = (Work { polls: true, ..none }, Work { leaves: true, ..none });
+    for work in [takes, trims, polls, leaves, Work { gives: true, ..none }] {
+        assert!(work.exceeds(none) && !work.exceeds(work));
+    }
+}
+
+#[test]
+fn a_late_refill_is_hedged_once_at_the_fastest_other_server() {
+    let mut client = Client::new(STOCKED);
+    let Window { size, low, .. } = client.window();
+    for (server, millis) in [1, 9, 8, 9].into_iter().enumerate() {
+        client.stock(server).refill_time = ms(millis);
+    }
+    let asked = size.div_ceil(BATCH) - low / 2 / BATCH;
+    client.source(0).work.quota = asked;
+    client.reserve(low / 2);
+    client.review();
+    assert_eq!(client.quotas(), [asked, 0, 0, 0], "the refill is not late yet");
+    client.reserve(low / 2 - 1);
+    for _ in 0..2 {
+        client.review();
+        assert_eq!(client.quotas(), [asked, 0, 4, 0]);
+    }
+}

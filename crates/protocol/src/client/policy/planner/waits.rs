@@ -1,0 +1,83 @@
+//! How hungry clients take turns at a ring that has too few batches for all of them.
+//!
+//! Such a client joins the ring's wait list, and every other client leaves a batch for it. While the
+//! ring has fewer batches than waiters, the waiters go in order. Each keeps a ration of its batch,
+//! gives the rest back, and joins at the back if it needs more.
+
+use super::{Planner, Review};
+use crate::Instant;
+use crate::base::timing::RENEWAL;
+use crate::base::tuning::{BACKOFF_MAX, SWEEPERS, VISIT_GAP};
+use crate::client::policy::source::{RingView, Source};
+
+impl Planner {
+    /// Plans a hungry client's visits to the rings that have no open batch. A client that is not
+    /// hungry leaves their lists.
+    pub(super) fn plan_waits(&mut self, review: &Review, may_take: bool) {
+        let Review { now, wanted, .. } = *review;
+        let level: usize = self.sources().filter(|at| at.lends()).map(Source::level).sum();
+        let is_hungry = self.reserved() < wanted;
+        // One ration at a time, however many lists the client is on.
+        let mut has_ration = self.sources().any(|at| at.is_prompt && at.work.quota > 0);
+        for source in self.sources_mut() {
+            let is_awaited = source.is_awaited() && wanted > 0;
+            if !may_take || !is_hungry && !is_awaited || source.stock.is_draining {
+                (source.work.polls, source.work.leaves) =
+                    (false, source.ring.waiting.ahead.is_some());
+                continue;
+            }
+            let is_due = source.lends() && !source.is_fetching() && now >= source.backoff.until();
+            if !is_due || level >= wanted && !is_awaited {
+                continue;
+            }
+            if source.work.leaves || !source.ring.is_our_turn() {
+                source.work.polls = true;
+                // The visit is a chance to give what the client may not reuse.
+                source.work.gives = source.stock.outbox > 0;
+            } else if !std::mem::replace(&mut has_ration, true) {
+                (source.work.quota, source.work.is_rationed) = (1, true);
+            }
+        }
+    }
+
+    /// Hears that a driver has polled its ring. The planner has observed what the driver saw.
+    pub fn polled(&mut self, server: usize, now: Instant) {
+        let phase = self.phase;
+        let Some(source) = self.source(server) else { return };
+        source.work.polls = false;
+        if !source.ring.is_our_turn() {
+            source.backoff.fail(now, phase, source.ring.waiting.ahead.unwrap_or(0));
+            source.backoff.end_by(source.skips_at());
+        }
+    }
+
+    /// Whether this client sweeps a ring that shows no batch. The front of the list always does.
+    /// The others draw lots while many are taking, since they would all find the same batches.
+    pub fn may_sweep(&mut self, source: &Source) -> bool {
+        let takers = source.others.per_second() * (RENEWAL / 2).as_secs_f64();
+        let contenders = (takers as usize).min(source.ring.clients);
+        source.ring.waiting.ahead == Some(0) || self.random.usize(..=contenders) <= SWEEPERS
+    }
+}
+
+impl Source {
+    /// Hears a new view of the wait list, before that view replaces the last.
+    pub(super) fn follow_wait_list(&mut self, now: Instant, ring: &RingView) {
+        let has_moved = ring.waiting.departures != self.ring.waiting.departures;
+        if has_moved && ring.waiting.ahead.is_some() {
+            self.backoff.reset();
+        }
+        let is_blocked = ring.waiting.ahead.is_some() && ring.depth > 0 && !ring.is_our_turn();
+        self.stalled_since =
+            is_blocked.then(|| self.stalled_since.filter(|_| !has_moved).unwrap_or(now));
+        self.work.leaves &= ring.waiting.ahead.is_some();
+    }
+
+    /// When the clients ahead on the wait list have let their turn pass, and so must have stopped.
+    /// A client that is further back waits longer, so that the rest of the list keeps its order.
+    pub fn skips_at(&self) -> Instant {
+        let place = VISIT_GAP * self.ring.waiting.ahead.unwrap_or(0) as u32;
+        let patience = 2 * BACKOFF_MAX + place.min(2 * BACKOFF_MAX);
+        self.stalled_since.map_or(Instant::NEVER, |since| since + patience)
+    }
+}

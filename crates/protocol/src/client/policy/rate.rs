@@ -1,0 +1,44 @@
+//! Estimating how fast a count rises.
+
+use crate::Instant;
+use crate::base::tuning::RATE_MEMORY;
+
+/// An exponentially weighted rate. Its value does not depend on how often the count is read.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Rate {
+    /// The last reading of the count.
+    last: Option<(Instant, u64)>,
+    per_second: f64,
+}
+
+impl Rate {
+    /// Hears the count. A count that has fallen counts as unchanged.
+    pub fn observe(&mut self, now: Instant, count: u64) {
+        let Some((at, before)) = self.last.replace((now, count)) else { return };
+        let risen = (count.wrapping_sub(before) as i64).max(0) as f64;
+        let elapsed = (now - at).div_duration_f64(RATE_MEMORY).max(f64::EPSILON);
+        let forgotten = -(-elapsed).exp_m1();
+        let latest = risen / elapsed / RATE_MEMORY.as_secs_f64();
+        self.per_second += (latest - self.per_second) * forgotten;
+    }
+
+    pub fn per_second(&self) -> f64 {
+        self.per_second
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_steady_rate_is_found_however_often_it_is_read_and_is_then_forgotten() {
+        for step_ms in [1, 20, 450] {
+            let (mut rate, at) = (Rate::default(), |ms: u64| Instant(ms * 1_000_000));
+            (0..=4500).step_by(step_ms).for_each(|ms| rate.observe(at(ms), 10 * ms));
+            assert!((rate.per_second() - 10_000.0).abs() < 1.0, "{rate:?}");
+            (4500..9000).step_by(step_ms).for_each(|ms| rate.observe(at(ms), 45_000));
+            assert!(rate.per_second() < 1.0, "{rate:?}");
+        }
+    }
+}

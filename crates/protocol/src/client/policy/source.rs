@@ -1,0 +1,196 @@
+//! What the planner knows of one server.
+
+use std::time::Duration;
+
+use super::backoff::Backoff;
+use super::rate::Rate;
+use crate::Instant;
+use crate::base::tuning::CLIENTS_PER_DRY_BATCH;
+use crate::layout::Geometry;
+use crate::ring::Waiting;
+
+/// A server's ring, as its counters last showed it.
+#[derive(Clone, Copy, Debug)]
+pub struct RingView {
+    /// The server's shape.
+    pub geometry: Geometry,
+    /// About how many batches the client could take.
+    pub depth: usize,
+    /// Whether the client's own sweep has found some of those, and nobody has claimed them for a
+    /// while. The counters do not show such batches.
+    pub has_found: bool,
+    /// Whether some lane is shallow enough for a short batch.
+    pub has_shallow_lane: bool,
+    /// About how many clients share the server.
+    pub clients: usize,
+    /// A count that rises by one for each batch that any client takes. It may wrap.
+    pub taken: u64,
+    /// Who is waiting for this ring's pages.
+    pub waiting: Waiting,
+}
+
+impl RingView {
+    /// The view of a lone client at a ring of so many batches.
+    pub fn new(geometry: Geometry, depth: usize) -> RingView {
+        let waiting = Waiting::default();
+        RingView {
+            geometry,
+            depth,
+            has_found: false,
+            has_shallow_lane: true,
+            clients: 1,
+            taken: 0,
+            waiting,
+        }
+    }
+
+    pub(super) fn batch(&self) -> usize {
+        self.geometry.batch as usize
+    }
+
+    /// The fewest pages that can be given without a merge with a batch from the ring.
+    pub(super) fn least_give(&self) -> usize {
+        if self.has_shallow_lane { 1 } else { self.batch().div_ceil(2) }
+    }
+
+    /// The batches beyond one for each other client that is waiting. A hungry client may take these.
+    pub(super) fn open_batches(&self) -> usize {
+        self.depth.saturating_sub(self.waiting.others)
+    }
+
+    /// The batches beyond those of a dry ring. These may fill a window.
+    pub(super) fn spare_batches(&self) -> usize {
+        let dry = self.geometry.lanes as usize + self.clients / CLIENTS_PER_DRY_BATCH;
+        self.open_batches().saturating_sub(dry)
+    }
+
+    /// Whether other clients are waiting for pages that the ring does not have.
+    pub(super) fn is_contested(&self) -> bool {
+        self.waiting.others > 0 && self.spare_batches() == 0
+    }
+
+    /// Whether the ring has a batch for this client, after one for each client ahead on the list.
+    /// Those clients may know nothing of a batch that a sweep has found, so its finder takes it.
+    pub(crate) fn is_our_turn(&self) -> bool {
+        self.has_found || self.depth > self.waiting.ahead.unwrap_or(self.waiting.others)
+    }
+}
+
+/// Where one server's pages are in the client. The cache fills this in before each review.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Stock {
+    /// The pages that were ever pushed to the reserve, and popped from it.
+    pub pushed: u64,
+    pub popped: u64,
+    /// The pages that waiting grabs would like, if they take only this server's.
+    pub wanted: usize,
+    /// The pages that must leave the reserve because it has had reused pages for too long, and when
+    /// more will have to.
+    pub overdue: usize,
+    pub next_due_at: Instant,
+    /// The returned pages that no transaction has collected.
+    pub outbox: usize,
+    /// The oldest of those pages was returned no earlier than this.
+    pub outbox_since: Instant,
+    /// Whether a worker is waiting for returned pages to reach the ring.
+    pub is_flushing: bool,
+    /// Whether the server has answered as soon as it should have.
+    pub is_answering: bool,
+    /// When the server becomes suspect, unless it answers before then.
+    pub answers_until: Instant,
+    /// How long a transaction with the server takes.
+    pub refill_time: Duration,
+    /// Whether the server is being drained, and so lends no more pages.
+    pub is_draining: bool,
+}
+
+impl Stock {
+    pub fn reserved(&self) -> usize {
+        (self.pushed - self.popped) as usize
+    }
+}
+
+/// What a server's driver is to do next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Work {
+    /// The batches to take, or that are being taken.
+    pub quota: usize,
+    /// Whether the client may keep only a ration of those, because others are waiting too.
+    pub is_rationed: bool,
+    /// Whether to be on the wait list, and to look for pages.
+    pub polls: bool,
+    /// Whether to leave the wait list.
+    pub leaves: bool,
+    /// Whether to give the outbox.
+    pub gives: bool,
+    /// The pages to give from the reserve.
+    pub trim: usize,
+}
+
+impl Work {
+    /// Whether this asks for something that `before` did not.
+    pub fn exceeds(self, before: Work) -> bool {
+        let steps = |work: Work| [work.polls, work.leaves, work.gives, work.trim > 0];
+        self.quota > before.quota
+            || steps(self).iter().zip(steps(before)).any(|(&is, was)| is && !was)
+    }
+}
+
+/// A server with which the client has a session.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Source {
+    pub ring: RingView,
+    pub stock: Stock,
+    pub work: Work,
+    /// Whether the server lends pages, and a refill from it comes in time. The window is kept in
+    /// the reserves of such servers.
+    pub(super) is_prompt: bool,
+    pub(super) backoff: Backoff,
+    /// Since when the ring has had batches for the clients ahead on its wait list, and none of
+    /// those clients has left the list.
+    pub(super) stalled_since: Option<Instant>,
+    /// The batches that this client has taken, and the rate at which the other clients take.
+    pub(super) own_takes: u64,
+    pub(super) others: Rate,
+    /// The values of `stock.pushed` at the last two agings. Pages before the older value have lain
+    /// in the reserve for a whole period.
+    pub(super) ages: [u64; 2],
+}
+
+impl Source {
+    pub(super) fn new(ring: RingView) -> Source {
+        let (stock, work, is_prompt, backoff, stalled_since, own_takes, others, ages) =
+            Default::default();
+        Source { ring, stock, work, is_prompt, backoff, stalled_since, own_takes, others, ages }
+    }
+
+    /// Whether the client can count on this server for pages, sooner or later.
+    pub(super) fn lends(&self) -> bool {
+        self.stock.is_answering && !self.stock.is_draining
+    }
+
+    /// Whether a grab is waiting that takes only this server's pages.
+    pub(super) fn is_awaited(&self) -> bool {
+        self.stock.wanted > 0 && self.stock.reserved() == 0 && self.lends()
+    }
+
+    /// The time before which the ring is not searched again.
+    pub fn searches_at(&self) -> Instant {
+        self.backoff.until()
+    }
+
+    /// The pages that are reserved, or that the driver has been told to take.
+    pub(super) fn level(&self) -> usize {
+        self.stock.reserved() + self.work.quota * self.ring.batch()
+    }
+
+    /// Whether the driver is looking for pages. The end of that work brings a review.
+    pub(super) fn is_fetching(&self) -> bool {
+        self.work.quota > 0 || self.work.polls
+    }
+
+    /// The reserved pages that have lain unused for a whole period.
+    pub(super) fn unused(&self) -> usize {
+        self.ages[0].saturating_sub(self.stock.popped) as usize
+    }
+}

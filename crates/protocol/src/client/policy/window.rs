@@ -1,0 +1,112 @@
+//! How many pages a client keeps in its reserves.
+//!
+//! The policy has one measure of pressure: the spare pages in the rings. The fleet's *budget* for
+//! its reserves is a small share of the pool, or less when few pages are spare. One part of the
+//! budget is shared out equally, and the other part in proportion to demand. As the rings run dry
+//! the budget falls to zero, and with it every window.
+//!
+//! ```text
+//!    0             reuse_below        low                            size
+//!    |------------------|--------------|-------------------------------|
+//!      take own returns   take from the   wait for the tick
+//!      too                ring at once
+//! ```
+
+use super::backoff::visit_period;
+use super::options::Policy;
+use super::source::Source;
+use crate::base::timing::RENEWAL;
+use crate::base::tuning::{
+    BUSY_SHARE_OF_POOL, EQUAL_BATCHES_MAX, EQUAL_SHARE_OF_POOL, LARGE_GRABS_AT_HAND, OVERDUE_AFTER,
+    REFILL_BATCHES_MIN, SHARE_OF_SPARE,
+};
+
+/// What a window is sized for.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Load {
+    /// The pages that workers ask for in a second.
+    pub pages_per_s: f64,
+    /// The largest recent grab.
+    pub largest: usize,
+    /// How many more pages the client's limit lets workers have.
+    pub allowance: usize,
+}
+
+/// Levels for the reserves of all prompt servers together, in pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Window {
+    /// A refill brings the reserves to this.
+    pub size: usize,
+    /// Below this, the reserves are refilled without waiting for the tick.
+    pub low: usize,
+    /// Below this, the ring has not delivered in time, and the client reuses its own returns.
+    pub reuse_below: usize,
+    /// Whether the client's own returns come before the ring. The user may ask for that. It is also
+    /// so if refills would be both small and frequent, because the pool is nearly full or the fleet
+    /// is very large. Such refills would cost more round trips than the servers can answer.
+    pub reuses_first: bool,
+    /// The size of a batch.
+    pub batch: usize,
+    /// The pages that the rings can spare. With none, the rings are *dry*.
+    pub spare: usize,
+    /// About how many clients share the pool.
+    pub clients: usize,
+}
+
+impl Window {
+    pub fn new<'a>(
+        policy: &Policy,
+        load: Load,
+        sources: impl Iterator<Item = &'a Source>,
+    ) -> Window {
+        let (mut pool, mut spare, mut fleet_per_s) = (0.0, 0, load.pages_per_s);
+        let (mut servers, mut clients, mut batch) = (0, 0, 1);
+        for Source { ring, others, .. } in sources.filter(|source| !source.stock.is_draining) {
+            pool += f64::from(ring.geometry.pages);
+            spare += ring.spare_batches() * ring.batch();
+            fleet_per_s += others.per_second() * ring.batch() as f64;
+            (servers, clients, batch) =
+                (servers + 1, clients + ring.clients, batch.max(ring.batch()));
+        }
+        // Each server's count of its clients is from a small sample, so the mean is the best guess.
+        let clients = (clients / servers.max(1)).max(1);
+        let mut window = Window {
+            size: 0,
+            low: 0,
+            reuse_below: 0,
+            reuses_first: policy.reuse,
+            batch,
+            spare,
+            clients,
+        };
+        if policy.reserve.is_zero() {
+            return window;
+        }
+        let budget = |share: f64| (pool * share).min(spare as f64 * SHARE_OF_SPARE);
+        let (equal_budget, busy_budget) = (budget(EQUAL_SHARE_OF_POOL), budget(BUSY_SHARE_OF_POOL));
+        let pages_in = |span_s: f64| (load.pages_per_s * span_s) as usize;
+
+        let mean_refill = (equal_budget + busy_budget) as usize / clients / 2;
+        let is_outpaced = mean_refill < REFILL_BATCHES_MIN * batch
+            && mean_refill < pages_in(visit_period(clients).as_secs_f64());
+        // The rings do not show what a fleet reuses, so a share by demand would then be too large.
+        let horizon = if is_outpaced { policy.reserve.min(OVERDUE_AFTER) } else { policy.reserve };
+        let busy = pages_in(horizon.as_secs_f64().min(busy_budget / fleet_per_s.max(1.0)));
+        // Pages come by the batch, so an idle client keeps none unless there is a batch for everybody.
+        let equal = if spare >= clients * batch { equal_budget as usize / clients } else { 0 };
+        let equal = equal.min(EQUAL_BATCHES_MAX * batch * servers);
+        // Large grabs come at random, so several can fall within the time of one refill.
+        let large = (LARGE_GRABS_AT_HAND * load.largest).min(equal_budget as usize);
+
+        let size = (equal + busy).max(large);
+        // A client that grabs little can afford to keep its window nearly full, ready for a step.
+        let cycle = pages_in(RENEWAL.as_secs_f64() / 2.0).max(batch).min(size / 2);
+        let low = (size - cycle).max(large);
+        window.size = size.min(load.allowance);
+        window.low = low.min(load.allowance.div_ceil(2));
+        window.reuses_first |= is_outpaced;
+        let late = (low / 2).max(large.saturating_sub(load.largest));
+        window.reuse_below = if window.reuses_first { window.low } else { late.min(window.low) };
+        window
+    }
+}

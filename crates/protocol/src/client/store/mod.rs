@@ -1,0 +1,275 @@
+//! The one way in which parcels and streams store bytes, and wait for them.
+//!
+//! 1. New data goes elsewhere. A chunk whose write fails gives its pages back, and is written again
+//!    to pages of other servers.
+//! 2. Stored data waits. A call that needs a silent server is repeated until its deadline.
+//! 3. A full pool is waited for only as long as the caller has chosen. A server is full once a
+//!    search of its ring has found no batch for this client. No proof is needed that it is empty.
+//! 4. A grab that reports a lost lease ends the call, since only one caller is given that notice.
+//!
+//! A chunk's pages are held like any others, so a crash at any step leaves them to the lease.
+
+mod host;
+mod options;
+
+use std::time::Duration;
+
+pub use host::{Host, StoreError};
+pub use options::StoreOptions;
+
+use crate::Instant;
+use crate::client::cache::{GiveUp, Grab, Handle, Platform, Refusal};
+use crate::layout::{PAGE_SIZE, Part};
+
+/// How long one grab waits, before the store looks again at the servers and at its own deadlines.
+const GRAB_DEADLINE: Duration = Duration::from_millis(100);
+
+/// The pause between attempts doubles from the first of these to the second.
+const PAUSE_MIN: Duration = Duration::from_millis(2);
+const PAUSE_MAX: Duration = Duration::from_millis(100);
+
+type Outcome<T, H> = Result<T, StoreError<<H as Host>::Error>>;
+
+/// The state of one call that stores or fetches bytes.
+#[derive(Debug)]
+pub struct Store<H> {
+    host: H,
+    until: Instant,
+    /// How much longer the call may wait for a full pool.
+    full_wait: Duration,
+    is_one_server: bool,
+    /// The server that has the earlier bytes, if all bytes must be on one.
+    home: Option<usize>,
+    /// A bit for each server that this call has found silent or full.
+    avoided: u32,
+    pause: Duration,
+}
+
+impl<H: Host> Store<H> {
+    /// A call that begins now. `deadline` counts if the options have none.
+    pub fn new(host: H, options: StoreOptions, deadline: Duration) -> Store<H> {
+        let until = host.cache().platform().now() + options.deadline.unwrap_or(deadline);
+        let (full_wait, is_one_server) = (options.full_wait, options.one_server);
+        Store { host, until, full_wait, is_one_server, home: None, avoided: 0, pause: PAUSE_MIN }
+    }
+
+    /// Says on which server the bytes begin that this call continues.
+    #[must_use]
+    pub fn after(self, server: Option<usize>) -> Store<H> {
+        Store { home: server.filter(|_| self.is_one_server), ..self }
+    }
+
+    /// When the call must have ended.
+    pub fn until(&self) -> Instant {
+        self.until
+    }
+
+    /// How long the call may still take.
+    pub fn time_left(&self) -> Duration {
+        self.until - self.now()
+    }
+
+    /// Writes a chunk to fresh pages, and gives them.
+    ///
+    /// # Errors
+    ///
+    /// The pool is full, a lease was lost, or the deadline has passed. No page is then held.
+    pub async fn write(&mut self, bytes: &[u8]) -> Outcome<Vec<Handle>, H> {
+        loop {
+            let pages = self.grab(bytes.len().div_ceil(PAGE_SIZE)).await?;
+            let Some(first) = pages.first() else { return Ok(pages) };
+            // A chunk that has nowhere else to go keeps what it has written so far.
+            let waits = self.home.is_some() || self.host.cache().lenders().count() == 1;
+            match self.host.write(&pages, bytes, self.time_left(), waits).await {
+                Ok(()) => {
+                    self.home = self.is_one_server.then_some(first.server());
+                    return Ok(pages);
+                }
+                Err(error) => {
+                    self.host.give_back(pages);
+                    self.recover(error).await?;
+                }
+            }
+        }
+    }
+
+    /// Repeats an attempt on stored data until its servers answer. The attempt is given the time
+    /// that is left, and must be harmless to repeat.
+    ///
+    /// # Errors
+    ///
+    /// Waiting cannot help, or the deadline has passed.
+    pub async fn persist<T>(
+        &mut self,
+        mut attempt: impl AsyncFnMut(Duration) -> Outcome<T, H>,
+    ) -> Outcome<T, H> {
+        loop {
+            match attempt(self.time_left()).await {
+                Ok(outcome) => return Ok(outcome),
+                Err(error) => self.recover(error).await?,
+            }
+        }
+    }
+
+    /// Hears that an attempt has failed, and waits until the next one may begin.
+    ///
+    /// # Errors
+    ///
+    /// Waiting cannot help, or the deadline has passed.
+    pub async fn recover(&mut self, error: StoreError<H::Error>) -> Outcome<(), H> {
+        match error {
+            StoreError::Refused(Refusal::Unreachable(servers)) => self.avoided |= servers,
+            StoreError::Refused(Refusal::Contention) | StoreError::TimedOut => {}
+            _ => return Err(error),
+        }
+        if self.host.cache().is_closing() {
+            return Err(StoreError::Refused(Refusal::Closed));
+        } else if self.host.cache().is_evicted() {
+            return Err(StoreError::Refused(Refusal::Evicted));
+        }
+        self.pause(Duration::MAX).await;
+        if self.now() >= self.until { Err(error) } else { Ok(()) }
+    }
+
+    /// Grabs the pages for a chunk that the caller writes itself.
+    ///
+    /// # Errors
+    ///
+    /// The same as for [`write`](Self::write).
+    pub async fn grab(&mut self, count: usize) -> Outcome<Vec<Handle>, H> {
+        let mut pages = Vec::with_capacity(count);
+        let outcome = self.gather(count, &mut pages).await;
+        if outcome.is_err() {
+            self.put_back(&mut pages);
+        }
+        outcome.map(|()| pages).map_err(StoreError::Refused)
+    }
+
+    async fn gather(&mut self, count: usize, pages: &mut Vec<Handle>) -> Result<(), Refusal> {
+        // The time that it takes to find out whether the pool is full counts as waiting too.
+        let (mut findings_from, mut full_at) = (self.now(), self.now() + self.full_wait);
+        // `unasked` has a bit for each server that was silent during this turn of the servers.
+        let (mut has_waited, mut unasked) = (false, 0);
+        while pages.len() < count {
+            let (began, lacking, server) = (self.now(), count - pages.len(), self.choose(pages));
+            unasked |= self.host.cache().unreachable_lenders(began);
+            // A grab from all servers waits for a whole part, and so keeps no pages from other
+            // clients in vain. The policy gathers pages in that way only across all servers.
+            let part = lacking.min(Part::PAGES_MAX);
+            let (least, most) = if server.is_some() { (1, lacking) } else { (part, part) };
+            // A chunk waits at a full server only if no other server is left to try.
+            let may_move = server.is_some() && self.home.is_none();
+            let is_other = |other| Some(other) != server;
+            let has_other = may_move && (!self.is_one_server || self.candidates().any(is_other));
+            let deadline = GRAB_DEADLINE.min(self.time_left());
+            let at = if has_other { began } else { full_at.min(began + deadline) };
+            let grab = Grab::new(self.host.cache(), least, most, deadline).on(server);
+            let refusal = match self.host.grab(grab.giving_up(GiveUp { at, findings_from })).await {
+                Ok(more) => {
+                    pages.extend(more);
+                    findings_from = self.now();
+                    continue;
+                }
+                Err(Refusal::Empty) if !pages.is_empty() => Refusal::TooFew,
+                // The caller did not choose the grab's size, and can fall back as at any full pool.
+                Err(Refusal::TooLarge(_)) => Refusal::TooFew,
+                Err(refusal) => refusal,
+            };
+            let is_full = match refusal {
+                Refusal::LeaseLost(_) | Refusal::Closed | Refusal::Evicted => return Err(refusal),
+                Refusal::Empty | Refusal::TooFew | Refusal::OverLimit => true,
+                Refusal::TooLarge(_) | Refusal::Corrupt(_) => true,
+                Refusal::Unreachable(_) | Refusal::Contention => false,
+            };
+            if self.now() >= self.until {
+                return Err(refusal);
+            }
+            unasked |= self.host.cache().unreachable_lenders(self.now());
+            let is_servers_fault = !matches!(refusal, Refusal::Contention | Refusal::OverLimit);
+            let left = server.filter(|_| may_move && is_servers_fault);
+            // A call that has no pages to let others have does all its waiting in grabs. The policy
+            // may give back what it has gathered for a grab that is not there to take it.
+            let pauses = !pages.is_empty() || self.now() < began + deadline;
+            if is_full || left.is_some() {
+                // Two chunks that each kept half of what is free would both fail.
+                self.put_back(pages);
+            }
+            if let Some(server) = left {
+                self.avoided |= 1 << server;
+                if has_other {
+                    continue;
+                }
+            }
+            if is_full {
+                let silent = std::mem::take(&mut unasked) & self.host.cache().may_have_room(began);
+                if self.now() < full_at {
+                    if pauses {
+                        self.pause(full_at - self.now()).await;
+                    }
+                } else if silent != 0 && self.home.is_none() && is_servers_fault {
+                    // The pool is not full while a server that had room may be about to answer.
+                    self.pause(Duration::MAX).await;
+                } else {
+                    return Err(refusal);
+                }
+                (findings_from, has_waited) = (self.now(), true);
+            } else if self.now() < began + deadline {
+                self.pause(Duration::MAX).await;
+            }
+            if let Refusal::Unreachable(_) = refusal {
+                full_at = full_at + (self.now() - began);
+            }
+        }
+        if has_waited {
+            self.full_wait = full_at - self.now();
+        }
+        Ok(())
+    }
+
+    /// Returns the pages of a chunk that could not get all it needs.
+    fn put_back(&self, pages: &mut Vec<Handle>) {
+        let servers = pages.iter().fold(0u32, |set, page| set | 1 << page.server());
+        self.host.give_back(std::mem::take(pages));
+        let cache = self.host.cache();
+        let servers = cache.server_numbers().filter(|server| servers >> server & 1 == 1);
+        servers.for_each(|server| cache.note_put_back(server));
+    }
+
+    /// The server for a chunk's next pages, or `None` if any will do.
+    fn choose(&mut self, pages: &[Handle]) -> Option<usize> {
+        let begun = pages.first().filter(|_| self.is_one_server).map(|page| page.server());
+        if let Some(server) = self.home.or(begun) {
+            return Some(server);
+        } else if self.candidates().next().is_none() {
+            // Every server has had its turn, so those that failed get another.
+            self.avoided = 0;
+        }
+        if !self.is_one_server && self.avoided == 0 {
+            return None;
+        }
+        let mut servers: Vec<usize> = self.candidates().collect();
+        if servers.is_empty() && self.is_one_server {
+            servers.extend(self.host.cache().server_numbers());
+        }
+        (!servers.is_empty()).then(|| servers[self.host.random(servers.len())])
+    }
+
+    /// The servers that lend pages and answer.
+    fn lenders(&self) -> impl Iterator<Item = usize> {
+        let (cache, now) = (self.host.cache(), self.now());
+        cache.lenders().filter(move |&server| cache.is_valid(server, now))
+    }
+
+    fn candidates(&self) -> impl Iterator<Item = usize> {
+        self.lenders().filter(|server| self.avoided >> server & 1 == 0)
+    }
+
+    async fn pause(&mut self, most: Duration) {
+        self.host.sleep_until(self.until.min(self.now() + self.pause.min(most))).await;
+        self.pause = PAUSE_MAX.min(2 * self.pause);
+    }
+
+    fn now(&self) -> Instant {
+        self.host.cache().platform().now()
+    }
+}

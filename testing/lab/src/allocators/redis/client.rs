@@ -1,0 +1,206 @@
+//! The workers' side of the peer: grabs, returns, and the contents of pages.
+
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use keelring::parts::{block_on, now};
+use keelring::{Busy, Error, PAGE_SIZE, Policy, Pool, Result};
+use keelring_check::PageId;
+use keelring_protocol::client::cache::{Cache, Counter, Flush, Grab, Handle, Sink};
+use redis::{Connection, FromRedisValue, Pipeline, RedisError, RedisResult};
+
+use super::connect;
+use super::link::{self, Link};
+use super::platform::{Threads, lease_on};
+use crate::allocators::{Allocator, Counters};
+use crate::workload::PoolSpec;
+
+/// One process's connection to the Redis servers, with one background thread.
+pub(crate) struct Client {
+    cache: Arc<Cache<Threads>>,
+    round_trips: Arc<Counter>,
+    thread: JoinHandle<()>,
+    /// For pages' contents, so that they do not hold up refills.
+    data: Vec<Mutex<Connection>>,
+}
+
+/// The end of a worker's list of pages.
+struct PageSink<'a>(&'a mut Vec<PageId>);
+
+impl Sink for PageSink<'_> {
+    fn append(&mut self, lease: u32, indices: &[u32]) {
+        let server = Handle::server_of(lease) as u32;
+        self.0.extend(indices.iter().map(|&index| PageId { server, index }));
+    }
+
+    fn remove_last(&mut self) -> Handle {
+        handle(self.0.pop().expect("a grab removes only what it appended"))
+    }
+}
+
+fn handle(page: PageId) -> Handle {
+    Handle::new(lease_on(page.server as usize), page.index)
+}
+
+impl Client {
+    /// Joins every server. The background thread calls `on_failure` if it loses one, or a lease.
+    pub(crate) fn connect(
+        pool: &Pool,
+        spec: &PoolSpec,
+        policy: Policy,
+        on_failure: impl FnOnce(RedisError) + Send + 'static,
+    ) -> RedisResult<Self> {
+        let (mut links, mut data) = (Vec::new(), Vec::new());
+        for server in 0..pool.servers.len() {
+            links.push(Link::join(connect(pool, server)?, server, spec.geometry())?);
+            data.push(connect(pool, server)?.into());
+        }
+        let cache = Arc::new(Cache::new(Threads::default(), Arc::default()));
+        let round_trips = Arc::<Counter>::default();
+        let (shared, counter) = (cache.clone(), round_trips.clone());
+        let thread = std::thread::Builder::new().spawn(move || {
+            link::serve(shared, links, policy, &counter).unwrap_or_else(on_failure)
+        })?;
+        Ok(Self { cache, round_trips, thread, data })
+    }
+
+    /// Appends from `least` to `most` pages to `into`, or none. It never knows the pool to be empty.
+    #[inline]
+    fn grab_many(
+        &self,
+        least: usize,
+        most: usize,
+        deadline: Duration,
+        into: &mut Vec<PageId>,
+    ) -> Result<usize> {
+        let mut sink = PageSink(into);
+        if let Some(page) = (most == 1).then(|| self.cache.try_grab()).flatten() {
+            sink.append(page.lease(), &[page.index()]);
+            return Ok(1);
+        }
+        let mut grab = Grab::new(&*self.cache, least, most, deadline);
+        block_on(&self.cache.platform().workers, || grab.poll(&mut sink))
+            .map_err(|_| Busy::Contention.into())
+    }
+
+    /// Runs one command for each page, pipelined to the pages' servers, and returns the replies.
+    fn on_pages<T: FromRedisValue + Default + Clone>(
+        &self,
+        pages: &[PageId],
+        command: impl Fn(&mut Pipeline, String, usize),
+    ) -> Result<Vec<T>> {
+        let mut replies = vec![T::default(); pages.len()];
+        for (server, connection) in self.data.iter().enumerate() {
+            let here = || (0..pages.len()).filter(|&at| pages[at].server as usize == server);
+            let mut pipe = redis::pipe();
+            here().for_each(|at| command(&mut pipe, format!("page:{}", pages[at].index), at));
+            if !pipe.is_empty() {
+                let got: Vec<T> = pipe
+                    .query(&mut *connection.lock().expect("nobody panics with a connection"))
+                    .map_err(|_| {
+                        Error::Busy(Busy::Unreachable(keelring::ServerSet::only(server)))
+                    })?;
+                here().zip(got).for_each(|(at, reply)| replies[at] = reply);
+            }
+        }
+        Ok(replies)
+    }
+
+    fn store(&self, pages: &[PageId], from: &[u8], len: usize) -> Result<()> {
+        self.on_pages::<()>(pages, |pipe, key, at| _ = pipe.set(key, &from[at * len..][..len]))
+            .map(drop)
+    }
+
+    fn fetch(&self, pages: &[PageId], into: &mut [u8], len: usize) -> Result<()> {
+        let contents = self.on_pages::<Vec<u8>>(pages, |pipe, key, _| _ = pipe.get(key))?;
+        for (into, mut content) in into.chunks_mut(len).zip(contents) {
+            content.resize(len, 0);
+            into.copy_from_slice(&content);
+        }
+        Ok(())
+    }
+}
+
+impl Allocator for Client {
+    type Page = PageId;
+
+    fn id(page: &PageId) -> PageId {
+        *page
+    }
+
+    /// A client has one lease for its whole life.
+    fn lease(_: &PageId) -> u32 {
+        0
+    }
+
+    fn is_held(_: &PageId) -> bool {
+        true
+    }
+
+    #[inline]
+    fn grab(&self, count: usize, deadline: Duration, into: &mut Vec<PageId>) -> Result<()> {
+        self.grab_many(count, count, deadline, into).map(drop)
+    }
+
+    fn grab_up_to(
+        &self,
+        count: usize,
+        deadline: Duration,
+        into: &mut Vec<PageId>,
+    ) -> Result<usize> {
+        self.grab_many(1, count, deadline, into)
+    }
+
+    fn return_deferred(&self, pages: impl Iterator<Item = PageId>) {
+        pages.for_each(|page| self.cache.give_back(handle(page)));
+    }
+
+    fn return_confirmed(
+        &self,
+        pages: impl Iterator<Item = PageId>,
+        deadline: Duration,
+    ) -> Result<()> {
+        self.return_deferred(pages);
+        self.flush(deadline)
+    }
+
+    fn flush(&self, deadline: Duration) -> Result<()> {
+        let flush = Flush::new(&*self.cache, (0..self.data.len()).map(lease_on), now() + deadline);
+        block_on(&self.cache.platform().workers, || flush.poll())
+            .map_err(|_| Busy::Contention.into())
+    }
+
+    fn write(&self, page: &mut PageId, from: &[u8]) -> Result<()> {
+        self.store(&[*page], from, from.len())
+    }
+
+    fn read(&self, page: &PageId, into: &mut [u8]) -> Result<()> {
+        self.fetch(&[*page], into, into.len())
+    }
+
+    fn write_pages(&self, pages: &mut [PageId], from: &[u8]) -> Result<()> {
+        self.store(pages, from, PAGE_SIZE)
+    }
+
+    fn read_pages(&self, pages: &[PageId], into: &mut [u8]) -> Result<()> {
+        self.fetch(pages, into, PAGE_SIZE)
+    }
+
+    fn counters(&self) -> Counters {
+        let cache = &*self.cache;
+        Counters {
+            returned: cache.returned(),
+            reused: cache.counters().reused.get(),
+            atomics: 0,
+            round_trips: self.round_trips.get(),
+            cold_grabs: cache.counters().cold_grabs.get(),
+            reserved: cache.server_numbers().map(|server| cache.levels(server).reserved).sum(),
+        }
+    }
+
+    fn close(self) -> Result<()> {
+        self.cache.close();
+        self.thread.join().map_err(|_| Error::Closed)
+    }
+}

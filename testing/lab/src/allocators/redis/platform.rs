@@ -1,0 +1,47 @@
+//! The peer's platform for the library's cache. Its background thread has no event loop, so it is
+//! woken as the workers are.
+
+use keelring::parts::{CycleCounter, EventCount, now, thread_hint};
+use keelring_protocol::Instant;
+use keelring_protocol::client::cache::{Handle, Platform};
+
+#[derive(Default)]
+pub(super) struct Threads {
+    cycles: CycleCounter,
+    pub background: EventCount,
+    pub workers: EventCount,
+}
+
+/// A client has one lease on each server for its whole life.
+pub(super) fn lease_on(server: usize) -> u32 {
+    (server as u32) << Handle::SERVER_SHIFT
+}
+
+impl Platform for Threads {
+    #[inline]
+    fn now(&self) -> Instant {
+        now()
+    }
+
+    #[inline]
+    fn cycles(&self) -> u64 {
+        self.cycles.cycles()
+    }
+
+    #[inline]
+    fn thread_hint(&self) -> usize {
+        thread_hint()
+    }
+
+    fn wake_background(&self) {
+        self.background.notify();
+    }
+
+    fn wake_workers(&self) {
+        self.workers.notify();
+    }
+
+    fn next_lease(&self, server: usize) -> u32 {
+        lease_on(server)
+    }
+}

@@ -1,0 +1,206 @@
+//! A pool on this machine: one memory node process for each server.
+
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+use keelring::admin::{self, Format, Geometry};
+use keelring::{Pool, Transport};
+use keelring_harness::{Launcher, Process, Site};
+
+use crate::allocators::redis;
+use crate::local::server_cpu::ServerCpu;
+use crate::workload::PoolSpec;
+
+/// A running, formatted pool. Its processes and files go when this is dropped or we die.
+#[derive(Debug)]
+pub struct Cluster {
+    // The order of the fields matters. Wardens are dropped before the nodes that they watch.
+    wardens: Vec<Process>,
+    nodes: Launcher<Process>,
+    /// The servers that have been denied memory, so that an abort is a crash and not a bug.
+    may_abort: Vec<usize>,
+    program: PathBuf,
+    spec: PoolSpec,
+    seed: u64,
+    pub(crate) cpu: ServerCpu,
+}
+
+impl Cluster {
+    /// Starts and formats the servers. `program` is `keelring` or `keelring-lab`, and `seed` shuffles the
+    /// ids of an aged pool. It starts no warden; see [`Cluster::start_warden`].
+    pub fn start(program: &Path, spec: &PoolSpec, seed: u64) -> Result<Self> {
+        let transport = spec.transport();
+        let bytes_per_server = match &transport {
+            Transport::Rdma(device) if !device.on_demand => spec.geometry().region_len(),
+            _ => spec.geometry().metadata_len(),
+        };
+        let bytes = bytes_per_server * spec.servers as u64;
+        let site = Site::new("local", spec.servers, &spec.hosts, transport, bytes)?;
+        let program = PathBuf::from(spec.program.as_deref().unwrap_or(program));
+        let cpu = ServerCpu::default();
+        let nodes = Launcher::start(site, {
+            let (program, spec, cpu) = (program.clone(), spec.clone(), cpu.clone());
+            move |site, server| {
+                let mut node = start_node(&program, &spec, site, server)?;
+                cpu.add(node.child().id());
+                Ok(node)
+            }
+        })?;
+        let (wardens, may_abort, spec) = (Vec::new(), Vec::new(), spec.clone());
+        let cluster = Self { wardens, nodes, may_abort, program, spec, seed, cpu };
+        std::thread::scope(|scope| {
+            let cluster = &cluster;
+            let formats: Vec<_> = (0..cluster.spec.servers)
+                .map(|server| scope.spawn(move || cluster.format(server)))
+                .collect();
+            formats
+                .into_iter()
+                .try_for_each(|format| format.join().expect("formatting does not panic"))
+        })?;
+        Ok(cluster)
+    }
+
+    /// The pool.
+    pub fn pool(&self) -> &Pool {
+        &self.nodes.pool
+    }
+
+    /// The program that runs its nodes.
+    pub(crate) fn program(&self) -> &Path {
+        &self.program
+    }
+
+    /// The shape of each server.
+    pub(crate) fn geometry(&self) -> Geometry {
+        self.spec.geometry()
+    }
+
+    /// The directory of its files.
+    pub(crate) fn dir(&self) -> &Path {
+        self.nodes.dir()
+    }
+
+    /// Its pool file.
+    pub fn pool_file(&self) -> PathBuf {
+        self.nodes.pool_file()
+    }
+
+    /// The file that holds a server's memory.
+    pub fn region(&self, server: usize) -> PathBuf {
+        self.nodes.region(server)
+    }
+
+    /// Starts a `keelring warden` that lasts as long as the cluster.
+    pub fn start_warden(&mut self) -> Result<()> {
+        let mut command = self.command("warden");
+        command.stdout(Stdio::null());
+        self.wardens.push(Process::spawn(command)?);
+        Ok(())
+    }
+
+    /// A server's process, to pause or resume, unless it has been killed.
+    pub fn node(&mut self, server: usize) -> Option<&mut Process> {
+        self.nodes.node(server)
+    }
+
+    /// Kills a server's process and waits until it is gone. Its region stays.
+    pub fn kill(&mut self, server: usize) {
+        if let Some(node) = self.nodes.node(server) {
+            self.cpu.remove(node.child().id());
+        }
+        self.nodes.stop(server);
+    }
+
+    /// Starts a server's process, killing any earlier one, and waits until it listens.
+    pub fn restart(&mut self, server: usize) -> Result<()> {
+        self.kill(server);
+        self.nodes.restart(server).map(drop)
+    }
+
+    /// Formats a server, whatever it holds.
+    pub fn format(&self, server: usize) -> Result<()> {
+        let shuffle = self.spec.aged.then_some(self.seed.wrapping_add(server as u64));
+        let format = Format { geometry: self.spec.geometry(), shuffle, force: true };
+        if self.spec.program.is_some() {
+            return self.format_by_command(server, &format);
+        }
+        match self.spec.redis {
+            true => redis::format(self.pool(), server, &format).map_err(anyhow::Error::from),
+            false => admin::format(self.pool(), server, &format).map_err(anyhow::Error::from),
+        }
+        .with_context(|| format!("cannot format server {server}"))
+    }
+
+    /// Lets another build write its own format, with its own defaults for what the workload omits.
+    fn format_by_command(&self, server: usize, format: &Format) -> Result<()> {
+        let (mut command, spec) = (self.command("format"), &self.spec);
+        command.args([format!("--server={server}"), format!("--pages={}", spec.pages_per_server)]);
+        command.arg("--force").args(spec.plain.then_some("--plain")).stdout(Stdio::null());
+        command.args(format.shuffle.map(|seed| format!("--shuffle={seed}")));
+        for (flag, value) in [("batch", spec.batch), ("lanes", spec.lanes), ("seats", spec.seats)] {
+            command.args(value.map(|value| format!("--{flag}={value}")));
+        }
+        ensure!(
+            command.status()?.success(),
+            "cannot format server {server}; see the message above"
+        );
+        Ok(())
+    }
+
+    /// Lets a server's process abort from now on without failing [`Cluster::check`].
+    pub(crate) fn allow_abort(&mut self, server: usize) {
+        self.may_abort.push(server);
+    }
+
+    /// Fails if a process has ended that nobody killed.
+    pub fn check(&mut self) -> Result<()> {
+        for server in 0..self.spec.servers {
+            if let Some(status) = self.nodes.node(server).and_then(Process::exited)
+                && !(self.may_abort.contains(&server) && status.signal() == Some(libc::SIGABRT))
+            {
+                bail!("memory node {server} ended ({status})");
+            }
+        }
+        match self.wardens.iter_mut().find_map(Process::exited) {
+            Some(status) => bail!("a warden ended ({status})"),
+            None => Ok(()),
+        }
+    }
+
+    fn command(&self, name: &str) -> Command {
+        command(&self.program, &self.nodes, name)
+    }
+}
+
+fn start_node(program: &Path, spec: &PoolSpec, site: &Site, server: usize) -> Result<Process> {
+    let is_real_time = spec.real_time == Some(true);
+    if spec.redis {
+        return redis::start(&site.pool, server, site.dir(), is_real_time);
+    }
+    let mut command = command(program, site, "memnode");
+    command.arg("--region").arg(site.region(server)).stdout(Stdio::piped());
+    command.args(["--server", &server.to_string(), "--listen", &site.pool.servers[server]]);
+    // Another build may need more metadata than ours.
+    let geometry = spec.geometry();
+    let spare = if spec.program.is_some() { geometry.metadata_len() } else { 0 };
+    command.args(["--size", &(geometry.region_len() + spare).to_string()]);
+    command.args(spec.latency_us.map(|us| format!("--latency-us={us}")));
+    command.args(spec.atomics_per_s.map(|rate| format!("--atomics-per-s={rate}")));
+    command.args((!spec.keep_alive).then_some("--no-keep-alive"));
+    // Warnings about the hostile peers that we send would bury the report.
+    command.env("KEELRING_LOG", std::env::var_os("KEELRING_LOG").unwrap_or("error".into()));
+    let mut node = Process::spawn_server(command, is_real_time)?;
+    ensure!(
+        node.first_line()?.starts_with("listening on"),
+        "memory node {server} did not start; see its message above"
+    );
+    Ok(node)
+}
+
+fn command(program: &Path, site: &Site, name: &str) -> Command {
+    let mut command = Command::new(program);
+    command.arg(name).arg("--pool").arg(site.pool_file()).stdin(Stdio::null());
+    command
+}

@@ -1,0 +1,238 @@
+//! A whole run on this machine, from formatting the pool to draining it.
+
+mod freezes;
+mod recovery;
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use keelring_check::terms::{LEASE, RECLAIM};
+use keelring_check::{ClientId, Event, Seen, Span};
+
+use self::freezes::FreezeDetector;
+use self::recovery::RecoveryTimer;
+use crate::agent::{Order, Role};
+use crate::clock::Clock;
+use crate::local::fleet::Fleet;
+use crate::local::samples::Sampler;
+use crate::nemesis::{Nemesis, Relays};
+use crate::workload::{Interface, PoolSpec};
+use crate::{Cluster, Report, Workload};
+
+/// How long agents may all stay silent about an order.
+const STUCK_S: f64 = 300.0;
+/// How long the drain goes on without finding a page: longer than any page may take to come back.
+const DRAIN_TIMEOUT_S: f64 = LEASE + RECLAIM + 3.0;
+/// How long it then waits to hear Empty, without which `false_empty` may go unchecked.
+const EMPTY_TIMEOUT_S: f64 = 3.0;
+/// A stream of returns lasts longer than any one of them may take.
+const STREAM_PAGES: u32 = 15;
+const STREAM_GAP_S: f64 = 0.1;
+
+/// How far a run has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    /// What it is doing.
+    pub phase: &'static str,
+    /// How much of that is done, from 0 to 1.
+    pub done: f64,
+}
+
+pub(crate) type OnProgress<'a> = &'a mut dyn FnMut(Progress);
+
+/// Runs a workload on a cluster of its own. `program` is the `keelring-lab` binary.
+pub fn run(
+    program: &Path,
+    workload: &Workload,
+    progress: &mut dyn FnMut(Progress),
+) -> Result<Report> {
+    workload.validate()?;
+    let (workload, clock) = (&workload.adapted()?, Clock::zero_in(0.0));
+    progress(Progress { phase: "formatting", done: 0.0 });
+    // So many background threads outweigh the servers at any nice value.
+    let real_time = workload.pool.real_time.or(Some(workload.clients.count >= 1000));
+    let spec = PoolSpec { real_time, ..workload.pool.clone() };
+    let has_servers = workload.clients.interface != Interface::Nothing;
+    let mut cluster =
+        has_servers.then(|| Cluster::start(program, &spec, workload.seed)).transpose()?;
+    if let Some(cluster) = cluster.as_mut().filter(|_| spec.program.is_some()) {
+        (0..spec.wardens).try_for_each(|_| cluster.start_warden())?;
+    }
+    let formatted = clock.now();
+    let pool_file = cluster.as_ref().map(Cluster::pool_file).unwrap_or_default();
+    let mut fleet = Fleet::new(program, workload, &pool_file, Clock::zero_in(0.0), None)?;
+    let relays = cluster.as_ref().map(|it| Relays::start(program, workload, it));
+    let relays = relays.transpose()?.unwrap_or_default();
+    fleet.pool_files = relays.pool_files.clone();
+    let freezes = FreezeDetector::start(fleet.clock);
+    for role in roles(workload) {
+        fleet.spawn(role)?;
+    }
+    await_agents(&mut fleet, "filling", progress)?;
+    let filled = clock.now();
+
+    // All threads wake once to learn the time, and must be asleep again by then.
+    let threads = f64::from(workload.clients.count * workload.clients.threads);
+    let start = fleet.clock.now() + 0.1 + threads * 30e-6 + workload.idle_s + workload.warm_up_s;
+    let end = start + f64::from(workload.seconds);
+    let cores_servers =
+        cluster.as_ref().map(|cluster| cluster.cpu.measure(fleet.clock, Span::new(start, end)));
+    fleet.tell(Order::Start(start));
+    let keelring = cluster.as_ref().filter(|_| !spec.redis && spec.program.is_none());
+    let mut nemesis = Nemesis::new(workload, start, relays)?;
+    let mut timer = keelring.map(|cluster| RecoveryTimer::start(cluster.pool(), fleet.clock));
+    let mut sampler = Sampler::start(workload, start, keelring.map(|it| it.pool().clone()));
+    while fleet.clock.now() < end || !nemesis.is_done(fleet.clock.now()) {
+        fleet.poll()?;
+        nemesis.act(&mut fleet, cluster.as_mut())?;
+        timer.iter_mut().for_each(|timer| timer.follow(&fleet.record.history.faults));
+        sampler.iter_mut().for_each(|sampler| sampler.poll(&mut fleet, cluster.as_mut()));
+        cluster.iter_mut().try_for_each(Cluster::check)?;
+        progress(load_progress(workload, fleet.clock.now() - start));
+    }
+    let loaded = clock.now();
+    await_agents(&mut fleet, "stopping", progress)?;
+    nemesis.end_blindness(&mut fleet);
+    if workload.drain {
+        account_for_every_page(&mut fleet, workload, progress)?;
+    }
+    cluster.iter_mut().try_for_each(Cluster::check)?;
+
+    let cores_servers =
+        cores_servers.and_then(|cores| cores.join().expect("measuring does not panic"));
+    fleet.record.history.faults.extend(freezes.finish());
+    fleet.record.shift(-start);
+    let emptied = timer.map(RecoveryTimer::finish).unwrap_or_default();
+    let wall_s = [
+        ("format", formatted),
+        ("fill", filled - formatted),
+        ("load", loaded - filled),
+        ("drain", clock.now() - loaded),
+    ];
+    Ok(Report {
+        seats_emptied_s_max: emptied.iter().copied().reduce(f64::max),
+        seats_emptied_measured: emptied.len() as u64,
+        samples: sampler.map(Sampler::finish).unwrap_or_default(),
+        wall_s: wall_s.map(|(phase, seconds)| (phase.into(), seconds)).into(),
+        ..Report::new(workload, std::mem::take(&mut fleet.record), cores_servers)
+    })
+}
+
+/// Drains the pool after the load, and then times single returns.
+fn account_for_every_page(
+    fleet: &mut Fleet,
+    workload: &Workload,
+    progress: OnProgress<'_>,
+) -> Result<()> {
+    reaffirm(fleet, progress)?;
+    // The clients keep their pages and their seats, so the drain must also get idle reserves.
+    let drainer = fleet.spawn(Role::Drain)?;
+    if drain(fleet, drainer, progress)? == 0 {
+        // The hardest return: a single page, from a client that stays idle.
+        let missing = time_returns(fleet, drainer, 1, progress)?;
+        if missing == 0 && !workload.probes.is_empty() {
+            // A steady stream of late pages looks like stock to a probe, but not to the drainer.
+            time_returns(fleet, drainer, STREAM_PAGES, progress)?;
+        }
+    }
+    Ok(())
+}
+
+/// Has every client enter its pages in the table again. All must have stopped grabbing.
+pub(crate) fn reaffirm(fleet: &mut Fleet, progress: OnProgress<'_>) -> Result<()> {
+    fleet.tell(Order::Reaffirm);
+    await_agents(fleet, "counting", progress)
+}
+
+/// Has each idle client drop so many pages, one at a time, while only the drainer asks for any.
+/// Returns how many pages are then missing.
+fn time_returns(
+    fleet: &mut Fleet,
+    drainer: ClientId,
+    pages: u32,
+    progress: OnProgress<'_>,
+) -> Result<u64> {
+    let began = fleet.clock.now();
+    for page in 0..pages {
+        fleet.clock.sleep_until(began + f64::from(page) * STREAM_GAP_S);
+        fleet.tell(Order::ReturnOne);
+        await_agents(fleet, "draining", progress)?;
+    }
+    let missing = drain(fleet, drainer, progress)?;
+    let span = Span::new(began, fleet.clock.now());
+    fleet.record.history.events.push(Event { client: drainer, span, seen: Seen::Alone });
+    Ok(missing)
+}
+
+/// Every agent that a workload begins with.
+pub(crate) fn roles(workload: &Workload) -> impl Iterator<Item = Role> {
+    let probe = (!workload.probes.is_empty()).then_some(Role::Probe);
+    let wardens = if workload.pool.program.is_some() { 0 } else { workload.pool.wardens };
+    (0..workload.clients.count).map(Role::Load).chain((0..wardens).map(Role::Warden)).chain(probe)
+}
+
+pub(crate) fn load_progress(workload: &Workload, time: f64) -> Progress {
+    match time < 0.0 {
+        true => Progress {
+            phase: "warming up",
+            done: (1.0 + time / workload.warm_up_s).clamp(0.0, 1.0),
+        },
+        false => {
+            Progress { phase: "measuring", done: (time / f64::from(workload.seconds)).min(1.0) }
+        }
+    }
+}
+
+/// Waits until every agent has done what it was told.
+pub(crate) fn await_agents(
+    fleet: &mut Fleet,
+    phase: &'static str,
+    progress: OnProgress<'_>,
+) -> Result<()> {
+    let (mut least_busy, mut progressed) = (usize::MAX, 0.0);
+    loop {
+        let ((busy, all), now) = (fleet.busy(), fleet.clock.now());
+        if busy == 0 {
+            return Ok(());
+        }
+        if busy < least_busy {
+            (least_busy, progressed) = (busy, now);
+        }
+        ensure!(now - progressed < STUCK_S, "{busy} clients have been {phase} for {STUCK_S} s");
+        progress(Progress { phase, done: 1.0 - busy as f64 / all as f64 });
+        fleet.poll()?;
+    }
+}
+
+/// Lets the drainer work until every page is accounted for or no more turn up, and the pool has
+/// been dry since. Records how many are missing, and returns that.
+pub(crate) fn drain(fleet: &mut Fleet, drainer: ClientId, progress: OnProgress<'_>) -> Result<u64> {
+    let at_first = fleet.missing();
+    let (mut missing, mut progressed) = (at_first, fleet.clock.now());
+    let mut count_at = progressed;
+    loop {
+        fleet.poll()?;
+        let now = fleet.clock.now();
+        // However long the last count took, only a fresh one can show that nothing has turned up.
+        if missing > 0 && now > count_at.min(progressed + DRAIN_TIMEOUT_S) {
+            let before = std::mem::replace(&mut missing, fleet.missing());
+            if missing < before {
+                progressed = fleet.clock.now();
+            }
+            // A count reads the whole table, so it gets at most a third of a core.
+            count_at = now + 0.1 + 3.0 * (fleet.clock.now() - now);
+            progress(Progress { phase: "draining", done: 1.0 - missing as f64 / at_first as f64 });
+        }
+        let has_seen = |seen| {
+            let events = fleet.record.history.events.iter().rev();
+            let mut latest = events.take_while(|event| event.client == drainer);
+            latest.any(|event| event.seen == seen && event.span.to > progressed)
+        };
+        let is_dry =
+            has_seen(Seen::Dry) && (has_seen(Seen::Empty) || now - progressed > EMPTY_TIMEOUT_S);
+        if (missing == 0 && is_dry) || now - progressed > DRAIN_TIMEOUT_S {
+            fleet.record.history.missing = Some(missing);
+            return Ok(missing);
+        }
+    }
+}

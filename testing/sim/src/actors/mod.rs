@@ -1,0 +1,8 @@
+//! Those who use the pool: the shipped client, the threads that call it, and an operator.
+
+pub mod client;
+pub mod fleet;
+pub mod operator;
+pub mod route;
+pub mod shipper;
+pub mod worker;

@@ -1,0 +1,188 @@
+//! How a simulated worker runs the shipped [`Pipeline`]: its clock, its channels, and its sleeps.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::select;
+use keelring_protocol::client::cache::Cache;
+use keelring_protocol::client::transfer::{
+    ChannelPool, DataPath, Host, Job, JobError, Pipeline, WaitQueue, Waiting,
+};
+use keelring_protocol::layout::PAGE_SIZE;
+use keelring_protocol::{Instant, Runtime};
+use keelring_verbs::channel::{ChannelError, Class, Direction, Extent};
+
+use crate::base::executor::{Signal, ms};
+use crate::fabric::channel::{Buffer, Channel, Memory};
+use crate::machines::platform::Simulated;
+use crate::machines::process::Process;
+use crate::world::World;
+
+/// How long a transfer may outlast its deadline, beyond any stall or pause of its own.
+const OVERRUN_MAX: Duration = ms(1);
+
+/// One server, as a client's workers see it.
+pub(crate) struct Route {
+    world: Rc<World>,
+    process: Rc<Process>,
+    cache: Arc<Cache<Simulated>>,
+    pub path: RefCell<Option<Arc<DataPath>>>,
+    /// There are fewer channels than a client may have workers, so that some wait.
+    pub pool: ChannelPool<Route>,
+    memory: Rc<Memory>,
+    buffers: Cell<usize>,
+}
+
+/// What a worker asks for.
+#[derive(Clone, Copy)]
+pub(crate) struct Request<'a> {
+    pub lease: u32,
+    pub direction: Direction,
+    /// Offsets from page zero, with their lengths.
+    pub spans: &'a [(u64, usize)],
+    /// A write puts this in the first word of each span.
+    pub value: u64,
+    /// The page, if the worker holds it and the checker is to hear of the transfer.
+    pub page: Option<u32>,
+    pub deadline: Duration,
+    pub is_patient: bool,
+}
+
+/// The threads that sleep in a pool's queue. Each has a signal, which is raised once.
+#[derive(Default)]
+pub(crate) struct Sleepers(RefCell<VecDeque<Rc<Signal>>>);
+
+impl WaitQueue for Sleepers {
+    fn wake(&self, count: u32) -> u32 {
+        let mut sleepers = self.0.borrow_mut();
+        let count = sleepers.len().min(count as usize);
+        sleepers.drain(..count).for_each(|sleeper| sleeper.raise());
+        count as u32
+    }
+}
+
+impl Host for Route {
+    type Wire = Channel;
+    type Queue = Sleepers;
+
+    fn now(&self) -> Instant {
+        self.process.now()
+    }
+
+    fn path(&self) -> Option<Arc<DataPath>> {
+        self.path.borrow().clone()
+    }
+
+    fn holds(&self, lease: u32) -> bool {
+        self.cache.holds(lease)
+    }
+
+    fn ask_for_probe(&self) {
+        self.cache.ask_for_probe(self.world.index);
+    }
+
+    /// A path that is valid belongs to the process's newest session.
+    fn open(&self, _: &DataPath, _: Class) -> Result<Channel, ChannelError> {
+        let link = self.process.connections.borrow().last().and_then(|link| link.upgrade());
+        let link = link.filter(|link| link.is_open()).ok_or(ChannelError::SessionEnded)?;
+        Ok(Channel::open((&self.world, &self.process), link, &self.memory))
+    }
+}
+
+impl Route {
+    pub fn new(world: &Rc<World>, process: &Rc<Process>, cache: &Arc<Cache<Simulated>>) -> Route {
+        let (path, memory, buffers) = Default::default();
+        let (world, process, cache) = (world.clone(), process.clone(), cache.clone());
+        let pool = ChannelPool::new(Class::Small, world.scenario.channels);
+        Route { world, process, cache, path, pool, memory, buffers }
+    }
+
+    /// Writes `value` to the first word of a page that the worker holds, or reads that word.
+    pub async fn touch(
+        &self,
+        (lease, page): (u32, u32),
+        value: Option<u64>,
+        deadline: Duration,
+        is_patient: bool,
+    ) -> Result<u64, JobError> {
+        let direction = if value.is_some() { Direction::Write } else { Direction::Read };
+        let (spans, page) = (&[(u64::from(page) * PAGE_SIZE as u64, 8)], Some(page));
+        let value = value.unwrap_or_default();
+        let request = Request { lease, direction, spans, value, page, deadline, is_patient };
+        Ok(u64::from_le_bytes(self.run(request).await?.try_into().expect("it is one word")))
+    }
+
+    /// A blocking call. It gives the spans' bytes, end to end.
+    pub async fn run(&self, request: Request<'_>) -> Result<Vec<u8>, JobError> {
+        let (mut pipeline, mut outcome) = (Pipeline::new(self, &self.pool), None);
+        let (job, buffer) = self.prepare(request);
+        pipeline.push(job, buffer);
+        loop {
+            pipeline.advance(&mut |buffer, result| outcome = Some(self.conclude(buffer, result)));
+            match outcome.take() {
+                Some(outcome) => return outcome,
+                None => self.sleep(&mut pipeline).await,
+            }
+        }
+    }
+
+    /// Makes a job, and gives the key of its buffer.
+    pub fn prepare(&self, request: Request<'_>) -> (Job, usize) {
+        let Request { lease, direction, spans, value, page, deadline, is_patient } = request;
+        let (key, mut bytes) = (self.buffers.replace(self.buffers.get() + 1) + 1, Vec::new());
+        let extent = |&(address, len): &(u64, usize)| {
+            let start = bytes.len();
+            bytes.extend(value.to_le_bytes());
+            bytes.resize(start + len, 0);
+            Extent { address, local: std::ptr::without_provenance_mut(key << 32 | start), len }
+        };
+        let (extents, deadline) = (spans.iter().map(extent).collect(), self.now() + deadline);
+        let step = match direction {
+            Direction::Write => "page.write",
+            Direction::Read if page.is_some() => "page.read",
+            Direction::Read => "parcel.read",
+        };
+        self.memory.borrow_mut().insert(key, Buffer { bytes, page, step, began: self.world.now() });
+        (Job { lease, direction, extents, fence: None, deadline, is_patient, can_move: false }, key)
+    }
+
+    /// Frees the buffer of a job that has ended.
+    pub fn conclude(&self, key: usize, result: Result<(), JobError>) -> Result<Vec<u8>, JobError> {
+        let Buffer { bytes, page, began, .. } =
+            self.memory.borrow_mut().remove(&key).expect("a job ends once");
+        if let (Ok(()), Some(page)) = (result, page) {
+            self.world.checker(|checker| checker.touches(&self.process, page, "completed", began));
+        }
+        result.map(|()| bytes)
+    }
+
+    /// Waits until a busy pipeline may be able to advance.
+    pub async fn sleep<T>(&self, pipeline: &mut Pipeline<'_, Route, T>) {
+        let (waiting, wake_at) = (pipeline.waiting(), pipeline.wake_at(self.now()));
+        if self.now() > pipeline.deadline() + OVERRUN_MAX || wake_at > pipeline.deadline() {
+            self.world
+                .fail("hung", format!("a transfer of {} outlasts its deadline", self.process));
+        }
+        let timer = self.process.sleep_until(wake_at);
+        match pipeline.wire().filter(|_| waiting == Waiting::Channel) {
+            Some((channel, _)) if self.world.now() < channel.stalled_until => {
+                self.world.executor.sleep_until(channel.stalled_until).await;
+            }
+            Some((channel, _)) => drop(select(pin!(channel.news()), timer).await),
+            None if waiting == Waiting::Renewal => timer.await,
+            None => {
+                let (sleepers, me) = (&pipeline.pool().queue().0, Rc::<Signal>::default());
+                if pipeline.join_queue() {
+                    sleepers.borrow_mut().push_back(me.clone());
+                    select(pin!(me.wait()), self.process.sleep_until(pipeline.deadline())).await;
+                    sleepers.borrow_mut().retain(|other| !Rc::ptr_eq(other, &me));
+                    pipeline.leave_queue(me.raised() > 0);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! The shape of a run: its pool, its fabric and its fleet.
+
+use std::time::Duration;
+
+use keelring_protocol::base::timing::LEASE;
+use keelring_protocol::layout::Geometry;
+
+use crate::base::executor::{ms, us};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Scenario {
+    pub seed: u64,
+    pub geometry: Geometry,
+    /// Whether the promises are checked. That takes time in proportion to the pool.
+    pub checked: bool,
+
+    pub keep_alive: bool,
+    /// Whether tokens lag and sessions end early, as on a real device.
+    pub rdma: bool,
+    /// The least time that a packet takes one way, and the most that it takes on top.
+    pub latency: Duration,
+    pub jitter: Duration,
+    /// The least time between two atomics.
+    pub atomic_gap: Duration,
+    /// The least time between two round trips of any clients.
+    pub trip_gap: Duration,
+    /// The percentage of the node's steps that reorder and tear verbs.
+    pub disorder: u64,
+    pub drift: bool,
+    /// The percentage of processes whose timers tick together.
+    pub lockstep: u64,
+
+    pub clients: usize,
+    pub wardens: usize,
+    /// Workers wake at multiples of this period.
+    pub wake_period: Duration,
+    /// The most pages that a worker holds.
+    pub held_max: usize,
+    /// The percentage of transfers whose worker alone stalls just before its post. As many are
+    /// delayed in the network, and as many stall just after it.
+    pub worker_stalls: u64,
+    /// The percentage of a grab's looks at the cache in which its worker is preempted.
+    pub preemptions: u64,
+    /// The most channels from a client's workers to one server.
+    pub channels: usize,
+}
+
+impl Scenario {
+    /// A tiny pool on an orderly fabric, with the shortest segments and quarantine.
+    pub fn calm(seed: u64, pages: u32, batch: u32, lanes: u32, seats: u32) -> Scenario {
+        let (segment_len, lease, quarantine) = (256, LEASE, LEASE);
+        Scenario {
+            seed,
+            geometry: Geometry {
+                pages,
+                batch,
+                lanes,
+                seats,
+                segment_len,
+                parcel_slots: 0,
+                lease,
+                quarantine,
+            },
+            checked: true,
+            keep_alive: true,
+            rdma: false,
+            latency: us(20),
+            jitter: us(20),
+            atomic_gap: Duration::ZERO,
+            trip_gap: Duration::ZERO,
+            disorder: 0,
+            drift: false,
+            lockstep: 0,
+            clients: 2,
+            wardens: 0,
+            wake_period: ms(50),
+            held_max: pages as usize,
+            worker_stalls: 0,
+            preemptions: 0,
+            channels: 2,
+        }
+    }
+
+    /// The least true time that a quarantine can take, on a fast clock.
+    pub fn quarantine_min(&self) -> Duration {
+        self.geometry.quarantine.mul_f64(0.99)
+    }
+}

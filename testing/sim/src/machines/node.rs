@@ -1,0 +1,235 @@
+//! The memory node: bytes, and the verbs on them.
+
+use std::cell::{Cell, RefCell};
+use std::fmt::Display;
+use std::ops::Range;
+use std::time::Duration;
+
+use keelring_protocol::Unusable;
+use keelring_protocol::layout::{
+    FORMAT_WORD, FormatWord, Geometry, HEADER_LEN, Header, Layout, LeaseWord, PAGE_SIZE, Slot,
+    SlotState,
+};
+use keelring_verbs::{Op, ServerHello, Verb};
+
+use crate::base::executor::Time;
+use crate::base::outage::{Outage, Slowness};
+
+pub(crate) struct Node {
+    /// The layout serves only to make sense of addresses, for the checker and the trace.
+    pub layout: Layout,
+    /// The metadata, and then the first word of each page, which is all that workers use.
+    pub memory: RefCell<Vec<u8>>,
+    /// Whether anything that an audit reads has changed since the last one.
+    pub changed: Cell<bool>,
+    pub incarnation: Cell<u64>,
+    /// Which boot of its machine this is, and which path its region has.
+    pub boot: Cell<u64>,
+    pub place: Cell<u64>,
+    pub started_at: Cell<Time>,
+    /// While this lasts, the node executes nothing, because it is paused, or not running.
+    pub away: Outage,
+    /// The node opens no new session. An RDMA device goes on serving a stopped node's sessions.
+    pub deaf: Outage,
+    /// While the real node is away, a node on a blank region answers at its address.
+    pub misplaced: Outage,
+    /// What the node adds to everybody's round trips.
+    pub slow: Slowness,
+    /// How long it takes to let one client in, and when it has let in all that are waiting.
+    pub admission: Slowness,
+    pub admits_until: Cell<Time>,
+    pub crash_loops_until: Cell<Time>,
+    /// When the node will have done the atomics and round trips that have arrived.
+    pub busy_until: Cell<Time>,
+    /// When the last verb that is on its way will arrive.
+    pub last_arrival: Cell<Time>,
+}
+
+impl Node {
+    pub fn new(geometry: Geometry) -> Node {
+        let layout = Layout::new(geometry, 0);
+        Node {
+            layout,
+            memory: RefCell::new(vec![0; layout.page(0) as usize + 8 * geometry.pages as usize]),
+            changed: Cell::new(true),
+            incarnation: Cell::new(1),
+            boot: Cell::new(1),
+            place: Cell::new(1),
+            started_at: Cell::default(),
+            away: Outage::default(),
+            deaf: Outage::default(),
+            misplaced: Outage::default(),
+            slow: Slowness::default(),
+            admission: Slowness::default(),
+            admits_until: Cell::default(),
+            crash_loops_until: Cell::default(),
+            busy_until: Cell::default(),
+            last_arrival: Cell::default(),
+        }
+    }
+
+    pub fn server_hello(&self, now: Time, keep_alive: bool) -> ServerHello {
+        ServerHello {
+            region_len: match now < self.misplaced.until() {
+                true => 8,
+                false => self.layout.page(self.layout.geometry.pages),
+            },
+            incarnation: self.incarnation.get(),
+            boot: self.boot.get(),
+            place: self.place.get(),
+            uptime: now.saturating_sub(self.started_at.get()),
+            keep_alive,
+        }
+    }
+
+    /// Ends every session, and starts again after `downtime`.
+    pub fn restart(&self, now: Time, downtime: Duration) {
+        self.away.begin(now, downtime);
+        self.started_at.set(self.away.until());
+        self.incarnation.update(|old| old + 1);
+        self.admits_until.take();
+    }
+
+    /// From when the node lets clients in, as far as is known yet.
+    pub fn closed_until(&self) -> Time {
+        self.away.until().max(self.deaf.until())
+    }
+
+    /// From when the node serves everybody promptly, as far as is known yet.
+    pub fn troubled_until(&self) -> Time {
+        let slow = self.slow.until().max(self.admission.until()).max(self.admits_until.get());
+        self.closed_until().max(slow).max(self.crash_loops_until.get())
+    }
+
+    /// Changes a word behind the clients' backs.
+    pub fn set_word(&self, address: u64, word: u64) {
+        self.memory.borrow_mut()[address as usize..][..8].copy_from_slice(&word.to_le_bytes());
+    }
+
+    pub fn word(&self, address: u64) -> u64 {
+        word(&self.memory.borrow()[address as usize..])
+    }
+
+    pub fn header(&self) -> Result<Header, Unusable> {
+        Header::decode(&self.memory.borrow()[..HEADER_LEN])
+    }
+
+    /// A formatter's WRITE may land only while no client can use the region.
+    pub fn expect_claim(&self, formatter: &impl Display) -> Result<(), String> {
+        let is_claimed = FormatWord(self.word(FORMAT_WORD)).is_claim();
+        is_claimed.then_some(()).ok_or_else(|| format!("a WRITE of {formatter} hit a live region"))
+    }
+
+    /// The page that an address lies in.
+    pub fn page(&self, address: u64) -> Option<u32> {
+        Some((address.checked_sub(self.layout.page(0))? / PAGE_SIZE as u64) as u32)
+    }
+
+    /// The seat whose lease word is at an address.
+    pub fn seat(&self, address: u64) -> Option<u16> {
+        let words = self.layout.lease_word(0)..self.layout.sequence(0);
+        words.contains(&address).then(|| ((address - words.start) / 8) as u16)
+    }
+
+    /// The state in which a verb would leave a slot, if it is a CAS on one.
+    pub fn slot_state(&self, verb: Verb) -> Option<SlotState> {
+        let Op::Cas { swap, .. } = verb.op else { return None };
+        let slots = self.layout.slot(0)..self.layout.owner(0);
+        slots.contains(&verb.address).then(|| Slot::from_word(swap).state)
+    }
+
+    /// Whether an address lies in a body that nobody is filling, or a segment that nobody owns.
+    pub fn is_unclaimed(&self, address: u64) -> bool {
+        let layout = &self.layout;
+        let index = |first, second| ((address - first) / (second - first)) as u32;
+        if (layout.body(0)..layout.body(layout.slots())).contains(&address) {
+            let slot = index(layout.body(0), layout.body(1));
+            return !Slot::from_word(self.word(layout.slot(slot))).is_filling();
+        }
+        if (layout.part(layout.slots())..layout.part(layout.all_slots())).contains(&address) {
+            let slot = index(layout.part(layout.slots()), layout.part(layout.slots() + 1));
+            return !Slot::from_word(self.word(layout.slot(layout.slots() + slot))).is_filling();
+        }
+        (layout.segment(0)..layout.segment(layout.segments)).contains(&address)
+            && self.word(layout.owner(index(layout.segment(0), layout.segment(1)))) == 0
+    }
+
+    /// Says what is wrong with a verb, if anything is.
+    pub fn check(&self, verb: Verb, formatting: bool) -> Result<(), &'static str> {
+        let layout = &self.layout;
+        let touched = verb.address..verb.address + len(verb) as u64;
+        let overlaps = |part: &Range<u64>| touched.start < part.end && part.start < touched.end;
+        let atomic_words = [FORMAT_WORD..layout.client_info(0), layout.slot(0)..layout.body(0)];
+        match verb.op {
+            _ if touched.end > layout.page(layout.geometry.pages) => Err("is outside the region"),
+            _ if overlaps(&(layout.page(0)..u64::MAX))
+                && (len(verb) != 8 || !verb.address.is_multiple_of(PAGE_SIZE as u64)) =>
+            {
+                Err("touches a part of a page that no worker asked for")
+            }
+            op if op.is_atomic() && !verb.address.is_multiple_of(8) => Err("is misaligned"),
+            Op::Write { .. } if !formatting && atomic_words.iter().any(overlaps) => {
+                Err("writes a word that atomics touch")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Executes some bytes of a verb that has passed [`check`](Self::check). `payload` and `reply`
+    /// begin with that verb's own.
+    pub fn execute(&self, verb: Verb, part: Range<usize>, payload: &[u8], reply: &mut [u8]) {
+        let pages = self.layout.page(0);
+        let start = self.page(verb.address).map_or(verb.address, |id| pages + 8 * u64::from(id));
+        let mut memory = self.memory.borrow_mut();
+        let bytes = &mut memory[start as usize..][part.clone()];
+        let new = match verb.op {
+            Op::Read { .. } => return reply[part].copy_from_slice(bytes),
+            Op::Write { .. } => {
+                let audited = start == FORMAT_WORD || (self.layout.body(0)..pages).contains(&start);
+                self.changed.update(|changed| changed || audited);
+                return bytes.copy_from_slice(&payload[part]);
+            }
+            Op::Cas { expect, swap } if word(bytes) == expect => swap,
+            Op::Cas { .. } => word(bytes),
+            Op::Faa { add } => word(bytes).wrapping_add(add),
+        };
+        self.changed.update(|changed| changed || self.matters(verb.address, word(bytes), new));
+        reply[..8].copy_from_slice(bytes);
+        bytes.copy_from_slice(&new.to_le_bytes());
+    }
+
+    /// Whether an atomic could change what an audit finds. Tickets and renewals cannot.
+    fn matters(&self, address: u64, old: u64, new: u64) -> bool {
+        let essence = |word| LeaseWord {
+            heartbeat: 0,
+            has_spare: false,
+            suspected: false,
+            ..LeaseWord::from_word(word)
+        };
+        match self.seat(address) {
+            Some(_) => essence(old) != essence(new),
+            None => old != new && !(self.layout.head(0)..self.layout.slot(0)).contains(&address),
+        }
+    }
+}
+
+/// How many bytes a verb touches.
+pub(crate) fn len(verb: Verb) -> usize {
+    match verb.op {
+        Op::Read { len } | Op::Write { len } => len as usize,
+        Op::Cas { .. } | Op::Faa { .. } => 8,
+    }
+}
+
+/// Each verb of a work list, with where its bytes begin in the payload and in the replies.
+pub(crate) fn with_offsets(verbs: &[Verb]) -> impl Iterator<Item = (Verb, usize, usize)> {
+    verbs.iter().scan((0, 0), |(payload, reply), &verb| {
+        let offsets = (verb, *payload, *reply);
+        *if matches!(verb.op, Op::Write { .. }) { payload } else { reply } += len(verb);
+        Some(offsets)
+    })
+}
+
+pub(crate) fn word(bytes: &[u8]) -> u64 {
+    bytes.first_chunk().map_or(0, |word| u64::from_le_bytes(*word))
+}

@@ -1,0 +1,231 @@
+//! How every run begins and ends: a format, and once the faults have healed, proof that the pool
+//! is whole, that it still works, and that nothing has leaked.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use keelring_protocol::admin::{self, ChangeError, Format, Operator, Snapshot};
+use keelring_protocol::layout::SeatState;
+use keelring_protocol::{Connection, Fault, Policy};
+
+use crate::actors::client::Client;
+use crate::actors::fleet::start_warden;
+use crate::actors::operator;
+use crate::base::executor::ms;
+use crate::base::trace::trace;
+use crate::checker::client_view::Refusal;
+use crate::checker::{Checker, ParcelLog, REFUSAL_LIMIT};
+use crate::fabric;
+use crate::machines::direct::{Direct, at_once};
+use crate::machines::process::Process;
+use crate::run::faults::restart_blank;
+use crate::world::World;
+
+/// How often the simulator itself looks at the world.
+const GLANCE: Duration = ms(100);
+
+pub(crate) fn shape(world: &World) -> Format {
+    Format { geometry: world.scenario.geometry, shuffle: Some(world.scenario.seed), force: true }
+}
+
+/// Formats the server before the run begins.
+pub(crate) fn format_at_once(world: &Rc<World>) {
+    at_once(admin::format_alone(&Direct(world.env.clone()).server(), &shape(world)))
+        .expect("it is blank");
+    world.checker(|checker| checker.stepped(&world.env, None));
+}
+
+fn remote_state(world: &Rc<World>) -> Result<Connection, Fault> {
+    at_once(Direct(world.env.clone()).server().open())
+}
+
+pub(crate) fn snapshot(world: &Rc<World>) -> Option<Snapshot> {
+    at_once(admin::snapshot(&remote_state(world).ok()?)).ok()
+}
+
+/// Starts the checker's rounds, and an operator who formats the server when it is refused.
+pub(crate) fn supervise(world: &Rc<World>) {
+    let rounds = world.clone();
+    world.spawn(async move {
+        loop {
+            rounds.sleep(GLANCE).await;
+            rounds.checker(|checker| checker.patrol(&rounds));
+            rounds.parcel_log(ParcelLog::patrol);
+        }
+    });
+    let world = world.clone();
+    world.clone().spawn(async move {
+        let mut is_in_doubt = false;
+        loop {
+            world.sleep(10 * GLANCE).await;
+            if world.ask(Checker::is_usable) || world.is_withdrawn() {
+                continue;
+            }
+            // Without the keep-alive, only a restart ends the old format's sessions.
+            if !world.scenario.keep_alive {
+                restart_blank(&world, Duration::ZERO);
+            }
+            // A format whose last reply was lost may yet land, and clients may join at once. A second
+            // format with force would rightly take their pages.
+            let (server, shape) = (world.index, Format { force: !is_in_doubt, ..shape(&world) });
+            let format = async move |it: &Operator| it.format(server, &shape, &[].into()).await;
+            let outcome = operator::start(&world.pool(), format).outcome().await.map(drop);
+            is_in_doubt =
+                matches!(outcome, Err(ChangeError::Server { fault: Fault::Unreachable(_), .. }));
+            trace!(world, "operator", "formats the server: {outcome:?}");
+        }
+    });
+}
+
+/// Waits until `done`, and ends the run if that takes longer than `limit`.
+pub(crate) async fn expect(world: &World, what: &str, limit: Duration, done: impl Fn() -> bool) {
+    let deadline = world.now() + limit;
+    while !done() {
+        if world.now() > deadline {
+            world.fail("stuck", format!("waited {limit:?} in vain until {what}"));
+        }
+        world.sleep(GLANCE).await;
+    }
+}
+
+/// Twice the time that a seat needs to be reclaimed and to pass its quarantine.
+fn limit(world: &World) -> Duration {
+    2 * (world.scenario.geometry.lease + world.scenario.geometry.quarantine)
+}
+
+/// Lets the faults heal, and checks all that must be true afterwards.
+pub(crate) async fn conclude(world: &Rc<World>) {
+    heal(world).await;
+    inspect(world).await;
+}
+
+/// The same for several servers. Workers stop only when all the servers have healed.
+pub(crate) async fn conclude_pool(pool: &[Rc<World>]) {
+    join_all(pool.iter().map(heal)).await;
+    for world in pool {
+        inspect(world).await;
+    }
+}
+
+/// Waits until the groups that workers have left are gone. The checker's rounds hold that to its
+/// deadline.
+async fn outlast_groups(world: &Rc<World>) {
+    start_warden(world);
+    let is_over = || snapshot(world).is_some_and(|at| at.groups.is_empty());
+    expect(world, "every group has ended", 2 * limit(world), is_over).await;
+    let recovered = || world.ask(|checker| checker.is_recovered() || !checker.is_timely());
+    expect(world, "the groups' pages are back", limit(world), recovered).await;
+}
+
+async fn inspect(world: &Rc<World>) {
+    if world.scenario.geometry.parcel_slots > 0 {
+        outlast_groups(world).await;
+    }
+    if !world.ask(|checker| checker.corrupt || checker.rolled_back) {
+        drain(world).await;
+    }
+    close_all(world).await;
+    if world.ask(|checker| checker.corrupt || checker.rolled_back) {
+        repair(world).await;
+        drain(world).await;
+        close_all(world).await;
+    }
+
+    // Only a verb or a pause that outlived the quarantine leaves owner tags for an operator to remove.
+    let is_excused = world.ask(|checker| checker.overdue || checker.rolled_back);
+    if is_excused {
+        _ = remote_state(world).and_then(|conn| at_once(admin::free_stray_claims(&conn)));
+    }
+    let left = snapshot(world).expect("the server is formatted");
+    let has_parts = left.parcel_slots_used > 0 && !is_excused;
+    if left.slots_quarantined > 0 || left.segments_used > 0 || has_parts {
+        world.fail("leaked", format!("every seat is free, but {left:?}"));
+    }
+}
+
+/// Waits until no fault lasts, and the dead have been recovered. Workers go on until then.
+async fn heal(world: &Rc<World>) {
+    world.failpoints.retire();
+    loop {
+        let node = world.node.troubled_until().max(world.node.last_arrival.get());
+        let until =
+            world.processes.borrow().iter().map(|at| at.troubled_until()).fold(node, Ord::max);
+        if until <= world.now() + GLANCE / 10 && world.ask(Checker::is_usable) {
+            break;
+        }
+        world.executor.sleep_until(until.max(world.now()) + GLANCE).await;
+    }
+    trace!(world, "checker", "every fault has healed");
+    if world.processes.borrow().iter().all(|it| world.is_closing(it) || it.is_evicted()) {
+        start_warden(world);
+    }
+    // The checker's rounds hold the recovery to its deadline.
+    world.sleep(ms(1_500)).await;
+    let recovered = || world.ask(|checker| checker.is_recovered() || !checker.is_timely());
+    expect(world, "the dead are recovered", limit(world), recovered).await;
+    world.workers_stopped.set(true);
+    world.sleep(REFUSAL_LIMIT).await;
+}
+
+/// A fresh client must get every page that no worker holds, and then be told that that is all.
+async fn drain(world: &Rc<World>) {
+    let geometry = world.scenario.geometry;
+    // The others must leave it a seat.
+    let others = world.clients();
+    others.iter().skip(geometry.seats as usize - 1).for_each(|client| world.close(client));
+    confirm_if_alone(world).await;
+    let (warden, client) = (start_warden(world), Client::start(world, Policy::PLAIN));
+    let seated = || client.opened_at.get().is_some();
+    expect(world, "a fresh client has a seat", limit(world), seated).await;
+    warden.kill();
+
+    let deadline = world.now() + geometry.lease + ms(5_000);
+    loop {
+        let outcome = client.grab(geometry.pages as usize, REFUSAL_LIMIT).await;
+        let missing = world.ask(|checker| (0..geometry.pages).find(|&page| !checker.is_held(page)));
+        match (outcome, missing) {
+            (Err(Refusal::Empty), None) => return,
+            (Ok(_), _) => {}
+            _ if world.now() < deadline => world.sleep(GLANCE).await,
+            (_, Some(page)) => return world.fail("lost", format!("a drain never got page {page}")),
+            (_, None) => return world.fail("stuck", "a drained pool is not called empty".into()),
+        }
+    }
+}
+
+/// The draining client is connected to this server only. If the node has restarted since the last
+/// client of the whole pool stopped, that client therefore needs the operator's word.
+async fn confirm_if_alone(world: &Rc<World>) {
+    let has_caught_up = remote_state(world).is_ok_and(|conn| conn.has_caught_up());
+    if world.servers > 1 && !has_caught_up {
+        let server = world.index;
+        operator::insist(&world.pool(), async move |it: &Operator| it.confirm(server).await).await;
+    }
+}
+
+/// Closes every client, and lets a warden clear what the dead have left.
+async fn close_all(world: &Rc<World>) {
+    world.clients().iter().for_each(|client| world.close(client));
+    start_warden(world);
+    let free = || {
+        let is_corrupt = |seat: &admin::SeatSnapshot| seat.state == SeatState::Corrupt;
+        world.clients().is_empty()
+            && snapshot(world).is_some_and(|at| at.seats.iter().all(is_corrupt))
+    };
+    expect(world, "every seat is free", limit(world), free).await;
+    world.processes.take().iter().for_each(Process::kill);
+}
+
+async fn repair(world: &Rc<World>) {
+    let server = fabric::server(world, &world.new_operator());
+    let outcome = async { admin::repair(&server.open().await?).await }.await;
+    trace!(world, "operator", "repairs the pool: {outcome:?}");
+    let audit = remote_state(world)
+        .and_then(|remote_state| at_once(admin::audit(&remote_state, &mut |_, _| {})));
+    match (outcome, audit) {
+        (Ok(0), Ok(audit)) if audit.is_sound() => {}
+        (Ok(_), Ok(audit)) if audit.is_sound() => world.count_fault("damage_repaired"),
+        after => world.fail("unsound", format!("after a repair: {after:?}")),
+    }
+}
