@@ -64,6 +64,20 @@ gain was lost in the noise. A batched read in the library, which posts all the v
 The one file that the pool's runs read again belongs to the task that had just finished on the victim. Its parcel was sealed,
 but the driver did not have the reference yet. `scripts/dask` lets the driver collect that result before it kills the worker, and then demands that no file is read again.
 
+## On several machines
+
+The same job also ran on four virtual machines with two workers each. The pool's five servers had machines of their own, about 2 ms away.
+Every run gave the same totals.
+
+| | Through the pool | Dask's peer-to-peer shuffle |
+|---|---|---|
+| 8 workers, median of three runs | 6.6 s (6.5 to 7.0) | **5.5 s** (5.3 to 6.4) |
+| Both workers of one machine are killed after reading 12 files, one run | 8.6 s | 9.7 s |
+| Files that were read again in that run | 2 | 65 |
+
+Without a failure the pool is slower here. Every row crosses the network twice, to the pool and back, while Dask sends a row at most once.
+To repeat this, put the data and the pool file at the same paths on every machine, and give `integrations/python/tpch/job.py` the flag `--scheduler`.
+
 ## What failed
 
 **A full pool leaked pages for ten minutes.** Each map task joined the group with the exchange's keep time, and joining

@@ -37,7 +37,7 @@ At the peak a server used 1.6 cores. The memory node had 0.3 of those, and the t
 | A server gets 100 to 150 ms of delay and 5% loss, for 20 s | 25.3 | 2.0 | 0.81 | **6.3** | This led to [decision 90](90-a-slow-server-is-still-asked-for-pages.md). |
 | A dry pool, 20 s | 18.9 | 2.0 | 25 | 100 | Misses were back at 0.16% two seconds after the demand fell. |
 
-No run had a violation, and one drain after all of them found every page. [The Dask shuffle](../docs/dask.md#on-several-machines) ran on the same machines.
+No run had a violation, and one drain after all of them found every page. [The Dask shuffle](88-the-dask-driver-keeps-the-references.md#on-several-machines) ran on the same machines.
 Its first eight runs gave no result, because the job did not create its folder for results, and our script lost the time of a ninth.
 
 The rehearsal changed the benchmark in three ways (540a86b). A large fleet now shakes hands with each server about once a second, because five handshakes a second from 640 machines would have cost

@@ -136,8 +136,9 @@ impl Report {
         let verdict = &self.verdict;
         if let Some(emptied_s) = self.seats_emptied_s_max {
             let crashes = self.seats_emptied_measured;
-            let time = format!("within {emptied_s:.2} s of expiry, in {crashes} crashes");
-            row(f, "seats emptied", format_args!("{time} (by the servers' records)"))?;
+            let time =
+                format!("pages free within {emptied_s:.2} s of expiry, in {crashes} crashes");
+            row(f, "dead clients", format_args!("{time} (by the servers' records)"))?;
         }
         if let Some(reclaim_s) = verdict.reclaim_s_max {
             let crashes = verdict.reclaims_measured;

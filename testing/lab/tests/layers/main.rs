@@ -14,6 +14,7 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("ffi", &["keelring"]),
     ("outsider", &["keelring"]),
     ("harness", &["node", "keelring"]),
+    ("guide", &["keelring", "harness"]),
     ("check", &[]),
     ("sim", &["verbs", "protocol", "check"]),
     ("lab", &["verbs", "protocol", "keelring", "check", "sim", "cli", "ffi", "harness"]),
