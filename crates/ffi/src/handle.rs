@@ -149,7 +149,7 @@ impl Handle {
         let table = table.ok_or_else(|| self.bad(NEVER_GRABBED))?;
         // In this order, a lease that ends meanwhile is not taken for another client's.
         let is_foreign = client.is_some_and(|client| !client.holds(lease));
-        lease.check()?;
+        keelring::parts::check_lease(lease)?;
         if is_foreign {
             return Err(self.bad("is another client's; use the one that grabbed it"));
         }
@@ -165,7 +165,7 @@ impl Handle {
     #[cold]
     fn refused(&self, refusal: Refusal) -> Failure {
         // The lease may have ended since it was checked, and its table may have been cleared.
-        match (LeaseId::from_raw(self.lease).check(), refusal) {
+        match (keelring::parts::check_lease(LeaseId::from_raw(self.lease)), refusal) {
             (Err(ended), _) => ended.into(),
             (Ok(()), Refusal::Gone) => self.bad(NOT_HELD),
             (Ok(()), Refusal::InUse) => KEELRING_IN_USE.because(format_args!(

@@ -57,7 +57,7 @@ fn in_rust(fixture: &Fixture) {
             client.flush(TIMEOUT),
             page.read(0, &mut [0]),
             page.write(0, b"spoiled!"),
-            page.lease().check(),
+            keelring::parts::check_lease(page.lease()),
         ];
         assert!(outcomes.iter().all(|it| matches!(it, Err(Error::Forked))), "{outcomes:?}");
         assert!(client.is_inherited() && !page.is_held() && !client.holds(page.lease()));

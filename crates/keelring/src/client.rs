@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering::Acquire;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use keelring_protocol::Unusable;
-use keelring_protocol::client::cache::{Cache, Flush, Grab, Refusal, SERVERS_MAX, Sink};
+use keelring_protocol::client::cache::{Cache, Flush, Grab, Refusal, Sink};
+use keelring_protocol::{SERVERS_MAX, ServerId, Unusable};
 
 use crate::io::{CHANNELS_MAX, is_io_thread};
 use crate::os::clock::CycleCounter;
@@ -172,7 +172,7 @@ impl Client {
     #[doc(hidden)]
     #[inline(always)]
     pub fn likely_server(&self) -> usize {
-        self.cache.likely_server()
+        self.cache.likely_server().get()
     }
 
     #[cold]
@@ -293,7 +293,7 @@ impl Client {
             for page in pages {
                 if self.shared.holds(page.lease()) {
                     // If the lease changes meanwhile, the flush reports the older one as lost.
-                    leases[page.server()].get_or_insert(page.lease().0);
+                    leases[page.server()].get_or_insert(page.lease());
                 } else {
                     stale.get_or_insert(page.lease());
                 }
@@ -315,14 +315,19 @@ impl Client {
     pub fn flush(&self, deadline: Duration) -> Result<()> {
         fork::check(self.number)?;
         // A lease that is read here either is flushed, or has its predecessor's loss reported below.
-        let leases: [_; SERVERS_MAX] = std::array::from_fn(|server| self.cache.lease(server));
+        let leases: [_; SERVERS_MAX] =
+            std::array::from_fn(|server| self.cache.lease(ServerId::new(server)));
         if let Some(lease) = self.cache.report_any_loss() {
             return Err(self.shared.explain(Refusal::LeaseLost(lease)));
         }
         self.flush_leases(leases.into_iter().flatten(), deadline)
     }
 
-    fn flush_leases(&self, leases: impl Iterator<Item = u32>, deadline: Duration) -> Result<()> {
+    fn flush_leases(
+        &self,
+        leases: impl Iterator<Item = LeaseId>,
+        deadline: Duration,
+    ) -> Result<()> {
         let flush = Flush::new(&*self.cache, leases, clock::now() + deadline);
         block_on(&self.cache.platform().workers, || flush.poll())
             .map_err(|refusal| self.shared.explain(refusal))

@@ -46,7 +46,6 @@ mod client;
 mod data;
 mod error;
 mod io;
-mod lease_id;
 mod options;
 mod os;
 mod page;
@@ -62,16 +61,14 @@ pub use data::parcels::{Group, Parcel, ParcelRead, ParcelWriter};
 pub use data::stream;
 pub use data::transfer::{Buffer, ReadRange, RegisteredMemory, Transfer, WriteRange};
 pub use error::invalid::Invalid;
-pub use error::server_set::ServerSet;
 pub use error::{Busy, Error, Result};
 pub use io::TransferStats;
 pub use keelring_protocol::client::parcels::{BadReference, ListedParcel, ParcelError, ParcelRef};
 pub use keelring_protocol::client::store::StoreOptions;
 pub use keelring_protocol::layout::PAGE_SIZE;
-pub use keelring_protocol::{Policy, Unusable};
+pub use keelring_protocol::{LeaseId, Policy, ServerSet, Unusable};
 pub use keelring_verbs::RdmaDevice;
 pub use keelring_verbs::{ConnectError, Key};
-pub use lease_id::LeaseId;
 #[cfg(feature = "testing")]
 pub use options::Intercept;
 pub use options::Options;
@@ -93,5 +90,5 @@ pub mod parts {
         os::sync::EventCount,
         runtime::outrank_workers,
     };
-    pub use crate::{os::platform::thread_hint, page::return_if};
+    pub use crate::{os::platform::thread_hint, page::check_lease, page::return_if};
 }

@@ -10,22 +10,20 @@ use crate::os::{fork, registry};
 use crate::shared::Shared;
 use crate::{Error, LeaseId, Result};
 
-impl LeaseId {
-    /// Says whether the pages of this lease can be used. An error counts as being told of a loss.
-    ///
-    /// # Errors
-    ///
-    /// [`Error::LeaseLost`], [`Error::Closed`] or [`Error::Forked`], as a read of such a page would.
-    #[inline]
-    pub fn check(self) -> Result<()> {
-        fork::check(self.client())?;
-        if registry::is_current(self) { Ok(()) } else { self.explain() }
-    }
+/// Says whether the pages of a lease can be used. An error counts as being told of a loss.
+///
+/// # Errors
+///
+/// [`Error::LeaseLost`], [`Error::Closed`] or [`Error::Forked`], as a read of such a page would.
+#[inline]
+pub fn check_lease(lease: LeaseId) -> Result<()> {
+    fork::check(lease.client())?;
+    if registry::is_current(lease) { Ok(()) } else { explain(lease) }
+}
 
-    #[cold]
-    fn explain(self) -> Result<()> {
-        Shared::of(self).ok_or(Error::Closed)?.check(self)
-    }
+#[cold]
+fn explain(lease: LeaseId) -> Result<()> {
+    Shared::of(lease).ok_or(Error::Closed)?.check(lease)
 }
 
 /// A 4 KiB page of remote memory that this process holds.
@@ -54,7 +52,7 @@ impl Page {
     /// The lease under which the page is held.
     #[inline]
     pub fn lease(&self) -> LeaseId {
-        LeaseId(self.0.lease())
+        self.0.lease()
     }
 
     /// Whether the page's client is open, and has not learnt that the lease is lost.
@@ -96,14 +94,14 @@ impl Drop for Page {
 }
 
 /// Returns the page that `raw` names, if its lease stands and `claim` then succeeds. Says whether
-/// it did. This looks the lease up once, where [`LeaseId::check`] and a drop would each do so.
+/// it did. This looks the lease up once, where [`check_lease`] and a drop would each do so.
 ///
 /// # Safety
 ///
 /// `claim` may succeed only if it gives the caller the right to [`Page::from_raw`].
 #[inline(always)]
 pub unsafe fn return_if(raw: u64, claim: impl FnOnce() -> bool) -> bool {
-    let returns = registry::return_set(LeaseId(Handle(raw).lease())).filter(|_| claim());
+    let returns = registry::return_set(Handle(raw).lease()).filter(|_| claim());
     returns.map(|returns| push(returns, Handle(raw))).is_some()
 }
 

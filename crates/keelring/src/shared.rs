@@ -6,7 +6,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 
 use arc_swap::ArcSwap;
 use keelring_protocol::client::cache::{Cache, Refusal};
-use keelring_protocol::{Fault, Unusable};
+use keelring_protocol::{Fault, ServerId, Unusable};
 
 use crate::io::Io;
 use crate::os::clock;
@@ -15,7 +15,7 @@ use crate::os::registry::ClientNumber;
 use crate::os::sync::EventFd;
 use crate::runtime::calls::Calls;
 use crate::stats::ServerCounters;
-use crate::{Busy, Error, Invalid, LeaseId, Options, Pool, Result, ServerSet, ServerStats, Stats};
+use crate::{Busy, Error, Invalid, LeaseId, Options, Pool, Result, ServerStats, Stats};
 
 /// The open clients, by number. Only opening and closing a client write here.
 static CLIENTS: [RwLock<Option<Arc<Shared>>>; LeaseId::CLIENTS_MAX] =
@@ -105,7 +105,7 @@ impl Shared {
         } else if self.cache.is_closing() || !self.cache.platform().registration.has_issued(lease) {
             return Err(Error::Closed);
         }
-        self.cache.report_loss(lease.0);
+        self.cache.report_loss(lease);
         Err(Error::LeaseLost { server: lease.server(), lease })
     }
 
@@ -115,22 +115,20 @@ impl Shared {
         match refusal {
             Refusal::Empty => Error::Empty,
             Refusal::Corrupt(server) => {
-                self.pool.load().explain(server, Unusable::CorruptBatches.into())
+                self.pool.load().explain(server.get(), Unusable::CorruptBatches.into())
             }
             Refusal::TooFew => Busy::TooFew.into(),
             Refusal::TooLarge(pool) => crate::Invalid::LargerThanPool { pool }.into(),
             Refusal::OverLimit => Busy::OverLimit.into(),
             Refusal::Contention => Busy::Contention.into(),
-            Refusal::Unreachable(bits) => {
-                let servers: ServerSet =
-                    self.cache.server_numbers().filter(|at| bits >> at & 1 == 1).collect();
-                let is_all = self.cache.lenders().all(|server| servers.contains(server));
+            Refusal::Unreachable(servers) => {
+                let is_all = self.cache.lenders().all(|server| servers.contains(server.get()));
                 let unusable = is_all.then(|| self.first_unusable(|_| true)).flatten();
                 unusable.unwrap_or(Busy::Unreachable(servers).into())
             }
             Refusal::LeaseLost(lease) => {
                 self.cache.report_loss(lease);
-                Error::LeaseLost { server: LeaseId(lease).server(), lease: LeaseId(lease) }
+                Error::LeaseLost { server: lease.server(), lease }
             }
             Refusal::Evicted => Error::Evicted,
             Refusal::Closed => Error::Closed,
@@ -139,11 +137,11 @@ impl Shared {
 
     /// The error of the first lender that answers but cannot be used, for a reason that `matters`.
     pub fn first_unusable(&self, matters: impl Fn(&Unusable) -> bool) -> Option<Error> {
-        let is_unusable = |&server: &usize| self.servers[server].is_unusable.load(Acquire);
+        let is_unusable = |&server: &ServerId| self.servers[server].is_unusable.load(Acquire);
         self.cache.lenders().filter(is_unusable).find_map(|server| {
             let problem = self.servers[server].problem.load_full()?;
             let is_meant = matches!(&*problem, Fault::Unusable(reason) if matters(reason));
-            is_meant.then(|| self.pool.load().explain(server, (*problem).clone()))
+            is_meant.then(|| self.pool.load().explain(server.get(), (*problem).clone()))
         })
     }
 
@@ -166,11 +164,11 @@ impl Shared {
             ..Stats::default()
         };
         let pool = self.pool.load();
-        for (server, counters) in self.servers.iter().enumerate() {
+        for (server, counters) in ServerId::all().zip(&self.servers) {
             let levels = cache.levels(server);
             stats.outbox += levels.outbox;
             let server = ServerStats {
-                address: pool.address(server).unwrap_or_default().into(),
+                address: pool.address(server.get()).unwrap_or_default().into(),
                 reachable: cache.is_valid(server, clock::now()),
                 problem: None,
                 reserved: levels.reserved,

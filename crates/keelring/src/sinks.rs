@@ -2,6 +2,7 @@
 
 use std::mem::MaybeUninit;
 
+use keelring_protocol::LeaseId;
 use keelring_protocol::client::cache::{Handle, Sink};
 
 use crate::Page;
@@ -11,7 +12,7 @@ pub(crate) struct VecSink<'a>(pub &'a mut Vec<Page>);
 
 impl Sink for VecSink<'_> {
     #[inline]
-    fn append(&mut self, lease: u32, indices: &[u32]) {
+    fn append(&mut self, lease: LeaseId, indices: &[u32]) {
         self.0.extend(indices.iter().map(|&index| Page(Handle::new(lease, index))));
     }
 
@@ -35,7 +36,7 @@ impl<'a> SliceSink<'a> {
 
 impl Sink for SliceSink<'_> {
     #[inline]
-    fn append(&mut self, lease: u32, indices: &[u32]) {
+    fn append(&mut self, lease: LeaseId, indices: &[u32]) {
         for (place, &index) in self.places[self.len..][..indices.len()].iter_mut().zip(indices) {
             place.write(Page(Handle::new(lease, index)));
         }

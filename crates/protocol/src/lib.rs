@@ -49,7 +49,9 @@ pub mod settings;
 
 pub use base::event::{Branch, Event, Grounds};
 pub use base::fault::{Fault, Unusable};
+pub use base::ids::{LeaseId, SERVERS_MAX, ServerId};
 pub use base::runtime::{Instant, Runtime};
+pub use base::server_set::ServerSet;
 pub use client::driver::{AddressListener, SessionListener, run_warden};
 pub use client::policy::{Policy, RingView};
 pub use client::{Background, ClientConfig, UndrivenServer};

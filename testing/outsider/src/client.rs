@@ -394,7 +394,7 @@ impl<'a> Worker<'a> {
 
 /// Reads a page of each lease, and lists the reads that failed for good, with when each was asked.
 ///
-/// Only a read that succeeds proves a lease (promise 1). `LeaseId::check` does not: it passes for
+/// Only a read that succeeds proves a lease (promise 1). `Page::is_held` does not: it passes for
 /// as long as a client has not heard of its loss.
 pub fn failed_proofs(pages: &[Page]) -> Vec<(LeaseId, Time, Error)> {
     let mut witnesses = HashMap::new();

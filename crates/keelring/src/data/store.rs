@@ -4,10 +4,10 @@ use std::mem::ManuallyDrop;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use keelring_protocol::Instant;
 use keelring_protocol::client::cache::{Cache, Grab, Handle, Refusal};
 use keelring_protocol::client::store::{self, Host, StoreError};
 use keelring_protocol::client::transfer::JobError;
+use keelring_protocol::{Instant, ServerId, ServerSet};
 use keelring_verbs::channel::Direction;
 
 use crate::data::transfer::{Plan, attempt};
@@ -28,7 +28,8 @@ pub(crate) struct Store<'a> {
 impl<'a> Store<'a> {
     /// A call that begins now. `first_server` has the first of the bytes that it continues.
     pub fn new(shared: &'a Shared, options: StoreOptions, first_server: Option<usize>) -> Self {
-        let inner = store::Store::new(shared, options, shared.io.deadline).after(first_server);
+        let inner = store::Store::new(shared, options, shared.io.deadline)
+            .after(first_server.map(ServerId::new));
         Store { shared, inner }
     }
 
@@ -99,7 +100,7 @@ pub(crate) fn plan<'a>(
 /// Says whether waiting can mend a transfer's failure.
 pub(crate) fn classify((server, failure): (usize, JobError)) -> StoreError<Error> {
     match failure {
-        JobError::Unreachable => StoreError::Refused(Refusal::Unreachable(1 << server)),
+        JobError::Unreachable => StoreError::Refused(Refusal::Unreachable(ServerSet::only(server))),
         JobError::TimedOut => StoreError::TimedOut,
         _ => StoreError::Final(io::explain(server, failure)),
     }

@@ -1,7 +1,6 @@
 //! What can go wrong, and what to do about it.
 
 pub mod invalid;
-pub mod server_set;
 
 use std::{fmt, io};
 

@@ -17,7 +17,8 @@ mod sleep;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use keelring_protocol::client::cache::{Cache, Handle, SERVERS_MAX};
+use keelring_protocol::SERVERS_MAX;
+use keelring_protocol::client::cache::Cache;
 use keelring_protocol::client::transfer::{
     ChannelPool, DataPath, Job, JobError, Pipeline, Waiting,
 };
@@ -92,8 +93,7 @@ impl Io {
     pub unsafe fn run(&self, class: Class, jobs: &mut [Job]) -> Result<(), (usize, JobError)> {
         let mut pipelines = Vec::with_capacity(jobs.len());
         for job in jobs.iter_mut().filter(|job| !job.extents.is_empty()) {
-            let (server, extents) =
-                (Handle::server_of(job.lease), std::mem::take(&mut job.extents));
+            let (server, extents) = (job.lease.server(), std::mem::take(&mut job.extents));
             let io = &self.servers[server];
             // Nothing is posted to any server if one of them is already known to be unreachable.
             let is_worth_trying = io
@@ -136,7 +136,7 @@ impl Io {
     ///
     /// The job's local memory may be transferred until `transfer` has heard of the job's end.
     pub unsafe fn submit(&self, class: Class, job: Job, transfer: Arc<dyn Completion>) {
-        let server = Handle::server_of(job.lease);
+        let server = job.lease.server();
         // SAFETY: the caller's promise.
         unsafe { self.servers[server].thread.submit(class, job, Share::new(transfer, server)) };
     }

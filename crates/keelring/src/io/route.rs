@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
-use keelring_protocol::Instant;
 use keelring_protocol::client::cache::Cache;
 use keelring_protocol::client::transfer::{DataPath, Host, Wire};
+use keelring_protocol::{Instant, ServerId};
 use keelring_verbs::channel::{Channel, ChannelError, Class, Direction, Extent, Progress};
 
 use super::futex_queue::FutexQueue;
@@ -41,12 +41,12 @@ impl Host for Route {
         self.path.load_full()
     }
 
-    fn holds(&self, lease: u32) -> bool {
-        platform::holds(&self.cache, LeaseId(lease))
+    fn holds(&self, lease: LeaseId) -> bool {
+        platform::holds(&self.cache, lease)
     }
 
     fn ask_for_probe(&self) {
-        self.cache.ask_for_probe(self.server);
+        self.cache.ask_for_probe(ServerId::new(self.server));
     }
 
     fn open(&self, path: &DataPath, class: Class) -> Result<RealWire, ChannelError> {

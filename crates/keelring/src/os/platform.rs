@@ -1,8 +1,8 @@
 //! The operating system, as the cache's platform.
 
 use crossbeam_utils::CachePadded;
-use keelring_protocol::Instant;
 use keelring_protocol::client::cache::{Cache, Platform, Refusal, Step};
+use keelring_protocol::{Instant, ServerId};
 
 use crate::LeaseId;
 use crate::os::clock::{self, CycleCounter};
@@ -44,15 +44,15 @@ impl Platform for Os {
         self.workers.notify();
     }
 
-    fn next_lease(&self, server: usize) -> u32 {
-        self.registration.next_lease(server).0
+    fn next_lease(&self, server: ServerId) -> LeaseId {
+        self.registration.next_lease(server)
     }
 }
 
 /// Whether the pages of a lease are still those of the client that has this cache.
 #[inline]
 pub(crate) fn holds(cache: &Cache<Os>, lease: LeaseId) -> bool {
-    lease.client() == cache.platform().registration.number && cache.holds(lease.0)
+    lease.client() == cache.platform().registration.number && cache.holds(lease)
 }
 
 /// A hash, of six bits, of the address of the calling thread's stack.

@@ -8,7 +8,8 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
-use keelring_protocol::client::cache::{ReturnSet, SERVERS_MAX};
+use keelring_protocol::client::cache::ReturnSet;
+use keelring_protocol::{SERVERS_MAX, ServerId};
 
 use crate::{Invalid, LeaseId, Result};
 
@@ -46,7 +47,7 @@ static RETURN_SETS: [(AtomicBool, OnceLock<Arc<ReturnSet>>); LeaseId::CLIENTS_MA
 /// Whether a lease is the current one of an open client.
 #[inline]
 pub(crate) fn is_current(lease: LeaseId) -> bool {
-    current(lease).lease.load(Acquire) == u64::from(lease.0) + 1
+    current(lease).lease.load(Acquire) == u64::from(lease.to_raw()) + 1
 }
 
 /// Where the pages of a lease are returned to, if that lease is current.
@@ -91,18 +92,18 @@ impl ClientNumber {
     }
 
     /// Makes a new lease the current one on a server.
-    pub fn next_lease(&self, server: usize) -> LeaseId {
+    pub fn next_lease(&self, server: ServerId) -> LeaseId {
         let entry = &ENTRIES[self.number];
         let serial = entry.serial.fetch_add(1, Relaxed).wrapping_add(1);
         let lease = LeaseId::new(self.number, server, serial);
-        current(lease).lease.store(u64::from(lease.0) + 1, Release);
+        current(lease).lease.store(u64::from(lease.to_raw()) + 1, Release);
         lease
     }
 
     /// Whether a lease with this client's number is this client's, and not an earlier client's.
     pub fn has_issued(&self, lease: LeaseId) -> bool {
         let age = |serial: u32| serial.wrapping_sub(self.serial_before) & LeaseId::SERIAL_MASK;
-        (1..=age(ENTRIES[self.number].serial.load(Relaxed))).contains(&age(lease.0))
+        (1..=age(ENTRIES[self.number].serial.load(Relaxed))).contains(&age(lease.to_raw()))
     }
 
     /// Ends all of the client's leases. Its pages do nothing from now on.

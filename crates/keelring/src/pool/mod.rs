@@ -14,9 +14,6 @@ use keelring_verbs::{Keyring, Keys};
 
 use crate::{Error, Invalid, Key, RdmaDevice, Result};
 
-// The cache has room for every server that the settings can name.
-const _: () = assert!(Pool::SERVERS_MAX == keelring_protocol::client::cache::SERVERS_MAX);
-
 /// What a pool file says.
 ///
 /// ```toml
@@ -85,7 +82,7 @@ pub enum Transport {
 
 impl Pool {
     /// The most servers in a pool.
-    pub const SERVERS_MAX: usize = keelring_protocol::settings::SERVERS_MAX;
+    pub const SERVERS_MAX: usize = keelring_protocol::SERVERS_MAX;
 
     /// A pool over TCP, with a fresh key.
     pub fn new(name: &str, servers: Vec<String>) -> Pool {

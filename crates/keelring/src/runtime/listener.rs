@@ -7,10 +7,9 @@ use std::time::Duration;
 
 use keelring_protocol::client::cache::{PageListener, Platform};
 use keelring_protocol::client::transfer::DataPath;
-use keelring_protocol::{Fault, Instant, SessionListener, Unusable};
+use keelring_protocol::{Fault, Instant, ServerId, SessionListener, Unusable};
 
 use super::thread_times::ThreadTimes;
-use crate::LeaseId;
 use crate::options::OnRefill;
 use crate::os::clock;
 use crate::shared::Shared;
@@ -26,10 +25,10 @@ pub(super) struct RefillHook {
 }
 
 impl PageListener for RefillHook {
-    fn refilling(&self, server: usize, pages: &[u32]) {
+    fn refilling(&self, server: ServerId, pages: &[u32]) {
         let cache = &self.shared.cache;
         if let Some((hook, lease)) = self.hook.as_ref().zip(cache.lease(server)) {
-            hook(LeaseId(lease), cache.levels(server).reserved as usize + pages.len());
+            hook(lease, cache.levels(server).reserved as usize + pages.len());
         }
     }
 }
@@ -37,7 +36,7 @@ impl PageListener for RefillHook {
 /// Follows the sessions with one server.
 pub(super) struct ServerListener {
     shared: Arc<Shared>,
-    server: usize,
+    server: ServerId,
     hook: RefillHook,
     is_seated: Cell<bool>,
     last_renewal: RefCell<LastRenewal>,
@@ -55,7 +54,7 @@ struct LastRenewal {
 }
 
 impl ServerListener {
-    pub fn new(hook: RefillHook, server: usize) -> ServerListener {
+    pub fn new(hook: RefillHook, server: ServerId) -> ServerListener {
         let thread_times = ThreadTimes::now();
         let last_renewal = RefCell::new(LastRenewal {
             posted_at: thread_times.at,
@@ -88,8 +87,8 @@ impl ServerListener {
 impl SessionListener for ServerListener {
     fn opened(&self, path: Arc<DataPath>) {
         self.is_seated.set(true);
-        self.shared.io.attach(self.server, path);
-        self.shared.servers[self.server].set_problem(self.server, None);
+        self.shared.io.attach(self.server.get(), path);
+        self.shared.servers[self.server].set_problem(self.server.get(), None);
     }
 
     fn renewed(&self, posted_at: Instant) {
@@ -111,11 +110,11 @@ impl SessionListener for ServerListener {
         }
         // If the number has passed to another server, the driver for that one speaks for it.
         if *why == Fault::Unusable(Unusable::Removed)
-            && self.shared.pool.load().address(self.server).is_some()
+            && self.shared.pool.load().address(self.server.get()).is_some()
         {
             return;
         }
-        self.shared.servers[self.server].set_problem(self.server, Some(why));
+        self.shared.servers[self.server].set_problem(self.server.get(), Some(why));
         self.note_tried();
     }
 

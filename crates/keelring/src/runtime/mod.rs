@@ -82,7 +82,7 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
         move |undriven| {
             let number = undriven.number();
             let counters = shared.servers[number].clone();
-            let server = server(&shared.pool.load(), number, &options, phase, counters);
+            let server = server(&shared.pool.load(), number.get(), &options, phase, counters);
             let listener = Rc::new(ServerListener::new(hook.clone(), number));
             let task = spawn_local(undriven.drive(server, listener.clone()));
             drivers.borrow_mut().insert(number, (task, listener));

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use crate::id;
 use crate::lease_state::LeaseState;
 use crate::on;
 use crate::reserve::Reserve;
@@ -16,7 +17,7 @@ fn pop(reserve: &Reserve, most: usize) -> Vec<u32> {
 
 fn first_lease() -> LeaseState {
     let lease = LeaseState::default();
-    lease.begin(1);
+    lease.begin(id(1));
     lease
 }
 
@@ -59,25 +60,26 @@ pub fn a_reserve_is_never_overdrawn() {
 pub fn a_loss_is_reported_once() {
     let lease = Rc::new(first_lease());
     let workers = [(); 2].map(|()| on(&lease, |lease| lease.report(|_| true)));
-    let counted = [lease.lose(2), lease.lose(3)].into_iter().filter(|&is_new| is_new).count();
+    let counted =
+        [lease.lose(id(2)), lease.lose(id(3))].into_iter().filter(|&is_new| is_new).count();
 
     let mut told: Vec<_> = workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect();
     told.extend(lease.report(|_| true));
     told.sort();
     // Lease 2 needs a report only if it could have had pages, which is after the report of lease 1.
-    assert!(told == [1] || told == [1, 2], "{told:?}");
-    assert_eq!((counted, lease.settled()), (told.len(), Some(3)));
+    assert!(told == [id(1)] || told == [id(1), id(2)], "{told:?}");
+    assert_eq!((counted, lease.settled()), (told.len(), Some(id(3))));
 }
 
 /// The steps of `Cache::replace_lease`, against a call that looks at the count of losses.
 pub fn whoever_sees_the_next_lease_finds_the_loss() {
     let shared = Rc::new((first_lease(), AtomicU32::new(0)));
     on(&shared, |(lease, unreported)| {
-        assert!(lease.current() == 1 || unreported.load(Relaxed) == 1);
+        assert!(lease.current() == id(1) || unreported.load(Relaxed) == 1);
     });
     let (lease, unreported) = &*shared;
     unreported.fetch_add(1, Relaxed);
-    lease.lose(2);
+    lease.lose(id(2));
 }
 
 /// The steps of two grabs, against those of a lost lease and a refill under the next. Each page's
@@ -90,12 +92,12 @@ pub fn a_loss_is_reported_between_the_pages_of_two_leases() {
         for _ in 0..2 {
             believed += lease.report(|_| true).map_or(0, |_| 1);
             if let Some(popped) = reserve.pop(&mut index, || lease.settled()) {
-                assert_eq!((popped.admitted, index[0]), (believed, believed));
+                assert_eq!((popped.admitted, index[0]), (id(believed), believed));
             }
         }
     });
     let (lease, reserve) = &*shared;
     pop(reserve, 2);
-    lease.lose(2);
+    lease.lose(id(2));
     reserve.push(&[2]);
 }

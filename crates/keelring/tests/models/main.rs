@@ -31,7 +31,12 @@ mod wake_ups;
 
 use std::rc::Rc;
 
+use keelring_protocol::{LeaseId, ServerId};
 use loom::thread::{JoinHandle, spawn};
+
+fn id(lease: u32) -> LeaseId {
+    LeaseId::from_raw(lease)
+}
 
 macro_rules! prove {
     ($file:literal, $($model:expr),+) => {

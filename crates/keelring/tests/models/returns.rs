@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crate::flushes::Flushes;
 use crate::handle::Handle;
+use crate::id;
 use crate::lease_state::LeaseState;
 use crate::on;
 use crate::return_set::{Pushed, ReturnSet};
@@ -110,12 +111,12 @@ pub fn a_flush_covers_what_its_worker_has_seen() {
 /// The steps of `Flush::poll`. The lost lease ends the flush, which must then not succeed.
 pub fn a_flush_never_hides_a_loss() {
     let shared = Rc::new((LeaseState::default(), Flushes::default()));
-    shared.0.begin(1);
+    shared.0.begin(id(1));
     on(&shared, |(lease, flushes)| {
-        assert!(!flushes.is_done(flushes.ask()) || lease.current() != 1);
+        assert!(!flushes.is_done(flushes.ask()) || lease.current() != id(1));
     });
     let (lease, flushes) = &*shared;
     let asked = flushes.last_asked();
-    lease.lose(2);
+    lease.lose(id(2));
     flushes.finish(asked);
 }

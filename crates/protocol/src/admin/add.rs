@@ -6,8 +6,8 @@ use super::format::{Format, Survey};
 use super::operator::{ChangeError, Operator, PoolSettings};
 use crate::base::timing::TICK;
 use crate::layout::{Header, ServerState};
-use crate::settings::{self, ADDRESS_LEN_MAX, Limit, Revision, SERVERS_MAX, Settings};
-use crate::{Fault, Server, Unusable};
+use crate::settings::{self, ADDRESS_LEN_MAX, Limit, Revision, Settings};
+use crate::{Fault, SERVERS_MAX, Server, Unusable};
 
 impl Operator<'_> {
     /// Says whether [`format`](Self::format) would refuse, and changes nothing.

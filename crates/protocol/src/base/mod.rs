@@ -2,8 +2,10 @@
 
 pub(crate) mod event;
 pub(crate) mod fault;
+pub(crate) mod ids;
 pub mod notify;
 pub(crate) mod round_trips;
 pub(crate) mod runtime;
+pub(crate) mod server_set;
 pub mod timing;
 pub mod tuning;

@@ -24,7 +24,7 @@ use self::cache::{Cache, PageListener, Platform, Refiller};
 use self::driver::{AddressListener, Driver, Membership, SessionListener};
 use self::parcels::Parcels;
 use crate::layout::ClientId;
-use crate::{Policy, Runtime, Server};
+use crate::{Policy, Runtime, Server, ServerId};
 
 /// What a client's [`Background`] is built from.
 pub struct ClientConfig {
@@ -116,14 +116,14 @@ impl Background {
 
 /// A server of the pool for which the client has no driver yet.
 pub struct UndrivenServer {
-    number: usize,
+    number: ServerId,
     address: String,
     client: Background,
 }
 
 impl UndrivenServer {
     /// The server's number in the pool.
-    pub fn number(&self) -> usize {
+    pub fn number(&self) -> ServerId {
         self.number
     }
 

@@ -5,8 +5,8 @@
 //! copy. A token is recorded once and never changes, so two records that have different tokens for
 //! one server belong to different groups, and a token whose entry is missing proves a loss.
 
-use super::SERVERS_MAX;
 use super::{EntryId, Layout, checksum};
+use crate::SERVERS_MAX;
 
 /// The bytes of an entry's copy of the record: a word for each server.
 pub(crate) const RECORD_LEN: usize = 8 * SERVERS_MAX;

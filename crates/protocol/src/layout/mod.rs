@@ -56,9 +56,6 @@ pub use part::{Link, Origin, Part};
 pub use settings_word::{ServerState, SettingsWord};
 pub use words::{LeaseWord, OwnerTag, SeatState, Slot, SlotState, Stamp};
 
-/// The most servers in a pool. They are numbered from zero.
-pub const SERVERS_MAX: usize = 32;
-
 /// The address of the format word. The lanes' counters follow it, so one READ fetches them all, and
 /// no two of them share their low 12 address bits, by which a NIC serialises atomics.
 pub const FORMAT_WORD: u64 = HEADER_LEN as u64;

@@ -2,8 +2,9 @@
 
 use super::{
     ADDRESS_LEN_MAX, EVICTIONS_MAX, FormatRecord, LIMIT_ENTRIES_MAX, Limit, RETIRED_FORMATS_MAX,
-    Revision, SERVERS_MAX, ServerEntry, Settings,
+    Revision, ServerEntry, Settings,
 };
+use crate::SERVERS_MAX;
 use crate::layout::{ClientId, HEADER_LEN, NAME_LEN_MAX, Reader, SettingsWord, checksum};
 
 // The largest settings fit their buffer.

@@ -18,8 +18,6 @@ pub(crate) use store::{catch_up, initial, load_testimony, try_store};
 
 use crate::layout::{ClientId, NAME_LEN_MAX};
 
-pub use crate::layout::SERVERS_MAX;
-
 /// The longest `host:port` of a server, in bytes.
 pub const ADDRESS_LEN_MAX: usize = 255;
 

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 
 use keelring_verbs::ServerHello;
 
-use super::{ADDRESS_LEN_MAX, RETIRED_FORMATS_MAX, Revision, SERVERS_MAX, Settings};
+use super::{ADDRESS_LEN_MAX, RETIRED_FORMATS_MAX, Revision, Settings};
+use crate::SERVERS_MAX;
 use crate::layout::{Header, ServerState};
 
 /// The greater of two entries wins a merge, so the order of the fields matters: a removal beats

@@ -13,7 +13,7 @@ use keelring_protocol::client::transfer::{
     ChannelPool, DataPath, Host, Job, JobError, Pipeline, WaitQueue, Waiting,
 };
 use keelring_protocol::layout::PAGE_SIZE;
-use keelring_protocol::{Instant, Runtime};
+use keelring_protocol::{Instant, LeaseId, Runtime};
 use keelring_verbs::channel::{ChannelError, Class, Direction, Extent};
 
 use crate::base::executor::{Signal, ms};
@@ -40,7 +40,7 @@ pub(crate) struct Route {
 /// What a worker asks for.
 #[derive(Clone, Copy)]
 pub(crate) struct Request<'a> {
-    pub lease: u32,
+    pub lease: LeaseId,
     pub direction: Direction,
     /// Offsets from page zero, with their lengths.
     pub spans: &'a [(u64, usize)],
@@ -77,12 +77,12 @@ impl Host for Route {
         self.path.borrow().clone()
     }
 
-    fn holds(&self, lease: u32) -> bool {
+    fn holds(&self, lease: LeaseId) -> bool {
         self.cache.holds(lease)
     }
 
     fn ask_for_probe(&self) {
-        self.cache.ask_for_probe(self.world.index);
+        self.cache.ask_for_probe(self.world.id());
     }
 
     /// A path that is valid belongs to the process's newest session.
@@ -104,7 +104,7 @@ impl Route {
     /// Writes `value` to the first word of a page that the worker holds, or reads that word.
     pub async fn touch(
         &self,
-        (lease, page): (u32, u32),
+        (lease, page): (LeaseId, u32),
         value: Option<u64>,
         deadline: Duration,
         is_patient: bool,

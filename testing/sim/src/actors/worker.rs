@@ -8,6 +8,7 @@ use crate::base::executor::{Time, ms};
 use crate::base::trace::trace;
 use crate::checker::REFUSAL_LIMIT;
 use crate::machines::platform::Rival;
+use keelring_protocol::LeaseId;
 
 /// Most transfers have the default deadline. The others give up while their verbs are delayed.
 const TRANSFER_DEADLINES: [Duration; 4] = [ms(30_000), ms(30_000), ms(30_000), ms(20)];
@@ -23,7 +24,7 @@ struct Held {
 /// What a worker has of one server.
 pub(crate) struct Worker {
     client: Rc<Client>,
-    lease: u32,
+    lease: LeaseId,
     held: Vec<Held>,
 }
 
@@ -57,7 +58,7 @@ pub(crate) async fn work(mut servers: Vec<Worker>) {
                 let rival = (least > 1 && rng.percent(50)).then(|| rival_of(&here.client));
                 let pages = here.client.grab_raced(least..=count, patience, rival).await;
                 for page in pages.unwrap_or_default() {
-                    servers[page.server()].hold(vec![page.index()]);
+                    servers[page.server().get()].hold(vec![page.index()]);
                 }
             }
             _ if here.held.is_empty() => {}

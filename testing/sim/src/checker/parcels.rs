@@ -137,7 +137,8 @@ impl ParcelLog {
     }
 
     pub fn sealing(&mut self, member: &Attendance, pages: &[Handle]) {
-        self.offered.extend(pages.iter().map(|page| ((page.server(), page.index()), member.job)));
+        self.offered
+            .extend(pages.iter().map(|page| ((page.server().get(), page.index()), member.job)));
     }
 
     pub fn seal_succeeded(
@@ -153,7 +154,7 @@ impl ParcelLog {
             reference,
             job,
             key,
-            pages: pages.iter().map(|page| (page.server(), page.index())).collect(),
+            pages: pages.iter().map(|page| (page.server().get(), page.index())).collect(),
             words,
             joined_at,
             sealed_at,

@@ -7,8 +7,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use futures_util::future::select;
-use keelring_protocol::client::cache::{Handle, Platform, Refusal, Step};
-use keelring_protocol::{Instant, Runtime};
+use keelring_protocol::client::cache::{Platform, Refusal, Step};
+use keelring_protocol::{Instant, LeaseId, Runtime, ServerId};
 
 use crate::base::executor::Signal;
 use crate::base::trace::trace;
@@ -143,8 +143,8 @@ impl Platform for Simulated {
         self.workers.raise();
     }
 
-    fn next_lease(&self, server: usize) -> u32 {
+    fn next_lease(&self, server: ServerId) -> LeaseId {
         self.leases.update(|count| count + 1);
-        (server as u32) << Handle::SERVER_SHIFT | self.leases.get()
+        LeaseId::new(0, server, self.leases.get())
     }
 }

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use keelring_protocol::ServerId;
 use keelring_protocol::client::cache::{Grab, Handle};
 
 use super::Model;
@@ -151,7 +152,9 @@ impl ComputeNode {
     }
 
     pub fn reserved(&self) -> u64 {
-        (0..self.model.servers).map(|server| self.client.cache.levels(server).reserved).sum()
+        (0..self.model.servers)
+            .map(|server| self.client.cache.levels(ServerId::new(server)).reserved)
+            .sum()
     }
 
     pub fn has_lost_a_lease(&self) -> bool {

@@ -3,10 +3,10 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use keelring_protocol::Policy;
 use keelring_protocol::admin::Operator;
 use keelring_protocol::base::timing::QUARANTINE;
 use keelring_protocol::layout::{LeaseWord, Slot};
+use keelring_protocol::{Policy, ServerId};
 
 use super::leases::{inject, start_holder};
 use super::ordeals::{grab_all, ordeal};
@@ -226,7 +226,7 @@ async fn empty_after_a_failed_grab(world: &Rc<World>) {
     // A grab of more than the whole pool would be refused before any page is fetched.
     _ = client.grab(1, ms(100)).await;
     _ = client.grab_anywhere(3..=3, ms(100)).await;
-    let was_proved_empty = client.cache.is_proved_empty(0);
+    let was_proved_empty = client.cache.is_proved_empty(ServerId::new(0));
     let (other, snatched) = (client.clone(), Rc::new(RefCell::new(Vec::new())));
     let hand = snatched.clone();
     let rival = Rc::new(move || hand.borrow_mut().extend(other.grab_at_once(1)));
@@ -243,7 +243,7 @@ async fn empty_after_a_failed_grab(world: &Rc<World>) {
 /// preempted in every grab, and must get nothing.
 async fn grabs_at_a_dead_server(world: &Rc<World>) {
     let client = Client::start(world, Policy::default());
-    while client.cache.levels(0).reserved == 0 {
+    while client.cache.levels(ServerId::new(0)).reserved == 0 {
         _ = client.grab(1, ms(0)).await;
         world.sleep(ms(1)).await;
     }
@@ -252,7 +252,7 @@ async fn grabs_at_a_dead_server(world: &Rc<World>) {
     let (worker, until) = (client.clone(), world.node.away.until());
     client.process.spawn(async move {
         while worker.world().now() < until {
-            if worker.cache.levels(0).reserved > 0 {
+            if worker.cache.levels(ServerId::new(0)).reserved > 0 {
                 worker.world().count_fault("grab_beside_dead_reserve");
             }
             _ = worker.grab(1, ms(5)).await;

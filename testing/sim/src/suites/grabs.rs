@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join, join3};
-use keelring_protocol::Policy;
 use keelring_protocol::client::cache::Handle;
+use keelring_protocol::{Policy, ServerId};
 
 use super::ordeals::grab_all;
 use crate::Outcome;
@@ -140,7 +140,8 @@ async fn raced_before_an_outage(pool: &[Rc<World>]) {
     let world = &pool[0];
     let holder = start(pool, Policy::PLAIN).await;
     let all = holder.grab_anywhere(2 * PAGES..=2 * PAGES, PATIENCE).await.unwrap_or_default();
-    let (silent, other): (Vec<_>, Vec<_>) = all.iter().partition(|page| page.server() == 0);
+    let (silent, other): (Vec<_>, Vec<_>) =
+        all.iter().partition(|page| page.server() == ServerId::new(0));
     let client = start(pool, Policy::PLAIN).await;
     holder.give_back_anywhere(&silent[..8]);
     world.sleep(ms(100)).await;

@@ -14,7 +14,7 @@ use keelring_protocol::client::parcels::{
 };
 use keelring_protocol::layout::GroupWord;
 use keelring_protocol::layout::{GroupState, PAGE_SIZE};
-use keelring_protocol::{Policy, Runtime};
+use keelring_protocol::{Policy, Runtime, ServerId};
 
 use super::operations;
 use crate::actors::client::Client;
@@ -133,7 +133,8 @@ impl Runner {
         while pages.len() < count {
             match client.grab_anywhere(1..=count - pages.len(), REFUSAL_LIMIT).await {
                 Ok(grabbed) => grabbed.into_iter().for_each(|page| {
-                    if page.server() == server { &mut pages } else { &mut others }.push(page)
+                    if page.server() == ServerId::new(server) { &mut pages } else { &mut others }
+                        .push(page)
                 }),
                 Err(_) => client.world().sleep(ms(100)).await,
             }

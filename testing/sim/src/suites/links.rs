@@ -6,11 +6,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all, select};
-use keelring_protocol::Policy;
 use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::client::cache::Handle;
 use keelring_protocol::client::transfer::{ChannelPool, JobError, Pipeline, Waiting};
 use keelring_protocol::layout::PAGE_SIZE;
+use keelring_protocol::{Policy, ServerId};
 use keelring_verbs::channel::{Class, Direction};
 
 use crate::Outcome;
@@ -68,7 +68,7 @@ impl Holder {
         pool[0].sleep(ms(3_000) + pool[0].rng.up_to(ms(500))).await;
         loop {
             let pages = client.grab_anywhere(1..=1, REFUSAL_LIMIT).await.unwrap_or_default();
-            match pages.into_iter().find(|page| page.server() == 0) {
+            match pages.into_iter().find(|page| page.server() == ServerId::new(0)) {
                 Some(page) => return Holder(client, page),
                 None => client.cache.platform().thread.update(|thread| thread + 1),
             }
@@ -193,7 +193,8 @@ async fn full_link(world: &Rc<World>) {
         while !is_done.get() {
             world.sleep(ms(20)).await;
             let is_valid = |at: &Holder| {
-                at.0.cache.is_valid(0, keelring_protocol::Runtime::now(&*at.0.process))
+                at.0.cache
+                    .is_valid(ServerId::new(0), keelring_protocol::Runtime::now(&*at.0.process))
             };
             // The first lists know nothing of the link yet.
             let holds = world.now() < began + ms(3_000) || fleet.iter().all(is_valid);
@@ -215,7 +216,11 @@ async fn silent_server(pool: &[Rc<World>]) {
     holder.strike(world.rng.pick(&[Kind::ServerPause, Kind::CutBoth]), span);
     let grabs = async {
         world.sleep(ms(100)).await;
-        require(world, holder.0.cache.is_suspect(0), "a silent server is not suspect".into());
+        require(
+            world,
+            holder.0.cache.is_suspect(ServerId::new(0)),
+            "a silent server is not suspect".into(),
+        );
     };
     let (outcome, ()) = join(holder.read(AMPLE), grabs).await;
     let (took, again) = (world.now() - began, holder.read(AMPLE).await);
@@ -224,7 +229,7 @@ async fn silent_server(pool: &[Rc<World>]) {
     require(world, again == outcome && world.now() == began + took, "the next one waits".into());
     world.executor.sleep_until(began + span + ms(900)).await;
     require(world, holder.read(AMPLE).await.is_ok(), "the server stays refused".into());
-    require(world, !holder.0.cache.is_suspect(0), "the server stays suspect".into());
+    require(world, !holder.0.cache.is_suspect(ServerId::new(0)), "the server stays suspect".into());
 }
 
 /// A ConnectX repeats a lost packet after 537 ms. That stalls the session or the channels. A reset

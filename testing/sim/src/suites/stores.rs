@@ -4,11 +4,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
-use keelring_protocol::Policy;
 use keelring_protocol::client::cache::Refusal;
 use keelring_protocol::client::parcels::{Failure, Manifest};
 use keelring_protocol::client::store::{StoreError, StoreOptions};
 use keelring_protocol::layout::Geometry;
+use keelring_protocol::{Policy, ServerId};
 
 use super::operations::set_limit;
 use super::{pools, storms};
@@ -73,7 +73,9 @@ pub(super) fn run_nearly_full(seed: u64, traced: bool) -> Outcome {
             crowd_at_the_last_pages(pool).await;
         } else {
             let roomy = world.rng.within(0..=3);
-            holder.release(all.into_iter().filter(|page| page.server() == roomy).collect());
+            holder.release(
+                all.into_iter().filter(|page| page.server() == ServerId::new(roomy)).collect(),
+            );
             room_on_a_silent_server(pool, roomy).await;
         }
         lifecycle::conclude_pool(pool).await;
@@ -159,7 +161,8 @@ async fn rolling_restart(pool: &[Rc<World>], storer: &Storer) {
         let span = ms(world.rng.pick(&[300, 3_000, 8_000]));
         let restart = Injection { kind: Kind::ServerRestart, span };
         let restart_now = || server.inject(restart, &storer.servers[number].process);
-        let chunk = succeeds(world, 2_000, storer.write(4, options, Some(number))).await;
+        let chunk =
+            succeeds(world, 2_000, storer.write(4, options, Some(ServerId::new(number)))).await;
         let moment = world.rng.below(4);
         match moment {
             0 => server.failpoints.arm(Failpoint::at_step("seal.commit", 0, restart)),
@@ -228,7 +231,7 @@ async fn at_the_limit(pool: &[Rc<World>], storer: &Storer) {
     is_refused(storer, 9, hasty(), ms(1)).await;
     for _ in 0..12 {
         let (options, server) = (StoreOptions::default(), world.rng.within(0..=2));
-        let write = storer.write(8, options.with_one_server(true), Some(server));
+        let write = storer.write(8, options.with_one_server(true), Some(ServerId::new(server)));
         storer.release(succeeds(world, 1_000, write).await.0);
         world.sleep(world.rng.up_to(ms(300))).await;
     }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
-use keelring_protocol::Policy;
+use keelring_protocol::{Policy, ServerId};
 
 use super::ordeals::{grab_all, ordeal};
 use crate::Outcome;
@@ -104,7 +104,7 @@ async fn reused_page(world: &Rc<World>) {
     world.sleep(ms(1_000) + world.rng.up_to(ms(500))).await;
     let pages = client.grab(1, REFUSAL_LIMIT).await.unwrap_or_default();
     let trimmed = || world.counts.borrow().trimmed;
-    let due = trimmed() + client.cache.levels(0).reserved + 1;
+    let due = trimmed() + client.cache.levels(ServerId::new(0)).reserved + 1;
     client.give_back(&pages);
     world.sleep(ms(1_000)).await;
     if client.cache.counters().reused.get() > 0 {

@@ -15,6 +15,7 @@ use crate::checker::client_view::ClientView;
 use crate::checker::{CheckedServer, DemandLog, ParcelLog, Verdict};
 use crate::machines::environment::Environment;
 use crate::machines::process::{OPERATOR, Process};
+use keelring_protocol::ServerId;
 
 /// Carries a fault out. A fault may start a client, so the code for that lies above the fabric.
 type Injector = fn(&World, Injection, &Rc<Process>);
@@ -31,6 +32,11 @@ pub(crate) struct World {
 }
 
 impl World {
+    /// The id of this world's server.
+    pub fn id(&self) -> ServerId {
+        ServerId::new(self.index)
+    }
+
     /// The worlds of a pool that has one server for each scenario.
     pub fn create(scenarios: Vec<Scenario>, traced: bool, injector: Injector) -> Vec<Rc<World>> {
         let (parcels, demand) = Default::default();

@@ -1,10 +1,10 @@
 //! Runs the protocol's reads of parcels on the calling thread.
 
-use keelring_protocol::Instant;
-use keelring_protocol::client::cache::{Refusal, SERVERS_MAX};
+use keelring_protocol::client::cache::Refusal;
 use keelring_protocol::client::parcels::{Reads, Remote, Span};
 use keelring_protocol::client::store::StoreError;
 use keelring_protocol::layout::Layout;
+use keelring_protocol::{Instant, SERVERS_MAX, ServerId, ServerSet};
 use keelring_verbs::channel::{Direction, Extent};
 
 use crate::data::store::{Attempt, Store, classify};
@@ -34,9 +34,10 @@ pub(super) fn patiently<T>(
 impl Channels<'_> {
     /// The client's lease on a server, and that server's layout.
     fn server(&self, server: usize) -> Attempt<(LeaseId, Layout)> {
-        let known = self.shared.cache.lease(server).zip(self.shared.io.path(server));
-        let (lease, path) = known.ok_or(StoreError::Refused(Refusal::Unreachable(1 << server)))?;
-        Ok((LeaseId(lease), *path.layout()))
+        let known = self.shared.cache.lease(ServerId::new(server)).zip(self.shared.io.path(server));
+        let (lease, path) =
+            known.ok_or(StoreError::Refused(Refusal::Unreachable(ServerSet::only(server))))?;
+        Ok((lease, *path.layout()))
     }
 }
 
@@ -45,7 +46,7 @@ impl Remote for Channels<'_> {
 
     async fn is_absent(&self, server: usize) -> Attempt<bool> {
         let is_member = self.shared.pool.load().address(server).is_some();
-        if is_member && self.shared.cache.is_valid(server, clock::now()) {
+        if is_member && self.shared.cache.is_valid(ServerId::new(server), clock::now()) {
             return Ok(false);
         }
         let answer = self

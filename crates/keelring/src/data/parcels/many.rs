@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
+use keelring_protocol::ServerSet;
 use keelring_protocol::client::cache::Refusal;
 use keelring_protocol::client::parcels::{Failure, Manifest};
 use keelring_protocol::client::store::StoreError;
@@ -128,31 +129,37 @@ impl Client {
     fn for_each<I, T>(
         &self,
         items: &mut [Result<I>],
-        mut work: impl AsyncFnMut(&Channels<'_>, Vec<&mut I>, u32) -> Attempt<Vec<Result<T, Failure>>>,
+        mut work: impl AsyncFnMut(
+            &Channels<'_>,
+            Vec<&mut I>,
+            ServerSet,
+        ) -> Attempt<Vec<Result<T, Failure>>>,
     ) -> Vec<Result<T>> {
         let mut results: Vec<_> =
             items.iter().map(|item| item.as_ref().err().map(|why| Err(why.repeat()))).collect();
         let round = async |channels: &Channels<'_>| {
-            let mut silent = 0;
+            let mut silent = ServerSet::default();
             while results.iter().any(Option::is_none) {
                 let left = items.iter_mut().zip(&mut results).filter(|(_, it)| it.is_none());
                 let (items, results): (Vec<_>, Vec<_>) = left.unzip();
                 let items = items.into_iter().flatten().collect();
                 let outcomes = match work(channels, items, silent).await {
-                    Err(StoreError::Refused(Refusal::Unreachable(more))) if more & !silent != 0 => {
+                    Err(StoreError::Refused(Refusal::Unreachable(more)))
+                        if more.iter().any(|at| !silent.contains(at)) =>
+                    {
                         silent |= more;
                         continue;
                     }
                     outcomes => outcomes?,
                 };
-                let mut needed = 0;
+                let mut needed = ServerSet::default();
                 for (result, outcome) in results.into_iter().zip(outcomes) {
                     match outcome {
                         Err(Failure::Refused(Refusal::Unreachable(server))) => needed |= server,
                         _ => *result = Some(outcome.map_err(|why| explain(channels.shared, why))),
                     }
                 }
-                if needed != 0 {
+                if !needed.is_empty() {
                     return Err(StoreError::Refused(Refusal::Unreachable(needed)));
                 }
             }

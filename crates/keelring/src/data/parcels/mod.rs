@@ -41,7 +41,7 @@ impl ClientRef {
 ///
 /// No call can succeed on a server that has left the pool, so that loss waits for a call about pages.
 fn report_loss(shared: &Shared) -> Result<()> {
-    let lost = shared.cache.report_loss_among(|at| shared.pool.load().address(at).is_some());
+    let lost = shared.cache.report_loss_among(|at| shared.pool.load().address(at.get()).is_some());
     lost.map_or(Ok(()), |lease| Err(shared.explain(Refusal::LeaseLost(lease))))
 }
 

@@ -43,10 +43,10 @@ impl Plan {
     /// Adds any bytes of a server's pages, held by this client or not. `lease` is the client's
     /// lease on that server, and the address counts from the start of page zero.
     pub fn add_extent(&mut self, lease: LeaseId, extent: Extent) {
-        let known = self.jobs.iter().rposition(|job| job.lease == lease.0).unwrap_or_else(|| {
+        let known = self.jobs.iter().rposition(|job| job.lease == lease).unwrap_or_else(|| {
             let (direction, deadline) = (self.direction, self.deadline);
             self.jobs.push(Job {
-                lease: lease.0,
+                lease,
                 direction,
                 extents: Vec::new(),
                 fence: None,
@@ -86,13 +86,13 @@ impl Plan {
 
     /// Fails unless the client holds the lease of every job.
     pub(super) fn check(&self, shared: &Shared) -> Result<()> {
-        self.jobs.iter().try_for_each(|job| shared.check(LeaseId(job.lease)))
+        self.jobs.iter().try_for_each(|job| shared.check(job.lease))
     }
 
     /// Fails as [`check`](Self::check) does, but leaves the notice of a lost lease.
     pub(super) fn check_quietly(&self, shared: &Shared) -> Result<(), (usize, JobError)> {
-        let lost = self.jobs.iter().find(|job| !shared.holds(LeaseId(job.lease)));
-        lost.map_or(Ok(()), |job| Err((LeaseId(job.lease).server(), JobError::Unreachable)))
+        let lost = self.jobs.iter().find(|job| !shared.holds(job.lease));
+        lost.map_or(Ok(()), |job| Err((job.lease.server(), JobError::Unreachable)))
     }
 
     pub(super) fn class(&self) -> Class {

@@ -216,8 +216,7 @@ impl<T: Send + 'static> Transfer<T> {
                 return Transfer { state, refusal: Some(error), leases: Vec::new(), client };
             }
         };
-        let (leases, class) =
-            (plan.jobs.iter().map(|job| LeaseId(job.lease)).collect(), plan.class());
+        let (leases, class) = (plan.jobs.iter().map(|job| job.lease).collect(), plan.class());
         if let Err(failure) = plan.check_quietly(shared) {
             lock(&state.status).outcome = Err(failure);
             return Transfer { state, refusal: None, leases, client };

@@ -3,21 +3,20 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use super::grab::{Refusal, Step};
-use super::handle::{Handle, SERVERS_MAX};
 use super::platform::Platform;
-use super::state::{Cache, bits};
-use crate::Instant;
+use super::state::Cache;
 use crate::base::timing::CONFIRMED_PAUSE;
+use crate::{Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet};
 
 /// A wait for every page of some leases that was returned before the flush began.
 #[derive(Debug)]
 pub struct Flush<'a, P: ?Sized> {
     cache: &'a Cache<P>,
     until: Instant,
-    /// A bit for each server that the flush covers.
-    servers: u32,
+    /// The servers that the flush covers.
+    servers: ServerSet,
     /// For each of those servers, the lease and the number of the flush.
-    requests: [(u32, u64); SERVERS_MAX],
+    requests: [(LeaseId, u64); SERVERS_MAX],
 }
 
 impl<'a, P: Platform + ?Sized> Flush<'a, P> {
@@ -25,13 +24,17 @@ impl<'a, P: Platform + ?Sized> Flush<'a, P> {
     ///
     /// The pause in takes begins before `leases` is read. A confirmed return hands its pages in
     /// during that reading, so the client cannot take the first pages back before the last are in.
-    pub fn new(cache: &'a Cache<P>, leases: impl IntoIterator<Item = u32>, until: Instant) -> Self {
-        let mut flush = Flush { cache, until, servers: 0, requests: [(0, 0); SERVERS_MAX] };
+    pub fn new(
+        cache: &'a Cache<P>,
+        leases: impl IntoIterator<Item = LeaseId>,
+        until: Instant,
+    ) -> Self {
+        let mut flush = Flush { cache, until, servers: ServerSet(0), requests: Default::default() };
         cache.takes_from.fetch_max((cache.platform().now() + CONFIRMED_PAUSE).0, SeqCst);
         for lease in leases {
-            let server = Handle::server_of(lease);
+            let server = lease.server_id();
             flush.requests[server] = (lease, cache.servers[server].flushes.ask());
-            flush.servers |= 1 << server;
+            flush.servers |= server;
         }
         cache.platform().wake_background();
         flush
@@ -40,22 +43,22 @@ impl<'a, P: Platform + ?Sized> Flush<'a, P> {
     /// Says whether the flush has ended. If it fails, the pages are still on their way.
     pub fn poll(&self) -> Step<()> {
         let (cache, now) = (self.cache, self.cache.platform().now());
-        let is_done = |&at: &usize| {
+        let is_done = |&at: &ServerId| {
             cache.servers[at].flushes.is_done(self.requests[at].1) || cache.lease(at).is_none()
         };
-        let pending = bits(self.servers).filter(|at| !is_done(at)).fold(0, |set, at| set | 1 << at);
+        let pending: ServerSet = self.servers.ids().filter(|at| !is_done(at)).collect();
         // A lost lease also ends its flushes, so this check must come second.
-        let lost = bits(self.servers).map(|at| self.requests[at].0).find(|&at| !cache.holds(at));
+        let lost = self.servers.ids().map(|at| self.requests[at].0).find(|&at| !cache.holds(at));
         Step::Done(match lost {
             Some(_) if cache.is_closing() => Err(Refusal::Closed),
             Some(lease) => {
                 cache.report_loss(lease);
                 Err(Refusal::LeaseLost(lease))
             }
-            None if pending == 0 => Ok(()),
+            None if pending.is_empty() => Ok(()),
             None if now < self.until => return Step::Wait(self.until),
-            None => match pending & cache.unreachable(now) {
-                0 => Err(Refusal::Contention),
+            None => match pending.and(cache.unreachable(now)) {
+                ServerSet(0) => Err(Refusal::Contention),
                 servers => Err(Refusal::Unreachable(servers)),
             },
         })

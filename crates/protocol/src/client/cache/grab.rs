@@ -4,12 +4,12 @@
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 use std::time::Duration;
 
-use super::handle::{Handle, SERVERS_MAX};
+use super::handle::Handle;
 use super::platform::Platform;
 use super::server_cache::Availability;
-use super::state::{Cache, POP_MAX, bits};
-use crate::Instant;
+use super::state::{Cache, POP_MAX};
 use crate::base::timing::EMPTY_AGE_MAX;
+use crate::{Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet};
 
 /// Why a call got no result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,7 +17,7 @@ pub enum Refusal {
     /// No server has a free page.
     Empty,
     /// The only free pages are in batches of this server that fail their checksums.
-    Corrupt(usize),
+    Corrupt(ServerId),
     /// Some pages are free, but fewer than the grab needs.
     TooFew,
     /// The grab needs more pages than the whole pool has, which is this many.
@@ -26,10 +26,10 @@ pub enum Refusal {
     OverLimit,
     /// The background thread did not finish in time.
     Contention,
-    /// These servers, one bit for each, have not answered lately.
-    Unreachable(u32),
+    /// These servers have not answered lately.
+    Unreachable(ServerSet),
     /// This lease is lost.
-    LeaseLost(u32),
+    LeaseLost(LeaseId),
     /// An operator has evicted the client.
     Evicted,
     /// The client is closing.
@@ -49,14 +49,14 @@ pub enum Step<T> {
 /// Where a grab puts its pages.
 pub trait Sink {
     /// Appends pages of one lease.
-    fn append(&mut self, lease: u32, indices: &[u32]);
+    fn append(&mut self, lease: LeaseId, indices: &[u32]);
 
     /// Removes the page that was appended last.
     fn remove_last(&mut self) -> Handle;
 }
 
 impl Sink for Vec<Handle> {
-    fn append(&mut self, lease: u32, indices: &[u32]) {
+    fn append(&mut self, lease: LeaseId, indices: &[u32]) {
         self.extend(indices.iter().map(|&index| Handle::new(lease, index)));
     }
 
@@ -82,7 +82,7 @@ pub struct Grab<'a, P: Platform + ?Sized> {
     /// This grab's part of the pages that the background thread sees as wanted.
     wanted: usize,
     /// The only server whose pages will do, if there is one.
-    only: Option<usize>,
+    only: Option<ServerId>,
     gives_up: Option<GiveUp>,
 }
 
@@ -107,7 +107,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     /// Takes only this server's pages, if a server is given. `least` must then be one. A refusal
     /// speaks of that server alone.
     #[must_use]
-    pub fn on(mut self, server: Option<usize>) -> Self {
+    pub fn on(mut self, server: Option<ServerId>) -> Self {
         self.only = server;
         self
     }
@@ -119,9 +119,10 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         self
     }
 
-    /// A bit for each server of the pool whose pages will do.
-    fn servers(&self) -> u32 {
-        self.cache.members.load(Acquire) & self.only.map_or(u32::MAX, |server| 1 << server)
+    /// The servers of the pool whose pages will do.
+    fn servers(&self) -> ServerSet {
+        let members = self.cache.member_set();
+        self.only.map_or(members, |server| members.and(server.into()))
     }
 
     /// Does what can be done now. The result is the number of pages that were put in the sink.
@@ -219,7 +220,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         }
     }
 
-    fn pop_from(&mut self, number: usize, sink: &mut impl Sink) {
+    fn pop_from(&mut self, number: ServerId, sink: &mut impl Sink) {
         let (cache, mut indices, before) = (self.cache, [0; POP_MAX], self.got);
         while let Some((lease, count)) =
             cache.pop(&cache.servers[number], &mut indices[..POP_MAX.min(self.most - self.got)])
@@ -227,16 +228,16 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             sink.append(lease, &indices[..count]);
             self.got += count;
         }
-        if self.got > before && usize::from(cache.choice().load(Relaxed)) != number {
-            cache.choice().store(number as u8, Relaxed);
+        if self.got > before && cache.likely_server() != number {
+            cache.choice().store(number.get() as u8, Relaxed);
         }
     }
 
     /// The servers of the pool, starting with the one that this thread used last.
-    fn rotation(&self) -> impl Iterator<Item = usize> + use<P> {
-        let first = usize::from(self.cache.choice().load(Relaxed));
-        let members = self.servers().rotate_right(first as u32);
-        bits(members).map(move |offset| (first + offset) % SERVERS_MAX)
+    fn rotation(&self) -> impl Iterator<Item = ServerId> + use<P> {
+        let first = self.cache.likely_server().get();
+        let offsets = ServerSet(self.servers().0.rotate_right(first as u32)).iter();
+        offsets.map(move |offset| ServerId::new((first + offset) % SERVERS_MAX))
     }
 
     fn has_enough(&self, now: Instant) -> bool {
@@ -278,7 +279,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
 
     /// When the oldest of the servers' findings was made, if all are recent and say "no pages".
     fn empty_since(&self, now: Instant) -> Option<Instant> {
-        let servers = bits(self.servers()).map(|number| &self.cache.servers[number]);
+        let servers = self.servers().ids().map(|number| &self.cache.servers[number]);
         let mut lenders = servers.filter(|server| server.lends.load(Relaxed));
         // An operator cannot drain the last lender, so if we know of none, we are out of date.
         self.cache.lenders().next()?;
@@ -297,7 +298,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         let cache = self.cache;
         // This comes first, so that any finding which is missed below wakes the grab.
         cache.shortage.is_watching_rings.store(true, SeqCst);
-        let counts = |&at: &usize| self.servers() >> at & 1 == 1 && cache.is_valid(at, now);
+        let counts = |&at: &ServerId| self.servers().contains(at.get()) && cache.is_valid(at, now);
         let mut servers = cache.lenders().filter(counts).peekable();
         servers.peek().is_some() && servers.all(|at| cache.servers[at].was_dry_after(findings_from))
     }
@@ -308,8 +309,8 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         if self.least > cache.allowance() {
             return Refusal::OverLimit;
         } else if !are_rings_empty {
-            return match cache.unreachable_lenders(now) & self.servers() {
-                0 => Refusal::Contention,
+            return match cache.unreachable_lenders(now).and(self.servers()) {
+                ServerSet(0) => Refusal::Contention,
                 servers => Refusal::Unreachable(servers),
             };
         }
@@ -342,15 +343,15 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
 
     /// Returns the pages of a grab that other threads have raced. No caller has seen those pages.
     fn put_back(&mut self, sink: &mut impl Sink) {
-        let (cache, mut servers) = (self.cache, 0);
+        let (cache, mut servers) = (self.cache, ServerSet::default());
         cache.counters.put_back.add(self.got);
         for _ in 0..std::mem::take(&mut self.got) {
             let page = sink.remove_last();
-            servers |= 1 << page.server();
+            servers |= page.server();
             cache.give_back(page);
         }
         // These pages may have been free for long. A sweep that begins later finds them.
-        bits(servers).for_each(|at| cache.note_put_back(at));
+        servers.ids().for_each(|at| cache.note_put_back(at));
     }
 }
 

@@ -1,31 +1,26 @@
 //! The name of a page inside a client.
 
-/// The most servers in a pool.
-pub const SERVERS_MAX: usize = 32;
+use crate::{LeaseId, ServerId};
 
 /// A page's name, without its ownership.
 ///
 /// The high half is the id of the lease under which the client holds the page, and the low half is
-/// the page's index on its server. Bits 21..17 of a lease id are the server's number. The
-/// [`Platform`](super::Platform) chooses the other bits.
+/// the page's index on its server.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(transparent)]
 pub struct Handle(pub u64);
 
 impl Handle {
-    /// The lowest bit of the server's number in a lease id.
-    pub const SERVER_SHIFT: u32 = 17;
-
     /// The name of a page that is held under `lease`.
     #[inline]
-    pub fn new(lease: u32, index: u32) -> Handle {
-        Handle(u64::from(lease) << 32 | u64::from(index))
+    pub fn new(lease: LeaseId, index: u32) -> Handle {
+        Handle(u64::from(lease.to_raw()) << 32 | u64::from(index))
     }
 
     /// The id of the page's lease.
     #[inline]
-    pub fn lease(self) -> u32 {
-        (self.0 >> 32) as u32
+    pub fn lease(self) -> LeaseId {
+        LeaseId::from_raw((self.0 >> 32) as u32)
     }
 
     /// The page's index on its server.
@@ -36,13 +31,7 @@ impl Handle {
 
     /// The number of the page's server.
     #[inline]
-    pub fn server(self) -> usize {
-        Handle::server_of(self.lease())
-    }
-
-    /// The number of the server that a lease id names.
-    #[inline]
-    pub fn server_of(lease: u32) -> usize {
-        (lease >> Handle::SERVER_SHIFT) as usize % SERVERS_MAX
+    pub fn server(self) -> ServerId {
+        self.lease().server_id()
     }
 }

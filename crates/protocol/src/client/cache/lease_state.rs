@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use super::sync::AtomicU64;
+use crate::LeaseId;
 
 /// The current lease id is in the low half, and the id that callers believe in is in the high half.
 /// A loss is unreported while the halves differ.
@@ -11,46 +12,51 @@ use super::sync::AtomicU64;
 #[derive(Default)]
 pub struct LeaseState(AtomicU64);
 
-fn settled(lease: u32) -> u64 {
-    u64::from(lease) << 32 | u64::from(lease)
+fn settled(lease: LeaseId) -> u64 {
+    u64::from(lease.to_raw()) << 32 | u64::from(lease.to_raw())
 }
 
-fn believed(word: u64) -> u32 {
-    (word >> 32) as u32
+fn believed(word: u64) -> LeaseId {
+    current(word >> 32)
+}
+
+fn current(word: u64) -> LeaseId {
+    LeaseId::from_raw(word as u32)
 }
 
 impl LeaseState {
     /// Sets the first lease, before any other thread knows of the server.
-    pub fn begin(&self, lease: u32) {
+    pub fn begin(&self, lease: LeaseId) {
         self.0.store(settled(lease), Relaxed);
     }
 
     /// The current lease.
     #[inline]
-    pub fn current(&self) -> u32 {
+    pub fn current(&self) -> LeaseId {
         // Pairs with `lose`, so that whoever sees the next lease also sees that a loss is counted.
-        self.0.load(Acquire) as u32
+        current(self.0.load(Acquire))
     }
 
     /// The current lease, unless a loss is unreported. Only then may its pages be handed out.
     #[inline]
-    pub fn settled(&self) -> Option<u32> {
+    pub fn settled(&self) -> Option<LeaseId> {
         let word = self.0.load(Relaxed);
-        (believed(word) == word as u32).then_some(word as u32)
+        (believed(word) == current(word)).then_some(current(word))
     }
 
     /// Replaces the lease, and says whether that leaves one more loss to report. If the loss before
     /// is still unreported, it does not: no page of the lease in between was handed out.
-    pub fn lose(&self, next: u32) -> bool {
-        let replace = |word: u64| Some(word >> 32 << 32 | u64::from(next));
+    pub fn lose(&self, next: LeaseId) -> bool {
+        let replace = |word: u64| Some(word >> 32 << 32 | u64::from(next.to_raw()));
         let (Ok(before) | Err(before)) = self.0.fetch_update(Release, Relaxed, replace);
-        believed(before) == before as u32
+        believed(before) == current(before)
     }
 
     /// Takes on the duty to report a loss, if the lost lease is `meant`. Only one caller gets it.
-    pub fn report(&self, meant: impl Fn(u32) -> bool) -> Option<u32> {
+    pub fn report(&self, meant: impl Fn(LeaseId) -> bool) -> Option<LeaseId> {
         let settle = |word: u64| {
-            (believed(word) != word as u32 && meant(believed(word))).then(|| settled(word as u32))
+            (believed(word) != current(word) && meant(believed(word)))
+                .then(|| settled(current(word)))
         };
         self.0.fetch_update(Relaxed, Relaxed, settle).ok().map(believed)
     }

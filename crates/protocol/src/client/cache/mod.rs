@@ -39,7 +39,7 @@ pub use counters::{Counter, Counters, ServerLevels};
 pub use flush::Flush;
 pub(crate) use grab::GiveUp;
 pub use grab::{Grab, Refusal, Sink, Step};
-pub use handle::{Handle, SERVERS_MAX};
+pub use handle::Handle;
 pub use platform::Platform;
 pub use refiller::{PageListener, Plan, Refiller};
 pub use return_set::{Pushed, ReturnSet};

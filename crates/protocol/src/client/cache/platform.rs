@@ -1,6 +1,6 @@
 //! What the cache needs from the machine. The library and the simulator each provide it.
 
-use crate::Instant;
+use crate::{Instant, LeaseId, ServerId};
 
 /// Clocks and wake-ups. No method may block, allocate or take a lock.
 pub trait Platform {
@@ -27,7 +27,6 @@ pub trait Platform {
     /// Makes every waiting [`Grab`](super::Grab) and [`Flush`](super::Flush) poll again.
     fn wake_workers(&self);
 
-    /// The id of a server's next lease: one that has not been used lately, and in which
-    /// [`Handle::server_of`](super::Handle::server_of) finds `server`.
-    fn next_lease(&self, server: usize) -> u32;
+    /// The id of a server's next lease: one that names `server`, and has not been used lately.
+    fn next_lease(&self, server: ServerId) -> LeaseId;
 }

@@ -11,17 +11,16 @@ use std::time::Duration;
 use futures_util::future::select;
 
 use super::cycles::CycleRate;
-use super::handle::{Handle, SERVERS_MAX};
 use super::outbox::Outbox;
 use super::platform::Platform;
 use super::reused::Reused;
 use super::server_cache::Availability;
-use super::state::{Cache, bits};
-use crate::Instant;
+use super::state::Cache;
 use crate::base::notify::Notify;
 use crate::base::timing::VALIDITY_WINDOW;
 use crate::base::tuning;
 use crate::client::policy::{Demand, Planner, Policy, RingView, Source, Stock, Work};
+use crate::{Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet};
 
 /// The round trips of a transaction that meets no other client.
 const TRANSACTION_TRIPS: u32 = 4;
@@ -29,19 +28,19 @@ const TRANSACTION_TRIPS: u32 = 4;
 /// Hears of pages that pass between the cache and the drivers. It runs on the background thread.
 pub trait PageListener {
     /// These pages are about to enter a server's reserve.
-    fn refilling(&self, _server: usize, _pages: &[u32]) {}
+    fn refilling(&self, _server: ServerId, _pages: &[u32]) {}
 
     /// These pages have left a server's outbox or reserve, to be given.
-    fn giving(&self, _server: usize, _pages: &[u32], _are_returns: bool) {}
+    fn giving(&self, _server: ServerId, _pages: &[u32], _are_returns: bool) {}
 
     /// These pages have left a server's outbox, and will enter its reserve next.
-    fn reusing(&self, _server: usize, _pages: &[u32]) {}
+    fn reusing(&self, _server: ServerId, _pages: &[u32]) {}
 
     /// These pages have left a server's reserve for its outbox.
-    fn unreserved(&self, _server: usize, _pages: &[u32]) {}
+    fn unreserved(&self, _server: ServerId, _pages: &[u32]) {}
 
     /// The returns that were collected so far are in the ring, except for the last `except`.
-    fn delivered(&self, _server: usize, _except: usize) {}
+    fn delivered(&self, _server: ServerId, _except: usize) {}
 }
 
 /// What a server's driver should do now, besides giving the pages that it was handed.
@@ -140,18 +139,18 @@ impl Refiller {
     }
 
     /// Adds a server to the pool. It lends pages once its driver has a session.
-    pub fn add_server(&self, server: usize) {
+    pub fn add_server(&self, server: ServerId) {
         let entry = &self.cache.servers[server];
         assert!(self.cache.lease(server).is_none(), "server {server} is in the pool already");
         if !self.servers[server].has_lease.replace(true) {
             entry.lease.begin(self.cache.platform().next_lease(server));
         }
         entry.lends.store(true, Relaxed);
-        self.cache.members.fetch_or(1 << server, Release);
+        self.cache.members.fetch_or(ServerSet::from(server).0, Release);
     }
 
     /// Makes a server lend no more pages and give its reserve back, or undoes that.
-    pub fn set_draining(&self, server: usize, is_draining: bool) {
+    pub fn set_draining(&self, server: ServerId, is_draining: bool) {
         if self.cache.servers[server].lends.swap(!is_draining, Relaxed) == is_draining {
             self.review();
         }
@@ -193,14 +192,16 @@ impl Refiller {
                 .for_each(Notify::notify);
             return Instant::NEVER;
         }
-        bits(cache.probes.swap(0, SeqCst)).for_each(|server| self.servers[server].probe.notify());
+        ServerSet(cache.probes.swap(0, SeqCst))
+            .ids()
+            .for_each(|server| self.servers[server].probe.notify());
         // From here on a worker that begins to wait wakes us, so none is overlooked.
         cache.shortage.waiters.listen();
         let now = self.gather();
         let mut planner = self.planner.borrow_mut();
         let mut before = [(Work::default(), false); SERVERS_MAX];
         for (server, _) in cache.members() {
-            if let Some(source) = planner.source(server) {
+            if let Some(source) = planner.source(server.get()) {
                 before[server] = (source.work, source.stock.is_flushing);
                 source.stock = self.stock(server, now);
             }
@@ -215,7 +216,7 @@ impl Refiller {
             takes_from: Instant(cache.takes_from.load(Relaxed)),
             allowance: cache.allowance(),
         };
-        let reuse = |server, pages| self.reuse(server, pages);
+        let reuse = |server, pages| self.reuse(ServerId::new(server), pages);
         let outlook = planner.review(now, demand, reuse);
 
         for (server, _) in cache.members() {
@@ -225,7 +226,7 @@ impl Refiller {
             let has_news = |source: &mut Source| {
                 source.work.exceeds(work) || source.stock.is_flushing && !was_flushing
             };
-            if planner.source(server).is_some_and(has_news) {
+            if planner.source(server.get()).is_some_and(has_news) {
                 self.servers[server].work.notify();
             }
         }
@@ -283,7 +284,7 @@ impl Refiller {
         now
     }
 
-    fn stock(&self, server: usize, now: Instant) -> Stock {
+    fn stock(&self, server: ServerId, now: Instant) -> Stock {
         let (entry, side) = (&self.cache.servers[server], &self.servers[server]);
         let (outbox, popped) = (side.outbox.borrow(), entry.reserve.popped());
         let (overdue, next_due_at) = side.reused.borrow_mut().overdue(popped, now);
@@ -305,7 +306,7 @@ impl Refiller {
 
     /// Moves the oldest pages of an outbox to the reserve. No flush is waiting for them.
     /// Gives a time that none of the remaining pages was returned before.
-    fn reuse(&self, server: usize, count: usize) -> Instant {
+    fn reuse(&self, server: ServerId, count: usize) -> Instant {
         let mut outbox = self.servers[server].outbox.borrow_mut();
         let (since, pages) = (outbox.since(0), outbox.withdraw(count));
         self.listener.reusing(server, &pages);
@@ -320,7 +321,7 @@ impl Refiller {
 
     /// Moves the reused pages that no worker has grabbed back to the outbox, since a flush must
     /// bring them to the ring. The pages ahead of them in the reserve go along.
-    fn undo_reuse(&self, server: usize, outbox: &mut Outbox, since: Instant) {
+    fn undo_reuse(&self, server: ServerId, outbox: &mut Outbox, since: Instant) {
         let popped = self.cache.servers[server].reserve.popped();
         let count = self.servers[server].reused.borrow().end().saturating_sub(popped);
         let before = outbox.pages.len();
@@ -333,7 +334,7 @@ impl Refiller {
         self.cache.counters.unreserved.add(count);
     }
 
-    fn push(&self, server: usize, pages: &[u32]) {
+    fn push(&self, server: ServerId, pages: &[u32]) {
         if pages.is_empty() {
             return;
         }
@@ -350,7 +351,7 @@ impl Refiller {
         cache.platform().wake_workers();
     }
 
-    fn settle_flushes(&self, server: usize) {
+    fn settle_flushes(&self, server: ServerId) {
         let (entry, mut outbox) =
             (&self.cache.servers[server], self.servers[server].outbox.borrow_mut());
         entry.outbox.set(outbox.undelivered());
@@ -363,7 +364,7 @@ impl Refiller {
     }
 
     /// Empties a server's reserve and outbox, and counts nothing as held there.
-    fn forget_pages(&self, server: usize) {
+    fn forget_pages(&self, server: ServerId) {
         let entry = &self.cache.servers[server];
         self.pop(server, usize::MAX, |_| {});
         entry.released.set(entry.handed_out());
@@ -371,7 +372,7 @@ impl Refiller {
         self.servers[server].has_trimmed_reused.set(false);
     }
 
-    fn pop(&self, server: usize, mut count: usize, mut receive: impl FnMut(&[u32])) {
+    fn pop(&self, server: ServerId, mut count: usize, mut receive: impl FnMut(&[u32])) {
         let (entry, mut indices) = (&self.cache.servers[server], [0; 1024]);
         while let Some(popped) = entry.reserve.pop(&mut indices[..count.min(1024)], || Some(())) {
             entry.trimmed.add(popped.count);
@@ -384,7 +385,7 @@ impl Refiller {
 /// The calls of one server's driver.
 impl Refiller {
     /// Hears when the server's last successful renewal was posted, which opens its validity window.
-    pub fn renewed(&self, server: usize, posted_at: Instant) {
+    pub fn renewed(&self, server: ServerId, posted_at: Instant) {
         let (entry, now) = (&self.cache.servers[server], self.cache.platform().now());
         let was_valid = entry.is_valid(now);
         entry.set_valid_until(posted_at + VALIDITY_WINDOW);
@@ -398,7 +399,7 @@ impl Refiller {
 
     /// Hears when the driver will next post verbs, at the latest. If the driver does not call again
     /// soon after that, the server is suspect, and workers prefer the other servers' pages.
-    pub fn expect_reply(&self, server: usize, posts_at: Instant) {
+    pub fn expect_reply(&self, server: ServerId, posts_at: Instant) {
         let entry = &self.cache.servers[server];
         self.servers[server].posts_at.set(posts_at);
         let due = posts_at + self.servers[server].refill_time();
@@ -413,28 +414,28 @@ impl Refiller {
     }
 
     /// Hears when a probe should have been answered, or that none is outstanding any more.
-    pub(crate) fn expect_probe(&self, server: usize, due: Option<Instant>) {
+    pub(crate) fn expect_probe(&self, server: ServerId, due: Option<Instant>) {
         self.servers[server].probe_due.set(due);
         self.expect_reply(server, self.servers[server].posts_at.get());
     }
 
     /// Waits until somebody has [asked for a probe](Cache::ask_for_probe).
-    pub(crate) fn probe_asked_for(&self, server: usize) -> impl Future<Output = ()> {
+    pub(crate) fn probe_asked_for(&self, server: ServerId) -> impl Future<Output = ()> {
         self.servers[server].probe.notified()
     }
 
     /// Reviews the levels with a fresh view of the server's ring, and says what its driver should
     /// do. If `leaving` is empty, pages to give are put there, and the number of returns among them
     /// is given as well. The returns come first.
-    pub fn plan(&self, server: usize, ring: RingView, leaving: &mut Vec<u32>) -> (Plan, usize) {
+    pub fn plan(&self, server: ServerId, ring: RingView, leaving: &mut Vec<u32>) -> (Plan, usize) {
         let now = self.cache.platform().now();
         self.cache.servers[server].pages.set(ring.geometry.pages.into());
-        self.planner.borrow_mut().observe(server, now, ring);
+        self.planner.borrow_mut().observe(server.get(), now, ring);
         self.review();
         self.servers[server].work.clear();
 
         let mut planner = self.planner.borrow_mut();
-        let source = planner.source(server).expect("it was just observed");
+        let source = planner.source(server.get()).expect("it was just observed");
         let (returns, trim) = if leaving.is_empty() { source.start_give() } else { (0, 0) };
         if returns > 0 {
             self.servers[server].outbox.borrow_mut().collect(returns, leaving);
@@ -460,19 +461,19 @@ impl Refiller {
     }
 
     /// Waits until the server's driver may have work.
-    pub fn work(&self, server: usize) -> impl Future<Output = ()> + Unpin {
+    pub fn work(&self, server: ServerId) -> impl Future<Output = ()> + Unpin {
         self.servers[server].work.notified()
     }
 
     /// Waits until the client is closing. It is for a driver that has no seat, and so no work.
-    pub async fn closing(&self, server: usize) {
+    pub async fn closing(&self, server: ServerId) {
         while !self.cache.is_closing() {
             self.work(server).await;
         }
     }
 
     /// Moves up to `count` pages from the server's reserve to `leaving`.
-    pub fn trim(&self, server: usize, count: usize, leaving: &mut Vec<u32>) {
+    pub fn trim(&self, server: ServerId, count: usize, leaving: &mut Vec<u32>) {
         // A sweep leaves our own seat out, so its finding says nothing of these pages.
         if count.min(self.cache.servers[server].reserve.len()) > 0 {
             self.set_availability(server, Availability::Unknown);
@@ -488,7 +489,7 @@ impl Refiller {
 
     /// Moves pages whose take has committed to the reserve. Those that the client's limit has no
     /// room for go to `leaving` instead.
-    pub fn refill(&self, server: usize, arrived: &mut Vec<u32>, leaving: &mut Vec<u32>) {
+    pub fn refill(&self, server: ServerId, arrived: &mut Vec<u32>, leaving: &mut Vec<u32>) {
         if !arrived.is_empty() {
             let (reserved, allowance) = self.reserved_and_allowed(server);
             let room = allowance.saturating_sub(reserved).min(arrived.len());
@@ -501,7 +502,7 @@ impl Refiller {
     /// Moves the pages of the server's reserve that the client's limit has no room for to `leaving`.
     /// A driver calls this before it opens a validity window that was closed, since other servers
     /// may have filled that room meanwhile.
-    pub fn trim_to_limit(&self, server: usize, leaving: &mut Vec<u32>) {
+    pub fn trim_to_limit(&self, server: ServerId, leaving: &mut Vec<u32>) {
         if !self.cache.is_valid(server, self.cache.platform().now()) {
             let (reserved, allowance) = self.reserved_and_allowed(server);
             self.trim(server, reserved.saturating_sub(allowance), leaving);
@@ -511,7 +512,7 @@ impl Refiller {
     /// The reserved pages that workers can grab once this server's validity window is open, and how
     /// many more pages the limit lets them have. The reserve of a server that is down does not count,
     /// or it could keep a client with a limit from all other servers.
-    fn reserved_and_allowed(&self, server: usize) -> (usize, usize) {
+    fn reserved_and_allowed(&self, server: ServerId) -> (usize, usize) {
         let now = self.cache.platform().now();
         let usable =
             self.cache.members().filter(|(at, entry)| *at == server || entry.is_valid(now));
@@ -524,25 +525,25 @@ impl Refiller {
     /// `arrived`. Those that other clients are waiting for go to `leaving`.
     pub fn took(
         &self,
-        server: usize,
+        server: ServerId,
         batches: usize,
         arrived: &mut Vec<u32>,
         leaving: &mut Vec<u32>,
     ) {
         let now = self.cache.platform().now();
-        let kept = self.planner.borrow_mut().took(server, now, batches, arrived.len());
+        let kept = self.planner.borrow_mut().took(server.get(), now, batches, arrived.len());
         leaving.extend(arrived.drain(kept..));
     }
 
     /// Hears what the driver saw when it polled its ring.
-    pub fn polled(&self, server: usize, ring: RingView) {
+    pub fn polled(&self, server: ServerId, ring: RingView) {
         let (mut planner, now) = (self.planner.borrow_mut(), self.cache.platform().now());
-        planner.observe(server, now, ring);
-        planner.polled(server, now);
+        planner.observe(server.get(), now, ring);
+        planner.polled(server.get(), now);
     }
 
     /// Hears that the returns collected so far are in the ring, except for the last `except`.
-    pub fn delivered(&self, server: usize, except: usize) {
+    pub fn delivered(&self, server: ServerId, except: usize) {
         let count = self.servers[server].outbox.borrow_mut().deliver(except);
         let ends_trim = except == 0 && self.servers[server].has_trimmed_reused.take();
         if count > 0 {
@@ -555,13 +556,13 @@ impl Refiller {
     }
 
     /// Hears that so many pages which workers held have left the server's ledger for a parcel.
-    pub(crate) fn sealed(&self, server: usize, pages: usize) {
+    pub(crate) fn sealed(&self, server: ServerId, pages: usize) {
         self.cache.servers[server].released.add(pages);
     }
 
     /// Returns pages that workers handed in for a parcel, and that will not be sealed.
-    pub(crate) fn take_back(&self, lease: u32, pages: &[u32]) {
-        let server = Handle::server_of(lease);
+    pub(crate) fn take_back(&self, lease: LeaseId, pages: &[u32]) {
+        let server = lease.server_id();
         if self.cache.holds(lease) && !pages.is_empty() {
             let mut outbox = self.servers[server].outbox.borrow_mut();
             outbox.pages.extend(pages);
@@ -572,13 +573,13 @@ impl Refiller {
     }
 
     /// Whether the server's outbox has pages, counting every return up to this moment.
-    pub fn has_returns(&self, server: usize) -> bool {
+    pub fn has_returns(&self, server: ServerId) -> bool {
         self.gather();
         !self.servers[server].outbox.borrow().pages.is_empty()
     }
 
     /// Tells workers what is known of the server's ring.
-    pub fn set_availability(&self, server: usize, availability: Availability) {
+    pub fn set_availability(&self, server: ServerId, availability: Availability) {
         let entry = &self.cache.servers[server];
         if entry.availability() != availability {
             entry.set_availability(availability);
@@ -589,9 +590,9 @@ impl Refiller {
     /// Tells workers whether the server's ring is dry, which means that it has no batch for this
     /// client. A search says so after it has reported to [`took`](Self::took) or
     /// [`polled`](Self::polled), and its finding stands for the back-off that has then begun.
-    pub(crate) fn set_dry(&self, server: usize, is_dry: bool) {
+    pub(crate) fn set_dry(&self, server: ServerId, is_dry: bool) {
         let (cache, mut planner) = (&*self.cache, self.planner.borrow_mut());
-        let source = planner.source(server).filter(|_| is_dry);
+        let source = planner.source(server.get()).filter(|_| is_dry);
         let until = source.map(|source| source.searches_at().max(cache.platform().now()));
         cache.servers[server].dry_until.store(until.map_or(0, |until| until.0), SeqCst);
         if is_dry {
@@ -603,19 +604,19 @@ impl Refiller {
     }
 
     /// Hears that the server cannot be used for now. Its validity window ends at once.
-    pub fn shut(&self, server: usize) {
+    pub fn shut(&self, server: ServerId) {
         let entry = &self.cache.servers[server];
         entry.set_valid_until(Instant::default());
         self.expect_reply(server, Instant::default());
         entry.set_availability(Availability::Unknown);
         self.set_dry(server, false);
-        self.planner.borrow_mut().forget(server);
+        self.planner.borrow_mut().forget(server.get());
         // The other servers take over what this one was to supply.
         self.review();
     }
 
     /// Hears that every page of the server is gone: held, reserved and returned pages alike.
-    pub fn lose_lease(&self, server: usize) {
+    pub fn lose_lease(&self, server: ServerId) {
         self.forget_pages(server);
         self.cache.replace_lease(server);
         self.settle_flushes(server);

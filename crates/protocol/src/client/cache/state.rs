@@ -7,14 +7,14 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize}
 use crossbeam_utils::CachePadded;
 
 use super::counters::{Counters, ServerLevels};
-use super::handle::{Handle, SERVERS_MAX};
+use super::handle::Handle;
 use super::platform::Platform;
 use super::return_set::{Pushed, ReturnSet};
 use super::server_cache::{Availability, ServerCache};
 use super::shortage::Shortage;
 use super::sync::CURSORS;
-use crate::Instant;
 use crate::base::timing::PAUSE;
+use crate::{Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet};
 
 /// The most pages in one pop. Its buffer is on the stack, which is cold in a thread that has just
 /// woken. Workers also add up the reserves each time that one has fallen by so many pages.
@@ -102,8 +102,8 @@ impl<P: Platform + ?Sized> Cache<P> {
 
     /// The server whose page the calling thread is likely to get next.
     #[inline(always)]
-    pub fn likely_server(&self) -> usize {
-        usize::from(self.choice().load(Relaxed)) % SERVERS_MAX
+    pub fn likely_server(&self) -> ServerId {
+        ServerId::new(usize::from(self.choice().load(Relaxed)) % SERVERS_MAX)
     }
 
     /// The server whose reserve the calling thread tries first.
@@ -115,7 +115,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// Pops pages for a worker, and gives their lease and their number. The caller has checked the
     /// server's validity window.
     #[inline(always)]
-    pub(super) fn pop(&self, server: &ServerCache, out: &mut [u32]) -> Option<(u32, usize)> {
+    pub(super) fn pop(&self, server: &ServerCache, out: &mut [u32]) -> Option<(LeaseId, usize)> {
         self.platform.preemption_point();
         let popped = server.reserve.pop(out, || {
             self.platform.preemption_point();
@@ -134,10 +134,10 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// Threads that run at the same time end up at different reserves, and so at different cache lines.
     #[cold]
     fn choose_another_server(&self) {
-        let current = usize::from(self.choice().load(Relaxed));
+        let current = self.likely_server();
         let members = self.server_numbers();
         let next = members.clone().find(|&number| number > current).or(members.min());
-        self.choice().store(next.unwrap_or(current) as u8, Relaxed);
+        self.choice().store(next.unwrap_or(current).get() as u8, Relaxed);
     }
 
     /// Hears that a grab has begun. That ends the pause in refills which follows a flush.
@@ -177,32 +177,31 @@ impl<P: Platform + ?Sized> Cache<P> {
     }
 
     /// Hears that a caller has returned pages of a server unused, so that server is not full.
-    pub(crate) fn note_put_back(&self, server: usize) {
+    pub(crate) fn note_put_back(&self, server: ServerId) {
         self.servers[server].note_put_back(self.platform.now());
     }
 
     /// Has a server's driver find out whether that server is silent.
-    pub fn ask_for_probe(&self, server: usize) {
-        self.probes.fetch_or(1 << server, SeqCst);
+    pub fn ask_for_probe(&self, server: ServerId) {
+        self.probes.fetch_or(ServerSet::from(server).0, SeqCst);
         self.platform.wake_background();
     }
 
     /// Whether the pages of a lease are still this client's.
     #[inline]
-    pub fn holds(&self, lease: u32) -> bool {
-        self.servers[Handle::server_of(lease)].lease.current() == lease && !self.is_closing()
+    pub fn holds(&self, lease: LeaseId) -> bool {
+        self.servers[lease.server_id()].lease.current() == lease && !self.is_closing()
     }
 
     /// The current lease on a server, if that server is in the pool.
     #[inline]
-    pub fn lease(&self, server: usize) -> Option<u32> {
-        (self.members.load(Acquire) >> server & 1 == 1)
-            .then(|| self.servers[server].lease.current())
+    pub fn lease(&self, server: ServerId) -> Option<LeaseId> {
+        self.member_set().contains(server.get()).then(|| self.servers[server].lease.current())
     }
 
     /// Takes on the duty to tell the caller of some lost lease. Exactly one caller gets each.
     #[inline]
-    pub fn report_any_loss(&self) -> Option<u32> {
+    pub fn report_any_loss(&self) -> Option<LeaseId> {
         if self.unreported.load(Relaxed) == 0 {
             return None;
         }
@@ -210,7 +209,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     }
 
     /// The same, for the servers that `matters` chooses. It is called only if some loss is unreported.
-    pub fn report_loss_among(&self, matters: impl Fn(usize) -> bool) -> Option<u32> {
+    pub fn report_loss_among(&self, matters: impl Fn(ServerId) -> bool) -> Option<LeaseId> {
         if self.unreported.load(Relaxed) == 0 {
             return None;
         }
@@ -219,17 +218,17 @@ impl<P: Platform + ?Sized> Cache<P> {
     }
 
     /// Notes that a caller is being told that this lease is lost.
-    pub fn report_loss(&self, lease: u32) {
-        self.report_if(&self.servers[Handle::server_of(lease)], |lost| lost == lease);
+    pub fn report_loss(&self, lease: LeaseId) {
+        self.report_if(&self.servers[lease.server_id()], |lost| lost == lease);
     }
 
-    fn report_if(&self, server: &ServerCache, meant: impl Fn(u32) -> bool) -> Option<u32> {
+    fn report_if(&self, server: &ServerCache, meant: impl Fn(LeaseId) -> bool) -> Option<LeaseId> {
         server.lease.report(meant).inspect(|_| _ = self.unreported.fetch_sub(1, Relaxed))
     }
 
     /// Starts a server's next lease. Its reserve must be empty, so that no page of the lost lease
     /// can be handed out under the next.
-    pub(super) fn replace_lease(&self, server: usize) {
+    pub(super) fn replace_lease(&self, server: ServerId) {
         assert_eq!(self.servers[server].reserve.len(), 0, "a reserve outlives its lease");
         self.counters.leases_lost.add(1);
         // The count rises first, so whoever sees the next lease also sees that a loss is unreported.
@@ -264,58 +263,60 @@ impl<P: Platform + ?Sized> Cache<P> {
         self.is_evicted.load(Acquire)
     }
 
+    #[inline]
+    pub(super) fn member_set(&self) -> ServerSet {
+        ServerSet(self.members.load(Acquire))
+    }
+
     /// The servers that are in the pool, with their numbers.
     #[inline]
-    pub(super) fn members(&self) -> impl Iterator<Item = (usize, &ServerCache)> + Clone {
-        bits(self.members.load(Acquire)).map(|number| (number, &self.servers[number]))
+    pub(super) fn members(&self) -> impl Iterator<Item = (ServerId, &ServerCache)> + Clone {
+        self.member_set().ids().map(|number| (number, &self.servers[number]))
     }
 
     /// The numbers of the servers that are in the pool.
-    pub fn server_numbers(&self) -> impl Iterator<Item = usize> + Clone + use<P> {
-        bits(self.members.load(Acquire))
+    pub fn server_numbers(&self) -> impl Iterator<Item = ServerId> + Clone + use<P> {
+        self.member_set().ids()
     }
 
     /// The numbers of those that are neither draining nor removed.
-    pub fn lenders(&self) -> impl Iterator<Item = usize> {
+    pub fn lenders(&self) -> impl Iterator<Item = ServerId> {
         self.members().filter(|(_, server)| server.lends.load(Relaxed)).map(|(number, _)| number)
     }
 
     /// Whether a server's validity window is open.
-    pub fn is_valid(&self, server: usize, now: Instant) -> bool {
+    pub fn is_valid(&self, server: ServerId, now: Instant) -> bool {
         self.servers[server].is_valid(now)
     }
 
     /// Whether a server's reply is overdue, so that its pages are a last resort.
-    pub fn is_suspect(&self, server: usize) -> bool {
+    pub fn is_suspect(&self, server: ServerId) -> bool {
         !self.servers[server].is_answering(self.platform.cycles())
     }
 
     /// Whether the last sweep of a server's ring found no page at all.
-    pub fn is_proved_empty(&self, server: usize) -> bool {
+    pub fn is_proved_empty(&self, server: ServerId) -> bool {
         matches!(self.servers[server].availability(), Availability::Empty(_))
     }
 
-    /// A bit for each lender whose ring was not dry when last seen, and which answers or may only be
+    /// Each lender whose ring was not dry when last seen, and which answers or may only be
     /// pausing. A server whose session has ended is not among them.
-    pub(crate) fn may_have_room(&self, now: Instant) -> u32 {
+    pub(crate) fn may_have_room(&self, now: Instant) -> ServerSet {
         let lenders = self.lenders().filter(|&at| {
             let (server, until) = (&self.servers[at], self.servers[at].valid_until());
             until != Instant::default() && now < until + PAUSE && server.dry_until.load(SeqCst) == 0
         });
-        lenders.fold(0, |set, number| set | 1 << number)
+        lenders.collect()
     }
 
-    /// A bit for each server of the pool whose validity window is closed.
-    pub(super) fn unreachable(&self, now: Instant) -> u32 {
-        let closed = self.members().filter(|(_, server)| !server.is_valid(now));
-        closed.fold(0, |set, (number, _)| set | 1 << number)
+    /// The servers of the pool whose validity windows are closed.
+    pub(super) fn unreachable(&self, now: Instant) -> ServerSet {
+        self.server_numbers().filter(|&at| !self.is_valid(at, now)).collect()
     }
 
-    /// The servers that lend pages and are unreachable, with one bit for each.
-    pub(crate) fn unreachable_lenders(&self, now: Instant) -> u32 {
-        let lenders =
-            bits(self.unreachable(now)).filter(|&at| self.servers[at].lends.load(Relaxed));
-        lenders.fold(0, |set, number| set | 1 << number)
+    /// The servers that lend pages and are unreachable.
+    pub(crate) fn unreachable_lenders(&self, now: Instant) -> ServerSet {
+        self.lenders().filter(|&at| !self.is_valid(at, now)).collect()
     }
 
     /// How many more pages the client's limit lets workers have.
@@ -348,7 +349,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     }
 
     /// Where one server's pages are.
-    pub fn levels(&self, server: usize) -> ServerLevels {
+    pub fn levels(&self, server: ServerId) -> ServerLevels {
         let server = &self.servers[server];
         let reserved = server.reserve.len() as u64;
         ServerLevels { reserved, held: server.held(), outbox: server.outbox.get() }
@@ -364,14 +365,4 @@ impl<P: Platform + ?Sized> Cache<P> {
     pub fn platform(&self) -> &P {
         &self.platform
     }
-}
-
-/// The positions of a set's bits, lowest first.
-#[inline]
-pub(super) fn bits(mut set: u32) -> impl Iterator<Item = usize> + Clone {
-    std::iter::from_fn(move || {
-        let lowest = (set != 0).then(|| set.trailing_zeros() as usize)?;
-        set &= set - 1;
-        Some(lowest)
-    })
 }

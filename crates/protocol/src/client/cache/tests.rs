@@ -5,10 +5,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Availability, Cache, Grab, Handle, PageListener, Platform, Refiller, Refusal, Step};
+use super::{Availability, Cache, Grab, PageListener, Platform, Refiller, Refusal, Step};
 use crate::base::tuning::OVERDUE_AFTER;
-use crate::{Instant, Policy};
+use crate::{Instant, LeaseId, Policy, ServerId};
 
+const SERVER: ServerId = ServerId::new(0);
 const NOW: Instant = Instant(1 << 40);
 
 struct Still;
@@ -26,8 +27,8 @@ impl Platform for Still {
 
     fn wake_workers(&self) {}
 
-    fn next_lease(&self, server: usize) -> u32 {
-        (server as u32) << Handle::SERVER_SHIFT | 1
+    fn next_lease(&self, server: ServerId) -> LeaseId {
+        LeaseId::new(0, server, 1)
     }
 }
 
@@ -37,9 +38,9 @@ impl PageListener for Still {}
 fn at_an_empty_ring() -> Refiller {
     let cache = Arc::new(Cache::new(Still, Arc::default()));
     let refiller = Refiller::new(cache, Rc::new(Still), Policy::default(), 0, 0);
-    refiller.add_server(0);
-    refiller.renewed(0, NOW);
-    refiller.set_availability(0, Availability::Empty(NOW));
+    refiller.add_server(SERVER);
+    refiller.renewed(SERVER, NOW);
+    refiller.set_availability(SERVER, Availability::Empty(NOW));
     assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Empty)));
     refiller
 }
@@ -51,8 +52,8 @@ fn grab(refiller: &Refiller) -> Step<usize> {
 #[test]
 fn the_pool_is_not_empty_while_our_own_reserve_is_on_its_way_back() {
     let (refiller, mut leaving) = (at_an_empty_ring(), Vec::new());
-    refiller.refill(0, &mut vec![7], &mut leaving);
-    refiller.trim(0, 1, &mut leaving);
+    refiller.refill(SERVER, &mut vec![7], &mut leaving);
+    refiller.trim(SERVER, 1, &mut leaving);
     assert_eq!(leaving, [7]);
     assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Contention)));
 }
@@ -60,7 +61,7 @@ fn the_pool_is_not_empty_while_our_own_reserve_is_on_its_way_back() {
 #[test]
 fn a_client_that_knows_of_no_lender_does_not_call_the_pool_empty() {
     let refiller = at_an_empty_ring();
-    refiller.set_draining(0, true);
+    refiller.set_draining(SERVER, true);
     assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Contention)));
 }
 
@@ -69,26 +70,26 @@ fn a_flush_waits_for_a_reused_page_that_is_being_trimmed() {
     let cache = Arc::new(Cache::new(Still, Arc::default()));
     let policy = Policy::default().with_reuse(true);
     let refiller = Refiller::new(cache, Rc::new(Still), policy, 0, 0);
-    refiller.add_server(0);
-    refiller.renewed(0, NOW);
+    refiller.add_server(SERVER);
+    refiller.renewed(SERVER, NOW);
     let (cache, mut leaving) = (refiller.cache(), Vec::new());
     let geometry = crate::layout::Geometry::new(1 << 20);
     let ring = crate::RingView::new(geometry, 1_000);
-    refiller.refill(0, &mut vec![7], &mut leaving);
+    refiller.refill(SERVER, &mut vec![7], &mut leaving);
     let mut pages = Vec::new();
     assert_eq!(Grab::new(cache, 1, 1, Duration::ZERO).poll(&mut pages), Step::Done(Ok(1)));
     cache.give_back(pages[0]);
-    refiller.plan(0, ring, &mut leaving);
+    refiller.plan(SERVER, ring, &mut leaving);
     assert_eq!(cache.counters().reused.get(), 1);
-    refiller.trim(0, 1, &mut leaving);
+    refiller.trim(SERVER, 1, &mut leaving);
     assert_eq!(leaving, [7]);
 
-    let flush = super::Flush::new(cache, cache.lease(0), Instant::NEVER);
+    let flush = super::Flush::new(cache, cache.lease(SERVER), Instant::NEVER);
     refiller.review();
     assert!(matches!(flush.poll(), Step::Wait(_)), "page 7 is not in the ring yet");
-    refiller.delivered(0, 1);
+    refiller.delivered(SERVER, 1);
     assert!(matches!(flush.poll(), Step::Wait(_)), "the give has committed, but is not finished");
-    refiller.delivered(0, 0);
+    refiller.delivered(SERVER, 0);
     assert_eq!(flush.poll(), Step::Done(Ok(())));
 }
 
@@ -97,14 +98,14 @@ fn a_refusal_from_before_a_flush_does_not_fetch_the_flushed_pages_back() {
     for flushes in [false, true] {
         let cache = Arc::new(Cache::new(Still, Arc::default()));
         let refiller = Refiller::new(cache, Rc::new(Still), Policy::default(), 0, 0);
-        refiller.add_server(0);
-        refiller.renewed(0, NOW);
+        refiller.add_server(SERVER);
+        refiller.renewed(SERVER, NOW);
         assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Contention)));
         let cache = refiller.cache();
-        let _flush = flushes.then(|| super::Flush::new(cache, cache.lease(0), Instant::NEVER));
+        let _flush = flushes.then(|| super::Flush::new(cache, cache.lease(SERVER), Instant::NEVER));
         let geometry = crate::layout::Geometry::new(1 << 20);
         let ring = crate::RingView::new(geometry, 1);
-        assert_eq!(refiller.plan(0, ring, &mut Vec::new()).0.takes, usize::from(!flushes));
+        assert_eq!(refiller.plan(SERVER, ring, &mut Vec::new()).0.takes, usize::from(!flushes));
     }
 }
 
@@ -112,19 +113,19 @@ fn a_refusal_from_before_a_flush_does_not_fetch_the_flushed_pages_back() {
 fn a_worker_that_flushes_after_each_refusal_is_still_served() {
     let cache = Arc::new(Cache::new(Still, Arc::default()));
     let refiller = Refiller::new(cache, Rc::new(Still), Policy::default(), 0, 0);
-    refiller.add_server(0);
-    refiller.renewed(0, NOW);
+    refiller.add_server(SERVER);
+    refiller.renewed(SERVER, NOW);
     let (cache, geometry) = (refiller.cache(), crate::layout::Geometry::new(1 << 20));
     let ring = crate::RingView::new(geometry, 1);
-    refiller.plan(0, ring, &mut Vec::new());
+    refiller.plan(SERVER, ring, &mut Vec::new());
     // The first refusal starts a shortage, in which even a grab with a deadline does not wait.
     assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Contention)));
-    let _flush = super::Flush::new(cache, cache.lease(0), Instant::NEVER);
-    assert_eq!(refiller.plan(0, ring, &mut Vec::new()).0.takes, 0);
+    let _flush = super::Flush::new(cache, cache.lease(SERVER), Instant::NEVER);
+    assert_eq!(refiller.plan(SERVER, ring, &mut Vec::new()).0.takes, 0);
     // The worker would flush again as soon as it was refused, so its retry must wait.
     let mut retry = Grab::new(cache, 1, 1, Duration::from_millis(5));
     assert!(matches!(retry.poll(&mut Vec::new()), Step::Wait(_)));
-    assert_eq!(refiller.plan(0, ring, &mut Vec::new()).0.takes, 1);
+    assert_eq!(refiller.plan(SERVER, ring, &mut Vec::new()).0.takes, 1);
 }
 
 /// A machine with a counter of 3 GHz, on which other things can happen just after a thread has read
@@ -155,7 +156,7 @@ impl Platform for Preempting {
 
     fn wake_workers(&self) {}
 
-    fn next_lease(&self, server: usize) -> u32 {
+    fn next_lease(&self, server: ServerId) -> LeaseId {
         Still.next_lease(server)
     }
 }
@@ -166,10 +167,10 @@ fn with_reserve(mut pages: Vec<u32>) -> (Arc<Cache<Preempting>>, Rc<Refiller>) {
     let cache = Arc::new(Cache::new(Preempting::default(), Arc::default()));
     wait(&cache, 10_000);
     let refiller = Refiller::new(cache.clone(), Rc::new(Still), Policy::default(), 0, 0);
-    refiller.add_server(0);
+    refiller.add_server(SERVER);
     wait(&cache, 1);
-    refiller.renewed(0, cache.platform().now());
-    refiller.refill(0, &mut pages, &mut Vec::new());
+    refiller.renewed(SERVER, cache.platform().now());
+    refiller.refill(SERVER, &mut pages, &mut Vec::new());
     (cache, Rc::new(refiller))
 }
 
@@ -189,8 +190,8 @@ fn the_fast_grab_ends_when_a_reply_is_overdue() {
 #[test]
 fn a_worker_that_is_preempted_in_the_fast_grab_gets_no_page_of_a_dead_server() {
     let background_steps: [fn(&Refiller); 2] = [
-        |refiller| refiller.shut(0),
-        |refiller| refiller.expect_reply(0, refiller.cache().platform().now()),
+        |refiller| refiller.shut(SERVER),
+        |refiller| refiller.expect_reply(SERVER, refiller.cache().platform().now()),
     ];
     for step in background_steps {
         let (cache, refiller) = with_reserve(vec![1]);
@@ -212,7 +213,7 @@ fn the_fast_grab_stops_when_the_counter_starts_over_and_recovers_afterwards() {
     assert_eq!(cache.try_grab(), None);
     for _ in 0..2 {
         wait(&cache, 450);
-        refiller.renewed(0, cache.platform().now());
+        refiller.renewed(SERVER, cache.platform().now());
     }
     assert!(cache.try_grab().is_some());
 }
@@ -221,13 +222,13 @@ fn the_fast_grab_stops_when_the_counter_starts_over_and_recovers_afterwards() {
 fn the_pool_is_not_empty_after_a_failed_grab_has_put_its_pages_back() {
     let (cache, refiller) = with_reserve(vec![1, 2]);
     let finding = Availability::Empty(cache.platform().now());
-    refiller.set_availability(0, finding);
+    refiller.set_availability(SERVER, finding);
     let rival = cache.clone();
     cache.platform().meanwhile.set(Some(Box::new(move || assert!(rival.try_grab().is_some()))));
     let both = Grab::new(&*cache, 2, 2, Duration::ZERO).poll(&mut Vec::new());
     assert_eq!(both, Step::Done(Err(Refusal::Contention)));
     assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Contention)));
     // A sweep that was under way meanwhile has not seen the page either.
-    refiller.set_availability(0, finding);
+    refiller.set_availability(SERVER, finding);
     assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Contention)));
 }

@@ -24,7 +24,7 @@ use super::Membership;
 use crate::base::notify::Notify;
 use crate::base::timing::{RECONNECT, SCAN_PERIOD};
 use crate::settings::{self, Settings};
-use crate::{Branch, Connection, Fault};
+use crate::{Branch, Connection, Fault, ServerId};
 
 /// The catching up of one session's node. It runs beside the driver's other work, so neither a
 /// holder nor the failure detector waits for it.
@@ -119,7 +119,7 @@ async fn prove_membership(
             break;
         }
     }
-    membership.check(conn.server, address)?;
+    membership.check(ServerId::new(conn.server), address)?;
     membership.check_format(conn)?;
     // If the list of servers has changed, we have not asked the right ones.
     Ok(is_proved && addresses == membership.addresses())

@@ -8,11 +8,8 @@ use crate::base::notify::Notify;
 use crate::client::cache::Refiller;
 use crate::client::parcels::Parcels;
 use crate::layout::{ClientId, ServerState};
-use crate::settings::{Revision, SERVERS_MAX, Settings};
-use crate::{Connection, Fault, Instant, Unusable};
-
-// A page's handle has room for every server's number.
-const _: () = assert!(SERVERS_MAX == crate::client::cache::SERVERS_MAX);
+use crate::settings::{Revision, Settings};
+use crate::{Connection, Fault, Instant, SERVERS_MAX, ServerId, Unusable};
 
 /// Hears the pool's addresses, by server number, each time that they change.
 pub type AddressListener = Box<dyn Fn(&[String])>;
@@ -96,18 +93,19 @@ impl Membership {
     }
 
     /// The number and the address of a server that needs a driver. The caller must start one.
-    pub fn take_undriven(&self) -> Option<(usize, String)> {
+    pub fn take_undriven(&self) -> Option<(ServerId, String)> {
         if self.is_evicted() || self.refiller.cache().is_closing() {
             return None;
         }
         let addresses = self.addresses.borrow();
-        let mut members = addresses.iter().enumerate().filter(|(_, address)| !address.is_empty());
+        let mut members =
+            ServerId::all().zip(&*addresses).filter(|(_, address)| !address.is_empty());
         let undriven = members.find(|(server, _)| !self.servers[*server].is_driven.replace(true));
         undriven.map(|(server, address)| (server, address.clone()))
     }
 
     /// Hears that the caller of [`take_undriven`](Self::take_undriven) starts no driver after all.
-    pub fn decline(&self, server: usize) {
+    pub fn decline(&self, server: ServerId) {
         self.servers[server].is_declined.set(true);
         self.refiller.set_draining(server, true);
     }
@@ -158,7 +156,7 @@ impl Membership {
 
     /// Hears that we have lost a lease that was last renewed at this time, or with `None`, that we
     /// have taken a new one.
-    pub(super) fn set_lost_since(&self, server: usize, renewed_at: Option<Instant>) {
+    pub(super) fn set_lost_since(&self, server: ServerId, renewed_at: Option<Instant>) {
         self.servers[server].lost_since.set(renewed_at);
         if renewed_at.is_some() && self.missed_evictions_at.get().is_some() {
             self.apply();
@@ -187,10 +185,11 @@ impl Membership {
     }
 
     /// Fails if the driver for this server and address must end.
-    pub(super) fn check(&self, server: usize, address: &str) -> Result<(), Fault> {
+    pub(super) fn check(&self, server: ServerId, address: &str) -> Result<(), Fault> {
         if self.is_evicted() {
             Err(Unusable::Evicted.into())
-        } else if self.addresses.borrow().get(server).is_none_or(|current| current != address) {
+        } else if self.addresses.borrow().get(server.get()).is_none_or(|current| current != address)
+        {
             Err(Unusable::Removed.into())
         } else {
             Ok(())
@@ -198,25 +197,25 @@ impl Membership {
     }
 
     /// Whether the client may take pages from this server.
-    pub(super) fn lends(&self, server: usize) -> bool {
+    pub(super) fn lends(&self, server: ServerId) -> bool {
         !self.servers[server].is_declined.get()
             && self.servers[server].own_state.get() == ServerState::Active
-            && self.settings.borrow().server_state(server) == ServerState::Active
+            && self.settings.borrow().server_state(server.get()) == ServerState::Active
     }
 
     /// Waits until [`check`](Self::check) or [`check_format`](Self::check_format) may fail.
-    pub(super) fn changed(&self, server: usize) -> impl Future<Output = ()> + Unpin {
+    pub(super) fn changed(&self, server: ServerId) -> impl Future<Output = ()> + Unpin {
         self.servers[server].changed.notified()
     }
 
     /// Forgets what a server's own word said, since a drain may be called off while we are away.
-    pub(super) fn session_ended(&self, server: usize) {
+    pub(super) fn session_ended(&self, server: ServerId) {
         self.servers[server].own_state.take();
         self.refiller.set_draining(server, !self.lends(server));
     }
 
     /// Hears that a driver has ended. Its number may be another server's by now.
-    pub(super) fn driver_ended(&self, server: usize) {
+    pub(super) fn driver_ended(&self, server: ServerId) {
         self.servers[server].is_driven.set(false);
         self.undriven.notify();
     }
@@ -243,8 +242,8 @@ impl Membership {
             (self.on_addresses)(&addresses);
             self.undriven.notify();
         }
-        for (server, member) in self.servers.iter().enumerate() {
-            let is_listed = addresses.get(server).is_some_and(|address| !address.is_empty());
+        for (server, member) in ServerId::all().zip(&self.servers) {
+            let is_listed = addresses.get(server.get()).is_some_and(|address| !address.is_empty());
             if is_listed && self.refiller.cache().lease(server).is_none() {
                 self.refiller.add_server(server);
             }

@@ -34,7 +34,7 @@ use crate::client::parcels::Role;
 use crate::layout::ServerState;
 use crate::lease::Seat;
 use crate::settings;
-use crate::{Branch, Connection, Fault, Server, Unusable};
+use crate::{Branch, Connection, Fault, Server, ServerId, Unusable};
 
 /// A client's dealings with one server.
 pub(crate) struct Driver {
@@ -272,8 +272,8 @@ impl Driver {
         Err(self.leave_draining(conn, seat).await)
     }
 
-    fn number(&self) -> usize {
-        self.server.index as usize
+    fn number(&self) -> ServerId {
+        ServerId::new(self.server.index as usize)
     }
 
     fn shut(&self, why: &Fault) {

@@ -18,7 +18,7 @@ use crate::base::timing::{PROBE_AFTER, PROBE_PERIOD, SILENT_AFTER};
 use crate::client::cache::Refiller;
 use crate::client::transfer::{DataPath, Liveness};
 use crate::layout::FORMAT_WORD;
-use crate::{Connection, Fault, Runtime};
+use crate::{Connection, Fault, Runtime, ServerId};
 
 #[derive(Default)]
 pub(crate) struct Prober {
@@ -36,7 +36,7 @@ impl Prober {
         &self,
         runtime: &dyn Runtime,
         refiller: &Refiller,
-        server: usize,
+        server: ServerId,
     ) -> Infallible {
         // The driver of an earlier server with this number may have ended in the middle of a probe.
         refiller.expect_probe(server, None);
@@ -117,7 +117,7 @@ impl Prober {
     }
 
     /// Hears that a session has ended. Transfers wait for the next, but only for so long.
-    pub(super) fn doubt(&self, refiller: &Refiller, server: usize) {
+    pub(super) fn doubt(&self, refiller: &Refiller, server: ServerId) {
         if self.path.borrow().as_ref().is_some_and(|path| path.doubt()) {
             refiller.cache().ask_for_probe(server);
         }

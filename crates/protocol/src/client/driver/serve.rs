@@ -13,14 +13,14 @@ use crate::client::parcels::Queue;
 use crate::client::policy::Backoff;
 use crate::client::transfer::DataPath;
 use crate::lease::Seat;
-use crate::{Branch, Connection, Fault, Instant, RingView};
+use crate::{Branch, Connection, Fault, Instant, RingView, ServerId};
 
 /// A seat at work under one session.
 pub(super) struct Service<'a> {
     driver: &'a Driver,
     refiller: &'a Refiller,
     parcel_queue: &'a Queue,
-    server: usize,
+    server: ServerId,
     conn: &'a Connection,
     seat: &'a mut Seat,
     path: Arc<DataPath>,

@@ -21,10 +21,10 @@ use super::queue::{Outcome, Queue, Request, Work};
 use super::sessions::{READS_MAX, Sessions};
 use super::{Failure, ParcelError, ParcelRef};
 use crate::base::timing::TICK;
-use crate::client::cache::{Handle, Refiller, Refusal, SERVERS_MAX};
+use crate::client::cache::{Handle, Refiller, Refusal};
 use crate::layout::{ClientId, Link, Origin, Part, ServerState};
 use crate::settings::Settings;
-use crate::{Branch, Connection, Instant, Runtime};
+use crate::{Branch, Connection, Instant, LeaseId, Runtime, SERVERS_MAX, ServerId};
 
 /// The longest time for which a group can be kept after its last member has stopped.
 pub const KEEP_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -95,8 +95,8 @@ impl Parcels {
         }
 
         // Each level's first part has the lease of the first part below it, and so has the root.
-        let (sealer, server) = (self.id, Handle::server_of(level[0].0));
-        let _seat = self.queue(server).await_root();
+        let (sealer, server) = (self.id, level[0].0.server());
+        let _seat = self.queues[server].await_root();
         let origin = |format_id| Origin { sealer, server: server as u8, format_id };
         let origin = member.format_of(server).map(origin);
         let mut sealed = Vec::new();
@@ -105,7 +105,7 @@ impl Parcels {
                 [(_, root)] => root.key = Some(key.to_vec()),
                 parts => parts.iter_mut().for_each(|(_, part)| part.origin = origin),
             }
-            let leases: Vec<u32> = level.iter().map(|(lease, _)| *lease).collect();
+            let leases: Vec<LeaseId> = level.iter().map(|(lease, _)| *lease).collect();
             // After one failure, the parts that have not been begun only return their pages.
             let failed = Cell::new(None);
             let seals = stream::iter(level).map(async |(lease, part)| {
@@ -184,8 +184,8 @@ impl Parcels {
     }
 
     /// Hears that a session has begun or ended.
-    pub(crate) fn set_session(&self, server: usize, conn: Option<Rc<Connection>>) {
-        self.sessions.set(server, conn);
+    pub(crate) fn set_session(&self, server: ServerId, conn: Option<Rc<Connection>>) {
+        self.sessions.set(server.get(), conn);
     }
 
     /// The session of a server's driver, while it has one.
@@ -193,32 +193,36 @@ impl Parcels {
         self.sessions.conn(server)
     }
 
-    pub(crate) fn queue(&self, server: usize) -> &Queue {
+    pub(crate) fn queue(&self, server: ServerId) -> &Queue {
         &self.queues[server]
     }
 }
 
 impl Parcels {
     /// The lease on some server that lends pages, for a parcel that has none.
-    fn lease_of_lender(&self) -> Result<u32, Failure> {
+    fn lease_of_lender(&self) -> Result<LeaseId, Failure> {
         let (cache, now) = (self.refiller.cache(), self.runtime.now());
         let lends = |&at: &usize| {
             let is_active =
                 |conn: Rc<Connection>| conn.settings_word().state() == ServerState::Active;
-            cache.is_valid(at, now) && self.conn(at).is_some_and(is_active)
+            cache.is_valid(ServerId::new(at), now) && self.conn(at).is_some_and(is_active)
         };
-        let leases: Vec<_> =
-            self.sessions.pool().filter(lends).filter_map(|at| cache.lease(at)).collect();
+        let leases: Vec<_> = self
+            .sessions
+            .pool()
+            .filter(lends)
+            .filter_map(|at| cache.lease(ServerId::new(at)))
+            .collect();
         if leases.is_empty() {
-            let all = self.sessions.pool().fold(0, |set, server| set | 1 << server);
+            let all = self.sessions.pool().collect();
             return Err(Failure::Refused(Refusal::Unreachable(all)));
         }
         Ok(leases[self.runtime.random(leases.len() as u64) as usize])
     }
 
     /// Cuts a parcel's pages into copies of `empty`, each with the pages of one lease.
-    async fn cut_into_parts(&self, pages: &[Handle], empty: Part) -> Vec<(u32, Part)> {
-        let (mut parts, mut newest) = (Vec::<(u32, Part)>::new(), [None::<usize>; SERVERS_MAX]);
+    async fn cut_into_parts(&self, pages: &[Handle], empty: Part) -> Vec<(LeaseId, Part)> {
+        let (mut parts, mut newest) = (Vec::<(LeaseId, Part)>::new(), [None::<usize>; SERVERS_MAX]);
         for (position, page) in (0..).zip(pages) {
             let open = newest[page.server()].map(|at| &mut parts[at]);
             let open = open.filter(|(lease, _)| *lease == page.lease());
@@ -239,11 +243,11 @@ impl Parcels {
     async fn admit(
         &self,
         member: &Member,
-        parts: &[(u32, Part)],
+        parts: &[(LeaseId, Part)],
         until: Instant,
     ) -> Result<(), Failure> {
         self.check_limit(member, parts.iter().map(|(_, part)| part.pages.len()).sum()).await?;
-        for server in BTreeSet::from_iter(parts.iter().map(|(at, _)| Handle::server_of(*at))) {
+        for server in BTreeSet::from_iter(parts.iter().map(|(at, _)| at.server())) {
             self.groups.entry(member, server, until - self.runtime.now()).await?;
         }
         Ok(())
@@ -267,11 +271,11 @@ impl Parcels {
     async fn seal_part(
         &self,
         member: &Member,
-        lease: u32,
+        lease: LeaseId,
         part: Part,
         until: Instant,
     ) -> Result<(u64, Link), Failure> {
-        let server = Handle::server_of(lease);
+        let server = lease.server();
         let group = self.groups.entry(member, server, until - self.runtime.now()).await;
         let group = group.inspect_err(|_| self.refiller.take_back(lease, &part.pages))?;
         match self.request(server, Work::Seal { lease, group, part }, until).await {
@@ -327,7 +331,7 @@ impl Parcels {
     /// Has a server's driver do some work, and asks again for as long as the answer is "not yet".
     async fn request(&self, server: usize, work: Work, until: Instant) -> Result<Outcome, Failure> {
         let (request, queue, cache) =
-            (Request::new(work), self.queue(server), self.refiller.cache());
+            (Request::new(work), &self.queues[server], self.refiller.cache());
         let mut pause = RETRY;
         queue.push(&request);
         loop {
@@ -345,7 +349,9 @@ impl Parcels {
             }
             let failure = match self.runtime.now() >= until {
                 _ if cache.is_closing() => Failure::Refused(Refusal::Closed),
-                true if cache.is_valid(server, self.runtime.now()) => Failure::TimedOut,
+                true if cache.is_valid(ServerId::new(server), self.runtime.now()) => {
+                    Failure::TimedOut
+                }
                 true => Failure::unreachable(server),
                 false => continue,
             };

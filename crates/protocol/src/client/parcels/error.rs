@@ -1,5 +1,6 @@
 //! Why a call on a group or a parcel fails.
 
+use crate::ServerSet;
 use crate::client::cache::Refusal;
 
 /// What is wrong with a group or a parcel.
@@ -72,7 +73,7 @@ pub enum Failure {
 
 impl Failure {
     pub(super) fn unreachable(server: usize) -> Failure {
-        Failure::Refused(Refusal::Unreachable(1 << server))
+        Failure::Refused(Refusal::Unreachable(ServerSet::only(server)))
     }
 }
 

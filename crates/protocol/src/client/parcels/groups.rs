@@ -21,9 +21,9 @@ use super::sessions::{READS_MAX, SILENCE_MAX, Sessions};
 use super::survey::{Fate, Found, Survey};
 use super::{Failure, ParcelError, ParcelRef};
 use crate::base::timing::SCAN_PERIOD;
-use crate::client::cache::{Refusal, SERVERS_MAX};
+use crate::client::cache::Refusal;
 use crate::layout::{EntryId, GroupRecord, GroupState, Link, Part, ServerState, SlotState};
-use crate::{Connection, Fault};
+use crate::{Connection, Fault, SERVERS_MAX};
 
 /// The most groups that a client extends to one server at once.
 const EXTENSIONS_MAX: usize = 64;

@@ -17,8 +17,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::{Failure, ParcelError, ParcelRef};
-use crate::client::cache::SERVERS_MAX;
 use crate::layout::{Layout, Link, PAGE_SIZE, Part, Slot, SlotState};
+use crate::{SERVERS_MAX, ServerSet};
 
 /// No parcel has more levels of links than this, since that many would name more pages than exist.
 pub(super) const LEVELS_MAX: usize = 6;
@@ -122,11 +122,11 @@ impl Manifest {
     ///
     /// The parcel is gone or corrupt, or a READ has failed.
     pub async fn load<R: Remote>(remote: &R, reference: ParcelRef) -> Result<Manifest, R::Error> {
-        Ok(Manifest::load_all(remote, &[reference], 0).await?.remove(0)?)
+        Ok(Manifest::load_all(remote, &[reference], ServerSet(0)).await?.remove(0)?)
     }
 
     /// Step 1 for many parcels, with one round trip for each level of links. A parcel that needs a
-    /// server whose bit is set in `silent` fails without a READ of that server.
+    /// server that is `silent` fails without a READ of that server.
     ///
     /// # Errors
     ///
@@ -134,7 +134,7 @@ impl Manifest {
     pub async fn load_all<R: Remote>(
         remote: &R,
         references: &[ParcelRef],
-        silent: u32,
+        silent: ServerSet,
     ) -> Outcomes<Manifest, R> {
         let mut trees: Vec<Result<Vec<Found>, Failure>> =
             references.iter().map(|_| Ok(Vec::new())).collect();
@@ -144,7 +144,7 @@ impl Manifest {
                 let server = usize::from(at.root.server);
                 if level == LEVELS_MAX {
                     trees[*tree] = Err(ParcelError::Corrupt { server }.into());
-                } else if server < SERVERS_MAX && silent >> server & 1 == 1 {
+                } else if silent.contains(server) {
                     trees[*tree] = Err(Failure::unreachable(server));
                 }
             }
@@ -222,11 +222,13 @@ impl Manifest {
         offset: u64,
         into: &mut [u8],
     ) -> Result<(), R::Error> {
-        Ok(Manifest::read_all(remote, &mut [(self, offset, into)], 0).await?.remove(0)?)
+        Ok(Manifest::read_all(remote, &mut [(self, offset, into)], ServerSet(0))
+            .await?
+            .remove(0)?)
     }
 
-    /// Does what [`read`](Self::read) does for many ranges at once. A range that needs a server whose
-    /// bit is set in `silent` fails without a READ.
+    /// Does what [`read`](Self::read) does for many ranges at once. A range that needs a server that
+    /// is `silent` fails without a READ.
     ///
     /// # Errors
     ///
@@ -238,7 +240,7 @@ impl Manifest {
     pub async fn read_all<R: Remote>(
         remote: &R,
         reads: &mut [RangeRead<'_>],
-        silent: u32,
+        silent: ServerSet,
     ) -> Outcomes<(), R> {
         let outcomes = Manifest::read_unscreened(remote, reads, silent).await;
         for (number, (_, _, into)) in reads.iter_mut().enumerate() {
@@ -253,7 +255,7 @@ impl Manifest {
     async fn read_unscreened<R: Remote>(
         remote: &R,
         reads: &mut [RangeRead<'_>],
-        silent: u32,
+        silent: ServerSet,
     ) -> Outcomes<(), R> {
         let (spans, touched): (Vec<_>, Vec<_>) = reads
             .iter()
@@ -312,14 +314,14 @@ impl Manifest {
 async fn check_servers<R: Remote>(
     remote: &R,
     touched: &[Vec<Located>],
-    silent: u32,
+    silent: ServerSet,
     outcomes: &mut [Result<(), Failure>],
 ) -> Result<(), R::Error> {
     let mut formats = [None; SERVERS_MAX];
     for (parts, outcome) in touched.iter().zip(outcomes).filter(|(_, outcome)| outcome.is_ok()) {
         for at in parts {
             let server = usize::from(at.link.server);
-            if silent >> server & 1 == 1 {
+            if silent.contains(server) {
                 *outcome = Err(Failure::unreachable(server));
                 continue;
             } else if formats[server].is_none() {
@@ -547,17 +549,18 @@ mod tests {
         let references: Vec<_> =
             [across, ParcelRef { nonce: 1, ..across }].into_iter().chain(small).collect();
         let load = |silent| Manifest::load_all(&servers, &references, silent).now_or_never();
-        let errors = load(0b10).unwrap().unwrap().into_iter().filter_map(Result::err);
+        let errors = load(ServerSet::only(1)).unwrap().unwrap().into_iter().filter_map(Result::err);
         assert!(errors.eq([Failure::unreachable(1), ParcelError::Gone.into()]));
         assert_eq!(servers.round_trips.take(), 1);
 
-        let manifests = load(0).unwrap().unwrap().split_off(2);
+        let manifests = load(ServerSet(0)).unwrap().unwrap().split_off(2);
         assert_eq!(servers.round_trips.take(), 2);
         servers.store(references[4].root, layout().slot(references[4].root.slot), &[0; 8]);
         let mut buffers = [[1; 4]; 28];
         let reads = manifests.iter().flatten().zip(&mut buffers);
         let mut reads: Vec<_> = reads.map(|(at, into)| (at, 9, &mut into[..])).collect();
-        let outcomes = Manifest::read_all(&servers, &mut reads, 1 << 3).now_or_never().unwrap();
+        let outcomes =
+            Manifest::read_all(&servers, &mut reads, ServerSet::only(3)).now_or_never().unwrap();
         assert_eq!(servers.round_trips.take(), 1);
         for ((server, outcome), bytes) in (2..).zip(outcomes.unwrap()).zip(buffers) {
             let expected = match server {

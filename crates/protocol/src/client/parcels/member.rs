@@ -7,9 +7,8 @@ use std::time::Duration;
 use super::ParcelError;
 use super::entries::{Change, Entry, change_all, read_each};
 use crate::base::timing::SCAN_PERIOD;
-use crate::client::cache::SERVERS_MAX;
 use crate::layout::{EntryId, GroupRecord, GroupState, GroupWord};
-use crate::{Connection, Fault};
+use crate::{Connection, Fault, SERVERS_MAX};
 
 /// A member leaves the renewal to the others for one scan, so a group's last renewal can be this
 /// much older than its last member's end.

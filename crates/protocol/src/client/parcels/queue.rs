@@ -12,13 +12,13 @@ use crate::client::cache::{Refiller, Refusal};
 use crate::layout::{EntryId, Link, Part};
 use crate::lease::Seat;
 use crate::ring::SlotRef;
-use crate::{Branch, Connection, Fault};
+use crate::{Branch, Connection, Fault, LeaseId, ServerId};
 
 /// What a caller wants done with one part.
 pub(super) enum Work {
     /// The part's pages are held under `lease`. Unless the outcome is "not yet", they are sealed,
     /// returned or lost with that lease.
-    Seal { lease: u32, group: EntryId, part: Part },
+    Seal { lease: LeaseId, group: EntryId, part: Part },
     /// The link is valid under this format.
     Free { format_id: u64, link: Link },
 }
@@ -226,7 +226,7 @@ impl Queue {
         for request in self.begun.take() {
             match (&request.work, sealed.next()) {
                 (Work::Seal { part, .. }, Some(SlotRef { slot, word })) => {
-                    refiller.sealed(server, part.pages.len());
+                    refiller.sealed(ServerId::new(server), part.pages.len());
                     let link = Link { server: server as u8, slot, stamp: word.stamp.0 };
                     request.end(Outcome::Sealed { format_id, link });
                 }

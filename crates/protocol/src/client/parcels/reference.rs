@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use crate::client::cache::SERVERS_MAX;
+use crate::SERVERS_MAX;
 use crate::layout::{Link, Reader, checksum};
 
 /// The first bytes of a reference, which include the version of this encoding.

@@ -11,10 +11,10 @@ use keelring_verbs::WorkList;
 use super::Failure;
 use super::manifest::{Remote, Span};
 use crate::base::timing::{PAUSE, RECONNECT};
-use crate::client::cache::{Refiller, Refusal, SERVERS_MAX};
+use crate::client::cache::{Refiller, Refusal};
 use crate::layout::{Layout, ServerState, SlotState};
 use crate::settings::{self, Settings};
-use crate::{Connection, Fault, Instant, Runtime};
+use crate::{Connection, Fault, Instant, Runtime, SERVERS_MAX};
 
 /// For how long a call waits for a server that cannot be used. That outlasts a reconnect.
 pub(super) const SILENCE_MAX: Duration = PAUSE;

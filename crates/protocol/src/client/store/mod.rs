@@ -17,9 +17,9 @@ use std::time::Duration;
 pub use host::{Host, StoreError};
 pub use options::StoreOptions;
 
-use crate::Instant;
 use crate::client::cache::{GiveUp, Grab, Handle, Platform, Refusal};
 use crate::layout::{PAGE_SIZE, Part};
+use crate::{Instant, ServerId, ServerSet};
 
 /// How long one grab waits, before the store looks again at the servers and at its own deadlines.
 const GRAB_DEADLINE: Duration = Duration::from_millis(100);
@@ -39,9 +39,9 @@ pub struct Store<H> {
     full_wait: Duration,
     is_one_server: bool,
     /// The server that has the earlier bytes, if all bytes must be on one.
-    home: Option<usize>,
-    /// A bit for each server that this call has found silent or full.
-    avoided: u32,
+    home: Option<ServerId>,
+    /// The servers that this call has found silent or full.
+    avoided: ServerSet,
     pause: Duration,
 }
 
@@ -50,12 +50,20 @@ impl<H: Host> Store<H> {
     pub fn new(host: H, options: StoreOptions, deadline: Duration) -> Store<H> {
         let until = host.cache().platform().now() + options.deadline.unwrap_or(deadline);
         let (full_wait, is_one_server) = (options.full_wait, options.one_server);
-        Store { host, until, full_wait, is_one_server, home: None, avoided: 0, pause: PAUSE_MIN }
+        Store {
+            host,
+            until,
+            full_wait,
+            is_one_server,
+            home: None,
+            avoided: ServerSet(0),
+            pause: PAUSE_MIN,
+        }
     }
 
     /// Says on which server the bytes begin that this call continues.
     #[must_use]
-    pub fn after(self, server: Option<usize>) -> Store<H> {
+    pub fn after(self, server: Option<ServerId>) -> Store<H> {
         Store { home: server.filter(|_| self.is_one_server), ..self }
     }
 
@@ -148,8 +156,8 @@ impl<H: Host> Store<H> {
     async fn gather(&mut self, count: usize, pages: &mut Vec<Handle>) -> Result<(), Refusal> {
         // The time that it takes to find out whether the pool is full counts as waiting too.
         let (mut findings_from, mut full_at) = (self.now(), self.now() + self.full_wait);
-        // `unasked` has a bit for each server that was silent during this turn of the servers.
-        let (mut has_waited, mut unasked) = (false, 0);
+        // `unasked` has the servers that were silent during this turn of the servers.
+        let (mut has_waited, mut unasked) = (false, ServerSet(0));
         while pages.len() < count {
             let (began, lacking, server) = (self.now(), count - pages.len(), self.choose(pages));
             unasked |= self.host.cache().unreachable_lenders(began);
@@ -195,18 +203,19 @@ impl<H: Host> Store<H> {
                 self.put_back(pages);
             }
             if let Some(server) = left {
-                self.avoided |= 1 << server;
+                self.avoided |= server;
                 if has_other {
                     continue;
                 }
             }
             if is_full {
-                let silent = std::mem::take(&mut unasked) & self.host.cache().may_have_room(began);
+                let silent =
+                    std::mem::take(&mut unasked).and(self.host.cache().may_have_room(began));
                 if self.now() < full_at {
                     if pauses {
                         self.pause(full_at - self.now()).await;
                     }
-                } else if silent != 0 && self.home.is_none() && is_servers_fault {
+                } else if !silent.is_empty() && self.home.is_none() && is_servers_fault {
                     // The pool is not full while a server that had room may be about to answer.
                     self.pause(Duration::MAX).await;
                 } else {
@@ -228,26 +237,24 @@ impl<H: Host> Store<H> {
 
     /// Returns the pages of a chunk that could not get all it needs.
     fn put_back(&self, pages: &mut Vec<Handle>) {
-        let servers = pages.iter().fold(0u32, |set, page| set | 1 << page.server());
+        let servers: ServerSet = pages.iter().map(|page| page.server()).collect();
         self.host.give_back(std::mem::take(pages));
-        let cache = self.host.cache();
-        let servers = cache.server_numbers().filter(|server| servers >> server & 1 == 1);
-        servers.for_each(|server| cache.note_put_back(server));
+        servers.ids().for_each(|server| self.host.cache().note_put_back(server));
     }
 
     /// The server for a chunk's next pages, or `None` if any will do.
-    fn choose(&mut self, pages: &[Handle]) -> Option<usize> {
+    fn choose(&mut self, pages: &[Handle]) -> Option<ServerId> {
         let begun = pages.first().filter(|_| self.is_one_server).map(|page| page.server());
         if let Some(server) = self.home.or(begun) {
             return Some(server);
         } else if self.candidates().next().is_none() {
             // Every server has had its turn, so those that failed get another.
-            self.avoided = 0;
+            self.avoided = ServerSet(0);
         }
-        if !self.is_one_server && self.avoided == 0 {
+        if !self.is_one_server && self.avoided.is_empty() {
             return None;
         }
-        let mut servers: Vec<usize> = self.candidates().collect();
+        let mut servers: Vec<ServerId> = self.candidates().collect();
         if servers.is_empty() && self.is_one_server {
             servers.extend(self.host.cache().server_numbers());
         }
@@ -255,13 +262,13 @@ impl<H: Host> Store<H> {
     }
 
     /// The servers that lend pages and answer.
-    fn lenders(&self) -> impl Iterator<Item = usize> {
+    fn lenders(&self) -> impl Iterator<Item = ServerId> {
         let (cache, now) = (self.host.cache(), self.now());
         cache.lenders().filter(move |&server| cache.is_valid(server, now))
     }
 
-    fn candidates(&self) -> impl Iterator<Item = usize> {
-        self.lenders().filter(|server| self.avoided >> server & 1 == 0)
+    fn candidates(&self) -> impl Iterator<Item = ServerId> {
+        self.lenders().filter(|server| !self.avoided.contains(server.get()))
     }
 
     async fn pause(&mut self, most: Duration) {

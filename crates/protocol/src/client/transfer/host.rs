@@ -7,7 +7,7 @@ use keelring_verbs::channel::{ChannelError, Class, Direction, Extent, Progress};
 
 use super::path::DataPath;
 use super::slots::WaitQueue;
-use crate::Instant;
+use crate::{Instant, LeaseId};
 
 /// One server, as a client's workers see it.
 pub trait Host {
@@ -23,7 +23,7 @@ pub trait Host {
     fn path(&self) -> Option<Arc<DataPath>>;
 
     /// Whether the pages of a lease are still this client's.
-    fn holds(&self, lease: u32) -> bool;
+    fn holds(&self, lease: LeaseId) -> bool;
 
     /// Calls [`Cache::ask_for_probe`](crate::client::cache::Cache::ask_for_probe).
     fn ask_for_probe(&self);

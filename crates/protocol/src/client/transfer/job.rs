@@ -2,13 +2,13 @@
 
 use keelring_verbs::channel::{Direction, Extent};
 
-use crate::Instant;
+use crate::{Instant, LeaseId};
 
 /// The bytes that one transfer moves to or from one server.
 #[derive(Debug)]
 pub struct Job {
     /// The job runs only while the client holds this lease. The pages need not be the client's own.
-    pub lease: u32,
+    pub lease: LeaseId,
     /// Which way the bytes move.
     pub direction: Direction,
     /// The extents to move. Their addresses count from the start of page zero.

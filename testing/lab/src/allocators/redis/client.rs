@@ -8,6 +8,7 @@ use keelring::parts::{block_on, now};
 use keelring::{Busy, Error, PAGE_SIZE, Policy, Pool, Result};
 use keelring_check::PageId;
 use keelring_protocol::client::cache::{Cache, Counter, Flush, Grab, Handle, Sink};
+use keelring_protocol::{LeaseId, ServerId};
 use redis::{Connection, FromRedisValue, Pipeline, RedisError, RedisResult};
 
 use super::connect;
@@ -29,8 +30,8 @@ pub(crate) struct Client {
 struct PageSink<'a>(&'a mut Vec<PageId>);
 
 impl Sink for PageSink<'_> {
-    fn append(&mut self, lease: u32, indices: &[u32]) {
-        let server = Handle::server_of(lease) as u32;
+    fn append(&mut self, lease: LeaseId, indices: &[u32]) {
+        let server = lease.server() as u32;
         self.0.extend(indices.iter().map(|&index| PageId { server, index }));
     }
 
@@ -53,7 +54,7 @@ impl Client {
     ) -> RedisResult<Self> {
         let (mut links, mut data) = (Vec::new(), Vec::new());
         for server in 0..pool.servers.len() {
-            links.push(Link::join(connect(pool, server)?, server, spec.geometry())?);
+            links.push(Link::join(connect(pool, server)?, ServerId::new(server), spec.geometry())?);
             data.push(connect(pool, server)?.into());
         }
         let cache = Arc::new(Cache::new(Threads::default(), Arc::default()));

@@ -10,7 +10,7 @@ use keelring::admin::Geometry;
 use keelring::parts::now;
 use keelring_protocol::base::timing::{LEASE, RENEWAL};
 use keelring_protocol::client::cache::{Cache, Counter, PageListener, Refiller};
-use keelring_protocol::{Instant, RingView};
+use keelring_protocol::{Instant, RingView, ServerId};
 use redis::{Connection, Direction, ErrorKind, Pipeline, RedisResult, Value, from_redis_value};
 
 use super::platform::Threads;
@@ -61,7 +61,7 @@ pub(super) fn serve(
 pub(super) struct Link {
     connection: Connection,
     holder: Holder,
-    server: usize,
+    server: ServerId,
     batch: usize,
     view: RingView,
     renewed_at: Instant,
@@ -81,7 +81,7 @@ struct Trip {
 impl Link {
     pub(super) fn join(
         mut connection: Connection,
-        server: usize,
+        server: ServerId,
         geometry: Geometry,
     ) -> RedisResult<Self> {
         let holder = Holder(redis::cmd("CLIENT").arg("ID").query(&mut connection)?);

@@ -2,8 +2,8 @@
 //! woken as the workers are.
 
 use keelring::parts::{CycleCounter, EventCount, now, thread_hint};
-use keelring_protocol::Instant;
-use keelring_protocol::client::cache::{Handle, Platform};
+use keelring_protocol::client::cache::Platform;
+use keelring_protocol::{Instant, LeaseId, ServerId};
 
 #[derive(Default)]
 pub(super) struct Threads {
@@ -13,8 +13,8 @@ pub(super) struct Threads {
 }
 
 /// A client has one lease on each server for its whole life.
-pub(super) fn lease_on(server: usize) -> u32 {
-    (server as u32) << Handle::SERVER_SHIFT
+pub(super) fn lease_on(server: usize) -> LeaseId {
+    LeaseId::new(0, ServerId::new(server), 0)
 }
 
 impl Platform for Threads {
@@ -41,7 +41,7 @@ impl Platform for Threads {
         self.workers.notify();
     }
 
-    fn next_lease(&self, server: usize) -> u32 {
-        lease_on(server)
+    fn next_lease(&self, server: ServerId) -> LeaseId {
+        lease_on(server.get())
     }
 }

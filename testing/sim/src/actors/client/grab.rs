@@ -165,10 +165,10 @@ impl Client {
     fn classify(&self, refusal: cache::Refusal, least: usize) -> Refusal {
         use cache::Refusal::{Contention, Corrupt, Empty, Unreachable};
         match refusal {
-            Corrupt(server) if server == self.world().index => Refusal::Corrupt,
+            Corrupt(server) if server == self.world().id() => Refusal::Corrupt,
             Empty => Refusal::Empty,
             // Another server has the corrupt batch. This server must answer for its own finding.
-            Corrupt(_) if self.cache.is_proved_empty(self.world().index) && least == 1 => {
+            Corrupt(_) if self.cache.is_proved_empty(self.world().id()) && least == 1 => {
                 Refusal::Empty
             }
             Contention | Unreachable(_) if least == 1 => Refusal::Busy,
@@ -206,10 +206,10 @@ impl Client {
 
     pub(super) fn tell_of_pages(&self, pages: &[Handle]) {
         let (world, who) = (self.world(), &self.process);
-        let own = pages.iter().filter(|page| page.server() == world.index);
+        let own = pages.iter().filter(|page| page.server() == world.id());
         let indices: Vec<u32> = own.clone().map(|page| page.index()).collect();
         if indices.is_empty() {
-            if self.opened_at.get().is_some() && !self.cache.is_valid(world.index, who.now()) {
+            if self.opened_at.get().is_some() && !self.cache.is_valid(world.id(), who.now()) {
                 world.count_fault("served_by_another");
             }
             return;

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use keelring_protocol::client::cache::PageListener;
 use keelring_protocol::client::transfer::DataPath;
-use keelring_protocol::{Fault, Instant, SessionListener, Unusable};
+use keelring_protocol::{Fault, Instant, ServerId, SessionListener, Unusable};
 
 use super::{Client, Servers};
 use crate::base::trace::trace;
 
 impl PageListener for Servers {
-    fn refilling(&self, server: usize, pages: &[u32]) {
-        let Some(client) = self.get(server) else { return };
+    fn refilling(&self, server: ServerId, pages: &[u32]) {
+        let Some(client) = self.get(server.get()) else { return };
         let world = client.world();
         match pages.iter().find(|&&page| page >= world.scenario.geometry.pages) {
             Some(page) => world.fail("wrong_page", format!("page {page} does not exist")),
@@ -20,8 +20,8 @@ impl PageListener for Servers {
         }
     }
 
-    fn giving(&self, server: usize, pages: &[u32], are_returns: bool) {
-        let Some(client) = self.get(server) else { return };
+    fn giving(&self, server: ServerId, pages: &[u32], are_returns: bool) {
+        let Some(client) = self.get(server.get()) else { return };
         if are_returns && !pages.is_empty() {
             client.last_collected.replace(pages.to_vec());
         } else {
@@ -30,19 +30,19 @@ impl PageListener for Servers {
         client.checker(|checker, this| checker.collected(this, pages));
     }
 
-    fn reusing(&self, server: usize, pages: &[u32]) {
-        let Some(client) = self.get(server) else { return };
+    fn reusing(&self, server: ServerId, pages: &[u32]) {
+        let Some(client) = self.get(server.get()) else { return };
         client.world().counts.borrow_mut().reused += pages.len() as u64;
         client.checker(|checker, this| checker.collected(this, pages));
     }
 
-    fn unreserved(&self, server: usize, pages: &[u32]) {
-        let Some(client) = self.get(server) else { return };
+    fn unreserved(&self, server: ServerId, pages: &[u32]) {
+        let Some(client) = self.get(server.get()) else { return };
         client.checker(|checker, this| checker.unreserved(this, pages));
     }
 
-    fn delivered(&self, server: usize, except: usize) {
-        let Some(client) = self.get(server) else { return };
+    fn delivered(&self, server: ServerId, except: usize) {
+        let Some(client) = self.get(server.get()) else { return };
         let last = client.last_collected.borrow();
         let unconfirmed = &last[last.len().saturating_sub(except)..];
         client.checker(|checker, this| checker.delivered(this, unconfirmed));

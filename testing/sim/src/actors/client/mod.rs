@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use keelring_protocol::client::cache::{self, Cache, Flush, Handle};
 use keelring_protocol::client::parcels::Parcels;
-use keelring_protocol::{Background, ClientConfig, Instant, Policy};
+use keelring_protocol::{Background, ClientConfig, Instant, LeaseId, Policy};
 
 use listener::Sessions;
 pub(crate) use store::{Chunk, Storer};
@@ -105,7 +105,8 @@ impl Client {
             .collect();
         let all = clients.clone();
         first.spawn(background.start_drivers(move |undriven| {
-            let Some(client) = all.iter().find(|at| at.world().index == undriven.number()) else {
+            let Some(client) = all.iter().find(|at| at.world().index == undriven.number().get())
+            else {
                 // This client is to keep to the servers that it was given.
                 return undriven.decline();
             };
@@ -143,8 +144,8 @@ impl Client {
     }
 
     /// The id of the current lease on this server.
-    pub fn lease(&self) -> u32 {
-        self.cache.lease(self.world().index).unwrap_or_default()
+    pub fn lease(&self) -> LeaseId {
+        self.cache.lease(self.world().id()).unwrap_or_default()
     }
 
     /// The deferred return.
@@ -163,12 +164,14 @@ impl Client {
     /// The deferred return of pages of any servers. Their leases must still be current.
     pub fn give_back_anywhere(&self, pages: &[Handle]) {
         for page in pages {
-            self.servers.get(page.server()).inspect(|client| client.give_back(&[page.index()]));
+            self.servers
+                .get(page.server().get())
+                .inspect(|client| client.give_back(&[page.index()]));
         }
     }
 
     /// Returns pages without telling the checker. If the lease is lost, that must do nothing.
-    pub fn give_back_under(&self, lease: u32, pages: &[u32]) {
+    pub fn give_back_under(&self, lease: LeaseId, pages: &[u32]) {
         pages.iter().for_each(|&page| self.cache.give_back(Handle::new(lease, page)));
     }
 
@@ -212,7 +215,7 @@ impl Client {
     /// Notes that a worker has been told of a lost lease, if that is what the refusal says.
     fn note_loss(&self, refusal: cache::Refusal) {
         if let cache::Refusal::LeaseLost(lease) = refusal
-            && let Some(client) = self.servers.get(Handle::server_of(lease))
+            && let Some(client) = self.servers.get(lease.server())
         {
             client.is_loss_unreported.set(false);
         }

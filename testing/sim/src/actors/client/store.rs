@@ -10,7 +10,7 @@ use keelring_protocol::client::parcels::Failure;
 use keelring_protocol::client::store::{Host, Store, StoreError, StoreOptions};
 use keelring_protocol::client::transfer::{Job, JobError, Pipeline, Waiting};
 use keelring_protocol::layout::PAGE_SIZE;
-use keelring_protocol::{Instant, Runtime};
+use keelring_protocol::{Instant, Runtime, ServerId};
 use keelring_verbs::channel::Direction;
 
 use super::{Client, limits};
@@ -46,7 +46,7 @@ impl Storer {
         &self,
         count: usize,
         options: StoreOptions,
-        first_server: Option<usize>,
+        first_server: Option<ServerId>,
     ) -> Result<Chunk, StoreError<Failure>> {
         let (client, world) = (&self.servers[0], self.servers[0].world());
         let words: Vec<u64> = (0..count).map(|_| world.rng.below(u64::MAX)).collect();
@@ -98,7 +98,7 @@ impl Storer {
     /// Writes the first words of those of the pages that are on one server, over one channel.
     async fn write_to(
         &self,
-        server: usize,
+        server: ServerId,
         parts: impl Iterator<Item = (Handle, u64)>,
         deadline: Duration,
         waits: bool,
@@ -129,10 +129,10 @@ impl Storer {
     }
 }
 
-fn classify(server: usize, failure: JobError) -> StoreError<Failure> {
+fn classify(server: ServerId, failure: JobError) -> StoreError<Failure> {
     match failure {
         JobError::TimedOut => StoreError::TimedOut,
-        _ => StoreError::Refused(Refusal::Unreachable(1 << server)),
+        _ => StoreError::Refused(Refusal::Unreachable(server.into())),
     }
 }
 
@@ -176,7 +176,7 @@ impl Host for &Storer {
         let word = |page: &[u8]| u64::from_le_bytes(*page.first_chunk().expect("pages are whole"));
         let parts = pages.iter().copied().zip(bytes.chunks(PAGE_SIZE).map(word));
         let write = |server| self.write_to(server, parts.clone(), deadline, waits);
-        let outcome = join_all((0..self.servers.len()).map(write))
+        let outcome = join_all(ServerId::all().take(self.servers.len()).map(write))
             .await
             .into_iter()
             .collect::<Result<(), _>>();

@@ -2,19 +2,13 @@
 
 use std::fmt;
 
-use keelring_protocol::settings::SERVERS_MAX;
+use super::ids::{SERVERS_MAX, ServerId};
 
 /// A set of servers, each named by its place in the pool file.
 ///
 /// The set is one word, so a refusal can name servers without touching the heap.
-///
-/// ```
-/// let servers: keelring::ServerSet = [3, 1].into_iter().collect();
-/// assert!(servers.contains(3));
-/// assert_eq!(servers, [1, 3]);
-/// ```
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub struct ServerSet(u32);
+pub struct ServerSet(pub(crate) u32);
 
 const _: () = assert!(SERVERS_MAX <= u32::BITS as usize);
 
@@ -23,10 +17,9 @@ impl ServerSet {
     ///
     /// # Panics
     ///
-    /// Panics unless `server` is below [`Pool::SERVERS_MAX`](crate::Pool::SERVERS_MAX).
+    /// Panics unless `server` is below 32, which is the most servers in a pool.
     pub fn only(server: usize) -> ServerSet {
-        assert!(server < SERVERS_MAX, "no pool has a server {server}");
-        ServerSet(1 << server)
+        ServerId::new(server).into()
     }
 
     /// Whether the set has `server`.
@@ -46,21 +39,46 @@ impl ServerSet {
 
     /// The servers, in rising order.
     pub fn iter(self) -> impl Iterator<Item = usize> + Clone {
-        (0..SERVERS_MAX).filter(move |&server| self.contains(server))
+        self.ids().map(ServerId::get)
+    }
+
+    #[doc(hidden)]
+    #[inline]
+    pub fn ids(mut self) -> impl Iterator<Item = ServerId> + Clone {
+        std::iter::from_fn(move || {
+            let lowest = (self.0 != 0).then(|| self.0.trailing_zeros() as usize)?;
+            self.0 &= self.0 - 1;
+            Some(ServerId::new(lowest))
+        })
+    }
+
+    /// The servers that are in both sets.
+    pub(crate) fn and(self, other: ServerSet) -> ServerSet {
+        ServerSet(self.0 & other.0)
     }
 }
 
-impl Extend<usize> for ServerSet {
-    fn extend<I: IntoIterator<Item = usize>>(&mut self, servers: I) {
-        servers.into_iter().for_each(|server| self.0 |= ServerSet::only(server).0);
+impl<T: Into<ServerSet>> std::ops::BitOrAssign<T> for ServerSet {
+    fn bitor_assign(&mut self, servers: T) {
+        self.0 |= servers.into().0;
+    }
+}
+
+impl From<ServerId> for ServerSet {
+    fn from(server: ServerId) -> ServerSet {
+        ServerSet(1 << server.get())
+    }
+}
+
+impl FromIterator<ServerId> for ServerSet {
+    fn from_iter<I: IntoIterator<Item = ServerId>>(servers: I) -> ServerSet {
+        ServerSet(servers.into_iter().fold(0, |set, server| set | 1 << server.get()))
     }
 }
 
 impl FromIterator<usize> for ServerSet {
     fn from_iter<I: IntoIterator<Item = usize>>(servers: I) -> ServerSet {
-        let mut set = ServerSet::default();
-        set.extend(servers);
-        set
+        servers.into_iter().map(ServerId::new).collect()
     }
 }
 
