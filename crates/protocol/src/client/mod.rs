@@ -3,6 +3,7 @@
 //!
 //! | module | idea |
 //! |---|---|
+//! | `servers` | the record of each server that drivers and parcels share |
 //! | `policy` | how many pages a client takes from which server, and when it gives |
 //! | [`cache`] | the reserves and outboxes between the workers and the background thread |
 //! | [`transfer`] | reading and writing the contents of pages |
@@ -14,6 +15,7 @@ pub mod cache;
 pub(crate) mod driver;
 pub mod parcels;
 pub(crate) mod policy;
+mod servers;
 pub mod store;
 pub mod transfer;
 
@@ -23,6 +25,7 @@ use std::sync::Arc;
 use self::cache::{Cache, PageListener, Platform, Refiller};
 use self::driver::{AddressListener, Driver, Membership, SessionListener};
 use self::parcels::Parcels;
+use self::servers::KnownPool;
 use crate::layout::ClientId;
 use crate::{Policy, Runtime, Server, ServerId};
 
@@ -65,9 +68,17 @@ impl Background {
             config;
         let (phase, seed) = (runtime.phase(), runtime.random(u64::MAX));
         let refiller = Rc::new(Refiller::new(cache, on_pages, policy, phase, seed));
-        let parcels = Rc::new(Parcels::new(id, refiller.clone(), runtime.clone()));
-        let membership =
-            Membership::new(name, id, addresses, refiller.clone(), parcels.clone(), on_addresses);
+        let pool = Rc::<KnownPool>::default();
+        let parcels = Rc::new(Parcels::new(id, pool.clone(), refiller.clone(), runtime.clone()));
+        let membership = Membership::new(
+            name,
+            id,
+            addresses,
+            refiller.clone(),
+            parcels.clone(),
+            pool,
+            on_addresses,
+        );
         Background { runtime, refiller, parcels, membership: Rc::new(membership) }
     }
 

@@ -106,7 +106,7 @@ async fn prove_membership(
     let addresses = membership.addresses();
     let others = (0..addresses.len()).filter(|&at| at != conn.server && !addresses[at].is_empty());
     let mut answers: FuturesUnordered<_> =
-        others.map(|other| ask(membership.parcels.conn(other))).collect();
+        others.map(|other| ask(membership.pool.session(other))).collect();
     let mut is_proved = true;
     while let Some(answer) = answers.next().await {
         let Some(answer) = answer else {

@@ -1,15 +1,16 @@
 //! A client's standing in the pool: which servers it uses, under what limit, and whether it has
 //! been evicted. It follows from the pool file and from the settings that the drivers read.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::rc::Rc;
 
 use crate::base::notify::Notify;
 use crate::client::cache::Refiller;
 use crate::client::parcels::Parcels;
+use crate::client::servers::KnownPool;
 use crate::layout::{ClientId, ServerState};
 use crate::settings::{Revision, Settings};
-use crate::{Connection, Fault, Instant, SERVERS_MAX, ServerId, Unusable};
+use crate::{Connection, Fault, Instant, ServerId, Unusable};
 
 /// Hears the pool's addresses, by server number, each time that they change.
 pub type AddressListener = Box<dyn Fn(&[String])>;
@@ -25,9 +26,7 @@ pub(crate) struct Membership {
     refiller: Rc<Refiller>,
     pub(super) parcels: Rc<Parcels>,
     on_addresses: AddressListener,
-    settings: RefCell<Settings>,
-    addresses: RefCell<Vec<String>>,
-    servers: [Member; SERVERS_MAX],
+    pub(super) pool: Rc<KnownPool>,
     /// Tells the runtime that a server may lack a driver.
     undriven: Notify,
     /// The last request to reload the keys that we have seen, and the runtime's cue to do so.
@@ -37,26 +36,6 @@ pub(crate) struct Membership {
     is_evicted: Cell<bool>,
     /// When we last found that the settings have dropped evictions that we never saw.
     missed_evictions_at: Cell<Option<Instant>>,
-}
-
-#[derive(Default)]
-struct Member {
-    is_driven: Cell<bool>,
-    /// Whether the runtime has chosen to do without this server.
-    is_declined: Cell<bool>,
-    /// What the server's own settings word says in this session. It can be ahead of every copy that we have
-    /// read, or behind them.
-    own_state: Cell<ServerState>,
-    /// Tells its driver to look at its standing again.
-    changed: Notify,
-    /// The last renewal of a lease that we have lost there, until we hold another.
-    lost_since: Cell<Option<Instant>>,
-}
-
-impl std::fmt::Debug for Membership {
-    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        out.debug_struct("Membership").field("name", &self.name).finish_non_exhaustive()
-    }
 }
 
 /// The calls of the client's runtime.
@@ -69,9 +48,10 @@ impl Membership {
         file: Vec<String>,
         refiller: Rc<Refiller>,
         parcels: Rc<Parcels>,
+        pool: Rc<KnownPool>,
         on_addresses: AddressListener,
     ) -> Membership {
-        let (settings, addresses, servers, undriven, key_reload, keys_wanted) = Default::default();
+        let (undriven, key_reload, keys_wanted) = Default::default();
         let membership = Membership {
             name,
             id,
@@ -79,9 +59,7 @@ impl Membership {
             refiller,
             parcels,
             on_addresses,
-            settings,
-            addresses,
-            servers,
+            pool,
             undriven,
             key_reload,
             keys_wanted,
@@ -97,16 +75,17 @@ impl Membership {
         if self.is_evicted() || self.refiller.cache().is_closing() {
             return None;
         }
-        let addresses = self.addresses.borrow();
+        let addresses = self.pool.addresses.borrow();
         let mut members =
             ServerId::all().zip(&*addresses).filter(|(_, address)| !address.is_empty());
-        let undriven = members.find(|(server, _)| !self.servers[*server].is_driven.replace(true));
+        let undriven =
+            members.find(|(server, _)| !self.pool.servers[*server].is_driven.replace(true));
         undriven.map(|(server, address)| (server, address.clone()))
     }
 
     /// Hears that the caller of [`take_undriven`](Self::take_undriven) starts no driver after all.
     pub fn decline(&self, server: ServerId) {
-        self.servers[server].is_declined.set(true);
+        self.pool.servers[server].is_declined.set(true);
         self.refiller.set_draining(server, true);
     }
 
@@ -128,10 +107,10 @@ impl Membership {
     pub(super) fn learn(&self, conn: &Connection, copy: Option<&Settings>) {
         let (server, own_state) = (conn.server, conn.settings_word().state());
         let is_news = copy.is_some_and(|copy| self.take_in(copy, conn.now()));
-        if self.servers[server].own_state.replace(own_state) != own_state || is_news {
+        if self.pool.servers[server].own_state.replace(own_state) != own_state || is_news {
             self.apply();
         }
-        let asked = Some(self.settings.borrow().key_reload());
+        let asked = Some(self.pool.settings.borrow().key_reload());
         if self.key_reload.replace(asked) != asked {
             self.want_keys();
         }
@@ -145,7 +124,7 @@ impl Membership {
     }
 
     fn take_in(&self, copy: &Settings, now: Instant) -> bool {
-        let mut settings = self.settings.borrow_mut();
+        let mut settings = self.pool.settings.borrow_mut();
         let known = settings.evictions_revision();
         let is_news = settings.merge(copy);
         if settings.may_have_forgotten(known) {
@@ -157,7 +136,7 @@ impl Membership {
     /// Hears that we have lost a lease that was last renewed at this time, or with `None`, that we
     /// have taken a new one.
     pub(super) fn set_lost_since(&self, server: ServerId, renewed_at: Option<Instant>) {
-        self.servers[server].lost_since.set(renewed_at);
+        self.pool.servers[server].lost_since.set(renewed_at);
         if renewed_at.is_some() && self.missed_evictions_at.get().is_some() {
             self.apply();
         }
@@ -165,19 +144,19 @@ impl Membership {
 
     /// Fails if the pool has given this server a later format than the one that we have found.
     pub(super) fn check_format(&self, conn: &Connection) -> Result<(), Fault> {
-        match self.settings.borrow().is_replaced(conn.server, Revision(conn.format_revision)) {
+        match self.pool.settings.borrow().is_replaced(conn.server, Revision(conn.format_revision)) {
             true => Err(Unusable::Replaced.into()),
             false => Ok(()),
         }
     }
 
     pub(super) fn settings(&self) -> Settings {
-        self.settings.borrow().clone()
+        self.pool.settings.borrow().clone()
     }
 
     /// The pool's addresses, by server number.
     pub(super) fn addresses(&self) -> Vec<String> {
-        self.addresses.borrow().clone()
+        self.pool.addresses.borrow().clone()
     }
 
     pub(super) fn want_keys(&self) {
@@ -188,7 +167,12 @@ impl Membership {
     pub(super) fn check(&self, server: ServerId, address: &str) -> Result<(), Fault> {
         if self.is_evicted() {
             Err(Unusable::Evicted.into())
-        } else if self.addresses.borrow().get(server.get()).is_none_or(|current| current != address)
+        } else if self
+            .pool
+            .addresses
+            .borrow()
+            .get(server.get())
+            .is_none_or(|current| current != address)
         {
             Err(Unusable::Removed.into())
         } else {
@@ -198,25 +182,25 @@ impl Membership {
 
     /// Whether the client may take pages from this server.
     pub(super) fn lends(&self, server: ServerId) -> bool {
-        !self.servers[server].is_declined.get()
-            && self.servers[server].own_state.get() == ServerState::Active
-            && self.settings.borrow().server_state(server.get()) == ServerState::Active
+        !self.pool.servers[server].is_declined.get()
+            && self.pool.servers[server].own_state.get() == ServerState::Active
+            && self.pool.settings.borrow().server_state(server.get()) == ServerState::Active
     }
 
     /// Waits until [`check`](Self::check) or [`check_format`](Self::check_format) may fail.
     pub(super) fn changed(&self, server: ServerId) -> impl Future<Output = ()> + Unpin {
-        self.servers[server].changed.notified()
+        self.pool.servers[server].changed.notified()
     }
 
     /// Forgets what a server's own word said, since a drain may be called off while we are away.
     pub(super) fn session_ended(&self, server: ServerId) {
-        self.servers[server].own_state.take();
+        self.pool.servers[server].own_state.take();
         self.refiller.set_draining(server, !self.lends(server));
     }
 
     /// Hears that a driver has ended. Its number may be another server's by now.
     pub(super) fn driver_ended(&self, server: ServerId) {
-        self.servers[server].is_driven.set(false);
+        self.pool.servers[server].is_driven.set(false);
         self.undriven.notify();
     }
 
@@ -227,8 +211,8 @@ impl Membership {
     /// The settings remember only so many evictions. A client that has lost a lease, and has slept
     /// through more evictions than that, must assume that one of them was its own.
     fn may_be_evicted(&self) -> bool {
-        let mut losses = self.servers.iter().filter_map(|member| member.lost_since.get());
-        self.settings.borrow().is_evicted(self.id)
+        let mut losses = self.pool.servers.iter().filter_map(|member| member.lost_since.get());
+        self.pool.settings.borrow().is_evicted(self.id)
             || losses.any(|renewed_at| Some(renewed_at) < self.missed_evictions_at.get())
     }
 
@@ -237,12 +221,12 @@ impl Membership {
     /// To the cache, a server that was removed stays a server that is draining. Its number and its
     /// lease id are used again if another server takes its place, since no page refers to them.
     fn apply(&self) {
-        let addresses = self.settings.borrow().addresses(&self.file);
-        if addresses != *self.addresses.borrow() {
+        let addresses = self.pool.settings.borrow().addresses(&self.file);
+        if addresses != *self.pool.addresses.borrow() {
             (self.on_addresses)(&addresses);
             self.undriven.notify();
         }
-        for (server, member) in ServerId::all().zip(&self.servers) {
+        for (server, member) in ServerId::all().zip(&self.pool.servers) {
             let is_listed = addresses.get(server.get()).is_some_and(|address| !address.is_empty());
             if is_listed && self.refiller.cache().lease(server).is_none() {
                 self.refiller.add_server(server);
@@ -252,9 +236,8 @@ impl Membership {
                 member.changed.notify();
             }
         }
-        self.parcels.follow(&self.settings.borrow(), &addresses);
-        self.addresses.replace(addresses);
-        let limit = self.settings.borrow().limit_of(&self.name);
+        self.pool.addresses.replace(addresses);
+        let limit = self.pool.settings.borrow().limit_of(&self.name);
         self.refiller.set_limit(limit);
         if self.may_be_evicted() {
             self.is_evicted.set(true);

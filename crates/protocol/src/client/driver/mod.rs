@@ -75,11 +75,12 @@ impl Driver {
                 Ok(conn) => {
                     misplaced.reset(self.server.runtime.now());
                     let conn = Rc::new(conn);
-                    self.membership.parcels.set_session(self.number(), Some(conn.clone()));
+                    let shared = &self.membership.pool.servers[self.number()].session;
+                    shared.replace(Some(conn.clone()));
                     let session = self.session(&conn, &mut seat, &mut watch);
                     let outcome = self.prober.beside(&conn, session).await;
                     self.prober.doubt(&self.refiller, self.number());
-                    self.membership.parcels.set_session(self.number(), None);
+                    shared.take();
                     conn.session.end();
                     let Err(fault) = outcome else { return };
                     fault

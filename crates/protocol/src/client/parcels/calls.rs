@@ -22,8 +22,8 @@ use super::sessions::{READS_MAX, Sessions};
 use super::{Failure, ParcelError, ParcelRef};
 use crate::base::timing::TICK;
 use crate::client::cache::{Handle, Refiller, Refusal};
+use crate::client::servers::KnownPool;
 use crate::layout::{ClientId, Link, Origin, Part, ServerState};
-use crate::settings::Settings;
 use crate::{Branch, Connection, Instant, LeaseId, Runtime, SERVERS_MAX, ServerId};
 
 /// The longest time for which a group can be kept after its last member has stopped.
@@ -54,8 +54,14 @@ impl std::fmt::Debug for Parcels {
 /// The calls of the client's runtime.
 impl Parcels {
     /// For the client that has this refiller.
-    pub(crate) fn new(id: ClientId, refiller: Rc<Refiller>, runtime: Rc<dyn Runtime>) -> Parcels {
-        let sessions = Rc::new(Sessions::new(refiller.clone(), runtime.clone()));
+    pub(crate) fn new(
+        id: ClientId,
+        pool: Rc<KnownPool>,
+        refiller: Rc<Refiller>,
+        runtime: Rc<dyn Runtime>,
+    ) -> Parcels {
+        let sessions =
+            Rc::new(Sessions { refiller: refiller.clone(), runtime: runtime.clone(), known: pool });
         let (groups, queues) = (Groups::new(sessions.clone()), Default::default());
         Parcels { id, refiller, runtime, sessions, queues, groups }
     }
@@ -176,23 +182,8 @@ impl Parcels {
     }
 }
 
-/// The calls of the drivers and of their membership.
+/// The calls of the drivers.
 impl Parcels {
-    /// Hears the pool's settings, and its addresses by server number.
-    pub(crate) fn follow(&self, settings: &Settings, addresses: &[String]) {
-        self.sessions.follow(settings, addresses);
-    }
-
-    /// Hears that a session has begun or ended.
-    pub(crate) fn set_session(&self, server: ServerId, conn: Option<Rc<Connection>>) {
-        self.sessions.set(server.get(), conn);
-    }
-
-    /// The session of a server's driver, while it has one.
-    pub(crate) fn conn(&self, server: usize) -> Option<Rc<Connection>> {
-        self.sessions.conn(server)
-    }
-
     pub(crate) fn queue(&self, server: ServerId) -> &Queue {
         &self.queues[server]
     }
@@ -205,7 +196,7 @@ impl Parcels {
         let lends = |&at: &usize| {
             let is_active =
                 |conn: Rc<Connection>| conn.settings_word().state() == ServerState::Active;
-            cache.is_valid(ServerId::new(at), now) && self.conn(at).is_some_and(is_active)
+            cache.is_valid(ServerId::new(at), now) && self.sessions.conn(at).is_some_and(is_active)
         };
         let leases: Vec<_> = self
             .sessions
@@ -257,7 +248,7 @@ impl Parcels {
     async fn check_limit(&self, member: &Member, pages: usize) -> Result<(), Failure> {
         let Some(limit) = self.sessions.settings().limit_of(&member.name) else { return Ok(()) };
         let counts = self.sessions.pool().map(async |server| {
-            let conn = self.conn(server)?;
+            let conn = self.sessions.conn(server)?;
             Some(read_each(&conn, &[member.entry_on(&conn)?]).await.ok()?[0].pages())
         });
         let held = join_all(counts).await.into_iter().flatten().fold(0, u64::saturating_add);

@@ -1,6 +1,6 @@
 //! The drivers' sessions, which the calls on groups and parcels share, and the pool's settings.
 
-use std::cell::{Cell, Ref, RefCell};
+use std::cell::Ref;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use super::Failure;
 use super::manifest::{Remote, Span};
 use crate::base::timing::{PAUSE, RECONNECT};
 use crate::client::cache::{Refiller, Refusal};
+use crate::client::servers::KnownPool;
 use crate::layout::{Layout, ServerState, SlotState};
 use crate::settings::{self, Settings};
 use crate::{Connection, Fault, Instant, Runtime, SERVERS_MAX};
@@ -26,42 +27,22 @@ pub(super) const READS_MAX: usize = 512;
 pub(super) struct Sessions {
     pub refiller: Rc<Refiller>,
     pub runtime: Rc<dyn Runtime>,
-    is_in_pool: [Cell<bool>; SERVERS_MAX],
-    conns: [RefCell<Option<Rc<Connection>>>; SERVERS_MAX],
-    settings: RefCell<Settings>,
+    pub known: Rc<KnownPool>,
 }
 
 impl Sessions {
-    pub fn new(refiller: Rc<Refiller>, runtime: Rc<dyn Runtime>) -> Sessions {
-        let (is_in_pool, conns, settings) = Default::default();
-        Sessions { refiller, runtime, is_in_pool, conns, settings }
-    }
-
-    /// Hears the pool's settings, and its addresses by server number.
-    pub fn follow(&self, settings: &Settings, addresses: &[String]) {
-        self.settings.borrow_mut().clone_from(settings);
-        for (server, is_in_pool) in self.is_in_pool.iter().enumerate() {
-            is_in_pool.set(addresses.get(server).is_some_and(|at| !at.is_empty()));
-        }
-    }
-
     pub fn settings(&self) -> Ref<'_, Settings> {
-        self.settings.borrow()
-    }
-
-    /// Hears that a session has begun or ended.
-    pub fn set(&self, server: usize, conn: Option<Rc<Connection>>) {
-        self.conns[server].replace(conn);
+        self.known.settings.borrow()
     }
 
     /// The session of a server's driver, while it has one.
     pub fn conn(&self, server: usize) -> Option<Rc<Connection>> {
-        self.conns[server].borrow().clone()
+        self.known.session(server)
     }
 
     /// The numbers of the pool's servers.
     pub fn pool(&self) -> impl Iterator<Item = usize> {
-        (0..SERVERS_MAX).filter(|&server| self.is_in_pool[server].get())
+        (0..SERVERS_MAX).filter(|&server| self.known.has(server))
     }
 
     /// Runs round trips that are harmless to repeat, in as many sessions as that takes. It waits for
@@ -127,7 +108,7 @@ impl Remote for Sessions {
     /// A new server may have taken the number since we last heard, and may have parcels already.
     /// Any one server may be alone in knowing that, so each of them is asked.
     async fn is_absent(&self, server: usize) -> Result<bool, Failure> {
-        if self.is_in_pool[server].get() {
+        if self.known.has(server) {
             return Ok(self.is_drained(server).await);
         }
         let copies = self.pool().map(|other| {

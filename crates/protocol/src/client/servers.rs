@@ -1,0 +1,46 @@
+//! What the background thread knows of the pool's servers. The drivers and their membership write
+//! here, and the calls on parcels read.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use crate::base::notify::Notify;
+use crate::layout::ServerState;
+use crate::settings::Settings;
+use crate::{Connection, Instant, SERVERS_MAX};
+
+#[derive(Default)]
+pub(crate) struct KnownPool {
+    /// The merge of all copies that the drivers have read.
+    pub settings: RefCell<Settings>,
+    /// The addresses by server number. An unused number has an empty address.
+    pub addresses: RefCell<Vec<String>>,
+    pub servers: [ServerRecord; SERVERS_MAX],
+}
+
+#[derive(Default)]
+pub(crate) struct ServerRecord {
+    /// The session of the server's driver, while it has one. The parcels and other drivers use it too.
+    pub session: RefCell<Option<Rc<Connection>>>,
+    pub is_driven: Cell<bool>,
+    /// Whether the runtime has chosen to do without this server.
+    pub is_declined: Cell<bool>,
+    /// What the server's own settings word says in this session. It can be ahead of every copy that we have
+    /// read, or behind them.
+    pub own_state: Cell<ServerState>,
+    /// Tells its driver to look at its standing again.
+    pub changed: Notify,
+    /// The last renewal of a lease that we have lost there, until we hold another.
+    pub lost_since: Cell<Option<Instant>>,
+}
+
+impl KnownPool {
+    /// Whether a server is in the pool.
+    pub fn has(&self, server: usize) -> bool {
+        self.addresses.borrow().get(server).is_some_and(|address| !address.is_empty())
+    }
+
+    pub fn session(&self, server: usize) -> Option<Rc<Connection>> {
+        self.servers[server].session.borrow().clone()
+    }
+}
