@@ -5,7 +5,7 @@ use keelring::Pool;
 use keelring::admin::{self, Audit};
 use serde::Serialize;
 
-use crate::flags::Servers;
+use crate::flags::ChosenServers;
 use crate::output::{grouped, problem, say};
 use crate::parallel::at_once;
 
@@ -14,7 +14,7 @@ use crate::parallel::at_once;
     That can be known only while no pages move; clients may go on holding theirs.")]
 pub struct Args {
     #[command(flatten)]
-    servers: Servers,
+    servers: ChosenServers,
     /// Put the pages of corrupt batches and corrupt ledgers back in the ring. Stop all clients
     /// first
     #[arg(long)]
@@ -25,7 +25,7 @@ pub struct Args {
 }
 
 #[derive(Default, Serialize)]
-struct Finding {
+struct ServerAudit {
     server: usize,
     sound: bool,
     /// Why the server is not sound, and what to do.
@@ -38,24 +38,24 @@ struct Finding {
 pub fn run(args: Args) -> Result<()> {
     let (pool, servers) = args.servers.load()?;
     let findings = at_once(servers, |server| {
-        let mut finding = Finding { server, ..Finding::default() };
+        let mut finding = ServerAudit { server, ..ServerAudit::default() };
         finding.problem = match finding.examine(&pool, args.repair) {
             Ok(audit) => flaws(audit),
             Err(error) => Some(problem(&error)),
         };
-        Finding { sound: finding.problem.is_none(), ..finding }
+        ServerAudit { sound: finding.problem.is_none(), ..finding }
     });
     let failed = findings.iter().filter(|finding| !finding.sound).count();
     if args.json {
         say(serde_json::json!({ "sound": failed == 0, "servers": findings }));
     } else {
-        findings.iter().for_each(Finding::print);
+        findings.iter().for_each(ServerAudit::print);
     }
     ensure!(failed == 0, "{failed} of {} servers could not be shown sound", findings.len());
     Ok(())
 }
 
-impl Finding {
+impl ServerAudit {
     fn examine(&mut self, pool: &Pool, repair: bool) -> keelring::Result<&Audit> {
         if repair {
             admin::free_stray_claims(pool, self.server)?;

@@ -19,7 +19,7 @@ use crate::nodes::check_distinct_nodes;
 use crate::output::{grouped, problem, say};
 use crate::parallel::at_once;
 use crate::shape::{differences, geometries};
-use crate::view::{Lease, PoolView, Usage};
+use crate::view::{LeaseHealth, PoolView, Usage};
 
 /// The round trips that a grab waits for when the reserve is empty.
 const COLD_GRAB_TRIPS: u32 = 3;
@@ -252,13 +252,13 @@ impl Report {
             self.check(20 * used < 19 * all, finding, advice);
         }
         let count = |lease| usage.clients.iter().filter(|client| client.lease == lease).count();
-        let stopped = count(Lease::Silent) + count(Lease::Expired);
+        let stopped = count(LeaseHealth::Silent) + count(LeaseHealth::Expired);
         self.check(
             stopped == 0,
             format!("{stopped} of {} clients have stopped renewing", usage.clients.len()),
             "if that lasts for 10 s, nobody is taking their pages back; start `keelring warden`",
         );
-        if let corrupt @ 1.. = count(Lease::Corrupt) {
+        if let corrupt @ 1.. = count(LeaseHealth::Corrupt) {
             self.fail(format!("{corrupt} ledgers are damaged; run `keelring audit --repair`"));
         }
     }

@@ -46,7 +46,7 @@ pub struct Args {
 
 /// What the servers say about their clients.
 #[derive(Default)]
-struct Seats {
+struct Seated {
     /// Each process's name, and its pages on each server.
     processes: BTreeMap<ClientId, (String, BTreeMap<usize, u64>)>,
     longest_lease: Duration,
@@ -55,7 +55,7 @@ struct Seats {
 
 pub fn run(args: Args) -> Result<()> {
     let pool = args.pool.current()?;
-    let Seats { processes: mut victims, longest_lease, mut problems } = Seats::read(&pool);
+    let Seated { processes: mut victims, longest_lease, mut problems } = Seated::read(&pool);
     if problems.len() == pool.numbers().count() {
         bail!(problems.remove(0));
     }
@@ -92,7 +92,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     let _warden = Warden::start(&pool, Options::default())?;
     let started = Instant::now();
-    while Seats::read(&pool).processes.keys().any(|id| victims.contains_key(id)) {
+    while Seated::read(&pool).processes.keys().any(|id| victims.contains_key(id)) {
         let is_overdue = started.elapsed() > longest_lease + RECLAIM_TIMEOUT;
         ensure!(!is_overdue, "the pages are not back yet; run `keelring doctor`");
         std::thread::sleep(POLL);
@@ -112,10 +112,10 @@ pub fn is_confirmed(action: &str) -> Result<bool> {
     Ok(matches!(answer.trim(), "y" | "Y" | "yes"))
 }
 
-impl Seats {
-    fn read(pool: &Pool) -> Seats {
+impl Seated {
+    fn read(pool: &Pool) -> Seated {
         let look = |server| Ok((server, Observer::connect(pool, server)?.snapshot()?));
-        let mut seats = Seats::default();
+        let mut seats = Seated::default();
         for outcome in at_once(pool.numbers(), look) {
             let Ok((server, snapshot)) = outcome.map_err(|error| seats.problems.push(error)) else {
                 continue;

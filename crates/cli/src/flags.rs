@@ -60,7 +60,7 @@ pub fn address_of(pool: &Pool, server: usize) -> Result<&str> {
 }
 
 #[derive(clap::Args)]
-pub struct Servers {
+pub struct ChosenServers {
     #[command(flatten)]
     pub pool: PoolFile,
     /// Only this server, counted from 0 [default: all]
@@ -68,7 +68,7 @@ pub struct Servers {
     server: Option<usize>,
 }
 
-impl Servers {
+impl ChosenServers {
     /// The pool, and those of its servers that were chosen.
     pub fn load(&self) -> Result<(Pool, Vec<usize>)> {
         let pool = self.pool.current()?;

@@ -4,7 +4,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use keelring::admin::{self, Format, Geometry};
 use keelring::{Error, Pool, Unusable};
 
-use crate::flags::{Servers, not_a_member};
+use crate::flags::{ChosenServers, not_a_member};
 use crate::nodes::check_distinct_nodes;
 use crate::output::{pages_text, say, warn_of_missed};
 use crate::parallel::at_once;
@@ -13,7 +13,7 @@ use crate::shape::{Reference, Shape, reference_geometry};
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    servers: Servers,
+    servers: ChosenServers,
     /// Destroy a pool that is in use, or whatever else a region holds
     #[arg(long)]
     force: bool,

@@ -11,11 +11,11 @@ use crate::parallel::at_once;
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
-    action: Action,
+    action: GroupAction,
 }
 
 #[derive(clap::Subcommand)]
-enum Action {
+enum GroupAction {
     /// End a group now, whatever its keep time
     #[command(after_help = "The group's parcels are lost, and its members are told that it has \
         ended. The command may be interrupted and run again.")]
@@ -30,7 +30,7 @@ enum Action {
     },
 }
 
-pub fn run(Args { action: Action::End { pool, name, yes } }: Args) -> Result<()> {
+pub fn run(Args { action: GroupAction::End { pool, name, yes } }: Args) -> Result<()> {
     let pool = pool.current()?;
     let look =
         |server| Ok::<_, keelring::Error>((server, Observer::connect(&pool, server)?.snapshot()?));

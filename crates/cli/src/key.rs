@@ -18,11 +18,11 @@ const RELOAD_TIME: Duration = Duration::from_millis(1_200);
     `retire`, and copy the file again. Nothing needs a restart.")]
 pub struct Args {
     #[command(subcommand)]
-    step: Step,
+    step: KeyAction,
 }
 
 #[derive(clap::Subcommand)]
-enum Step {
+enum KeyAction {
     /// Put a new key in the pool file, beside the old one
     Add {
         #[command(flatten)]
@@ -48,14 +48,16 @@ enum Step {
 
 pub fn run(args: Args) -> Result<()> {
     match args.step {
-        Step::Add { pool } => add(&pool),
-        Step::Status { pool } => {
+        KeyAction::Add { pool } => add(&pool),
+        KeyAction::Status { pool } => {
             let (lines, is_ready) = examine(&pool.load()?)?;
             say(lines);
             ensure!(is_ready, "not everybody has the newest key");
             Ok(())
         }
-        Step::Retire { pool, wait_s, force } => retire(&pool, Duration::from_secs(wait_s), force),
+        KeyAction::Retire { pool, wait_s, force } => {
+            retire(&pool, Duration::from_secs(wait_s), force)
+        }
     }
 }
 

@@ -27,11 +27,11 @@ pub fn install() {
 }
 
 /// A file of the source, and a line in it.
-type Place = (Option<&'static str>, Option<u32>);
+type SourceLine = (Option<&'static str>, Option<u32>);
 
 struct Limited {
     inner: env_logger::Logger,
-    places: Mutex<HashMap<Place, Allowance>>,
+    places: Mutex<HashMap<SourceLine, Allowance>>,
 }
 
 /// A token bucket.

@@ -20,11 +20,11 @@ const RETRY: Duration = Duration::from_millis(250);
     command may be interrupted and run again.")]
 pub struct Args {
     #[command(subcommand)]
-    action: Action,
+    action: ServerAction,
 }
 
 #[derive(clap::Subcommand)]
-enum Action {
+enum ServerAction {
     /// Format a running memory node and add it to the pool, or make a draining server lend again
     Add {
         #[command(flatten)]
@@ -72,8 +72,8 @@ enum Action {
 
 pub fn run(args: Args) -> Result<()> {
     match args.action {
-        Action::Add { pool, address, force, shape } => add(&pool, &address, force, &shape),
-        Action::Drain { pool, server } => {
+        ServerAction::Add { pool, address, force, shape } => add(&pool, &address, force, &shape),
+        ServerAction::Drain { pool, server } => {
             let now = pool.current()?;
             let server = number(&now, &pool, &server)?;
             let now = admin::drain_server(&now, server)?;
@@ -82,10 +82,10 @@ pub fn run(args: Args) -> Result<()> {
             say(holders(&now.pool, server));
             Ok(())
         }
-        Action::Remove { pool, server, wait_s, force } => {
+        ServerAction::Remove { pool, server, wait_s, force } => {
             remove(&pool, &server, Duration::from_secs(wait_s), force)
         }
-        Action::Confirm { pool, server } => {
+        ServerAction::Confirm { pool, server } => {
             let now = pool.current()?;
             let server = number(&now, &pool, &server)?;
             let now = admin::confirm_server(&now, server)?;

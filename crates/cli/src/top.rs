@@ -21,7 +21,7 @@ use signal_hook::iterator::Signals;
 use crate::flags::PoolFile;
 use crate::output::grouped;
 use crate::signals::stop_signals;
-use crate::view::{ClientView, Lease, LiveView, PoolView, ServerView, Usage};
+use crate::view::{ClientView, LeaseHealth, LiveView, PoolView, ServerView, Usage};
 
 const REFRESH: Duration = Duration::from_millis(500);
 const HISTORY_MAX: usize = 500;
@@ -163,7 +163,7 @@ impl Screen {
             Order::Name => a.name.cmp(&b.name),
         });
         self.scroll = self.scroll.min(clients.len().saturating_sub(rows_max));
-        let live = clients.iter().filter(|client| client.lease == Lease::Live).count();
+        let live = clients.iter().filter(|client| client.lease == LeaseHealth::Live).count();
         let keys = " sort by (p)ages, (r)ate, (n)ame · ↑↓ scroll · (q)uit ";
         let panel = panel(format!("Clients: {live} of {} live", clients.len()));
         let mut header = vec!["NAME".into(), "LEASE".into()];
@@ -191,9 +191,9 @@ fn server_row(view: &ServerView) -> Row<'_> {
 
 fn client_row(client: &ClientView) -> Row<'_> {
     let color = match client.lease {
-        Lease::Live => Color::Green,
-        Lease::Resuming | Lease::Silent => Color::Yellow,
-        Lease::Evicted | Lease::Expired | Lease::Corrupt => Color::Red,
+        LeaseHealth::Live => Color::Green,
+        LeaseHealth::Resuming | LeaseHealth::Silent => Color::Yellow,
+        LeaseHealth::Evicted | LeaseHealth::Expired | LeaseHealth::Corrupt => Color::Red,
     };
     Row::new([
         client.name.as_str().into(),

@@ -17,7 +17,7 @@ use crate::{Client, args};
 /// Holds submitted transfers until their completions are collected. Any threads may share a queue,
 /// and it may serve any clients.
 pub struct Queue {
-    shared: Arc<Shared>,
+    shared: Arc<QueueCore>,
     /// The process that opened it. A forked child has none of the threads that finish transfers.
     process: u32,
 }
@@ -33,13 +33,13 @@ pub struct Completion {
 }
 
 #[derive(Default)]
-struct Shared {
-    state: Mutex<State>,
+struct QueueCore {
+    state: Mutex<QueueState>,
     changed: Condvar,
 }
 
 #[derive(Default)]
-struct State {
+struct QueueState {
     /// Each transfer that has not been collected, with the address in its user data.
     transfers: Slab<(Transfer<PinGuard>, usize)>,
     /// The keys of those that have ended, oldest first.
@@ -49,7 +49,7 @@ struct State {
 
 /// Tells a queue that one of its transfers has ended.
 struct Notifier {
-    shared: Arc<Shared>,
+    shared: Arc<QueueCore>,
     key: usize,
 }
 
@@ -61,12 +61,12 @@ impl Wake for Notifier {
     }
 }
 
-impl Shared {
-    fn lock(&self) -> MutexGuard<'_, State> {
+impl QueueCore {
+    fn lock(&self) -> MutexGuard<'_, QueueState> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn notify(&self, state: MutexGuard<'_, State>) {
+    fn notify(&self, state: MutexGuard<'_, QueueState>) {
         let has_sleepers = state.sleepers > 0;
         drop(state);
         if has_sleepers {
@@ -87,7 +87,7 @@ impl Shared {
     }
 }
 
-impl State {
+impl QueueState {
     /// Collects one completion, which unpins the transfer's pages.
     fn collect(&mut self) -> Option<Completion> {
         let (transfer, user_data) = self.transfers.remove(self.ended.pop_front()?);
@@ -101,7 +101,7 @@ impl Queue {
     /// # Safety
     ///
     /// `queue` is null, or came from `keelring_queue_open` and stays open for `'a`.
-    unsafe fn open<'a>(queue: *const Queue) -> Result<&'a Arc<Shared>> {
+    unsafe fn open<'a>(queue: *const Queue) -> Result<&'a Arc<QueueCore>> {
         // SAFETY: the caller's promise.
         let queue = unsafe { args::not_null(queue, "queue")?.as_ref() };
         if queue.process != std::process::id() {

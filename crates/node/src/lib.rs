@@ -29,7 +29,7 @@ pub use admission::listener::{Admitted, Listener};
 use keelring_verbs::Keyring;
 pub use node::Node;
 pub use region::room::Room;
-pub use region::space::{Contents, NoSpace};
+pub use region::space::{NoSpace, RangeUse};
 pub use region::{Origin, Region};
 
 /// What a node offers, and to whom.

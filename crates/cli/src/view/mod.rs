@@ -90,7 +90,7 @@ pub struct ClientView {
     pub name: String,
     pub pages: u64,
     /// The worst on any server.
-    pub lease: Lease,
+    pub lease: LeaseHealth,
     /// For how long we have seen that lease not being renewed.
     pub silent_s: f64,
     pub taken_per_s: f64,
@@ -102,7 +102,7 @@ pub struct ClientView {
 /// From good to bad.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Lease {
+pub enum LeaseHealth {
     Live,
     /// The client is reconnecting.
     Resuming,
@@ -131,12 +131,12 @@ impl ServerView {
 impl ClientView {
     pub fn lease_text(&self) -> String {
         match self.lease {
-            Lease::Live => "live".into(),
-            Lease::Resuming => "resuming".into(),
-            Lease::Silent => format!("silent {:.1} s", self.silent_s),
-            Lease::Evicted => "evicted".into(),
-            Lease::Expired => "expired".into(),
-            Lease::Corrupt => "damaged".into(),
+            LeaseHealth::Live => "live".into(),
+            LeaseHealth::Resuming => "resuming".into(),
+            LeaseHealth::Silent => format!("silent {:.1} s", self.silent_s),
+            LeaseHealth::Evicted => "evicted".into(),
+            LeaseHealth::Expired => "expired".into(),
+            LeaseHealth::Corrupt => "damaged".into(),
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use keelring::admin::{self, Observer, SeatSnapshot, SeatState, ServerState, Snapshot};
 use keelring::{Error, Pool};
 
-use super::{ClientView, Lease, ServerView, Usage};
+use super::{ClientView, LeaseHealth, ServerView, Usage};
 use crate::output::problem;
 
 /// The time between two snapshots. A running client renews its lease within that time.
@@ -83,8 +83,11 @@ impl<'a> Poller<'a> {
         let mut look = Look { at: Instant::now(), seats: HashMap::new() };
         for seat in snapshot.seats.into_iter().filter(|seat| seat.state != SeatState::Quarantined) {
             let client = self.client(&seat, last.as_ref());
-            *if client.lease < Lease::Expired { &mut usage.held } else { &mut usage.set_aside } +=
-                client.pages;
+            *if client.lease < LeaseHealth::Expired {
+                &mut usage.held
+            } else {
+                &mut usage.set_aside
+            } += client.pages;
             usage.taken_per_s += client.taken_per_s;
             usage.given_per_s += client.given_per_s;
             look.seats.insert(seat.seat, (seat, client.silent_s));
@@ -108,12 +111,12 @@ impl<'a> Poller<'a> {
             given_per_s = (seat.gave.saturating_sub(before.gave) as f64 / elapsed_s).round();
         }
         let lease = match seat.state {
-            SeatState::Live | SeatState::Resuming if silent_s > 0.0 => Lease::Silent,
-            SeatState::Live => Lease::Live,
-            SeatState::Resuming => Lease::Resuming,
-            SeatState::Corrupt => Lease::Corrupt,
-            SeatState::Evicted => Lease::Evicted,
-            _ => Lease::Expired,
+            SeatState::Live | SeatState::Resuming if silent_s > 0.0 => LeaseHealth::Silent,
+            SeatState::Live => LeaseHealth::Live,
+            SeatState::Resuming => LeaseHealth::Resuming,
+            SeatState::Corrupt => LeaseHealth::Corrupt,
+            SeatState::Evicted => LeaseHealth::Evicted,
+            _ => LeaseHealth::Expired,
         };
         let (name, pages, servers) = (seat.name.clone(), seat.held, vec![self.server]);
         ClientView { name, pages, lease, silent_s, taken_per_s, given_per_s, servers }

@@ -33,7 +33,7 @@ pub(super) struct Memory {
 }
 
 /// What is known of a block, even while its words are given back. It begins as zeros.
-struct Header {
+struct BlockHeader {
     is_taken: AtomicBool,
     is_resident: AtomicBool,
     /// The last generation that words of this block were given.
@@ -43,7 +43,7 @@ struct Header {
 #[derive(Clone, Copy)]
 pub(super) struct Block {
     pub words: &'static [Word],
-    header: &'static Header,
+    header: &'static BlockHeader,
 }
 
 /// A block that only this thread may list words of, or give back. Other threads pass it by.
@@ -76,7 +76,7 @@ impl Memory {
         // SAFETY: the chunk stays mapped and has `first` blocks and headers, whose bytes were zero.
         (!words.is_null()).then(|| unsafe {
             let len = BLOCK_LEN as usize;
-            let header = &*words.add(first as usize * len).cast::<Header>().add(at);
+            let header = &*words.add(first as usize * len).cast::<BlockHeader>().add(at);
             Block { words: std::slice::from_raw_parts(words.add(at * len), len), header }
         })
     }
@@ -91,7 +91,7 @@ impl Memory {
         let (chunk, blocks) = self.chunk_of(number)?;
         if chunk.load(Relaxed).is_null() {
             let words_len = (blocks * BLOCK_LEN) as usize * size_of::<Word>();
-            let len = words_len + blocks as usize * size_of::<Header>();
+            let len = words_len + blocks as usize * size_of::<BlockHeader>();
             let access = ProtFlags::READ | ProtFlags::WRITE;
             let flags = MapFlags::PRIVATE | MapFlags::NORESERVE;
             // SAFETY: the kernel chooses the address, and nobody else knows it unless we publish it.

@@ -19,18 +19,18 @@ static BY_LEASE: [[AtomicPtr<Table>; Pool::SERVERS_MAX]; LeaseId::CLIENTS_MAX] =
     [const { [const { AtomicPtr::new(null_mut()) }; _] }; _];
 
 /// The newest of all the tables that were ever made. The list has no lock for a `fork` to strand.
-static NEWEST: AtomicPtr<Node> = AtomicPtr::new(null_mut());
+static NEWEST: AtomicPtr<TableNode> = AtomicPtr::new(null_mut());
 
 #[derive(Default)]
-struct Node {
+struct TableNode {
     table: Table,
     is_free: AtomicBool,
-    older: AtomicPtr<Node>,
+    older: AtomicPtr<TableNode>,
 }
 
 /// One client's tables, by server. Dropping them forgets the client's handles.
 #[derive(Default)]
-pub(crate) struct Tables([OnceLock<&'static Node>; Pool::SERVERS_MAX]);
+pub(crate) struct Tables([OnceLock<&'static TableNode>; Pool::SERVERS_MAX]);
 
 impl Table {
     /// The table for a lease's client number and server, if there has ever been one.
@@ -50,7 +50,7 @@ impl Tables {
     pub fn new(servers: usize) -> Option<Tables> {
         let tables = Tables::default();
         for node in tables.0.iter().take(servers) {
-            node.get_or_init(Node::take).table.memory.map(FIRST_BLOCK)?;
+            node.get_or_init(TableNode::take).table.memory.map(FIRST_BLOCK)?;
         }
         Some(tables)
     }
@@ -63,7 +63,7 @@ impl Tables {
     /// Readies a lease's table for a reserve of so many pages. The client's background thread calls
     /// this before each refill, and now and then while it is idle.
     pub fn prepare(&self, lease: LeaseId, reserved: usize) {
-        let table = &self.0[lease.server()].get_or_init(Node::take).table;
+        let table = &self.0[lease.server()].get_or_init(TableNode::take).table;
         table.prepare(lease, reserved);
         let place = &BY_LEASE[lease.client()][lease.server()];
         // Every call reads this cache line, so it is written only when it changes.
@@ -82,14 +82,15 @@ impl Drop for Tables {
     }
 }
 
-impl Node {
+impl TableNode {
     /// Takes a free table, or else makes one.
-    fn take() -> &'static Node {
+    fn take() -> &'static TableNode {
         // SAFETY: each link is null, or a node that is never freed.
-        let follow = |link: &AtomicPtr<Node>| unsafe { link.load(Acquire).as_ref::<'static>() };
+        let follow =
+            |link: &AtomicPtr<TableNode>| unsafe { link.load(Acquire).as_ref::<'static>() };
         let mut all = std::iter::successors(follow(&NEWEST), |node| follow(&node.older));
         all.find(|node| node.is_free.swap(false, Acquire)).unwrap_or_else(|| {
-            let node: &Node = Box::leak(Box::default());
+            let node: &TableNode = Box::leak(Box::default());
             _ = NEWEST.fetch_update(Release, Acquire, |newest| {
                 node.older.store(newest, Relaxed);
                 Some(std::ptr::from_ref(node).cast_mut())

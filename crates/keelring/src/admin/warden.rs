@@ -32,12 +32,12 @@ const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 /// It follows servers that are added or removed, and gives each server the changes to the pool's
 /// settings that this server has missed. It formats a server whose machine has rebooted.
 pub struct Warden {
-    shared: Arc<Shared>,
+    shared: Arc<WardenCore>,
     supervisor: Option<JoinHandle<()>>,
 }
 
 /// What a warden's threads share.
-struct Shared {
+struct WardenCore {
     file: Pool,
     options: Options,
     /// The merge of every copy that any thread has read.
@@ -48,7 +48,7 @@ struct Shared {
 }
 
 /// The thread that watches one server. Dropping this ends it.
-struct Watcher {
+struct ServerThread {
     address: String,
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
@@ -74,7 +74,7 @@ impl Warden {
         pool.check()?;
         let (settings, servers, is_stopping) = Default::default();
         let shared =
-            Arc::new(Shared { file: pool.clone(), options, settings, servers, is_stopping });
+            Arc::new(WardenCore { file: pool.clone(), options, settings, servers, is_stopping });
         let mut watchers = BTreeMap::new();
         shared.match_watchers(pool, &mut watchers)?;
         let supervised = shared.clone();
@@ -95,7 +95,7 @@ impl Warden {
     }
 }
 
-impl Shared {
+impl WardenCore {
     fn merge(&self, copy: &Settings) -> Settings {
         let mut settings = lock(&self.settings);
         settings.merge(copy);
@@ -143,7 +143,7 @@ impl Shared {
         }
     }
 
-    fn supervise(self: Arc<Self>, mut watchers: BTreeMap<usize, Watcher>) {
+    fn supervise(self: Arc<Self>, mut watchers: BTreeMap<usize, ServerThread>) {
         let mut last_request = Default::default();
         loop {
             thread::park_timeout(REVIEW_PERIOD);
@@ -162,20 +162,20 @@ impl Shared {
     fn match_watchers(
         self: &Arc<Self>,
         pool: &Pool,
-        watchers: &mut BTreeMap<usize, Watcher>,
+        watchers: &mut BTreeMap<usize, ServerThread>,
     ) -> Result<()> {
         watchers.retain(|&server, watcher| pool.address(server) == Some(&watcher.address));
         for server in pool.numbers() {
             if let Entry::Vacant(entry) = watchers.entry(server) {
-                entry.insert(Watcher::start(self.clone(), pool.clone(), server)?);
+                entry.insert(ServerThread::start(self.clone(), pool.clone(), server)?);
             }
         }
         Ok(())
     }
 }
 
-impl Watcher {
-    fn start(shared: Arc<Shared>, pool: Pool, index: usize) -> Result<Watcher> {
+impl ServerThread {
+    fn start(shared: Arc<WardenCore>, pool: Pool, index: usize) -> Result<ServerThread> {
         let address = pool.servers[index].clone();
         let ((stop, stopped), (started, start)) = (oneshot::channel(), std::sync::mpsc::channel());
         let thread = spawn(move || {
@@ -213,7 +213,7 @@ impl Watcher {
                 select(stopped, pin!(join3(watching, reviving, catching_up))).await;
             });
         })?;
-        let watcher = Watcher { address, running: Some((stop, thread)) };
+        let watcher = ServerThread { address, running: Some((stop, thread)) };
         start.recv().unwrap_or(Err(Error::Closed)).map(|()| watcher)
     }
 }
@@ -223,7 +223,7 @@ fn spawn(body: impl FnOnce() + Send + 'static) -> Result<JoinHandle<()>> {
     thread.map_err(Error::io("start a thread of the warden"))
 }
 
-impl Drop for Watcher {
+impl Drop for ServerThread {
     fn drop(&mut self) {
         if let Some((stop, thread)) = self.running.take() {
             drop(stop);

@@ -1,16 +1,16 @@
-//! Runs the protocol's [`Store`] on the calling thread, for parcels and streams.
+//! Runs the protocol's [`Store`](store::Store) on the calling thread, for parcels and streams.
 
 use std::mem::ManuallyDrop;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use keelring_protocol::client::cache::{Cache, Grab, Handle, Refusal};
-use keelring_protocol::client::store::{self, Host, StoreError};
+use keelring_protocol::client::store::{self, StoreError, StoreHost};
 use keelring_protocol::client::transfer::JobError;
 use keelring_protocol::{Instant, ServerId, ServerSet};
 use keelring_verbs::channel::Direction;
 
-use crate::data::transfer::{Plan, attempt};
+use crate::data::transfer::{TransferPlan, attempt};
 use crate::os::clock;
 use crate::os::platform::{Os, block_on};
 use crate::shared::Shared;
@@ -20,17 +20,17 @@ use crate::{Busy, Error, PAGE_SIZE, Page, Result, StoreOptions, io};
 pub(crate) type Attempt<T> = Result<T, StoreError<Error>>;
 
 /// One call that stores or fetches bytes. Its errors must reach the user.
-pub(crate) struct Store<'a> {
+pub(crate) struct BlockingStore<'a> {
     shared: &'a Shared,
     inner: store::Store<&'a Shared>,
 }
 
-impl<'a> Store<'a> {
+impl<'a> BlockingStore<'a> {
     /// A call that begins now. `first_server` has the first of the bytes that it continues.
     pub fn new(shared: &'a Shared, options: StoreOptions, first_server: Option<usize>) -> Self {
         let inner = store::Store::new(shared, options, shared.io.deadline)
             .after(first_server.map(ServerId::new));
-        Store { shared, inner }
+        BlockingStore { shared, inner }
     }
 
     pub fn until(&self) -> Instant {
@@ -84,8 +84,8 @@ pub(crate) fn plan<'a>(
     bytes: *mut [u8],
     deadline: Duration,
     waits: bool,
-) -> Result<Plan> {
-    let mut plan = Plan::new(direction, deadline);
+) -> Result<TransferPlan> {
+    let mut plan = TransferPlan::new(direction, deadline);
     for (page, at) in pages.into_iter().zip((0..bytes.len()).step_by(PAGE_SIZE)) {
         plan.add(page, 0, bytes.cast::<u8>().wrapping_add(at), PAGE_SIZE.min(bytes.len() - at))?;
     }
@@ -106,7 +106,7 @@ pub(crate) fn classify((server, failure): (usize, JobError)) -> StoreError<Error
     }
 }
 
-impl Host for &Shared {
+impl StoreHost for &Shared {
     type Platform = Os;
     type Error = Error;
 

@@ -24,9 +24,9 @@ pub struct TransferStats {
 }
 
 #[derive(Default)]
-pub(crate) struct Counters(CachePadded<[AtomicU64; 5]>);
+pub(crate) struct TransferCounters(CachePadded<[AtomicU64; 5]>);
 
-impl Counters {
+impl TransferCounters {
     pub fn record(&self, succeeded: bool, len: usize, took: Duration) {
         let ([completed, bytes, total_ns, max_ns, failed], ns) = (&*self.0, took.as_nanos() as u64);
         if !succeeded {

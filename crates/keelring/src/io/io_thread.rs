@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use keelring_protocol::client::transfer::{ChannelPool, Job, JobError, Pipeline, Waiting};
+use keelring_protocol::client::transfer::{Awaited, ChannelPool, Job, JobError, Pipeline};
 use keelring_verbs::channel::Class;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd};
 
@@ -116,7 +116,7 @@ impl IoThread {
         let mut pipelines: Vec<_> = pools.map(|pool| Pipeline::new(&*self.route, pool)).collect();
         let (mut arrived, mut busy_at) = (Vec::new(), clock::now());
         loop {
-            let is_idle = pipelines.iter().all(|pipeline| pipeline.waiting() == Waiting::Idle);
+            let is_idle = pipelines.iter().all(|pipeline| pipeline.waiting() == Awaited::Idle);
             let mut inbox = self.inbox();
             let may_end = inbox.is_closed || clock::now() >= busy_at + IDLE_MAX;
             if is_idle && may_end && inbox.jobs.is_empty() {
@@ -144,7 +144,7 @@ impl IoThread {
             if has_work {
                 busy_at = clock::now();
             }
-            if pipelines.iter().any(|pipeline| pipeline.waiting() != Waiting::Idle) {
+            if pipelines.iter().any(|pipeline| pipeline.waiting() != Awaited::Idle) {
                 sleep::until_ready(&mut pipelines, Some(eventfd.as_fd()));
             } else if !is_closed {
                 let limit = IDLE_MAX.try_into().ok();
@@ -161,7 +161,7 @@ fn consolidate(pipelines: &mut [Pipeline<'_, Route, Share>]) {
         pipelines.iter().position(|at| at.pool().class() == Class::Bulk && at.waiting() == waiting)
     };
     while let Some((from, to)) =
-        find(pipelines, Waiting::Slot).zip(find(pipelines, Waiting::Channel))
+        find(pipelines, Awaited::Slot).zip(find(pipelines, Awaited::Channel))
     {
         let [from, to] = pipelines.get_disjoint_mut([from, to]).expect("they wait differently");
         to.take_over(from);

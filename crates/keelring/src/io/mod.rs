@@ -20,17 +20,17 @@ use std::time::Duration;
 use keelring_protocol::SERVERS_MAX;
 use keelring_protocol::client::cache::Cache;
 use keelring_protocol::client::transfer::{
-    ChannelPool, DataPath, Job, JobError, Pipeline, Waiting,
+    Awaited, ChannelPool, DataPath, Job, JobError, Pipeline,
 };
 use keelring_verbs::channel::{Class, Direction};
 
-use counters::Counters;
+use counters::TransferCounters;
 pub use counters::TransferStats;
 use disposer::Disposer;
 use io_thread::IoThread;
 pub(crate) use io_thread::is_io_thread;
 use route::Route;
-pub(crate) use share::Completion;
+pub(crate) use share::JobListener;
 use share::Share;
 
 use crate::os::platform::Os;
@@ -46,7 +46,7 @@ pub(crate) struct Io {
     /// The deadline of the calls that take none.
     pub deadline: Duration,
     /// For reads and for writes.
-    counters: [Counters; 2],
+    counters: [TransferCounters; 2],
     pub disposer: Arc<Disposer>,
 }
 
@@ -118,7 +118,7 @@ impl Io {
                     outcome = outcome.and(result.map_err(|failure| (server, failure)));
                 });
             }
-            pipelines.retain(|pipeline| pipeline.waiting() != Waiting::Idle);
+            pipelines.retain(|pipeline| pipeline.waiting() != Awaited::Idle);
             if pipelines.is_empty() {
                 return outcome;
             } else if outcome.is_err() && !had_failed {
@@ -135,7 +135,7 @@ impl Io {
     /// # Safety
     ///
     /// The job's local memory may be transferred until `transfer` has heard of the job's end.
-    pub unsafe fn submit(&self, class: Class, job: Job, transfer: Arc<dyn Completion>) {
+    pub unsafe fn submit(&self, class: Class, job: Job, transfer: Arc<dyn JobListener>) {
         let server = job.lease.server();
         // SAFETY: the caller's promise.
         unsafe { self.servers[server].thread.submit(class, job, Share::new(transfer, server)) };
@@ -150,13 +150,13 @@ impl Io {
     }
 
     /// Where the transfers in one direction are counted.
-    pub fn counters(&self, direction: Direction) -> &Counters {
+    pub fn counters(&self, direction: Direction) -> &TransferCounters {
         &self.counters[direction as usize]
     }
 
     /// The figures for reads and for writes.
     pub fn stats(&self) -> [TransferStats; 2] {
-        self.counters.each_ref().map(Counters::snapshot)
+        self.counters.each_ref().map(TransferCounters::snapshot)
     }
 
     /// The path of the newest session with a server, if there has been one.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
 use keelring_protocol::client::cache::Cache;
-use keelring_protocol::client::transfer::{DataPath, Host, Wire};
+use keelring_protocol::client::transfer::{DataPath, TransferHost, Wire};
 use keelring_protocol::{Instant, ServerId};
 use keelring_verbs::channel::{Channel, ChannelError, Class, Direction, Extent, Progress};
 
@@ -29,7 +29,7 @@ impl Route {
     }
 }
 
-impl Host for Route {
+impl TransferHost for Route {
     type Wire = RealWire;
     type Queue = FutexQueue;
 

@@ -4,7 +4,7 @@ use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 use keelring_protocol::Instant;
-use keelring_protocol::client::transfer::{Pipeline, Waiting};
+use keelring_protocol::client::transfer::{Awaited, Pipeline};
 use rustix::event::{PollFd, PollFlags};
 
 use super::route::Route;
@@ -22,7 +22,7 @@ pub(super) fn until_ready<T>(
     let now = clock::now();
     let any = |waiting| pipelines.iter().any(|pipeline| pipeline.waiting() == waiting);
     // A thread queues for a slot only while it has borrowed none, so no two can deadlock.
-    if also.is_none() && !any(Waiting::Channel) && !any(Waiting::Renewal) {
+    if also.is_none() && !any(Awaited::Channel) && !any(Awaited::Renewal) {
         let deadline = pipelines.iter().map(Pipeline::deadline).min().unwrap_or(Instant::NEVER);
         let (first, limit) = (&mut pipelines[0], SLOT_POLL.min(deadline - now));
         let slept = first.pool().queue().sleep_if(|| first.join_queue(), limit);
@@ -30,7 +30,7 @@ pub(super) fn until_ready<T>(
     }
 
     let wake_at = pipelines.iter().map(|pipeline| pipeline.wake_at(now)).min().unwrap_or(now);
-    let is_polled = |pipeline: &&mut Pipeline<'_, _, _>| pipeline.waiting() == Waiting::Channel;
+    let is_polled = |pipeline: &&mut Pipeline<'_, _, _>| pipeline.waiting() == Awaited::Channel;
     let mut wires = pipelines.iter_mut().filter(is_polled).filter_map(Pipeline::wire);
     if wires.any(|(wire, moved_at)| now < moved_at + wire.channel.spin()) {
         // A list is expected to complete so soon that sleeping would cost more.

@@ -14,14 +14,14 @@ use keelring_protocol::{SERVERS_MAX, ServerId};
 use crate::{Invalid, LeaseId, Result};
 
 /// What is known of the client that has one number.
-struct Entry {
+struct NumberEntry {
     /// The serial number of the last lease that any client with this number had.
     serial: AtomicU32,
     is_taken: AtomicBool,
 }
 
-static ENTRIES: [Entry; LeaseId::CLIENTS_MAX] =
-    [const { Entry { serial: AtomicU32::new(0), is_taken: AtomicBool::new(false) } }; _];
+static ENTRIES: [NumberEntry; LeaseId::CLIENTS_MAX] =
+    [const { NumberEntry { serial: AtomicU32::new(0), is_taken: AtomicBool::new(false) } }; _];
 
 /// All that a return needs to know of one client number and one server.
 struct Current {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use keelring_protocol::settings::Limit;
 use serde::{Deserialize, Serialize};
 
-use super::{KeyFile, Origin, Pool, Transport};
+use super::{KeyFile, LoadedFrom, Pool, Transport};
 use crate::{Error, Invalid, Key, RdmaDevice, Result};
 
 #[derive(Serialize, Deserialize)]
@@ -19,7 +19,7 @@ struct File {
     key: String,
     old_key: Option<String>,
     #[serde(default)]
-    transport: Kind,
+    transport: TransportKind,
     servers: Vec<String>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     added: BTreeSet<usize>,
@@ -43,7 +43,7 @@ enum Unlimited {
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-enum Kind {
+enum TransportKind {
     #[default]
     Tcp,
     Rdma,
@@ -66,7 +66,7 @@ impl Pool {
         // The process may change its directory before it reads the file again.
         let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
         let file = KeyFile { path, loaded: pool.keys(), keyring: pool.keys().into() };
-        Ok(Pool { origin: Origin(Some(Arc::new(file))), ..pool })
+        Ok(Pool { origin: LoadedFrom(Some(Arc::new(file))), ..pool })
     }
 
     /// Reads the keys again from the file that this pool was loaded from, and says whether they
@@ -108,9 +108,11 @@ impl Pool {
         let key = decode("key", &file.key)?;
         let old_key = file.old_key.map(|digits| decode("old_key", &digits)).transpose()?;
         let transport = match (file.transport, file.rdma) {
-            (Kind::Tcp, None) => Transport::Tcp,
-            (Kind::Tcp, Some(_)) => return Err("[rdma] needs `transport = \"rdma\"`".into()),
-            (Kind::Rdma, device) => Transport::Rdma(device.unwrap_or_default()),
+            (TransportKind::Tcp, None) => Transport::Tcp,
+            (TransportKind::Tcp, Some(_)) => {
+                return Err("[rdma] needs `transport = \"rdma\"`".into());
+            }
+            (TransportKind::Rdma, device) => Transport::Rdma(device.unwrap_or_default()),
         };
         let (name, servers, added) = (file.name, file.servers, file.added);
         let limits = file.limits.into_iter().map(|(pattern, limit)| match limit {
@@ -118,8 +120,16 @@ impl Pool {
             LimitInFile::Word(_) => (pattern, Limit::Unlimited),
         });
         let limits = limits.collect();
-        let pool =
-            Pool { name, key, old_key, transport, servers, added, limits, origin: Origin(None) };
+        let pool = Pool {
+            name,
+            key,
+            old_key,
+            transport,
+            servers,
+            added,
+            limits,
+            origin: LoadedFrom(None),
+        };
         pool.check().map_err(|error| error.to_string())?;
         Ok(pool)
     }
@@ -134,8 +144,8 @@ impl Pool {
     pub fn save(&self, path: impl AsRef<Path>) -> Result<()> {
         self.check()?;
         let (transport, rdma) = match self.transport.clone() {
-            Transport::Tcp => (Kind::Tcp, None),
-            Transport::Rdma(device) => (Kind::Rdma, Some(device)),
+            Transport::Tcp => (TransportKind::Tcp, None),
+            Transport::Rdma(device) => (TransportKind::Rdma, Some(device)),
         };
         let (name, key, servers) =
             (self.name.clone(), hex::encode(self.key.as_bytes()), self.servers.clone());

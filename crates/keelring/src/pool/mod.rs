@@ -46,12 +46,12 @@ pub struct Pool {
     /// The limits with which the pool is founded, by pattern. A running pool keeps its limits on its
     /// servers, so only a format of a wholly blank pool reads these.
     pub limits: BTreeMap<String, Limit>,
-    origin: Origin,
+    origin: LoadedFrom,
 }
 
 /// The file that a pool was read from, if any. Two pools that say the same are equal whatever this is.
 #[derive(Clone, Debug, Default)]
-struct Origin(Option<Arc<KeyFile>>);
+struct LoadedFrom(Option<Arc<KeyFile>>);
 
 #[derive(Debug)]
 struct KeyFile {
@@ -62,13 +62,13 @@ struct KeyFile {
     keyring: Keyring,
 }
 
-impl PartialEq for Origin {
-    fn eq(&self, _: &Origin) -> bool {
+impl PartialEq for LoadedFrom {
+    fn eq(&self, _: &LoadedFrom) -> bool {
         true
     }
 }
 
-impl Eq for Origin {}
+impl Eq for LoadedFrom {}
 
 /// How verbs travel.
 #[derive(Clone, Debug, PartialEq, Eq)]

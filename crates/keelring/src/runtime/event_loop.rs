@@ -67,17 +67,17 @@ pub(crate) fn server(
 /// This machine, for protocol code whose reports concern one server.
 pub(super) fn machine(server: usize, phase: u64, counters: Arc<ServerCounters>) -> Rc<dyn Runtime> {
     let random = RefCell::new(fastrand::Rng::with_seed(random()));
-    Rc::new(Machine { server, phase, random, counters })
+    Rc::new(RealMachine { server, phase, random, counters })
 }
 
-struct Machine {
+struct RealMachine {
     server: usize,
     phase: u64,
     random: RefCell<fastrand::Rng>,
     counters: Arc<ServerCounters>,
 }
 
-impl Runtime for Machine {
+impl Runtime for RealMachine {
     fn now(&self) -> Instant {
         clock::now()
     }

@@ -9,17 +9,17 @@ use keelring_verbs::{Key, Keyring, KeyringId};
 
 /// The key that a process has proved most recently. All of its sessions share this.
 #[derive(Clone, Debug)]
-pub struct Credential(Arc<Inner>);
+pub struct Credential(Arc<ProvedKey>);
 
 #[derive(Debug)]
-struct Inner {
+struct ProvedKey {
     key: Mutex<Key>,
     peer: IpAddr,
     /// The node's keys.
     accepted: Keyring,
 }
 
-impl Inner {
+impl ProvedKey {
     fn key(&self) -> Key {
         self.key.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
@@ -37,7 +37,7 @@ impl Credential {
 #[derive(Debug)]
 pub(crate) struct Credentials {
     accepted: Keyring,
-    by_keyring: HashMap<KeyringId, Weak<Inner>>,
+    by_keyring: HashMap<KeyringId, Weak<ProvedKey>>,
 }
 
 impl Credentials {
@@ -58,7 +58,7 @@ impl Credentials {
             self.by_keyring.retain(|_, credential| credential.strong_count() > 0);
         }
         let (key, accepted) = (Mutex::new(proof.key.clone()), self.accepted.clone());
-        let credential = Arc::new(Inner { key, peer, accepted });
+        let credential = Arc::new(ProvedKey { key, peer, accepted });
         self.by_keyring.insert(proof.keyring, Arc::downgrade(&credential));
         Credential(credential)
     }

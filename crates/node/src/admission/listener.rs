@@ -23,7 +23,7 @@ use tokio::task::{AbortHandle, spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 
 use crate::admission::credentials::Credentials;
-use crate::admission::pending::{Pending, Source};
+use crate::admission::pending::{HandshakeTable, Network};
 use crate::{Credential, Error, Region, retry_while};
 
 /// A whole fleet may connect at once. The kernel cuts this down to `net.core.somaxconn`.
@@ -80,8 +80,8 @@ impl Listener {
         let (sender, proven) = mpsc::unbounded_channel();
         let handshakes = Rc::new(Handshakes {
             keyring: keyring.clone(),
-            anonymous: RefCell::new(Pending::new(capacity)),
-            tagged: RefCell::new(Pending::new(capacity)),
+            anonymous: RefCell::new(HandshakeTable::new(capacity)),
+            tagged: RefCell::new(HandshakeTable::new(capacity)),
             known: RefCell::default(),
             proven: sender,
         });
@@ -141,11 +141,11 @@ impl Drop for Listener {
 struct Handshakes {
     keyring: Keyring,
     /// The handshakes whose first message has not come.
-    anonymous: RefCell<Pending<AbortHandle>>,
+    anonymous: RefCell<HandshakeTable<AbortHandle>>,
     /// The handshakes whose first message was made with a key.
-    tagged: RefCell<Pending<AbortHandle>>,
+    tagged: RefCell<HandshakeTable<AbortHandle>>,
     /// The sources from which somebody has proved a key.
-    known: RefCell<HashSet<Source>>,
+    known: RefCell<HashSet<Network>>,
     proven: mpsc::UnboundedSender<(TcpStream, SocketAddr, Proof)>,
 }
 
@@ -172,7 +172,7 @@ impl Handshakes {
     /// Adds a handshake to a table, and says whether another had to give way.
     fn enter(
         &self,
-        table: &RefCell<Pending<AbortHandle>>,
+        table: &RefCell<HandshakeTable<AbortHandle>>,
         peer: SocketAddr,
         serial: u64,
         task: AbortHandle,

@@ -6,11 +6,11 @@ use std::net::{IpAddr, Ipv6Addr};
 
 /// Where a connection comes from. One host may have a whole IPv6 /64, so that counts as one source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Source(IpAddr);
+pub(crate) struct Network(IpAddr);
 
-impl From<IpAddr> for Source {
+impl From<IpAddr> for Network {
     fn from(address: IpAddr) -> Self {
-        Source(match address.to_canonical() {
+        Network(match address.to_canonical() {
             IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
             address => address,
         })
@@ -19,7 +19,7 @@ impl From<IpAddr> for Source {
 
 /// The greatest rank gives way first: a source from which no client has ever come, then the source
 /// with the most entries, then the source with the oldest entry.
-type Rank = (bool, usize, Reverse<u64>, Source);
+type Rank = (bool, usize, Reverse<u64>, Network);
 
 #[derive(Debug)]
 struct Entries<T> {
@@ -29,13 +29,13 @@ struct Entries<T> {
 
 /// Entries are named by their source and by a serial number that rises with time.
 #[derive(Debug)]
-pub(crate) struct Pending<T> {
+pub(crate) struct HandshakeTable<T> {
     room: usize,
-    sources: HashMap<Source, Entries<T>>,
+    sources: HashMap<Network, Entries<T>>,
     ranks: BTreeSet<Rank>,
 }
 
-impl<T> Pending<T> {
+impl<T> HandshakeTable<T> {
     pub(crate) fn new(capacity: usize) -> Self {
         Self { room: capacity.max(1), sources: HashMap::new(), ranks: BTreeSet::new() }
     }
@@ -43,7 +43,7 @@ impl<T> Pending<T> {
     /// Adds an entry, and returns the one that had to give way, if the table was full.
     pub(crate) fn insert(
         &mut self,
-        source: Source,
+        source: Network,
         is_known: bool,
         serial: u64,
         entry: T,
@@ -58,13 +58,13 @@ impl<T> Pending<T> {
         evicted
     }
 
-    pub(crate) fn remove(&mut self, source: Source, serial: u64) -> Option<T> {
+    pub(crate) fn remove(&mut self, source: Network, serial: u64) -> Option<T> {
         let removed = self.change(source, |entries| entries.by_serial.remove(&serial));
         self.room += usize::from(removed.is_some());
         removed
     }
 
-    fn change<R>(&mut self, source: Source, change: impl FnOnce(&mut Entries<T>) -> R) -> R {
+    fn change<R>(&mut self, source: Network, change: impl FnOnce(&mut Entries<T>) -> R) -> R {
         let rank = |entries: &Entries<T>| {
             let oldest = *entries.by_serial.keys().next()?;
             Some((entries.is_unknown, entries.by_serial.len(), Reverse(oldest), source))
@@ -87,13 +87,13 @@ impl<T> Pending<T> {
 mod tests {
     use super::*;
 
-    fn source(text: &str) -> Source {
+    fn source(text: &str) -> Network {
         text.parse::<IpAddr>().unwrap().into()
     }
 
     #[test]
     fn a_flood_from_one_network_displaces_only_itself() {
-        let mut pending = Pending::new(4);
+        let mut pending = HandshakeTable::new(4);
         assert_eq!(pending.insert(source("10.0.0.1"), false, 0, "client"), None);
         for serial in 1..100 {
             let from = source(&format!("2001:db8::{serial}"));
@@ -106,7 +106,7 @@ mod tests {
 
     #[test]
     fn a_flood_from_many_addresses_displaces_no_known_client() {
-        let mut pending = Pending::new(4);
+        let mut pending = HandshakeTable::new(4);
         for serial in 0..3 {
             pending.insert(source("10.0.0.1"), true, serial, "client");
         }

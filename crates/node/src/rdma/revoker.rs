@@ -27,7 +27,7 @@ const QUARANTINED_MAX: usize = 8192;
 const NEARLY_DUE_NS: u64 = 100_000_000;
 
 /// A time on the node's clock, and a serial number that makes it unique.
-type Key = (u64, u64);
+type Due = (u64, u64);
 
 pub(super) struct Revoker {
     shared: Arc<RevokerCore>,
@@ -46,20 +46,20 @@ struct RevokerCore {
 struct Backlog {
     serial: u64,
     /// The queue pairs that no thread has taken yet, by when they must have been revoked.
-    waiting: BTreeMap<Key, QueuePair>,
+    waiting: BTreeMap<Due, QueuePair>,
     /// The keys of those that a client waits for, oldest first. Some may have been taken already.
-    awaited: VecDeque<Key>,
+    awaited: VecDeque<Due>,
     /// The waiting ones and the ones that are being revoked, each with who waits for it.
-    unrevoked: BTreeMap<Key, Option<oneshot::Sender<()>>>,
+    unrevoked: BTreeMap<Due, Option<oneshot::Sender<()>>>,
     /// Who is waiting until everything that is due by some time has been revoked.
-    watchers: BTreeMap<Key, oneshot::Sender<()>>,
+    watchers: BTreeMap<Due, oneshot::Sender<()>>,
     quarantined: VecDeque<(Instant, QueuePair)>,
     failure: Option<Error>,
     is_stopping: bool,
 }
 
 impl Backlog {
-    fn key(&mut self, time: u64) -> Key {
+    fn key(&mut self, time: u64) -> Due {
         self.serial += 1;
         (time, self.serial)
     }
@@ -68,7 +68,7 @@ impl Backlog {
         self.unrevoked.first_key_value().is_none_or(|((due, _), _)| *due > time)
     }
 
-    fn take_next(&mut self) -> Option<(Key, QueuePair)> {
+    fn take_next(&mut self) -> Option<(Due, QueuePair)> {
         let ((due, _), _) = self.waiting.first_key_value()?;
         if *due > now() + NEARLY_DUE_NS {
             while let Some(key) = self.awaited.pop_front() {
@@ -181,7 +181,7 @@ impl RevokerCore {
         }
     }
 
-    fn revoke_now(&self, key: Key, mut pair: QueuePair) {
+    fn revoke_now(&self, key: Due, mut pair: QueuePair) {
         let outcome = pair.revoke();
         let mut state = self.lock();
         state.quarantined.push_back((Instant::now(), pair));

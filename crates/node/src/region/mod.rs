@@ -15,7 +15,7 @@ use memmap2::MmapRaw;
 use self::huge_pages::{HUGE_PAGE_LEN, size_and_label};
 use self::identity::{IdentityFile, LABEL_LEN, REGION_LEN};
 use self::space::Space;
-use crate::{Contents, Error, NoSpace};
+use crate::{Error, NoSpace, RangeUse};
 
 const LEN_MAX: u64 = 64 << 40;
 
@@ -146,7 +146,7 @@ impl Region {
     ///
     /// Fails if the file system is full. Metadata can still draw on some space that was
     /// put by, so that clients keep their leases and can return pages.
-    pub fn allocate(&self, address: u64, len: usize, contents: Contents) -> Result<(), NoSpace> {
+    pub fn allocate(&self, address: u64, len: usize, contents: RangeUse) -> Result<(), NoSpace> {
         let start = (LABEL_LEN + address) as usize;
         self.space.allocate(&self.map, start..start + len, contents)
     }
@@ -165,7 +165,7 @@ impl Region {
     /// On a tmpfs, even reading a page that was never written takes memory. A page for which
     /// there is none was never written, and so reads as zeros.
     pub(crate) fn read(&self, mut address: u64, mut into: &mut [u8]) {
-        if self.allocate(address, into.len(), Contents::Pages).is_ok() {
+        if self.allocate(address, into.len(), RangeUse::Pages).is_ok() {
             return self.read_allocated(address, into);
         }
         let page_len = self.space.page_len();
@@ -173,7 +173,7 @@ impl Region {
             let part;
             (part, into) =
                 into.split_at_mut(into.len().min(page_len - address as usize % page_len));
-            match self.allocate(address, part.len(), Contents::Pages) {
+            match self.allocate(address, part.len(), RangeUse::Pages) {
                 Ok(()) => self.read_allocated(address, part),
                 Err(NoSpace) => part.fill(0),
             }
@@ -191,13 +191,13 @@ impl Region {
     ) {
         static ZEROS: [u8; 4096] = [0; _];
         let inside = |address: u64| self.as_ptr().wrapping_add(address as usize).cast_const();
-        if self.allocate(address, len, Contents::Pages).is_ok() {
+        if self.allocate(address, len, RangeUse::Pages).is_ok() {
             return each(inside(address), len);
         }
         let end = address + len as u64;
         while address < end {
             let len = ((end - address) as usize).min(ZEROS.len() - address as usize % ZEROS.len());
-            let has_memory = self.allocate(address, len, Contents::Pages).is_ok();
+            let has_memory = self.allocate(address, len, RangeUse::Pages).is_ok();
             each(if has_memory { inside(address) } else { ZEROS.as_ptr() }, len);
             address += len as u64;
         }

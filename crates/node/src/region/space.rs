@@ -28,7 +28,7 @@ pub struct NoSpace;
 
 /// What a range of the region holds, as the kind of connection that writes it shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Contents {
+pub enum RangeUse {
     /// The allocator's state, which a session writes.
     Metadata,
     /// The contents of pages, which a channel writes.
@@ -80,7 +80,7 @@ impl Space {
         &self,
         map: &MmapRaw,
         bytes: Range<usize>,
-        contents: Contents,
+        contents: RangeUse,
     ) -> Result<(), NoSpace> {
         let pages = bytes.start >> self.page_shift..bytes.end.div_ceil(self.page_len());
         let bitmap = words(&self.allocated);
@@ -123,14 +123,14 @@ impl Space {
         &self,
         map: &MmapRaw,
         bytes: Range<usize>,
-        contents: Contents,
+        contents: RangeUse,
     ) -> Result<(), NoSpace> {
         let shared = self.ballast.read().unwrap_or_else(PoisonError::into_inner);
         if self.populate(map, &bytes).is_ok() {
             return Ok(());
         }
         drop(shared);
-        if contents == Contents::Metadata
+        if contents == RangeUse::Metadata
             && let Some(ballast) = &*self.ballast.write().unwrap_or_else(PoisonError::into_inner)
         {
             // Part of the range may have memory already. We free a page at a time, because the

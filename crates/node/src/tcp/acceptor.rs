@@ -13,11 +13,11 @@ use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, ServerHello};
 use rustix::process::{Resource, getrlimit};
 use tokio::task::spawn_local;
 
-use crate::tcp::barrier::{ExecutionBarrier, Session};
-use crate::tcp::channel::Channel;
-use crate::tcp::connection::Connection;
+use crate::tcp::barrier::{AdmittedSession, ExecutionBarrier};
+use crate::tcp::channel::ChannelSocket;
+use crate::tcp::connection::SessionSocket;
 use crate::tcp::lag::LagMonitor;
-use crate::tcp::machine::Machine;
+use crate::tcp::machine::EmulatedServer;
 use crate::tcp::nic::EmulatedNic;
 use crate::tcp::peer::Peer;
 use crate::tcp::worker::Worker;
@@ -27,7 +27,7 @@ use crate::{Admitted, Config, Error, Listener, Origin, Region};
 pub(crate) struct Acceptor {
     pub(crate) listener: Listener,
     pub(crate) origin: Origin,
-    machine: Arc<Machine>,
+    machine: Arc<EmulatedServer>,
     /// A third each serves sessions, small transfers and bulk transfers. So a renewal or a refill
     /// never waits behind page data, nor a small read behind a large one.
     workers: Vec<Worker>,
@@ -35,7 +35,7 @@ pub(crate) struct Acceptor {
     admitted: [usize; 3],
     /// Each open channel has a clone of this.
     channel_count: Arc<()>,
-    session_table: SessionTable<Arc<Session>>,
+    session_table: SessionTable<Arc<AdmittedSession>>,
     pruned_at: Instant,
     server_hello: ServerHello,
     started: Instant,
@@ -51,7 +51,7 @@ impl Acceptor {
         let nic = EmulatedNic::new(config.latency, config.atomics_per_s);
         let barrier = ExecutionBarrier::new(3 * ordinary);
         let lag = LagMonitor::new(ordinary + 1, now());
-        let machine = Arc::new(Machine { region, nic, barrier, lag });
+        let machine = Arc::new(EmulatedServer { region, nic, barrier, lag });
         let workers =
             (0..3 * ordinary).map(|index| Worker::start(index, index < ordinary, machine.clone()));
         let workers = workers.collect::<io::Result<_>>()?;
@@ -107,12 +107,13 @@ impl Acceptor {
         let server_hello = ServerHello { uptime: self.started.elapsed(), ..self.server_hello };
         handshake::answer(&mut stream, Verdict::Welcome(server_hello, token)).await?;
         let socket = stream.into_std()?;
-        let channel =
-            |socket, session| Box::new(Channel::new(socket, session, self.channel_count.clone()));
+        let channel = |socket, session| {
+            Box::new(ChannelSocket::new(socket, session, self.channel_count.clone()))
+        };
         let (kind, peer): (_, Box<dyn Peer>) = match hello.purpose {
             Purpose::TcpSmallChannel => (1, channel(socket, session)),
             Purpose::TcpBulkChannel => (2, channel(socket, session)),
-            _ => (0, Box::new(Connection::new(socket, session, credential))),
+            _ => (0, Box::new(SessionSocket::new(socket, session, credential))),
         };
         self.admitted[kind] += 1;
         let each = self.workers_each();
@@ -127,16 +128,18 @@ impl Acceptor {
 
     /// Channels get at most half of the node's files, so that sessions always fit. Beyond a quarter,
     /// a session gets no more than two, so that every client can still transfer.
-    fn has_room_for_channel(&self, session: &Arc<Session>) -> bool {
+    fn has_room_for_channel(&self, session: &Arc<AdmittedSession>) -> bool {
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         // The session table and the session's own connection have the other two references.
         let share = if Arc::strong_count(session) < 2 + 2 { files / 2 } else { files / 4 };
         Arc::strong_count(&self.channel_count) as u64 <= share
     }
 
-    fn begin(&mut self, hello: Hello, token: KeepAliveToken) -> Option<Arc<Session>> {
-        let session =
-            Arc::new(Session::new(SessionDeadline::new(token, self.server_hello.keep_alive)));
+    fn begin(&mut self, hello: Hello, token: KeepAliveToken) -> Option<Arc<AdmittedSession>> {
+        let session = Arc::new(AdmittedSession::new(SessionDeadline::new(
+            token,
+            self.server_hello.keep_alive,
+        )));
         for replaced in self.session_table.admit(hello.session, session.clone())? {
             replaced.end();
         }
@@ -146,7 +149,7 @@ impl Acceptor {
 
 /// Shows the lag monitor how far behind the listener is. This task queues with the handshakes.
 /// A listener that cannot accept is behind too.
-async fn keep_checking_in(machine: Arc<Machine>, thread: usize, refusals: Rc<Cell<bool>>) {
+async fn keep_checking_in(machine: Arc<EmulatedServer>, thread: usize, refusals: Rc<Cell<bool>>) {
     loop {
         let time = now();
         if refusals.take() {

@@ -18,14 +18,14 @@ use keelring_verbs::tcp::channel_wire::ChannelId;
 const IDLE: u64 = u64::MAX;
 
 /// A session, as its connection, its channels and the listener share it.
-pub(crate) struct Session {
+pub(crate) struct AdmittedSession {
     pub(crate) session_deadline: SessionDeadline,
     executing: RwLock<()>,
     /// For each slot of the client's, the id up to which its channels are revoked.
     revoked: [AtomicU64; CHANNELS_MAX],
 }
 
-impl Session {
+impl AdmittedSession {
     pub(crate) fn new(session_deadline: SessionDeadline) -> Self {
         Self {
             session_deadline,
@@ -67,7 +67,7 @@ impl ExecutionBarrier {
     pub(crate) fn pass<T>(
         &self,
         worker: usize,
-        session: &Session,
+        session: &AdmittedSession,
         work: impl FnOnce() -> T,
     ) -> Option<T> {
         let _executing = session.executing.read();
@@ -106,15 +106,15 @@ mod tests {
 
     use super::*;
 
-    fn session() -> Session {
-        Session::new(SessionDeadline::new(KeepAliveToken(now()), true))
+    fn session() -> AdmittedSession {
+        AdmittedSession::new(SessionDeadline::new(KeepAliveToken(now()), true))
     }
 
     /// Stalls a work list in mid-flight, and checks that `wait` does not return before the work
     /// list does.
     fn outlasts_a_stalled_work_list(
         stall: Duration,
-        wait: impl FnOnce(&ExecutionBarrier, &Session),
+        wait: impl FnOnce(&ExecutionBarrier, &AdmittedSession),
     ) {
         let (barrier, stalled, landed) =
             (ExecutionBarrier::new(2), session(), AtomicBool::new(false));

@@ -10,20 +10,20 @@ use std::sync::Arc;
 
 use keelring_verbs::channel::Direction;
 use keelring_verbs::keep_alive::now;
-use keelring_verbs::tcp::Fault;
-use keelring_verbs::tcp::channel_wire::{self, ChannelId, HEAD_LEN_MIN, Head, REPLY_LEN};
+use keelring_verbs::tcp::WireFault;
+use keelring_verbs::tcp::channel_wire::{self, ChannelHead, ChannelId, HEAD_LEN_MIN, REPLY_LEN};
 use keelring_verbs::tcp::vectored::IoVectors;
 
-use crate::Contents;
-use crate::tcp::barrier::Session;
-use crate::tcp::machine::Machine;
+use crate::RangeUse;
+use crate::tcp::barrier::AdmittedSession;
+use crate::tcp::machine::EmulatedServer;
 use crate::tcp::peer::{Close, Peer, SPIN_NS_MAX, Turn};
 
 /// What a channel is doing with its current request.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     /// The channel is receiving the head of a request.
-    Head,
+    ChannelHead,
     /// The channel is receiving a WRITE's bytes into the region.
     Storing,
     /// The channel is throwing away so many more bytes of a WRITE that it refuses.
@@ -34,9 +34,9 @@ enum Phase {
     Replying,
 }
 
-pub(crate) struct Channel {
+pub(crate) struct ChannelSocket {
     socket: TcpStream,
-    session: Arc<Session>,
+    session: Arc<AdmittedSession>,
     phase: Phase,
     /// The memory that the current phase fills or sends.
     vectors: IoVectors,
@@ -50,10 +50,10 @@ pub(crate) struct Channel {
     _counted: Arc<()>,
 }
 
-impl Channel {
-    pub(crate) fn new(socket: TcpStream, session: Arc<Session>, counted: Arc<()>) -> Self {
+impl ChannelSocket {
+    pub(crate) fn new(socket: TcpStream, session: Arc<AdmittedSession>, counted: Arc<()>) -> Self {
         let (vectors, head, reply) = Default::default();
-        let (phase, id) = (Phase::Head, ChannelId(0));
+        let (phase, id) = (Phase::ChannelHead, ChannelId(0));
         let mut channel = Self {
             socket,
             session,
@@ -71,7 +71,7 @@ impl Channel {
     }
 
     fn expect_head(&mut self) {
-        self.phase = Phase::Head;
+        self.phase = Phase::ChannelHead;
         self.head.resize(HEAD_LEN_MIN, 0);
         self.vectors.clear();
         self.vectors.push(self.head.as_mut_ptr(), HEAD_LEN_MIN);
@@ -82,7 +82,7 @@ impl Channel {
     fn serve(&mut self, turn: &mut Turn<'_>) -> Result<(), Close> {
         loop {
             let goes_on = match self.phase {
-                Phase::Head => self.receive_head(turn.machine)?,
+                Phase::ChannelHead => self.receive_head(turn.machine)?,
                 Phase::Storing => self.store(turn)?,
                 Phase::Discarding(left) => self.discard(left, turn.scratch)?,
                 Phase::Waiting => self.wait(),
@@ -94,20 +94,21 @@ impl Channel {
         }
     }
 
-    fn receive_head(&mut self, machine: &Machine) -> Result<bool, Close> {
+    fn receive_head(&mut self, machine: &EmulatedServer) -> Result<bool, Close> {
         // SAFETY: the vectors point into `head`.
         unsafe { self.vectors.receive(self.socket.as_fd()) }?;
         if !self.vectors.is_done() {
             return Ok(false);
         }
-        let (had, len) = (self.head.len(), Head::len_of(self.head.first_chunk().expect("sized"))?);
+        let (had, len) =
+            (self.head.len(), ChannelHead::len_of(self.head.first_chunk().expect("sized"))?);
         self.vectors.clear();
         if len > had {
             self.head.resize(len, 0);
             self.vectors.push(self.head[had..].as_mut_ptr(), len - had);
             return Ok(true);
         }
-        let head = Head::parse(&self.head, machine.region.len())?;
+        let head = ChannelHead::parse(&self.head, machine.region.len())?;
         let Some(direction) = head.direction else {
             self.session.revoke(head.channel);
             self.expect_head();
@@ -121,11 +122,11 @@ impl Channel {
         Ok(true)
     }
 
-    fn begin_write(&mut self, machine: &Machine) {
+    fn begin_write(&mut self, machine: &EmulatedServer) {
         let (region, head) = (&machine.region, parsed(&self.head));
         if head
             .extents()
-            .any(|(address, len)| region.allocate(address, len, Contents::Pages).is_err())
+            .any(|(address, len)| region.allocate(address, len, RangeUse::Pages).is_err())
         {
             self.phase = Phase::Discarding(self.len);
             return;
@@ -155,13 +156,13 @@ impl Channel {
         // SAFETY: the vectors point into `scratch`.
         let moved = unsafe { self.vectors.receive(self.socket.as_fd()) }?;
         match left - self.vectors.moved() {
-            0 => self.begin_reply(Err(Fault::NoSpace)),
+            0 => self.begin_reply(Err(WireFault::NoSpace)),
             left => self.phase = Phase::Discarding(left),
         }
         Ok(moved)
     }
 
-    fn begin_read(&mut self, machine: &Machine) {
+    fn begin_read(&mut self, machine: &EmulatedServer) {
         self.begin_reply(Ok(self.len));
         let (region, head) = (&machine.region, parsed(&self.head));
         if reads_words(&head) {
@@ -176,7 +177,7 @@ impl Channel {
         region.prefetch(head.extents().map(|(address, _)| address));
     }
 
-    fn begin_reply(&mut self, outcome: Result<usize, Fault>) {
+    fn begin_reply(&mut self, outcome: Result<usize, WireFault>) {
         self.phase = Phase::Waiting;
         self.reply.clear();
         self.reply.extend(channel_wire::reply_header(outcome));
@@ -206,7 +207,7 @@ impl Channel {
                         .read(address, rest.split_off_mut(..len).expect("it has room"));
                 }
             };
-            turn.machine.barrier.pass(turn.worker, &self.session, load).ok_or(Fault::Dead)?;
+            turn.machine.barrier.pass(turn.worker, &self.session, load).ok_or(WireFault::Dead)?;
         }
         // SAFETY: the vectors point into `reply` and into the region, which outlives the worker.
         self.execute(turn, |vectors, socket| unsafe { vectors.send(socket.as_fd()) })??;
@@ -222,28 +223,28 @@ impl Channel {
         &mut self,
         turn: &Turn<'_>,
         call: impl FnOnce(&mut IoVectors, &TcpStream) -> io::Result<bool>,
-    ) -> Result<io::Result<bool>, Fault> {
+    ) -> Result<io::Result<bool>, WireFault> {
         let (session, id) = (&*self.session, self.id);
         let work = || (!session.is_revoked(id)).then(|| call(&mut self.vectors, &self.socket));
-        turn.machine.barrier.pass(turn.worker, session, work).flatten().ok_or(Fault::Dead)
+        turn.machine.barrier.pass(turn.worker, session, work).flatten().ok_or(WireFault::Dead)
     }
 }
 
-fn reads_words(head: &Head<'_>) -> bool {
+fn reads_words(head: &ChannelHead<'_>) -> bool {
     head.direction == Some(Direction::Read) && head.extents().all(|(_, len)| len == 8)
 }
 
-fn parsed(head: &[u8]) -> Head<'_> {
-    Head::parse(head, u64::MAX).expect("it was checked when it came")
+fn parsed(head: &[u8]) -> ChannelHead<'_> {
+    ChannelHead::parse(head, u64::MAX).expect("it was checked when it came")
 }
 
-impl Peer for Channel {
+impl Peer for ChannelSocket {
     fn socket(&self) -> &TcpStream {
         &self.socket
     }
 
     fn wants_to_read(&self) -> bool {
-        matches!(self.phase, Phase::Head | Phase::Storing | Phase::Discarding(_))
+        matches!(self.phase, Phase::ChannelHead | Phase::Storing | Phase::Discarding(_))
     }
 
     fn wants_to_write(&self) -> bool {
@@ -263,7 +264,11 @@ impl Peer for Channel {
     }
 
     fn sweep(&mut self, now: u64) -> Result<(), Close> {
-        if self.session.session_deadline.is_dead(now) { Err(Fault::Dead.into()) } else { Ok(()) }
+        if self.session.session_deadline.is_dead(now) {
+            Err(WireFault::Dead.into())
+        } else {
+            Ok(())
+        }
     }
 
     /// A channel ends alone, and its session goes on.

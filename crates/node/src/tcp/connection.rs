@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use keelring_verbs::KeepAliveToken;
 use keelring_verbs::keep_alive::now;
-use keelring_verbs::tcp::Fault;
+use keelring_verbs::tcp::WireFault;
 use keelring_verbs::tcp::wire::{self, ReplyHeader, Request};
 
 use crate::Credential;
-use crate::tcp::barrier::Session;
+use crate::tcp::barrier::AdmittedSession;
 use crate::tcp::execute::{Reads, allocate, execute};
 use crate::tcp::peer::{Close, Peer, Turn};
 
@@ -25,21 +25,25 @@ const WAITING_BYTES_MAX: usize = 256 << 10;
 /// A drained buffer keeps at most this much memory beyond the worker's next sweep.
 const IDLE_BYTES_MAX: usize = 4 << 10;
 
-pub(crate) struct Connection {
+pub(crate) struct SessionSocket {
     socket: TcpStream,
-    session: Arc<Session>,
+    session: Arc<AdmittedSession>,
     credential: Credential,
     /// The whole requests that are waiting, then the start of the next.
-    inbound: Buffer,
+    inbound: SocketBuffer,
     /// When each waiting request is due.
     waiting: VecDeque<u64>,
     waiting_len: usize,
-    outbound: Buffer,
+    outbound: SocketBuffer,
     executed: u64,
 }
 
-impl Connection {
-    pub(crate) fn new(socket: TcpStream, session: Arc<Session>, credential: Credential) -> Self {
+impl SessionSocket {
+    pub(crate) fn new(
+        socket: TcpStream,
+        session: Arc<AdmittedSession>,
+        credential: Credential,
+    ) -> Self {
         let (inbound, waiting, outbound) = Default::default();
         Self {
             socket,
@@ -54,7 +58,7 @@ impl Connection {
     }
 }
 
-impl Peer for Connection {
+impl Peer for SessionSocket {
     fn socket(&self) -> &TcpStream {
         &self.socket
     }
@@ -98,7 +102,7 @@ impl Peer for Connection {
             if let Some(channel) = request.revoke {
                 self.session.revoke(channel);
             }
-            allocate(&request, &machine.region).map_err(|_| Fault::NoSpace)?;
+            allocate(&request, &machine.region).map_err(|_| WireFault::NoSpace)?;
             let replies = self.outbound.append();
             self.executed += 1;
             let reads = Reads::of_request(self.executed);
@@ -111,7 +115,7 @@ impl Peer for Connection {
                 replies.extend(header.encode());
                 execute(&request, reads, &machine.region, replies);
             };
-            machine.barrier.pass(worker, &self.session, reply).ok_or(Fault::Dead)?;
+            machine.barrier.pass(worker, &self.session, reply).ok_or(WireFault::Dead)?;
             let len = request.wire_len();
             self.inbound.consume(len);
             self.waiting_len -= len;
@@ -132,7 +136,7 @@ impl Peer for Connection {
         self.inbound.shrink();
         self.outbound.shrink();
         let is_over = self.session.session_deadline.is_dead(now) || self.credential.is_revoked();
-        if is_over { Err(Fault::Dead.into()) } else { Ok(()) }
+        if is_over { Err(WireFault::Dead.into()) } else { Ok(()) }
     }
 
     /// Ends the session, and so its channels.
@@ -158,12 +162,12 @@ fn transferred(result: io::Result<usize>) -> Result<Option<usize>, Close> {
 
 /// Bytes that are appended at one end and consumed at the other.
 #[derive(Default)]
-struct Buffer {
+struct SocketBuffer {
     bytes: Vec<u8>,
     consumed: usize,
 }
 
-impl Buffer {
+impl SocketBuffer {
     fn pending(&self) -> &[u8] {
         &self.bytes[self.consumed..]
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use keelring_verbs::tcp::wire::Request;
 use keelring_verbs::{Op, Verb};
 
-use crate::{Contents, NoSpace, Region};
+use crate::{NoSpace, RangeUse, Region};
 
 /// When a request's READs look at the memory.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,8 +28,8 @@ impl Reads {
 pub(crate) fn allocate(request: &Request<'_>, region: &Region) -> Result<(), NoSpace> {
     request.verbs().try_for_each(|Verb { address, op, .. }| match op {
         Op::Read { .. } => Ok(()),
-        Op::Write { len } => region.allocate(address, len as usize, Contents::Metadata),
-        Op::Cas { .. } | Op::Faa { .. } => region.allocate(address, 8, Contents::Metadata),
+        Op::Write { len } => region.allocate(address, len as usize, RangeUse::Metadata),
+        Op::Cas { .. } | Op::Faa { .. } => region.allocate(address, 8, RangeUse::Metadata),
     })
 }
 

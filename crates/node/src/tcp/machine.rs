@@ -6,7 +6,7 @@ use crate::tcp::lag::LagMonitor;
 use crate::tcp::nic::EmulatedNic;
 
 /// What all workers share.
-pub(crate) struct Machine {
+pub(crate) struct EmulatedServer {
     pub(crate) region: Region,
     pub(crate) nic: EmulatedNic,
     pub(crate) barrier: ExecutionBarrier,

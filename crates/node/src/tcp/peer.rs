@@ -3,9 +3,9 @@
 use std::io;
 use std::net::TcpStream;
 
-use keelring_verbs::tcp::Fault;
+use keelring_verbs::tcp::WireFault;
 
-use crate::tcp::machine::Machine;
+use crate::tcp::machine::EmulatedServer;
 
 /// Sleeping and waking costs more than a wait this short, and would overshoot it.
 pub(crate) const SPIN_NS_MAX: u64 = 10_000;
@@ -35,7 +35,7 @@ pub(crate) trait Peer: Send {
 
 /// What a worker lends to the connection whose turn it is.
 pub(crate) struct Turn<'a> {
-    pub machine: &'a Machine,
+    pub machine: &'a EmulatedServer,
     /// The worker's place in the execution barrier.
     pub worker: usize,
     pub scratch: &'a mut [u8],
@@ -46,20 +46,21 @@ pub(crate) enum Close {
     /// The client hung up, or the socket broke.
     Gone,
     /// We refuse to go on.
-    Refused(Fault),
+    Refused(WireFault),
 }
 
 impl Close {
     pub fn log(&self, socket: &TcpStream) {
         if let (Close::Refused(fault), Ok(peer)) = (self, socket.peer_addr()) {
-            let level = if *fault == Fault::Dead { log::Level::Debug } else { log::Level::Warn };
+            let level =
+                if *fault == WireFault::Dead { log::Level::Debug } else { log::Level::Warn };
             log::log!(level, "refused {fault} from {peer}");
         }
     }
 }
 
-impl From<Fault> for Close {
-    fn from(fault: Fault) -> Self {
+impl From<WireFault> for Close {
+    fn from(fault: WireFault) -> Self {
         Self::Refused(fault)
     }
 }

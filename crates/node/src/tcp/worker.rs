@@ -20,7 +20,7 @@ use rustix::time::{
 use slab::Slab;
 
 use crate::tcp::connection::TURN_BYTES;
-use crate::tcp::machine::Machine;
+use crate::tcp::machine::EmulatedServer;
 use crate::tcp::peer::{Close, Peer, SPIN_NS_MAX, Turn};
 
 const SWEEP_NS: u64 = 1_000_000_000;
@@ -44,7 +44,7 @@ impl Worker {
     pub(crate) fn start(
         index: usize,
         serves_sessions: bool,
-        machine: Arc<Machine>,
+        machine: Arc<EmulatedServer>,
     ) -> io::Result<Self> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         let wake_up = Arc::new(eventfd(0, EventfdFlags::CLOEXEC)?);
@@ -98,7 +98,7 @@ struct Watched {
 
 struct Loop {
     index: usize,
-    machine: Arc<Machine>,
+    machine: Arc<EmulatedServer>,
     epoll: OwnedFd,
     timer: OwnedFd,
     /// When the timer fires.

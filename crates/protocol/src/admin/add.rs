@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::format::{Format, Survey};
+use super::format::{Format, RegionSurvey};
 use super::operator::{ChangeError, Operator, PoolSettings};
 use crate::base::timing::TICK;
 use crate::layout::{Header, ServerState};
@@ -18,7 +18,7 @@ impl Operator<'_> {
     pub async fn check_format(&self, server: usize, format: &Format) -> Result<(), ChangeError> {
         let known = self.read().await;
         let node = self.node_to_format(&known, server, format)?;
-        let check = async { Survey::of(&node).await?.check(&node, format).await };
+        let check = async { RegionSurvey::of(&node).await?.check(&node, format).await };
         check.await.map(drop).map_err(|fault| known.blame(server, fault))
     }
 
@@ -44,7 +44,7 @@ impl Operator<'_> {
         }
         let revision = known.settings.next_revision(self.clock);
         let formatting = async {
-            let survey = Survey::of(&node).await?;
+            let survey = RegionSurvey::of(&node).await?;
             let header = survey.format(&node, format, &known.settings, revision, true).await?;
             Ok((header, survey.hello()))
         };
@@ -155,7 +155,7 @@ impl Operator<'_> {
         let free = free.ok_or_else(|| ChangeError::Refused(full()))?;
         let blame = |server, fault| ChangeError::Server { server, address: address.into(), fault };
         let node = (self.dial)(free, address);
-        let survey = Survey::of(&node).await.map_err(|fault| blame(free, fault))?;
+        let survey = RegionSurvey::of(&node).await.map_err(|fault| blame(free, fault))?;
         let former = survey.header.as_ref().ok().filter(|header| header.pool == node.pool);
         let former = former.map(|header| header.server as usize);
         let server = former.filter(is_free).unwrap_or(free);
@@ -189,7 +189,7 @@ impl Operator<'_> {
     async fn prepare_node(
         &self,
         known: &PoolSettings,
-        survey: &Survey,
+        survey: &RegionSurvey,
         (former, server): (Option<usize>, usize),
         address: &str,
         format: &Format,

@@ -1,6 +1,6 @@
 //! Formatting a server. Afterwards every page is free, and lies in the ring in a full batch.
 //!
-//! A formatter first takes a [`Survey`] of the region. Its claim is a CAS from the format word that
+//! A formatter first takes a [`RegionSurvey`] of the region. Its claim is a CAS from the format word that
 //! the survey saw, so a format replaces only the very state that it was decided on.
 
 use std::rc::Rc;
@@ -32,23 +32,27 @@ pub struct Format {
 /// Formats a server with no settings at all, as a simulation does before it starts.
 /// [`Operator::format`](super::Operator::format) formats a server of a pool.
 pub async fn format_alone(server: &Server, format: &Format) -> Result<(), Fault> {
-    let survey = Survey::of(server).await?;
+    let survey = RegionSurvey::of(server).await?;
     survey.format(server, format, &Settings::default(), Revision::default(), true).await.map(drop)
 }
 
 /// A session with a node, and what the node's region held when the session began.
-pub(super) struct Survey {
+pub(super) struct RegionSurvey {
     session: Rc<dyn Session>,
     pub header: Result<Header, Unusable>,
     pub word: FormatWord,
 }
 
-impl Survey {
+impl RegionSurvey {
     /// Fails with [`Unusable::Contested`] if a format changes the region under the READ.
-    pub async fn of(server: &Server) -> Result<Survey, Fault> {
+    pub async fn of(server: &Server) -> Result<RegionSurvey, Fault> {
         let session = server.fabric.connect().await?;
         if session.server_hello().region_len < FORMAT_WORD + 8 {
-            return Ok(Survey { session, header: Err(Unusable::Blank), word: FormatWord::BLANK });
+            return Ok(RegionSurvey {
+                session,
+                header: Err(Unusable::Blank),
+                word: FormatWord::BLANK,
+            });
         }
         let mut work = WorkList::labelled("format");
         let before = work.read_word(FORMAT_WORD);
@@ -61,7 +65,7 @@ impl Survey {
         if replies.word(after) != word.0 {
             return Err(Unusable::Contested.into());
         }
-        Ok(Survey { session, header: decode_header(replies.bytes(header), word), word })
+        Ok(RegionSurvey { session, header: decode_header(replies.bytes(header), word), word })
     }
 
     pub fn hello(&self) -> ServerHello {

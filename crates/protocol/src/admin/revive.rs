@@ -4,7 +4,7 @@
 //! the right memory still holds clients' pages. A warden therefore formats a server only if the
 //! memory of its latest format is certainly gone, and the server is certainly still in the pool.
 
-use super::format::{Format, Survey};
+use super::format::{Format, RegionSurvey};
 use super::operator::{Operator, PoolSettings};
 use crate::base::timing::{MISPLACED_LEASES, with_drift};
 use crate::layout::Header;
@@ -70,11 +70,11 @@ impl Operator<'_> {
     pub async fn revive(&self, server: usize, address: &str) -> Result<Revival, Fault> {
         let node = (self.dial)(server, address);
         // A warden that died in mid-format has left a claim on a region that was blank.
-        let is_blank = |survey: &Survey| match survey.open(&node) {
+        let is_blank = |survey: &RegionSurvey| match survey.open(&node) {
             Err(Unusable::Unfinished) => survey.word.is_claim(),
             outcome => matches!(outcome, Err(Unusable::Blank)),
         };
-        let first = Survey::of(&node).await?;
+        let first = RegionSurvey::of(&node).await?;
         if !is_blank(&first) {
             return Ok(Revival::NotBlank);
         }
@@ -96,7 +96,7 @@ impl Operator<'_> {
         }
 
         // The first session may have lapsed while a silent server was asked.
-        let survey = Survey::of(&node).await?;
+        let survey = RegionSurvey::of(&node).await?;
         if survey.hello().incarnation != hello.incarnation || !is_blank(&survey) {
             return Err(Unusable::Contested.into());
         }

@@ -1,6 +1,6 @@
 //! A slot's body: a checksum, a count, and that many page ids.
 
-use super::{Layout, Reader, Stamp, checksum, put_ids};
+use super::{ByteReader, Layout, Stamp, checksum, put_ids};
 
 pub(super) fn len(batch: u32) -> usize {
     (8 + 4 * batch as usize).next_multiple_of(8)
@@ -26,7 +26,7 @@ impl Layout {
 
     /// The ids in a body, or `None` if the body was not written whole for this slot and stamp.
     pub fn decode_body(&self, slot: u32, stamp: Stamp, body: &[u8]) -> Option<Vec<u32>> {
-        let mut reader = Reader(body);
+        let mut reader = ByteReader(body);
         let sum = reader.u32()?;
         let count = reader.u32().filter(|count| (1..=self.geometry.batch).contains(count))?;
         let ids = reader.ids(count, self.geometry.pages)?;

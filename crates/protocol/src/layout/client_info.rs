@@ -4,7 +4,7 @@
 //! It relies on the seat's [`HolderWord`], which only a CAS changes.
 
 use super::codec::put_name;
-use super::{NAME_LEN_MAX, Reader};
+use super::{ByteReader, NAME_LEN_MAX};
 
 /// Names one client process for as long as it runs. It is drawn at random.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -78,7 +78,7 @@ impl ClientInfo {
 
     /// Reads a client info, if there are enough bytes.
     pub fn decode(bytes: &[u8]) -> Option<ClientInfo> {
-        let mut reader = Reader(bytes);
+        let mut reader = ByteReader(bytes);
         Some(ClientInfo {
             held: reader.u64()?,
             took: reader.u64()?,

@@ -1,9 +1,9 @@
 //! Little-endian fields, read without trusting the bytes.
 
 /// A cursor over remote bytes. Each read gives `None` if the bytes run out.
-pub(crate) struct Reader<'a>(pub &'a [u8]);
+pub(crate) struct ByteReader<'a>(pub &'a [u8]);
 
-impl<'a> Reader<'a> {
+impl<'a> ByteReader<'a> {
     pub fn bytes(&mut self, len: usize) -> Option<&'a [u8]> {
         self.0.split_off(..len)
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::codec::put_name;
-use super::{Layout, NAME_LEN_MAX, Reader, checksum};
+use super::{ByteReader, Layout, NAME_LEN_MAX, checksum};
 
 /// The bytes of an entry's two words.
 pub(super) const WORDS_LEN: usize = 16;
@@ -156,7 +156,7 @@ impl Layout {
 
     /// A group's name, or `None` if these bytes were not written whole for that group.
     pub(crate) fn decode_group_name(&self, id: EntryId, bytes: &[u8]) -> Option<String> {
-        let name = Reader(bytes.get(8..)?).name(NAME_LEN_MAX)?;
+        let name = ByteReader(bytes.get(8..)?).name(NAME_LEN_MAX)?;
         (self.encode_group_name(id, &name) == bytes).then_some(name)
     }
 }

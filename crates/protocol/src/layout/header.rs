@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::codec::put_name;
-use super::{Geometry, Reader, checksum, put_ids};
+use super::{ByteReader, Geometry, checksum, put_ids};
 use crate::Unusable;
 
 /// The header's size. The format word follows it.
@@ -51,7 +51,7 @@ impl Header {
 
     /// Reads a header, whatever its format word says.
     pub fn decode(bytes: &[u8]) -> Result<Header, Unusable> {
-        let mut reader = Reader(bytes);
+        let mut reader = ByteReader(bytes);
         match (reader.u64(), reader.u32()) {
             _ if bytes.iter().all(|&byte| byte == 0) => Err(Unusable::Blank),
             (Some(MAGIC), Some(VERSION)) => Self::decode_fields(reader)
@@ -62,7 +62,7 @@ impl Header {
         }
     }
 
-    fn decode_fields(mut reader: Reader) -> Option<Header> {
+    fn decode_fields(mut reader: ByteReader) -> Option<Header> {
         Some(Header {
             server: reader.u32()?,
             format_id: reader.u64()?,

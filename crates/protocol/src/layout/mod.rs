@@ -44,7 +44,7 @@ mod words;
 use std::ops::Range;
 
 pub use client_info::{ClientId, ClientInfo, HolderWord};
-pub(crate) use codec::{Reader, checksum, put_ids};
+pub(crate) use codec::{ByteReader, checksum, put_ids};
 pub use format_word::FormatWord;
 pub use geometry::{Geometry, PAGE_SIZE};
 pub(crate) use group_record::{GroupRecord, RECORD_LEN, Token};
@@ -52,7 +52,7 @@ pub(crate) use group_word::GROUP_NAME_LEN;
 pub use group_word::{EntryId, GroupState, GroupWord};
 pub use header::{HEADER_LEN, Header, NAME_LEN_MAX};
 pub(crate) use part::Head;
-pub use part::{Link, Origin, Part};
+pub use part::{Link, Part, SealedBy};
 pub use settings_word::{ServerState, SettingsWord};
 pub use words::{LeaseWord, OwnerTag, SeatState, Slot, SlotState, Stamp};
 

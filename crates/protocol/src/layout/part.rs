@@ -9,7 +9,7 @@
 //! pages    a page id u32 each
 //! ```
 
-use super::{ClientId, Layout, Reader, Slot, SlotState, Stamp, checksum, put_ids};
+use super::{ByteReader, ClientId, Layout, Slot, SlotState, Stamp, checksum, put_ids};
 
 const HEADER_LEN: usize = 28;
 const ORIGIN_LEN: usize = 17;
@@ -57,14 +57,14 @@ impl Link {
         put_ids(out, &[self.slot, self.stamp]);
     }
 
-    pub(crate) fn decode(reader: &mut Reader) -> Option<Link> {
+    pub(crate) fn decode(reader: &mut ByteReader) -> Option<Link> {
         Some(Link { server: reader.bytes(1)?[0], slot: reader.u32()?, stamp: reader.u32()? })
     }
 }
 
 /// Who sealed a part that is not a root, and where that client meant to seal the root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Origin {
+pub struct SealedBy {
     /// The client.
     pub sealer: ClientId,
     /// The format of the root's server.
@@ -73,15 +73,15 @@ pub struct Origin {
     pub server: u8,
 }
 
-impl Origin {
+impl SealedBy {
     fn encode(self) -> Vec<u8> {
         [&self.sealer.0.to_le_bytes()[..], &self.format_id.to_le_bytes(), &[self.server]].concat()
     }
 
-    fn decode(bytes: &[u8]) -> Option<Origin> {
-        let mut reader = Reader(bytes);
+    fn decode(bytes: &[u8]) -> Option<SealedBy> {
+        let mut reader = ByteReader(bytes);
         let (sealer, format_id) = (ClientId(reader.u64()?), reader.u64()?);
-        Some(Origin { sealer, format_id, server: reader.bytes(1)?[0] })
+        Some(SealedBy { sealer, format_id, server: reader.bytes(1)?[0] })
     }
 }
 
@@ -90,7 +90,7 @@ impl Origin {
 pub(crate) struct Head {
     pub nonce: u64,
     pub is_root: bool,
-    pub origin: Option<Origin>,
+    pub origin: Option<SealedBy>,
 }
 
 impl Head {
@@ -98,11 +98,11 @@ impl Head {
 
     pub fn decode(body: &[u8]) -> Head {
         let decode = || {
-            let mut reader = Reader(body);
+            let mut reader = ByteReader(body);
             let (_sum, nonce, _len) = (reader.u32()?, reader.u64()?, reader.u64()?);
             let &[is_root, key_len] = reader.bytes(2)? else { return None };
             let key = body.get(HEADER_LEN..HEADER_LEN + usize::from(key_len));
-            let origin = key.filter(|_| is_root == 0).and_then(Origin::decode);
+            let origin = key.filter(|_| is_root == 0).and_then(SealedBy::decode);
             Some(Head { nonce, is_root: is_root == 1, origin })
         };
         decode().unwrap_or_default()
@@ -119,7 +119,7 @@ pub struct Part {
     /// The caller's key. Only the root, which the reference names, has one.
     pub key: Option<Vec<u8>>,
     /// How to find the root. The root itself has none.
-    pub origin: Option<Origin>,
+    pub origin: Option<SealedBy>,
     /// Further parts.
     pub links: Vec<Link>,
     /// The pages that this part holds.
@@ -170,7 +170,7 @@ impl Part {
 impl Layout {
     /// The body that holds a part in one slot under one stamp.
     pub(crate) fn encode_part(&self, slot: u32, stamp: Stamp, part: &Part) -> Vec<u8> {
-        let key = part.key.clone().or(part.origin.map(Origin::encode)).unwrap_or_default();
+        let key = part.key.clone().or(part.origin.map(SealedBy::encode)).unwrap_or_default();
         let mut body = vec![0; 4];
         body.extend([part.nonce, part.len].map(u64::to_le_bytes).as_flattened());
         body.extend([u8::from(part.key.is_some()), key.len() as u8]);
@@ -190,7 +190,7 @@ impl Layout {
 
     /// The part in a body, or `None` if it was not written whole for this slot and stamp.
     pub fn decode_part(&self, slot: u32, stamp: Stamp, body: &[u8]) -> Option<Part> {
-        let mut reader = Reader(body);
+        let mut reader = ByteReader(body);
         let (sum, nonce, len) = (reader.u32()?, reader.u64()?, reader.u64()?);
         let &[is_root, key_len] = reader.bytes(2)? else { return None };
         let (runs, links, pages) = (reader.u16()?, reader.u16()?, reader.u16()?);

@@ -17,7 +17,7 @@ use keelring_verbs::WorkList;
 use super::seat::Seat;
 use crate::layout::{ClientInfo, Layout, LeaseWord, MOVES_MAX, SeatState};
 use crate::ledger::{Draft, Ledger};
-use crate::ring::{Claims, Request, SlotRef};
+use crate::ring::{Claims, SlotRef, WantedSlots};
 use crate::{Branch, Connection, Fault};
 
 /// The ledger's record of one commit, and how many pages that moves each way.
@@ -60,7 +60,10 @@ impl Seat {
         // batch that replaces a shorter batch.
         if short(&self.leaving) && !conn.has_shallow_lane() {
             conn.took(Branch::Merging);
-            if self.claim_and_commit(conn, Request { takes: 1, ..Request::default() }).await? {
+            if self
+                .claim_and_commit(conn, WantedSlots { takes: 1, ..WantedSlots::default() })
+                .await?
+            {
                 conn.took(Branch::Merged);
             } else {
                 conn.took(Branch::NothingToMerge);
@@ -72,13 +75,13 @@ impl Seat {
         let most = self.flight.pages_max(conn.now()).div_ceil(geometry.batch as usize);
         let gives_max = conn.layout.gives_max().min(self.quarantine.gives_max());
         let gives = gives.take(gives_max.min(most)).count();
-        let request = Request {
+        let request = WantedSlots {
             takes: takes.min(most),
             is_called_off,
             skipped_batches,
             gives,
             short: short(&self.leaving),
-            ..Request::default()
+            ..WantedSlots::default()
         };
         self.claim_and_commit(conn, request).await
     }
@@ -86,12 +89,12 @@ impl Seat {
     async fn claim_and_commit(
         &mut self,
         conn: &Connection,
-        request: Request<'_>,
+        request: WantedSlots<'_>,
     ) -> Result<bool, Fault> {
         if !self.may_commit(conn).await? {
             return Ok(false);
         }
-        let request = Request { until: self.lease.writable_until(), ..request };
+        let request = WantedSlots { until: self.lease.writable_until(), ..request };
         let claims =
             self.transaction.claim(conn, self.lease.owner_tag(), request, &mut self.corrupt);
         let outcome = self.lease.keep_during(conn, claims).await?;

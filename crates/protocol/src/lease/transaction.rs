@@ -13,7 +13,7 @@ use super::quarantine::Quarantine;
 use crate::connection::CasOp;
 use crate::layout::{Layout, OwnerTag};
 use crate::ledger::{Segment, Staged};
-use crate::ring::{Claims, Request, SlotRef, Tickets};
+use crate::ring::{Claims, SlotRef, Tickets, WantedSlots};
 use crate::{Connection, Event, Fault, Instant};
 
 #[derive(Default)]
@@ -35,7 +35,7 @@ impl Transaction {
         &mut self,
         conn: &Connection,
         owner_tag: OwnerTag,
-        request: Request<'_>,
+        request: WantedSlots<'_>,
         corrupt: &mut Vec<SlotRef>,
     ) -> Result<(), Fault> {
         assert!(!self.has_claims() && !self.is_staged(), "the last transaction is still open");

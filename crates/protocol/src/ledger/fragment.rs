@@ -4,7 +4,7 @@
 //! checksum u32, previous u32, length u32, writer's generation u16, starts a record u16, the bytes
 //! ```
 
-use crate::layout::{FRAGMENT_ALIGN, Layout, OwnerTag, Reader, checksum, put_ids};
+use crate::layout::{ByteReader, FRAGMENT_ALIGN, Layout, OwnerTag, checksum, put_ids};
 
 pub(super) const HEADER_LEN: usize = 16;
 
@@ -56,7 +56,7 @@ impl<'a> Fragment<'a> {
         contents: &'a [u8],
     ) -> Option<Fragment<'a>> {
         let from_here = contents.get(offset..)?;
-        let mut reader = Reader(from_here);
+        let mut reader = ByteReader(from_here);
         let (stated, previous, len) = (reader.u32()?, reader.u32()?, reader.u32()? as usize);
         let (generation, starts_record) = (reader.u16()?, reader.u16()? == 1);
         let bytes = reader.bytes(len)?;

@@ -16,7 +16,7 @@ pub(crate) struct IdSet {
     /// An id's bucket is `id >> shift`, and its offset there fits in 16 bits.
     shift: u32,
     buckets: u32,
-    groups: Vec<Group>,
+    groups: Vec<IdGroup>,
     /// The open group's number, and the offsets in each of its buckets.
     open: usize,
     lists: [Vec<u16>; GROUP_LEN],
@@ -25,7 +25,7 @@ pub(crate) struct IdSet {
 }
 
 #[derive(Clone, Default)]
-struct Group {
+struct IdGroup {
     /// The toggled ids that have not reached their buckets.
     toggled: Vec<u32>,
     /// While the group is not open: its buckets' lists, one after another, and their lengths.
@@ -43,7 +43,7 @@ impl IdSet {
         let bits = pages.next_power_of_two().ilog2();
         let shift = bits.div_ceil(2).max(bits.saturating_sub(10)).min(16);
         let buckets = pages.div_ceil(1 << shift);
-        let groups = vec![Group::default(); (buckets as usize).div_ceil(GROUP_LEN)];
+        let groups = vec![IdGroup::default(); (buckets as usize).div_ceil(GROUP_LEN)];
         let scratch = Box::new([0; _]);
         IdSet { shift, buckets, groups, open: 0, lists: Default::default(), scratch }
     }
@@ -63,7 +63,7 @@ impl IdSet {
         // The processor waits for scattered stores that miss its cache one by one. A fill lets it
         // fetch the lines that each list is about to need together.
         let share = ids.len() / groups.len() * 9 / 8;
-        for Group { toggled, .. } in groups.iter_mut().filter(|_| share > 8) {
+        for IdGroup { toggled, .. } in groups.iter_mut().filter(|_| share > 8) {
             toggled.resize(toggled.len() + share, 0);
             toggled.truncate(toggled.len() - share);
         }
@@ -74,12 +74,12 @@ impl IdSet {
     fn open(&mut self, bucket: u32) -> usize {
         let number = bucket as usize / GROUP_LEN;
         if number != self.open {
-            let Group { packed, lens, .. } = &mut self.groups[self.open];
+            let IdGroup { packed, lens, .. } = &mut self.groups[self.open];
             *lens = self.lists.each_ref().map(|list| list.len() as u32);
             refit(packed, lens.iter().sum::<u32>() as usize);
             self.lists.iter().for_each(|list| packed.extend_from_slice(list));
 
-            let Group { packed, lens, .. } = &self.groups[number];
+            let IdGroup { packed, lens, .. } = &self.groups[number];
             let mut rest = &packed[..];
             for (list, &len) in self.lists.iter_mut().zip(lens) {
                 refit(list, len as usize);
@@ -87,7 +87,7 @@ impl IdSet {
             }
             self.open = number;
         }
-        let (Group { toggled, unsettled, .. }, shift) = (&mut self.groups[number], self.shift);
+        let (IdGroup { toggled, unsettled, .. }, shift) = (&mut self.groups[number], self.shift);
         if !toggled.is_empty() {
             for &id in toggled.iter() {
                 self.lists[(id >> shift) as usize % GROUP_LEN].push((id & !(!0 << shift)) as u16);

@@ -50,7 +50,7 @@ pub(crate) struct Used {
 }
 
 /// What the writer remembers of a committed record.
-struct Entry {
+struct CommittedRecord {
     buckets: u32,
     /// How many segments the ledger had ever begun before the one in which this record starts.
     first_segment: u64,
@@ -89,7 +89,7 @@ pub(crate) struct Ledger {
     held: usize,
     /// The bucket that the next record checkpoints first.
     cursor: u32,
-    entries: VecDeque<Entry>,
+    entries: VecDeque<CommittedRecord>,
     /// How many buckets the records in `entries` have checkpointed, in all.
     covered: u32,
     chain: VecDeque<Used>,
@@ -237,7 +237,7 @@ impl Ledger {
     }
 
     fn push_entry(&mut self, checkpoint_range: CheckpointRange, first_segment: u64) {
-        self.entries.push_back(Entry { buckets: checkpoint_range.count, first_segment });
+        self.entries.push_back(CommittedRecord { buckets: checkpoint_range.count, first_segment });
         self.covered += checkpoint_range.count;
         self.cursor = (checkpoint_range.first + checkpoint_range.count) % self.buckets();
     }

@@ -13,7 +13,7 @@
 //! bucket's run. Then add each toggle that is absent, and remove each that is present.
 
 use super::id_set::IdSet;
-use crate::layout::{Layout, Reader, Slot, put_ids};
+use crate::layout::{ByteReader, Layout, Slot, put_ids};
 use crate::ring::SlotRef;
 
 /// The buckets that a record checkpoints: `count` of them from `first`, wrapping around.
@@ -78,7 +78,7 @@ pub(super) struct Record {
 impl Record {
     /// Reads a record for a set with this many buckets.
     pub fn decode(layout: &Layout, buckets: u32, bytes: &[u8]) -> Option<Record> {
-        let mut reader = Reader(bytes);
+        let mut reader = ByteReader(bytes);
         let held = reader.u32()? as usize;
         let first = reader.u32().filter(|&first| first < buckets)?;
         let count = reader.u32().filter(|&count| count <= buckets)?;
@@ -102,7 +102,7 @@ impl Record {
         for step in 0..self.checkpoint_range.count {
             set.replace((self.checkpoint_range.first + step) % set.buckets(), &[]);
         }
-        let mut reader = Reader(&self.runs);
+        let mut reader = ByteReader(&self.runs);
         while !reader.0.is_empty() {
             let bucket = reader.u16().map(u32::from).filter(|&bucket| bucket < set.buckets())?;
             let count = usize::from(reader.u16()?) + 1;

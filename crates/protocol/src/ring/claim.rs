@@ -14,7 +14,7 @@ const TRIPS_MAX: usize = TICKET_TRIPS_MAX + 1 + EXTRA_TRIES as usize;
 
 /// The slots that a client would like to claim.
 #[derive(Default)]
-pub(crate) struct Request<'a> {
+pub(crate) struct WantedSlots<'a> {
     /// How many FULL slots to find by ticket.
     pub takes: usize,
     /// Says whether the takes have been called off. No more tickets are then drawn for them.
@@ -143,7 +143,7 @@ impl Claims {
         &mut self,
         conn: &Connection,
         owner_tag: OwnerTag,
-        request: Request<'_>,
+        request: WantedSlots<'_>,
         (at_hand, due): (&mut Tickets, &mut Vec<CasOp>),
     ) -> Result<(), Fault> {
         assert!(self.moves().next().is_none(), "the claims of one commit are made together");

@@ -14,7 +14,7 @@ mod sweep;
 mod ticket;
 mod wait_list;
 
-pub(crate) use claim::{Claims, Request};
+pub(crate) use claim::{Claims, WantedSlots};
 pub(crate) use sweep::{Finding, Sweeper, closed_claims};
 pub(crate) use ticket::Tickets;
 pub(crate) use wait_list::WaitList;

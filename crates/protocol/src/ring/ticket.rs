@@ -95,10 +95,10 @@ pub(super) struct TicketRequest {
     lane: u32,
     count: u64,
     old: Word,
-    kind: Kind,
+    kind: TicketKind,
 }
 
-enum Kind {
+enum TicketKind {
     Head,
     /// The head that the CAS expects, and the tickets that it passes over.
     HeadIfStill(u64, u64),
@@ -133,9 +133,12 @@ impl TicketRequest {
         // names every slot, so the head may skip the earlier laps.
         let surplus = (lanes[lane].tail - head).saturating_sub(conn.layout.lane_len.into());
         let (old, kind) = if surplus == 0 && depth >= DEEP_LANE + count {
-            (work.faa(address, count), Kind::Head)
+            (work.faa(address, count), TicketKind::Head)
         } else {
-            (work.cas(address, head, head + surplus + count), Kind::HeadIfStill(head, surplus))
+            (
+                work.cas(address, head, head + surplus + count),
+                TicketKind::HeadIfStill(head, surplus),
+            )
         };
         Some(TicketRequest { lane: lane as u32, count, old, kind })
     }
@@ -162,7 +165,12 @@ impl TicketRequest {
             work.fence();
         }
         let count = count as u64;
-        TicketRequest { lane: lane as u32, count, old: work.faa(address, count), kind: Kind::Tail }
+        TicketRequest {
+            lane: lane as u32,
+            count,
+            old: work.faa(address, count),
+            kind: TicketKind::Tail,
+        }
     }
 
     /// The tickets that are worth trying, given the counters that were read behind the draw.
@@ -171,22 +179,22 @@ impl TicketRequest {
         let end = first.saturating_add(self.count);
         let seen = conn.lanes()[self.lane as usize];
         let numbers = match self.kind {
-            Kind::HeadIfStill(head, _) if head != first => {
+            TicketKind::HeadIfStill(head, _) if head != first => {
                 conn.took(Branch::HeadRaceLost);
                 0..0
             }
-            Kind::Head if end > seen.tail => {
+            TicketKind::Head if end > seen.tail => {
                 conn.took(Branch::HeadOvershot);
                 first..seen.tail
             }
-            Kind::HeadIfStill(_, surplus @ 1..) => {
+            TicketKind::HeadIfStill(_, surplus @ 1..) => {
                 conn.took(Branch::HeadPulledUp);
                 first + surplus..end + surplus
             }
-            Kind::Head | Kind::HeadIfStill(..) => first..end,
+            TicketKind::Head | TicketKind::HeadIfStill(..) => first..end,
             // No taker would draw a ticket that the head has already passed, so we do not give
             // there.
-            Kind::Tail => first.max(seen.head)..end,
+            TicketKind::Tail => first.max(seen.head)..end,
         };
         numbers.map(|number| Ticket { lane: self.lane, number })
     }

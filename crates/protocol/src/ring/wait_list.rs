@@ -23,11 +23,11 @@ pub struct Waiting {
 /// One session's place on the list.
 #[derive(Default)]
 pub(crate) struct WaitList {
-    place: Option<Place>,
+    place: Option<PlaceInLine>,
 }
 
 #[derive(Clone, Copy)]
-struct Place {
+struct PlaceInLine {
     /// How many clients had joined before we did.
     number: u32,
     /// The last skipper that we know of. The list has counted us since that skip.
@@ -36,20 +36,20 @@ struct Place {
 
 /// The list's two words. The second has `left` in its lower half, and `skipper` in its upper half.
 #[derive(Clone, Copy)]
-struct Counters {
+struct ListWords {
     joined: u32,
     left: u32,
     /// The number of the client that last skipped those ahead of it.
     skipper: u32,
 }
 
-impl Counters {
-    fn new([first, second]: [u64; 2]) -> Counters {
-        Counters { joined: first as u32, left: second as u32, skipper: (second >> 32) as u32 }
+impl ListWords {
+    fn new([first, second]: [u64; 2]) -> ListWords {
+        ListWords { joined: first as u32, left: second as u32, skipper: (second >> 32) as u32 }
     }
 
     /// Whether a skip has counted this place as having left.
-    fn has_skipped(&self, place: Place) -> bool {
+    fn has_skipped(&self, place: PlaceInLine) -> bool {
         self.skipper != place.skipper && beyond(self.skipper, place.number) > 0
     }
 }
@@ -62,7 +62,7 @@ fn beyond(later: u32, earlier: u32) -> u32 {
 impl WaitList {
     /// The list, as the counters last showed it.
     pub fn view(&mut self, conn: &Connection) -> Waiting {
-        let list @ Counters { joined, left, .. } = Counters::new(conn.wait_list.get());
+        let list @ ListWords { joined, left, .. } = ListWords::new(conn.wait_list.get());
         let clients = |count: u32| count.min(conn.layout.geometry.seats) as usize;
         let len = clients(beyond(joined, left));
         let is_skipped = self.place.is_some_and(|place| list.has_skipped(place));
@@ -78,7 +78,7 @@ impl WaitList {
     /// until somebody skips us.
     pub async fn poll(&mut self, conn: &Connection, skips: bool) -> Result<(), Fault> {
         let (words, address) = (conn.wait_list.get(), conn.layout.wait_list());
-        let (list, mut work) = (Counters::new(words), WorkList::labelled("wait"));
+        let (list, mut work) = (ListWords::new(words), WorkList::labelled("wait"));
         // A client may leave before it has seen that it was skipped, which puts `left` too far.
         let behind = beyond(list.left, list.joined);
         let draw = self.place.is_none().then(|| work.faa(address, u64::from(behind) + 1));
@@ -98,14 +98,14 @@ impl WaitList {
         let replies = conn.post_and_read_counters(work).await?;
         if let Some(draw) = draw {
             let number = (replies.word(draw) as u32).wrapping_add(behind);
-            self.place = Some(Place { number, skipper: list.skipper });
+            self.place = Some(PlaceInLine { number, skipper: list.skipper });
         }
         Ok(())
     }
 
     /// Leaves the list, if we are on it. A client that was skipped has been counted as gone already.
     pub async fn leave(&mut self, conn: &Connection) -> Result<(), Fault> {
-        let list = Counters::new(conn.wait_list.get());
+        let list = ListWords::new(conn.wait_list.get());
         if self.place.take().is_some_and(|place| !list.has_skipped(place)) {
             let mut work = WorkList::labelled("wait");
             work.faa(conn.layout.wait_list() + 8, 1);

@@ -5,7 +5,7 @@ use super::{
     Revision, ServerEntry, Settings,
 };
 use crate::SERVERS_MAX;
-use crate::layout::{ClientId, HEADER_LEN, NAME_LEN_MAX, Reader, SettingsWord, checksum};
+use crate::layout::{ByteReader, ClientId, HEADER_LEN, NAME_LEN_MAX, SettingsWord, checksum};
 
 // The largest settings fit their buffer.
 const _: () = assert!(
@@ -64,7 +64,7 @@ impl Settings {
         if checksum(context, bytes).to_le_bytes() != *sum {
             return None;
         }
-        let (reader, mut settings) = (&mut Reader(bytes), Settings::default());
+        let (reader, mut settings) = (&mut ByteReader(bytes), Settings::default());
         for _ in 0..reader.u16()? {
             let (server, flags) = (byte(reader)?, byte(reader)?);
             let entry = ServerEntry {
@@ -109,11 +109,11 @@ fn put_text(out: &mut Vec<u8>, text: &str) {
     out.extend(text.bytes());
 }
 
-fn byte(reader: &mut Reader) -> Option<u8> {
+fn byte(reader: &mut ByteReader) -> Option<u8> {
     Some(reader.bytes(1)?[0])
 }
 
-fn text(reader: &mut Reader, len_max: usize) -> Option<String> {
+fn text(reader: &mut ByteReader, len_max: usize) -> Option<String> {
     let len = Some(usize::from(byte(reader)?)).filter(|len| *len <= len_max)?;
     str::from_utf8(reader.bytes(len)?).ok().map(Into::into)
 }

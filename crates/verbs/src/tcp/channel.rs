@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use super::channel_dial::Dial;
 use super::channel_wire::{self, ChannelId, REPLY_LEN};
-use super::fault::Fault;
+use super::fault::WireFault;
 use super::revocations::Revocations;
 use super::vectored::IoVectors;
 use crate::Keyring;
@@ -27,7 +27,7 @@ const SINK_LEN: usize = 16 << 10;
 
 /// What the channels of one session share with it.
 #[derive(Debug)]
-pub(super) struct Channels {
+pub(super) struct SessionChannels {
     /// Where the session's own socket leads, so that a channel needs no name resolution.
     node: SocketAddr,
     keyring: Keyring,
@@ -41,7 +41,7 @@ pub(super) struct Channels {
 
 const _: () = assert!(CHANNELS_MAX == u64::BITS as usize);
 
-impl Channels {
+impl SessionChannels {
     pub fn new(node: SocketAddr, keyring: Keyring, session: SessionId) -> Self {
         let (slots, opened, ended) = Default::default();
         Self { node, keyring, session, revocations: Revocations::new(), slots, opened, ended }
@@ -69,7 +69,7 @@ impl Channels {
 }
 
 #[derive(Debug)]
-pub(super) struct Opener(pub Arc<Channels>);
+pub(super) struct Opener(pub Arc<SessionChannels>);
 
 impl ChannelOpener for Opener {
     fn open(&self, class: Class) -> Result<Box<dyn Channel>, ChannelError> {
@@ -108,7 +108,7 @@ impl ChannelOpener for Opener {
 
 struct TcpChannel {
     id: ChannelId,
-    channels: Arc<Channels>,
+    channels: Arc<SessionChannels>,
     socket: Arc<TcpStream>,
     /// The handshake, until it has succeeded.
     dial: Option<Dial>,
@@ -273,11 +273,11 @@ impl fmt::Debug for TcpChannel {
     }
 }
 
-fn check_reply(reply: Result<usize, Fault>, expected_len: usize) -> Result<(), ChannelError> {
+fn check_reply(reply: Result<usize, WireFault>, expected_len: usize) -> Result<(), ChannelError> {
     match reply {
         Ok(len) if len == expected_len => Ok(()),
         Ok(_) => Err(ChannelError::Broken("the memory node's reply fits no request".into())),
-        Err(Fault::NoSpace) => Err(ChannelError::NoSpace),
+        Err(WireFault::NoSpace) => Err(ChannelError::NoSpace),
         Err(fault) => Err(ChannelError::Broken(format!("the memory node refused {fault}"))),
     }
 }

@@ -20,12 +20,12 @@ use crate::{ConnectError, Keyring};
 /// A handshake under way. Its owner sleeps on the socket, and calls [`Dial::advance`].
 pub(super) struct Dial {
     handshake: BoxFuture<'static, Result<(), ConnectError>>,
-    status: Arc<Status>,
+    status: Arc<LastIo>,
 }
 
 /// What the handshake last did with its socket.
 #[derive(Default)]
-struct Status {
+struct LastIo {
     wants_to_write: AtomicBool,
     moved: AtomicBool,
 }
@@ -42,7 +42,7 @@ impl Dial {
             Ok(()) | Err(Errno::INPROGRESS) => {}
             Err(errno) => return Err(ChannelError::Broken(errno.to_string())),
         }
-        let (socket, status) = (Arc::new(socket), Arc::<Status>::default());
+        let (socket, status) = (Arc::new(socket), Arc::<LastIo>::default());
         let mut stream = Unregistered { socket: socket.clone(), status: status.clone() };
         let handshake =
             Box::pin(
@@ -79,7 +79,7 @@ fn new_socket(node: SocketAddr) -> Result<TcpStream, Errno> {
 /// A non-blocking socket that no reactor watches, so it wakes nobody.
 struct Unregistered {
     socket: Arc<TcpStream>,
-    status: Arc<Status>,
+    status: Arc<LastIo>,
 }
 
 impl Unregistered {

@@ -12,7 +12,7 @@
 //! touching the payload. A READ or WRITE names the channel that carries it. A REVOKE names another
 //! channel of the session, has one empty extent, and gets no reply.
 
-use super::fault::Fault;
+use super::fault::WireFault;
 use crate::channel::{CHANNELS_MAX, Direction, Extent, LIST_BYTES_MAX, LIST_EXTENTS_MAX};
 
 /// The length of a request's head if the request has one extent.
@@ -45,7 +45,7 @@ impl ChannelId {
 
 /// A request without its payload. Every extent is inside the region.
 #[derive(Clone, Copy, Debug)]
-pub struct Head<'a> {
+pub struct ChannelHead<'a> {
     /// Which way the bytes move, or `None` for a REVOKE.
     pub direction: Option<Direction>,
     /// The channel that carries the request, or the one to revoke.
@@ -55,17 +55,17 @@ pub struct Head<'a> {
     extents: &'a [[u8; EXTENT_LEN]],
 }
 
-impl<'a> Head<'a> {
+impl<'a> ChannelHead<'a> {
     /// How long the head is that begins with these bytes.
     ///
     /// # Errors
     ///
     /// It has no extent, or too many.
-    pub fn len_of(start: &[u8; HEAD_LEN_MIN]) -> Result<usize, Fault> {
+    pub fn len_of(start: &[u8; HEAD_LEN_MIN]) -> Result<usize, WireFault> {
         match u32::from_le_bytes(start.as_chunks().0[1]) as usize {
-            0 => Err(Fault::Malformed),
+            0 => Err(WireFault::Malformed),
             count @ ..=LIST_EXTENTS_MAX => Ok(FIXED_LEN + count * EXTENT_LEN),
-            _ => Err(Fault::TooLarge),
+            _ => Err(WireFault::TooLarge),
         }
     }
 
@@ -74,32 +74,32 @@ impl<'a> Head<'a> {
     /// # Errors
     ///
     /// No client could have sent it, or it reaches past the region.
-    pub fn parse(bytes: &'a [u8], region_len: u64) -> Result<Self, Fault> {
-        if Head::len_of(bytes.first_chunk().ok_or(Fault::Malformed)?)? != bytes.len() {
-            return Err(Fault::Malformed);
+    pub fn parse(bytes: &'a [u8], region_len: u64) -> Result<Self, WireFault> {
+        if ChannelHead::len_of(bytes.first_chunk().ok_or(WireFault::Malformed)?)? != bytes.len() {
+            return Err(WireFault::Malformed);
         }
         let direction = match u32::from_le_bytes(bytes.as_chunks().0[0]) {
             0 => Some(Direction::Read),
             1 => Some(Direction::Write),
             REVOKE if bytes.len() == HEAD_LEN_MIN => None,
-            _ => return Err(Fault::Malformed),
+            _ => return Err(WireFault::Malformed),
         };
         let channel = ChannelId(u64::from_le_bytes(bytes.as_chunks().0[1]));
         let extents = bytes[FIXED_LEN..].as_chunks().0;
         let mut total = 0;
         for (address, len) in extents.iter().map(decode) {
             if (len == 0) != direction.is_none() {
-                return Err(Fault::Malformed);
+                return Err(WireFault::Malformed);
             }
             if address.checked_add(len).is_none_or(|end| end > region_len) {
-                return Err(Fault::OutOfRange);
+                return Err(WireFault::OutOfRange);
             }
             total += len;
             if total > LIST_BYTES_MAX as u64 {
-                return Err(Fault::TooLarge);
+                return Err(WireFault::TooLarge);
             }
         }
-        Ok(Head { direction, channel, len: total as usize, extents })
+        Ok(ChannelHead { direction, channel, len: total as usize, extents })
     }
 
     /// The address and the length of each extent.
@@ -123,7 +123,7 @@ pub fn put_revoke(out: &mut Vec<u8>, channel: ChannelId) {
 }
 
 /// The start of a reply that is followed by so many bytes, or of a refusal.
-pub fn reply_header(outcome: Result<usize, Fault>) -> [u8; REPLY_LEN] {
+pub fn reply_header(outcome: Result<usize, WireFault>) -> [u8; REPLY_LEN] {
     outcome.map_or_else(|fault| fault as u64, |len| (len as u64) << 32).to_le_bytes()
 }
 
@@ -132,11 +132,11 @@ pub fn reply_header(outcome: Result<usize, Fault>) -> [u8; REPLY_LEN] {
 /// # Errors
 ///
 /// The node refused the request.
-pub fn parse_reply_header(header: [u8; REPLY_LEN]) -> Result<usize, Fault> {
+pub fn parse_reply_header(header: [u8; REPLY_LEN]) -> Result<usize, WireFault> {
     let word = u64::from_le_bytes(header);
     match word as u32 {
         0 => Ok((word >> 32) as usize),
-        code => Err(Fault::from_code(code)),
+        code => Err(WireFault::from_code(code)),
     }
 }
 

@@ -2,7 +2,7 @@
 
 /// Why a node ends a session, or refuses a request on a channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Fault {
+pub enum WireFault {
     /// The bytes are not a request.
     #[error("a malformed frame")]
     Malformed = 1,
@@ -24,10 +24,15 @@ pub enum Fault {
     NoSpace = 6,
 }
 
-impl Fault {
-    pub(super) fn from_code(code: u32) -> Fault {
-        let known =
-            [Fault::TooLarge, Fault::OutOfRange, Fault::Misaligned, Fault::Dead, Fault::NoSpace];
-        known.into_iter().find(|&fault| fault as u32 == code).unwrap_or(Fault::Malformed)
+impl WireFault {
+    pub(super) fn from_code(code: u32) -> WireFault {
+        let known = [
+            WireFault::TooLarge,
+            WireFault::OutOfRange,
+            WireFault::Misaligned,
+            WireFault::Dead,
+            WireFault::NoSpace,
+        ];
+        known.into_iter().find(|&fault| fault as u32 == code).unwrap_or(WireFault::Malformed)
     }
 }

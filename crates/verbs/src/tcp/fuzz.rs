@@ -2,8 +2,8 @@
 
 use std::cell::Cell;
 
-use super::channel_wire::{self, Head};
-use super::pipeline::Pipeline;
+use super::channel_wire::{self, ChannelHead};
+use super::pipeline::Outstanding;
 use super::wire::{self, Request};
 use crate::channel::{Extent, LIST_BYTES_MAX};
 use crate::{KeepAliveToken, Op, Verb, WorkList};
@@ -44,7 +44,7 @@ pub fn request(bytes: &[u8]) -> bool {
 
 /// The same for the head of a request on a channel.
 pub fn channel_head(bytes: &[u8]) -> bool {
-    let Ok(head) = Head::parse(bytes, REGION_LEN) else { return false };
+    let Ok(head) = ChannelHead::parse(bytes, REGION_LEN) else { return false };
     let extent = |(address, len)| Extent { address, local: std::ptr::null_mut(), len };
     let extents: Vec<_> = head.extents().map(extent).collect();
     assert!(extents.iter().all(|at| u128::from(at.address) + at.len as u128 <= REGION_LEN.into()));
@@ -61,7 +61,7 @@ pub fn channel_head(bytes: &[u8]) -> bool {
 /// cut up. Says how many of its three work lists were answered.
 pub fn replies(bytes: &[u8]) -> usize {
     let answers = |piece_len: usize| {
-        let (mut pipeline, newest) = (Pipeline::default(), Cell::new(KeepAliveToken(0)));
+        let (mut pipeline, newest) = (Outstanding::default(), Cell::new(KeepAliveToken(0)));
         let posted = [8, 0, 20].map(|len| {
             let mut work = WorkList::new();
             work.read(0, len);

@@ -29,9 +29,9 @@ use crate::{
     ConnectError, Dialed, Dialer, Fabric, InDoubt, KeepAliveToken, Keyring, Pending, Replies,
     ServerHello, Session, WorkList,
 };
-use channel::{Channels, Opener};
-pub use fault::Fault;
-use pipeline::Pipeline;
+use channel::{Opener, SessionChannels};
+pub use fault::WireFault;
+use pipeline::Outstanding;
 
 /// The way to one memory node over TCP. It must be used inside a [`tokio::task::LocalSet`].
 #[derive(Debug)]
@@ -50,9 +50,10 @@ impl Fabric for TcpFabric {
             let Dialed { stream, session: id, server_hello, token } =
                 self.0.dial(Purpose::TcpControl, self.0.next_session()).await?;
             let channels =
-                Arc::new(Channels::new(stream.peer_addr()?, self.0.keyring().clone(), id));
+                Arc::new(SessionChannels::new(stream.peer_addr()?, self.0.keyring().clone(), id));
             let (pipeline, ended) = Default::default();
-            let shared = Rc::new(Shared { channels, pipeline, token: Cell::new(token), ended });
+            let shared =
+                Rc::new(TcpSessionCore { channels, pipeline, token: Cell::new(token), ended });
             let pumped = shared.clone();
             let pump = spawn_local(async move {
                 pumped.end(pump::run(stream, &pumped.pipeline, &pumped.token).await);
@@ -68,19 +69,19 @@ struct TcpSession {
     server_hello: ServerHello,
     ack: Cell<KeepAliveToken>,
     revocations_sent: RefCell<u64>,
-    shared: Rc<Shared>,
+    shared: Rc<TcpSessionCore>,
     pump: AbortHandle,
 }
 
 /// What a session shares with the task of its socket.
-struct Shared {
-    channels: Arc<Channels>,
-    pipeline: RefCell<Pipeline>,
+struct TcpSessionCore {
+    channels: Arc<SessionChannels>,
+    pipeline: RefCell<Outstanding>,
     token: Cell<KeepAliveToken>,
     ended: RefCell<Option<InDoubt>>,
 }
 
-impl Shared {
+impl TcpSessionCore {
     fn end(&self, why: InDoubt) {
         self.ended.borrow_mut().get_or_insert(why);
         self.channels.end();

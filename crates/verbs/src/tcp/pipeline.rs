@@ -10,7 +10,7 @@ use super::wire::{HEADER_LEN, ReplyHeader};
 use crate::{InDoubt, KeepAliveToken, Replies, WorkList};
 
 #[derive(Default)]
-pub(super) struct Pipeline {
+pub(super) struct Outstanding {
     /// Heads and their work lists, which hold the payloads. These are the last of `awaited`.
     unsent: VecDeque<(Vec<u8>, WorkList)>,
     /// How much of the first unsent request has left.
@@ -25,7 +25,7 @@ pub(super) struct Pipeline {
     pub(super) pump: Option<Waker>,
 }
 
-impl Pipeline {
+impl Outstanding {
     pub(super) fn post(&mut self, head: Vec<u8>, work: WorkList) -> oneshot::Receiver<Replies> {
         let (sender, receiver) = oneshot::channel();
         self.awaited.push_back((work.reply_len(), sender));

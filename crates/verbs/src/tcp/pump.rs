@@ -10,7 +10,7 @@ use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, recv, sendmsg};
 use tokio::io::{AsyncRead, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
-use super::pipeline::Pipeline;
+use super::pipeline::Outstanding;
 use super::silence::SilenceTimer;
 use crate::{InDoubt, KeepAliveToken, KeptSocket, SILENCE_MAX};
 
@@ -26,7 +26,7 @@ thread_local! {
 /// Runs until the connection breaks, and says why it did.
 pub(super) async fn run(
     stream: KeptSocket,
-    pipeline: &RefCell<Pipeline>,
+    pipeline: &RefCell<Outstanding>,
     token: &Cell<KeepAliveToken>,
 ) -> InDoubt {
     let mut pump = Pump { stream, token, silence: SilenceTimer::new() };
@@ -46,7 +46,11 @@ struct Pump<'a> {
 
 impl Pump<'_> {
     /// Ready when the turn is used up and there may be more to move.
-    fn turn(&mut self, pipeline: &mut Pipeline, cx: &mut Context<'_>) -> Poll<Result<(), InDoubt>> {
+    fn turn(
+        &mut self,
+        pipeline: &mut Outstanding,
+        cx: &mut Context<'_>,
+    ) -> Poll<Result<(), InDoubt>> {
         let sent = self.send(pipeline, cx)?;
         let received = SCRATCH.with_borrow_mut(|scratch| self.receive(pipeline, scratch, cx))?;
         if sent.max(received) >= TURN_BYTES {
@@ -63,7 +67,7 @@ impl Pump<'_> {
         Poll::Pending
     }
 
-    fn send(&mut self, pipeline: &mut Pipeline, cx: &mut Context<'_>) -> Result<usize, InDoubt> {
+    fn send(&mut self, pipeline: &mut Outstanding, cx: &mut Context<'_>) -> Result<usize, InDoubt> {
         let mut total = 0;
         while total < TURN_BYTES
             && pipeline.has_unsent()
@@ -89,7 +93,7 @@ impl Pump<'_> {
     /// makes no system call.
     fn receive(
         &mut self,
-        pipeline: &mut Pipeline,
+        pipeline: &mut Outstanding,
         scratch: &mut [u8],
         cx: &mut Context<'_>,
     ) -> Result<usize, InDoubt> {
@@ -111,7 +115,7 @@ impl Pump<'_> {
 }
 
 /// One `sendmsg`. A plain `writev` would raise SIGPIPE in a host that does not ignore it.
-fn send_some(stream: &TcpStream, pipeline: &Pipeline) -> io::Result<usize> {
+fn send_some(stream: &TcpStream, pipeline: &Outstanding) -> io::Result<usize> {
     let mut pieces = [IoSlice::new(&[]); TURN_PIECES];
     let (mut count, mut room) = (0, TURN_BYTES);
     for piece in pipeline.unsent().take(TURN_PIECES) {

@@ -14,7 +14,7 @@
 //! reply's status is zero, or 2^31 if the node is behind, or else the code of a fault.
 
 use super::channel_wire::ChannelId;
-use super::fault::Fault;
+use super::fault::WireFault;
 use crate::{KeepAliveToken, Op, Verb, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList};
 
 /// The length of a request's header, and of a reply's.
@@ -28,13 +28,13 @@ const REVOKE: u32 = u32::MAX;
 const BEHIND: u32 = 1 << 31;
 
 /// What a node would say to this work list, for a transport whose node sees only single verbs.
-pub fn check(work: &WorkList, region_len: u64) -> Result<(), Fault> {
+pub fn check(work: &WorkList, region_len: u64) -> Result<(), WireFault> {
     check_size(work)?;
     work.verbs().iter().try_for_each(|verb| check_address(verb.address, verb.op, region_len))
 }
 
 /// A request without its payload, which the sender takes straight from the work list.
-pub fn request_head(work: &WorkList, ack: KeepAliveToken) -> Result<Vec<u8>, Fault> {
+pub fn request_head(work: &WorkList, ack: KeepAliveToken) -> Result<Vec<u8>, WireFault> {
     check_size(work)?;
     let mut head = Vec::with_capacity(HEADER_LEN + work.verbs().len() * VERB_LEN_MAX);
     head.resize(HEADER_LEN, 0);
@@ -79,7 +79,7 @@ pub struct Request<'a> {
 
 impl<'a> Request<'a> {
     /// Checks the request at the start of `bytes`. `None` means that more of it is to come.
-    pub fn parse(bytes: &'a [u8], region_len: u64) -> Result<Option<Self>, Fault> {
+    pub fn parse(bytes: &'a [u8], region_len: u64) -> Result<Option<Self>, WireFault> {
         let Some((header, body)) = bytes.split_first_chunk() else { return Ok(None) };
         let (ack, verbs_len, payload_len) = unpack(header);
         if (verbs_len, payload_len) == (REVOKE, 0) {
@@ -95,7 +95,7 @@ impl<'a> Request<'a> {
         }
         let (verbs_len, payload_len) = (verbs_len as usize, payload_len as usize);
         if verbs_len > WORK_LIST_VERBS_MAX * VERB_LEN_MAX || payload_len > WORK_LIST_BYTES_MAX {
-            return Err(Fault::TooLarge);
+            return Err(WireFault::TooLarge);
         }
         let Some(body) = body.get(..verbs_len + payload_len) else { return Ok(None) };
         let (verbs, payload) = body.split_at(verbs_len);
@@ -103,7 +103,7 @@ impl<'a> Request<'a> {
         let (mut count, mut atomics, mut fetched, mut stored) = (0, 0, 0, 0);
         let mut rest = verbs;
         while !rest.is_empty() {
-            let Verb { address, op, .. } = take_verb(&mut rest).ok_or(Fault::Malformed)?;
+            let Verb { address, op, .. } = take_verb(&mut rest).ok_or(WireFault::Malformed)?;
             check_address(address, op, region_len)?;
             count += 1;
             atomics += u64::from(op.is_atomic());
@@ -113,10 +113,10 @@ impl<'a> Request<'a> {
             }
         }
         if count > WORK_LIST_VERBS_MAX || fetched > WORK_LIST_BYTES_MAX as u64 {
-            return Err(Fault::TooLarge);
+            return Err(WireFault::TooLarge);
         }
         if stored != payload_len as u64 {
-            return Err(Fault::Malformed);
+            return Err(WireFault::Malformed);
         }
         Ok(Some(Self { ack, revoke: None, atomics, reply_len: fetched as usize, payload, verbs }))
     }
@@ -155,38 +155,38 @@ impl ReplyHeader {
     /// # Errors
     ///
     /// Gives the fault of a [`refusal`].
-    pub fn decode(bytes: &[u8; HEADER_LEN]) -> Result<Self, Fault> {
+    pub fn decode(bytes: &[u8; HEADER_LEN]) -> Result<Self, WireFault> {
         match unpack(bytes) {
             (token, len, status @ (0 | BEHIND)) => {
                 Ok(Self { token, len: len as usize, is_node_behind: status == BEHIND })
             }
-            (_, _, code) => Err(Fault::from_code(code)),
+            (_, _, code) => Err(WireFault::from_code(code)),
         }
     }
 }
 
 /// The last reply of a session that the node ends.
-pub fn refusal(fault: Fault) -> [u8; HEADER_LEN] {
+pub fn refusal(fault: WireFault) -> [u8; HEADER_LEN] {
     pack(KeepAliveToken::default(), 0, fault as u32)
 }
 
-fn check_size(work: &WorkList) -> Result<(), Fault> {
+fn check_size(work: &WorkList) -> Result<(), WireFault> {
     let bytes = work.payload().len().max(work.reply_len());
     if work.verbs().len() > WORK_LIST_VERBS_MAX || bytes > WORK_LIST_BYTES_MAX {
-        return Err(Fault::TooLarge);
+        return Err(WireFault::TooLarge);
     }
     Ok(())
 }
 
-fn check_address(address: u64, op: Op, region_len: u64) -> Result<(), Fault> {
+fn check_address(address: u64, op: Op, region_len: u64) -> Result<(), WireFault> {
     let len = match op {
         Op::Read { len } | Op::Write { len } => u64::from(len),
         Op::Cas { .. } | Op::Faa { .. } if address.is_multiple_of(8) => 8,
-        Op::Cas { .. } | Op::Faa { .. } => return Err(Fault::Misaligned),
+        Op::Cas { .. } | Op::Faa { .. } => return Err(WireFault::Misaligned),
     };
     match address.checked_add(len) {
         Some(end) if end <= region_len => Ok(()),
-        _ => Err(Fault::OutOfRange),
+        _ => Err(WireFault::OutOfRange),
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures_util::future::select;
 use keelring_protocol::client::cache::Cache;
 use keelring_protocol::client::transfer::{
-    ChannelPool, DataPath, Host, Job, JobError, Pipeline, WaitQueue, Waiting,
+    Awaited, ChannelPool, DataPath, Job, JobError, Pipeline, TransferHost, WaitQueue,
 };
 use keelring_protocol::layout::PAGE_SIZE;
 use keelring_protocol::{Instant, LeaseId, Runtime};
@@ -65,7 +65,7 @@ impl WaitQueue for Sleepers {
     }
 }
 
-impl Host for Route {
+impl TransferHost for Route {
     type Wire = Channel;
     type Queue = Sleepers;
 
@@ -168,12 +168,12 @@ impl Route {
                 .fail("hung", format!("a transfer of {} outlasts its deadline", self.process));
         }
         let timer = self.process.sleep_until(wake_at);
-        match pipeline.wire().filter(|_| waiting == Waiting::Channel) {
+        match pipeline.wire().filter(|_| waiting == Awaited::Channel) {
             Some((channel, _)) if self.world.now() < channel.stalled_until => {
                 self.world.executor.sleep_until(channel.stalled_until).await;
             }
             Some((channel, _)) => drop(select(pin!(channel.news()), timer).await),
-            None if waiting == Waiting::Renewal => timer.await,
+            None if waiting == Awaited::Renewal => timer.await,
             None => {
                 let (sleepers, me) = (&pipeline.pool().queue().0, Rc::<Signal>::default());
                 if pipeline.join_queue() {

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use futures_util::future::{join, join_all, select};
-use keelring_protocol::client::transfer::{ChannelPool, Pipeline, Waiting};
+use keelring_protocol::client::transfer::{Awaited, ChannelPool, Pipeline};
 use keelring_verbs::channel::{Class, Direction};
 
 use super::links::{AMPLE, Holder, require};
@@ -56,7 +56,7 @@ async fn submitted_writes(world: &Rc<World>, holder: &Holder) {
             });
             let next = pin!(world.executor.sleep_until(next_at));
             match pipeline.waiting() {
-                Waiting::Idle => next.await,
+                Awaited::Idle => next.await,
                 _ => _ = select(pin!(route.sleep(&mut pipeline)), next).await,
             }
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::{join, join_all, select};
 use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::client::cache::Handle;
-use keelring_protocol::client::transfer::{ChannelPool, JobError, Pipeline, Waiting};
+use keelring_protocol::client::transfer::{Awaited, ChannelPool, JobError, Pipeline};
 use keelring_protocol::layout::PAGE_SIZE;
 use keelring_protocol::{Policy, ServerId};
 use keelring_verbs::channel::{Class, Direction};
@@ -170,7 +170,7 @@ async fn impatient_neighbours(world: &Rc<World>) {
             });
             let next = pin!(world.executor.sleep_until(next_at));
             match pipeline.waiting() {
-                Waiting::Idle => next.await,
+                Awaited::Idle => next.await,
                 _ => _ = select(pin!(route.sleep(&mut pipeline)), next).await,
             }
         }

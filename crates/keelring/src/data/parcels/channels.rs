@@ -7,15 +7,15 @@ use keelring_protocol::layout::Layout;
 use keelring_protocol::{Instant, SERVERS_MAX, ServerId, ServerSet};
 use keelring_verbs::channel::{Direction, Extent};
 
-use crate::data::store::{Attempt, Store, classify};
-use crate::data::transfer::{Plan, attempt};
+use crate::data::store::{Attempt, BlockingStore, classify};
+use crate::data::transfer::{TransferPlan, attempt};
 use crate::os::clock;
 use crate::shared::Shared;
 use crate::{Error, LeaseId, Result, StoreOptions};
 
 /// READs that the calling thread posts and completes itself.
 #[derive(Clone, Copy)]
-pub(super) struct Channels<'a> {
+pub(super) struct ChannelReader<'a> {
     pub shared: &'a Shared,
     pub until: Instant,
 }
@@ -24,14 +24,14 @@ pub(super) struct Channels<'a> {
 /// A READ itself does not wait for a silent server, so that each attempt can find the server removed.
 pub(super) fn patiently<T>(
     shared: &Shared,
-    mut work: impl AsyncFnMut(&Channels<'_>) -> Attempt<T>,
+    mut work: impl AsyncFnMut(&ChannelReader<'_>) -> Attempt<T>,
 ) -> Result<T> {
-    let mut store = Store::new(shared, StoreOptions::default(), None);
-    let channels = Channels { shared, until: store.until() };
+    let mut store = BlockingStore::new(shared, StoreOptions::default(), None);
+    let channels = ChannelReader { shared, until: store.until() };
     store.persist(async |_| work(&channels).await)
 }
 
-impl Channels<'_> {
+impl ChannelReader<'_> {
     /// The client's lease on a server, and that server's layout.
     fn server(&self, server: usize) -> Attempt<(LeaseId, Layout)> {
         let known = self.shared.cache.lease(ServerId::new(server)).zip(self.shared.io.path(server));
@@ -41,7 +41,7 @@ impl Channels<'_> {
     }
 }
 
-impl Remote for Channels<'_> {
+impl Remote for ChannelReader<'_> {
     type Error = StoreError<Error>;
 
     async fn is_absent(&self, server: usize) -> Attempt<bool> {
@@ -66,7 +66,7 @@ impl Remote for Channels<'_> {
 
     async fn read_in_turn(&self, first: Vec<Reads<'_>>, last: Reads<'_>) -> Attempt<()> {
         let (mut plan, mut known) =
-            (Plan::new(Direction::Read, self.until - clock::now()), [None; SERVERS_MAX]);
+            (TransferPlan::new(Direction::Read, self.until - clock::now()), [None; SERVERS_MAX]);
         let before_fence = first.len();
         for (number, (spans, mut into)) in
             first.into_iter().chain([(last.0, &mut *last.1)]).enumerate()

@@ -14,7 +14,7 @@ use keelring_protocol::client::store::StoreError;
 use keelring_protocol::layout::{NAME_LEN_MAX, Part};
 
 use super::{ClientRef, reporting_loss};
-use crate::data::store::{Attempt, Store, explain};
+use crate::data::store::{Attempt, BlockingStore, explain};
 use crate::os::clock;
 use crate::{Client, Invalid, ListedParcel, PAGE_SIZE, Page, ParcelRef, Result, StoreOptions};
 
@@ -57,9 +57,9 @@ use crate::{Client, Invalid, ListedParcel, PAGE_SIZE, Page, ParcelRef, Result, S
 /// # Ok::<(), keelring::Error>(())
 /// ```
 #[derive(Clone)]
-pub struct Group(Arc<Membership>);
+pub struct Group(Arc<GroupInner>);
 
-struct Membership {
+struct GroupInner {
     client: ClientRef,
     name: String,
     /// The number under which the background thread keeps the [`Member`].
@@ -89,7 +89,7 @@ impl Client {
         }
         let (client, number) =
             (ClientRef(self.shared_unchecked().clone()), NEXT_NUMBER.fetch_add(1, Relaxed));
-        let group = Group(Arc::new(Membership { client, name: name.into(), number }));
+        let group = Group(Arc::new(GroupInner { client, name: name.into(), number }));
         let (name, wanted) = (name.to_owned(), Arc::downgrade(&group.0));
         let join = || {
             shared.calls.run(async move |context| {
@@ -146,7 +146,7 @@ impl Group {
     /// The same as for [`put`](Self::put).
     pub fn put_with(&self, key: &[u8], bytes: &[u8], options: StoreOptions) -> Result<ParcelRef> {
         check_key(key)?;
-        let mut store = Store::new(self.client().get()?, options, None);
+        let mut store = BlockingStore::new(self.client().get()?, options, None);
         self.seal_until(key, &mut store.write(bytes)?, bytes.len() as u64, store.until())
     }
 
@@ -225,7 +225,7 @@ impl Group {
 
     fn listing(&self) -> Result<Listing> {
         let shared = self.client().get()?;
-        let mut store = Store::new(shared, StoreOptions::default(), None);
+        let mut store = BlockingStore::new(shared, StoreOptions::default(), None);
         let until = store.until();
         reporting_loss(shared, || {
             store.persist(async |_| self.call(until, async |at, member| at.list(member).await))
@@ -271,7 +271,7 @@ pub(super) fn check_key(key: &[u8]) -> Result<()> {
     }
 }
 
-impl Drop for Membership {
+impl Drop for GroupInner {
     fn drop(&mut self) {
         if let Ok(shared) = self.client.get() {
             let number = self.number;

@@ -8,7 +8,7 @@ use keelring_protocol::client::cache::Refusal;
 use keelring_protocol::client::parcels::{Failure, Manifest};
 use keelring_protocol::client::store::StoreError;
 
-use super::channels::{Channels, patiently};
+use super::channels::{ChannelReader, patiently};
 use super::parcel::{Parcel, check_range};
 use super::report_loss;
 use crate::data::store::{Attempt, explain};
@@ -130,14 +130,14 @@ impl Client {
         &self,
         items: &mut [Result<I>],
         mut work: impl AsyncFnMut(
-            &Channels<'_>,
+            &ChannelReader<'_>,
             Vec<&mut I>,
             ServerSet,
         ) -> Attempt<Vec<Result<T, Failure>>>,
     ) -> Vec<Result<T>> {
         let mut results: Vec<_> =
             items.iter().map(|item| item.as_ref().err().map(|why| Err(why.repeat()))).collect();
-        let round = async |channels: &Channels<'_>| {
+        let round = async |channels: &ChannelReader<'_>| {
             let mut silent = ServerSet::default();
             while results.iter().any(Option::is_none) {
                 let left = items.iter_mut().zip(&mut results).filter(|(_, it)| it.is_none());

@@ -6,7 +6,7 @@ use std::{fmt, io};
 use keelring_protocol::client::parcels::Manifest;
 use keelring_protocol::client::store::StoreError;
 
-use super::channels::{Channels, patiently};
+use super::channels::{ChannelReader, patiently};
 use super::{ClientRef, read_reporting_loss, reporting_loss};
 use crate::{Client, Invalid, ParcelRef, Result, ServerSet};
 
@@ -63,7 +63,7 @@ impl Client {
     /// - [`Error::LeaseLost`](crate::Error::LeaseLost): no call had reported that loss yet. Call again.
     pub fn free_parcels(&self, references: &[ParcelRef]) -> Result<()> {
         let shared = self.shared()?;
-        let free = async |&Channels { until, .. }: &Channels<'_>| {
+        let free = async |&ChannelReader { until, .. }: &ChannelReader<'_>| {
             let references = references.to_vec();
             let freed = shared
                 .calls

@@ -5,7 +5,7 @@ use std::{fmt, io};
 use keelring_protocol::layout::Part;
 
 use super::group::{Group, check_key};
-use crate::data::store::Store;
+use crate::data::store::BlockingStore;
 use crate::{PAGE_SIZE, Page, ParcelRef, Result, StoreOptions};
 
 /// Small appends are gathered until they fill a part.
@@ -71,7 +71,8 @@ impl ParcelWriter {
         let (first, rest) = bytes.split_at(buffered.next_multiple_of(PAGE_SIZE) - buffered);
         let (whole, last) = rest.split_at(rest.len() - rest.len() % PAGE_SIZE);
         self.buffer.extend_from_slice(first);
-        let mut store = Store::new(shared, self.options, self.pages.first().map(Page::server));
+        let mut store =
+            BlockingStore::new(shared, self.options, self.pages.first().map(Page::server));
         let stored = store.write(&self.buffer).and_then(|at| Ok([at, store.write(whole)?]));
         self.pages
             .extend(stored.inspect_err(|_| self.buffer.truncate(buffered))?.into_iter().flatten());
@@ -98,7 +99,8 @@ impl ParcelWriter {
     pub fn seal(mut self, key: &[u8]) -> Result<ParcelRef> {
         let (shared, len) = (self.group.client().get()?, self.len());
         check_key(key)?;
-        let mut store = Store::new(shared, self.options, self.pages.first().map(Page::server));
+        let mut store =
+            BlockingStore::new(shared, self.options, self.pages.first().map(Page::server));
         self.pages.append(&mut store.write(&self.buffer)?);
         self.group.seal_until(key, &mut self.pages, len, store.until())
     }

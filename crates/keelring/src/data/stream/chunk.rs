@@ -5,7 +5,7 @@ use std::sync::Arc;
 use keelring_protocol::client::store::StoreError;
 use keelring_verbs::channel::Direction;
 
-use crate::data::store::{Store, classify, plan};
+use crate::data::store::{BlockingStore, classify, plan};
 use crate::data::transfer::attempt;
 use crate::{Client, Error, PAGE_SIZE, Page, Result, Transfer};
 
@@ -31,7 +31,7 @@ impl Chunk {
     }
 
     /// Reads the chunk, and checks it.
-    pub fn read(&self, client: &Client, mut store: Store<'_>) -> Result<Vec<u8>> {
+    pub fn read(&self, client: &Client, mut store: BlockingStore<'_>) -> Result<Vec<u8>> {
         let (shared, mut bytes) = (client.shared()?, vec![0; self.len()]);
         store.persist(async |deadline| {
             let held = self.pages.iter().try_for_each(|page| shared.check(page.lease()));
@@ -62,7 +62,7 @@ impl Writing {
     /// Starts to write bytes that fill the pages.
     pub fn start(
         client: &Client,
-        store: &Store<'_>,
+        store: &BlockingStore<'_>,
         (start, bytes): (u64, Vec<u8>),
         pages: Vec<Page>,
     ) -> Writing {
@@ -78,7 +78,7 @@ impl Writing {
 
     /// Waits for the write, and repeats it on other pages if it has failed. After an error this
     /// can be called again.
-    pub fn finish(&mut self, store: &mut Store<'_>) -> Result<Chunk> {
+    pub fn finish(&mut self, store: &mut BlockingStore<'_>) -> Result<Chunk> {
         let pages = match self.transfer.take().map(Transfer::end) {
             Some((Ok(()), (pages, _))) => pages,
             Some((Err(failure), pages)) => {
@@ -107,7 +107,7 @@ impl Reading {
     /// Starts to read a chunk into `buffer`, whatever that holds.
     pub fn start(
         client: &Client,
-        store: &Store<'_>,
+        store: &BlockingStore<'_>,
         chunk: Arc<Chunk>,
         mut buffer: Vec<u8>,
     ) -> Self {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::chunk::{Chunk, Writing};
 use super::{CHUNK_LEN, IN_FLIGHT_MAX};
-use crate::data::store::Store;
+use crate::data::store::BlockingStore;
 use crate::{Client, PAGE_SIZE, Result, StoreOptions};
 
 /// The three parts follow one another in the stream. A byte leaves local memory only when it is in
@@ -23,7 +23,7 @@ pub(super) struct Contents {
 }
 
 /// Where the byte at some offset is.
-pub(super) enum Found {
+pub(super) enum Location {
     Stored(Arc<Chunk>),
     /// A copy of some bytes from that offset on. It is empty at the end.
     Local(Vec<u8>),
@@ -36,8 +36,8 @@ pub(super) struct Target {
 }
 
 impl Target {
-    pub fn store(&self, first_server: Option<usize>) -> Result<Store<'_>> {
-        Ok(Store::new(self.client.shared()?, self.options, first_server))
+    pub fn store(&self, first_server: Option<usize>) -> Result<BlockingStore<'_>> {
+        Ok(BlockingStore::new(self.client.shared()?, self.options, first_server))
     }
 }
 
@@ -99,16 +99,16 @@ impl Contents {
         Ok(self.tail_start)
     }
 
-    pub fn find(&self, offset: u64) -> Found {
+    pub fn find(&self, offset: u64) -> Location {
         if let Some(chunk) = self.stored_from(offset).first() {
-            return Found::Stored(chunk.clone());
+            return Location::Stored(chunk.clone());
         }
         let writing = self.writing.iter().map(|writing| (writing.start, &*writing.bytes));
         let mut local = writing.chain([(self.tail_start, &self.tail)]);
         let rest = local
             .rfind(|&(start, _)| start <= offset)
             .and_then(|(start, bytes)| bytes.get(usize::try_from(offset - start).ok()?..));
-        Found::Local(rest.unwrap_or_default().to_vec())
+        Location::Local(rest.unwrap_or_default().to_vec())
     }
 
     /// The chunks in the pool that end after `offset`.

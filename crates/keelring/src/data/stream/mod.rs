@@ -49,9 +49,9 @@ const IN_FLIGHT_MAX: usize = 2;
 
 /// A handle to a stream. Its pages are returned when the last handle and the last reader are gone.
 #[derive(Clone)]
-pub struct Stream(Arc<Inner>);
+pub struct Stream(Arc<StreamInner>);
 
-struct Inner {
+struct StreamInner {
     /// Locked while an append waits for the pool, but not while a reader fetches a chunk.
     contents: Mutex<Contents>,
     len: AtomicU64,
@@ -63,7 +63,7 @@ impl Stream {
     /// An empty stream.
     pub fn new(client: Arc<Client>, options: StoreOptions) -> Stream {
         let target = Target { client, options };
-        Stream(Arc::new(Inner { contents: Mutex::default(), len: 0.into(), target }))
+        Stream(Arc::new(StreamInner { contents: Mutex::default(), len: 0.into(), target }))
     }
 
     /// Appends bytes, which readers see at once.

@@ -5,7 +5,7 @@ use std::fmt;
 use std::io::{self, BufRead, Read, Seek, SeekFrom};
 
 use super::chunk::Reading;
-use super::contents::{Contents, Found};
+use super::contents::{Contents, Location};
 use super::{IN_FLIGHT_MAX, Stream};
 use crate::Result;
 
@@ -84,8 +84,8 @@ impl Reader {
         let (contents, target) = (stream.contents()?, &stream.0.target);
         let store = target.store(None)?;
         let chunk = match contents.find(self.position) {
-            Found::Stored(chunk) => chunk,
-            Found::Local(bytes) => {
+            Location::Stored(chunk) => chunk,
+            Location::Local(bytes) => {
                 (self.bytes, self.start) = (bytes, self.position);
                 return Ok(());
             }

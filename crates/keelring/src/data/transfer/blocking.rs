@@ -5,7 +5,7 @@ use std::time::Duration;
 use keelring_protocol::client::transfer::JobError;
 use keelring_verbs::channel::Direction;
 
-use super::plan::Plan;
+use super::plan::TransferPlan;
 use super::range::{ReadRange, WriteRange};
 use crate::os::clock;
 use crate::shared::Shared;
@@ -164,7 +164,7 @@ unsafe fn whole_pages(
     if len != pages.len() * PAGE_SIZE {
         return Err(Invalid::BufferLength { expected: pages.len() * PAGE_SIZE, actual: len }.into());
     }
-    let mut plan = Plan::new(direction, shared.io.deadline);
+    let mut plan = TransferPlan::new(direction, shared.io.deadline);
     for (at, page) in pages.iter().enumerate() {
         plan.add(page, 0, first.wrapping_add(at * PAGE_SIZE), PAGE_SIZE)?;
     }
@@ -177,7 +177,7 @@ unsafe fn whole_pages(
 /// # Safety
 ///
 /// The plan's local memory is the caller's to transfer in the plan's direction.
-unsafe fn run(shared: &Shared, mut plan: Plan) -> Result<()> {
+unsafe fn run(shared: &Shared, mut plan: TransferPlan) -> Result<()> {
     // SAFETY: the caller's promise.
     let outcome = unsafe { attempt(shared, &mut plan) };
     // A lost lease or a closed client is the better reason, if there is one.
@@ -189,7 +189,10 @@ unsafe fn run(shared: &Shared, mut plan: Plan) -> Result<()> {
 /// # Safety
 ///
 /// The same as for [`run`].
-pub(crate) unsafe fn attempt(shared: &Shared, plan: &mut Plan) -> Result<(), (usize, JobError)> {
+pub(crate) unsafe fn attempt(
+    shared: &Shared,
+    plan: &mut TransferPlan,
+) -> Result<(), (usize, JobError)> {
     plan.check_quietly(shared)?;
     // SAFETY: the caller's promise.
     let outcome = unsafe { shared.io.run(plan.class(), &mut plan.jobs) };

@@ -1,6 +1,6 @@
 //! The calls that read and write pages.
 //!
-//! Each call becomes a [`Plan`], which has one job for each server that the call touches. The
+//! Each call becomes a [`TransferPlan`], which has one job for each server that the call touches. The
 //! [`io`](crate::io) module then runs those jobs. A [blocking] call runs its jobs on the caller's
 //! thread, and a [submitted] transfer hands them to an I/O thread.
 
@@ -12,6 +12,6 @@ mod submitted;
 
 pub(crate) use blocking::attempt;
 pub use buffer::{Buffer, RegisteredMemory};
-pub(crate) use plan::Plan;
+pub(crate) use plan::TransferPlan;
 pub use range::{ReadRange, WriteRange};
 pub use submitted::Transfer;

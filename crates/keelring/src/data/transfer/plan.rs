@@ -14,7 +14,7 @@ use crate::{Invalid, LeaseId, PAGE_SIZE, Page, Result};
 const SMALL_BYTES_MAX: usize = 8 * PAGE_SIZE;
 
 /// A whole transfer: a job for each server that it touches.
-pub(crate) struct Plan {
+pub(crate) struct TransferPlan {
     pub(super) direction: Direction,
     pub(super) jobs: Vec<Job>,
     pub(super) began: Instant,
@@ -23,11 +23,11 @@ pub(crate) struct Plan {
     pub(super) len: usize,
 }
 
-impl Plan {
+impl TransferPlan {
     /// A transfer that begins now, and moves nothing so far.
-    pub fn new(direction: Direction, deadline: Duration) -> Plan {
+    pub fn new(direction: Direction, deadline: Duration) -> TransferPlan {
         let began = clock::now();
-        Plan { direction, jobs: Vec::new(), began, deadline: began + deadline, len: 0 }
+        TransferPlan { direction, jobs: Vec::new(), began, deadline: began + deadline, len: 0 }
     }
 
     /// Adds `len` bytes at `offset` of a page, and the local memory for them.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keelring_verbs::channel::Direction;
 
-use super::plan::Plan;
+use super::plan::TransferPlan;
 use crate::{Page, Result};
 
 /// Bytes of one page, and the buffer that they are read into.
@@ -21,8 +21,8 @@ impl<'a> ReadRange<'a> {
         ReadRange { page, offset, into }
     }
 
-    pub(super) fn plan(ranges: &mut [ReadRange<'_>], deadline: Duration) -> Result<Plan> {
-        let mut plan = Plan::new(Direction::Read, deadline);
+    pub(super) fn plan(ranges: &mut [ReadRange<'_>], deadline: Duration) -> Result<TransferPlan> {
+        let mut plan = TransferPlan::new(Direction::Read, deadline);
         for ReadRange { page, offset, into } in ranges {
             plan.add(page, *offset, into.as_mut_ptr(), into.len())?;
         }
@@ -47,8 +47,8 @@ impl<'a> WriteRange<'a> {
         WriteRange { page, offset, from }
     }
 
-    pub(super) fn plan(ranges: &[WriteRange<'_>], deadline: Duration) -> Result<Plan> {
-        let mut plan = Plan::new(Direction::Write, deadline);
+    pub(super) fn plan(ranges: &[WriteRange<'_>], deadline: Duration) -> Result<TransferPlan> {
+        let mut plan = TransferPlan::new(Direction::Write, deadline);
         for WriteRange { page, offset, from } in ranges {
             plan.add(page, *offset, from.as_ptr().cast_mut(), from.len())?;
         }

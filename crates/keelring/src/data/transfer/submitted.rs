@@ -11,9 +11,9 @@ use keelring_protocol::Instant;
 use keelring_protocol::client::transfer::JobError;
 use keelring_verbs::channel::Direction;
 
-use super::plan::Plan;
+use super::plan::TransferPlan;
 use super::range::{ReadRange, WriteRange};
-use crate::io::{self, Completion};
+use crate::io::{self, JobListener};
 use crate::os::lock::lock;
 use crate::os::{clock, fork};
 use crate::shared::Shared;
@@ -41,7 +41,7 @@ use crate::{Client, Error, Invalid, LeaseId, PAGE_SIZE, Page, Result};
 /// ```
 #[must_use = "a transfer's result, and its pages, come only from awaiting it"]
 pub struct Transfer<T> {
-    state: Arc<State<T>>,
+    state: Arc<TransferState<T>>,
     /// Why the transfer never began.
     refusal: Option<Error>,
     leases: Vec<LeaseId>,
@@ -49,15 +49,15 @@ pub struct Transfer<T> {
     client: usize,
 }
 
-struct State<T> {
+struct TransferState<T> {
     shared: Arc<Shared>,
-    status: Mutex<Status>,
+    status: Mutex<JobTally>,
     ended: Condvar,
     /// Jobs point into this. It is not touched, and does not move, until they have all ended.
     owned: Mutex<Option<T>>,
 }
 
-struct Status {
+struct JobTally {
     jobs_left: usize,
     outcome: Result<(), (usize, JobError)>,
     /// The direction, the length and the start, for the statistics.
@@ -90,7 +90,7 @@ impl Client {
         B: AsMut<[u8]> + Send + 'static,
     {
         let plan = |(pages, into): &mut (P, B)| {
-            let plan = Plan::new(Direction::Read, deadline);
+            let plan = TransferPlan::new(Direction::Read, deadline);
             lay_out(plan, pages.as_ref(), ranges, std::ptr::from_mut(into.as_mut()))
         };
         // SAFETY: the plan's memory is borrowed from what the transfer owns.
@@ -118,7 +118,7 @@ impl Client {
         B: AsRef<[u8]> + Send + 'static,
     {
         let plan = |(pages, from): &mut (P, B)| {
-            let plan = Plan::new(Direction::Write, deadline);
+            let plan = TransferPlan::new(Direction::Write, deadline);
             lay_out(plan, pages.as_ref(), ranges, std::ptr::from_ref(from.as_ref()).cast_mut())
         };
         // SAFETY: the plan's memory is borrowed from what the transfer owns, and is only read.
@@ -160,11 +160,11 @@ impl Client {
 
 /// Adds ranges of the pages, laid end to end, with consecutive parts of `buffer`.
 fn lay_out(
-    mut plan: Plan,
+    mut plan: TransferPlan,
     pages: &[Page],
     ranges: impl IntoIterator<Item = Range<usize>>,
     buffer: *mut [u8],
-) -> Result<Plan> {
+) -> Result<TransferPlan> {
     for Range { mut start, end } in ranges {
         if start > end || end > pages.len() * PAGE_SIZE {
             return Err(Invalid::OutsidePages { start, end, pages: pages.len() }.into());
@@ -189,10 +189,10 @@ impl<T: Send + 'static> Transfer<T> {
     pub(crate) unsafe fn start(
         client: &Client,
         owned: T,
-        plan: impl FnOnce(&mut T) -> Result<Plan>,
+        plan: impl FnOnce(&mut T) -> Result<TransferPlan>,
     ) -> Transfer<T> {
         let shared = client.shared_unchecked();
-        let status = Status {
+        let status = JobTally {
             jobs_left: 0,
             outcome: Ok(()),
             summary: None,
@@ -200,7 +200,7 @@ impl<T: Send + 'static> Transfer<T> {
             has_sleeper: false,
             is_abandoned: false,
         };
-        let state = Arc::new(State {
+        let state = Arc::new(TransferState {
             shared: shared.clone(),
             status: Mutex::new(status),
             ended: Condvar::new(),
@@ -330,7 +330,7 @@ impl<T> fmt::Debug for Transfer<T> {
     }
 }
 
-impl<T: Send + 'static> Completion for State<T> {
+impl<T: Send + 'static> JobListener for TransferState<T> {
     fn job_ended(&self, server: usize, result: Result<(), JobError>) {
         let mut status = lock(&self.status);
         status.outcome = status.outcome.and(result.map_err(|failure| (server, failure)));

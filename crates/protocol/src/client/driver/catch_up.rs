@@ -88,7 +88,7 @@ impl CatchUp {
 }
 
 /// What another server has said, in answer to a READ that was posted after we met the node.
-struct Answer {
+struct Testimony {
     settings: Settings,
     /// Whether the answer is enough by itself.
     is_conclusive: bool,
@@ -125,7 +125,7 @@ async fn prove_membership(
     Ok(is_proved && addresses == membership.addresses())
 }
 
-async fn ask(conn: Option<Rc<Connection>>) -> Option<Answer> {
+async fn ask(conn: Option<Rc<Connection>>) -> Option<Testimony> {
     let (stored, is_conclusive) = settings::load_testimony(&*conn?).await.ok()?;
-    (!stored.is_corrupt).then_some(Answer { settings: stored.settings, is_conclusive })
+    (!stored.is_corrupt).then_some(Testimony { settings: stored.settings, is_conclusive })
 }

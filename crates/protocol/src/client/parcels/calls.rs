@@ -23,7 +23,7 @@ use super::{Failure, ParcelError, ParcelRef};
 use crate::base::timing::TICK;
 use crate::client::cache::{Handle, Refiller, Refusal};
 use crate::client::servers::KnownPool;
-use crate::layout::{ClientId, Link, Origin, Part, ServerState};
+use crate::layout::{ClientId, Link, Part, SealedBy, ServerState};
 use crate::{Branch, Connection, Instant, LeaseId, Runtime, SERVERS_MAX, ServerId};
 
 /// The longest time for which a group can be kept after its last member has stopped.
@@ -103,7 +103,7 @@ impl Parcels {
         // Each level's first part has the lease of the first part below it, and so has the root.
         let (sealer, server) = (self.id, level[0].0.server());
         let _seat = self.queues[server].await_root();
-        let origin = |format_id| Origin { sealer, server: server as u8, format_id };
+        let origin = |format_id| SealedBy { sealer, server: server as u8, format_id };
         let origin = member.format_of(server).map(origin);
         let mut sealed = Vec::new();
         loop {

@@ -99,7 +99,7 @@ struct Located {
 }
 
 /// A part that was read.
-pub(super) struct Found {
+pub(super) struct FoundPart {
     pub link: Link,
     pub layout: Layout,
     /// FULL, unless somebody has begun to free the part.
@@ -107,7 +107,7 @@ pub(super) struct Found {
     pub part: Part,
 }
 
-impl Found {
+impl FoundPart {
     /// The parts that this part links to. A part is looked for under the same kind of name as a parcel.
     pub fn linked(&self) -> impl Iterator<Item = ParcelRef> {
         let Part { nonce, len, ref links, .. } = self.part;
@@ -136,7 +136,7 @@ impl Manifest {
         references: &[ParcelRef],
         silent: ServerSet,
     ) -> Outcomes<Manifest, R> {
-        let mut trees: Vec<Result<Vec<Found>, Failure>> =
+        let mut trees: Vec<Result<Vec<FoundPart>, Failure>> =
             references.iter().map(|_| Ok(Vec::new())).collect();
         let mut wanted: Vec<(usize, ParcelRef)> = references.iter().copied().enumerate().collect();
         for level in 0.. {
@@ -171,9 +171,9 @@ impl Manifest {
     }
 
     /// The root comes first in `found`.
-    fn from_parts(reference: ParcelRef, found: &[Found]) -> Result<Manifest, Failure> {
+    fn from_parts(reference: ParcelRef, found: &[FoundPart]) -> Result<Manifest, Failure> {
         let (mut parts, mut placed) = (Vec::new(), Vec::new());
-        for (number, Found { link, layout, part, .. }) in (0..).zip(found) {
+        for (number, FoundPart { link, layout, part, .. }) in (0..).zip(found) {
             let (word, body) = (layout.slot(link.slot), layout.part(link.slot));
             parts.push(Located { link: *link, format_id: layout.format_id, word, body });
             placed.extend(part.placed_pages().map(|(at, page)| (at, (number, layout.page(page)))));
@@ -348,7 +348,7 @@ async fn layout_of<R: Remote>(remote: &R, server: usize) -> Result<Option<Layout
 pub(super) async fn read_parts<R: Remote>(
     remote: &R,
     wanted: &[ParcelRef],
-) -> Result<Vec<Result<Found, ParcelError>>, R::Error> {
+) -> Result<Vec<Result<FoundPart, ParcelError>>, R::Error> {
     let (mut spans, mut plausible, mut layouts) = (Vec::new(), Vec::new(), BTreeMap::new());
     for (number, at) in wanted.iter().enumerate() {
         let (server, slot) = (usize::from(at.root.server), at.root.slot);
@@ -377,7 +377,7 @@ pub(super) async fn read_parts<R: Remote>(
         }
         match layout.decode_part(link.slot, word.stamp, body) {
             Some(part) if (part.nonce, part.len) == (at.nonce, at.len) => {
-                found[number] = Ok(Found { link, layout, state: word.state, part });
+                found[number] = Ok(FoundPart { link, layout, state: word.state, part });
             }
             Some(_) => {}
             None if is_damaged(remote, link, &layout).await? => {

@@ -1,6 +1,6 @@
 //! Giving back the parts of seals that were cut off, while their groups live.
 //!
-//! A part that is not a root has an [`Origin`]: its sealer, and the server on which the root is to be.
+//! A part that is not a root has an [`SealedBy`]: its sealer, and the server on which the root is to be.
 //! The root is sealed under the lease that the sealer had there before it sealed any part. So once the
 //! sealer has no seat on that server, the root is either in the table or never will be. A part
 //! without a root is an *orphan*. No reference names it, and a warden frees it.
@@ -12,7 +12,7 @@ use std::time::Duration;
 use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
 use super::ending::free_from_own_seat;
-use crate::layout::{ClientId, Head, HolderWord, Origin, SeatState, SlotState};
+use crate::layout::{ClientId, Head, HolderWord, SealedBy, SeatState, SlotState};
 use crate::ring::SlotRef;
 use crate::{Connection, Fault, Server};
 
@@ -47,7 +47,7 @@ impl Seats {
 struct Suspect {
     at: SlotRef,
     nonce: u64,
-    origin: Origin,
+    origin: SealedBy,
 }
 
 /// Frees one server's orphans until the session fails. `dial` makes the way to another server. A

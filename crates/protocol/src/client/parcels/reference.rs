@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use crate::SERVERS_MAX;
-use crate::layout::{Link, Reader, checksum};
+use crate::layout::{ByteReader, Link, checksum};
 
 /// The first bytes of a reference, which include the version of this encoding.
 const MAGIC: [u8; 3] = *b"kp1";
@@ -62,7 +62,7 @@ impl ParcelRef {
     /// The bytes have the wrong length, or fail their checksum.
     pub fn from_bytes(bytes: &[u8]) -> Result<ParcelRef, BadReference> {
         let decode = || {
-            let mut reader = Reader(bytes.get(MAGIC.len()..)?);
+            let mut reader = ByteReader(bytes.get(MAGIC.len()..)?);
             let root =
                 Link::decode(&mut reader).filter(|at| usize::from(at.server) < SERVERS_MAX)?;
             Some(ParcelRef { root, nonce: reader.u64()?, len: reader.u64()? })

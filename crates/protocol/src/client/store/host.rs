@@ -34,7 +34,7 @@ impl<E: From<ParcelError>> From<Failure> for StoreError<E> {
 }
 
 /// A worker thread's means of grabbing, writing and waiting.
-pub trait Host {
+pub trait StoreHost {
     /// The platform of the client's cache.
     type Platform: Platform + ?Sized;
     /// A failure that waiting cannot mend.

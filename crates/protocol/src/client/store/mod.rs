@@ -14,7 +14,7 @@ mod options;
 
 use std::time::Duration;
 
-pub use host::{Host, StoreError};
+pub use host::{StoreError, StoreHost};
 pub use options::StoreOptions;
 
 use crate::client::cache::{GiveUp, Grab, Handle, Platform, Refusal};
@@ -28,7 +28,7 @@ const GRAB_DEADLINE: Duration = Duration::from_millis(100);
 const PAUSE_MIN: Duration = Duration::from_millis(2);
 const PAUSE_MAX: Duration = Duration::from_millis(100);
 
-type Outcome<T, H> = Result<T, StoreError<<H as Host>::Error>>;
+type Outcome<T, H> = Result<T, StoreError<<H as StoreHost>::Error>>;
 
 /// The state of one call that stores or fetches bytes.
 #[derive(Debug)]
@@ -45,7 +45,7 @@ pub struct Store<H> {
     pause: Duration,
 }
 
-impl<H: Host> Store<H> {
+impl<H: StoreHost> Store<H> {
     /// A call that begins now. `deadline` counts if the options have none.
     pub fn new(host: H, options: StoreOptions, deadline: Duration) -> Store<H> {
         let until = host.cache().platform().now() + options.deadline.unwrap_or(deadline);

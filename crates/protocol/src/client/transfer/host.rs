@@ -10,7 +10,7 @@ use super::slots::WaitQueue;
 use crate::{Instant, LeaseId};
 
 /// One server, as a client's workers see it.
-pub trait Host {
+pub trait TransferHost {
     /// A channel to the server.
     type Wire: Wire;
     /// Where workers sleep until a channel is free.

@@ -2,7 +2,7 @@
 //!
 //! A [`Job`] is the part of a transfer that concerns one server. A [`Pipeline`] runs jobs over a
 //! channel that it borrows from a [`ChannelPool`], under the rules of the session's [`DataPath`].
-//! The worker that owns the pipeline supplies the clock and the channels, as a [`Host`], and does
+//! The worker that owns the pipeline supplies the clock and the channels, as a [`TransferHost`], and does
 //! the sleeping. Nothing here touches the memory that a job names.
 //!
 //! Three rules keep an overload from feeding itself:
@@ -21,11 +21,11 @@ mod pool;
 mod slots;
 mod window;
 
-pub use host::{Host, Wire};
+pub use host::{TransferHost, Wire};
 pub use job::{Job, JobError};
 pub use path::DataPath;
 pub(crate) use path::Liveness;
-pub use pipeline::{Pipeline, Waiting};
+pub use pipeline::{Awaited, Pipeline};
 pub use pool::ChannelPool;
 pub use slots::{Slots, WaitQueue};
 

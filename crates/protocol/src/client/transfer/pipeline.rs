@@ -15,12 +15,12 @@ use keelring_verbs::channel::{
     ChannelError, Direction, Extent, LIST_BYTES_MAX, LIST_EXTENTS_MAX, LISTS_MAX,
 };
 
-use super::host::{Host, Wire};
+use super::host::{TransferHost, Wire};
 use super::job::{Job, JobError};
 use super::path::DataPath;
 use super::pool::{Borrowed, ChannelPool, Open, Posted};
 use super::slots::{Slots, WaitQueue};
-use super::window::Window;
+use super::window::SendWindow;
 use crate::Instant;
 use crate::base::timing::{
     CHANNEL_STUCK, HANDSHAKE_STUCK, QUEUE_DELAY_MAX, RECONNECT, TRANSFER_LOOK,
@@ -37,7 +37,7 @@ const RENEWAL_POLL: Duration = Duration::from_millis(1);
 
 /// What a pipeline waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Waiting {
+pub enum Awaited {
     /// The pipeline has no jobs, and waits for nothing.
     Idle,
     /// The pipeline waits for a free slot in its pool of channels.
@@ -80,7 +80,7 @@ impl<T> Queued<T> {
 }
 
 /// A queue of jobs for one server. `T` tells the pipeline's owner whose job has ended.
-pub struct Pipeline<'a, H: Host, T> {
+pub struct Pipeline<'a, H: TransferHost, T> {
     host: &'a H,
     pool: &'a ChannelPool<H>,
     borrowed: Option<Borrowed<'a, H>>,
@@ -98,7 +98,7 @@ pub struct Pipeline<'a, H: Host, T> {
     reopen_at: Instant,
     /// The list that is being put together.
     list: Vec<Extent>,
-    waiting: Waiting,
+    waiting: Awaited,
 }
 
 /// Hears how each job ended.
@@ -106,7 +106,7 @@ pub trait Finish<T>: FnMut(T, Result<(), JobError>) {}
 impl<T, F: FnMut(T, Result<(), JobError>)> Finish<T> for F {}
 
 /// The calls of the pipeline's owner.
-impl<'a, H: Host, T> Pipeline<'a, H, T> {
+impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
     /// A pipeline that has no jobs.
     pub fn new(host: &'a H, pool: &'a ChannelPool<H>) -> Self {
         Pipeline {
@@ -121,7 +121,7 @@ impl<'a, H: Host, T> Pipeline<'a, H, T> {
             look_at: Instant::NEVER,
             reopen_at: Instant::default(),
             list: Vec::new(),
-            waiting: Waiting::Idle,
+            waiting: Awaited::Idle,
         }
     }
 
@@ -145,10 +145,10 @@ impl<'a, H: Host, T> Pipeline<'a, H, T> {
 
     /// Takes all the jobs of a pipeline that waits for a slot, and so has nothing outstanding.
     pub fn take_over(&mut self, other: &mut Self) {
-        assert_eq!(other.waiting, Waiting::Slot);
+        assert_eq!(other.waiting, Awaited::Slot);
         self.deadline = self.deadline.min(std::mem::replace(&mut other.deadline, Instant::NEVER));
         self.queue.append(&mut other.queue);
-        other.waiting = Waiting::Idle;
+        other.waiting = Awaited::Idle;
     }
 
     /// Forgets whatever has not been posted yet, so that the jobs end soon.
@@ -161,23 +161,23 @@ impl<'a, H: Host, T> Pipeline<'a, H, T> {
 
     /// Does all that can be done without waiting, and notes what to wait for.
     pub fn advance(&mut self, finish: &mut impl Finish<T>) {
-        if self.waiting != Waiting::Idle || !self.queue.is_empty() {
+        if self.waiting != Awaited::Idle || !self.queue.is_empty() {
             self.waiting = std::iter::repeat_with(|| self.step(finish)).flatten().next().unwrap();
         }
     }
 
     /// What the last [`advance`](Self::advance) left the pipeline waiting for.
-    pub fn waiting(&self) -> Waiting {
+    pub fn waiting(&self) -> Awaited {
         self.waiting
     }
 
     /// When to advance again at the latest, unless the pipeline is in the queue for a slot.
     pub fn wake_at(&self, now: Instant) -> Instant {
         self.deadline.min(match self.waiting {
-            Waiting::Idle => Instant::NEVER,
-            Waiting::Slot => now + TRANSFER_LOOK,
-            Waiting::Renewal => self.look_at.min(now + RENEWAL_POLL.max((now - self.moved_at) / 4)),
-            Waiting::Channel => self.look_at,
+            Awaited::Idle => Instant::NEVER,
+            Awaited::Slot => now + TRANSFER_LOOK,
+            Awaited::Renewal => self.look_at.min(now + RENEWAL_POLL.max((now - self.moved_at) / 4)),
+            Awaited::Channel => self.look_at,
         })
     }
 
@@ -214,9 +214,9 @@ impl<'a, H: Host, T> Pipeline<'a, H, T> {
     }
 }
 
-impl<'a, H: Host, T> Pipeline<'a, H, T> {
+impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
     /// `None` means that another step may do more.
-    fn step(&mut self, finish: &mut impl Finish<T>) -> Option<Waiting> {
+    fn step(&mut self, finish: &mut impl Finish<T>) -> Option<Awaited> {
         let now = self.collect(finish);
         if self.queue.iter().all(|queued| queued.owner.is_none()) {
             // What is still outstanding only drains, and the channel's next borrower sees to that.
@@ -224,7 +224,7 @@ impl<'a, H: Host, T> Pipeline<'a, H, T> {
             self.queue.clear();
             (self.borrowed, self.deadline) = (None, Instant::NEVER);
             (self.moved_at, self.looked_at) = (Instant::NEVER, None);
-            return Some(Waiting::Idle);
+            return Some(Awaited::Idle);
         }
         // The path is loaded before any lease is checked. A path that is newer than a job's lease
         // was attached after that lease was lost, so the check then fails.
@@ -256,13 +256,13 @@ impl<'a, H: Host, T> Pipeline<'a, H, T> {
         }
         let needs_slot = self.borrowed.is_none() && !is_silent;
         if needs_slot && !self.begin_turn(self.pool.try_borrow(now), now) {
-            return Some(Waiting::Slot);
+            return Some(Awaited::Slot);
         }
         if is_usable && self.post(&path, now, finish) {
             return None;
         }
         let is_busy = self.open().is_some_and(|at| !at.lists.is_empty() || !at.wire.is_connected());
-        let waiting = if is_busy { Waiting::Channel } else { Waiting::Renewal };
+        let waiting = if is_busy { Awaited::Channel } else { Awaited::Renewal };
         self.watch(&path, is_busy, now, finish).then_some(waiting)
     }
 
@@ -569,7 +569,7 @@ impl<'a, H: Host, T> Pipeline<'a, H, T> {
 
 impl<W> Open<W> {
     fn new(wire: W, path: Arc<DataPath>, now: Instant) -> Self {
-        let (window, silence) = (Window::new(now), Silence::new(now, 2 * TRANSFER_LOOK));
+        let (window, silence) = (SendWindow::new(now), Silence::new(now, 2 * TRANSFER_LOOK));
         Open { wire, path, lists: VecDeque::new(), window, silence, has_worked: false }
     }
 }
@@ -613,14 +613,14 @@ fn gather<T>(
     Some(bytes)
 }
 
-impl<H: Host, T> Drop for Pipeline<'_, H, T> {
+impl<H: TransferHost, T> Drop for Pipeline<'_, H, T> {
     /// The channel lets go of the jobs' memory before their owners are dropped.
     fn drop(&mut self) {
         self.borrowed = None;
     }
 }
 
-impl<H: Host, T> fmt::Debug for Pipeline<'_, H, T> {
+impl<H: TransferHost, T> fmt::Debug for Pipeline<'_, H, T> {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.debug_struct("Pipeline").field("waiting", &self.waiting).finish_non_exhaustive()
     }

@@ -14,10 +14,10 @@ use std::time::Duration;
 use keelring_verbs::Silence;
 use keelring_verbs::channel::{Class, Direction};
 
-use super::host::Host;
+use super::host::TransferHost;
 use super::path::{DataPath, Permit};
 use super::slots::Slots;
-use super::window::Window;
+use super::window::SendWindow;
 use crate::Instant;
 
 /// How long a slot is left out after its channel could not be opened.
@@ -32,7 +32,7 @@ pub(super) struct Open<W> {
     pub wire: W,
     pub path: Arc<DataPath>,
     pub lists: VecDeque<Posted>,
-    pub window: Window,
+    pub window: SendWindow,
     /// How long the handshake or the lists have made no progress.
     pub silence: Silence<Instant>,
     /// Whether the channel has ever completed a list.
@@ -53,7 +53,7 @@ pub(super) struct Posted {
 type Slot<W> = Mutex<Option<Open<W>>>;
 
 /// The channels of one class to one server.
-pub struct ChannelPool<H: Host> {
+pub struct ChannelPool<H: TransferHost> {
     class: Class,
     slots: Box<[Slot<H::Wire>]>,
     free: Slots,
@@ -70,7 +70,7 @@ pub struct ChannelPool<H: Host> {
     shedding_until: [AtomicU64; 2],
 }
 
-impl<H: Host> ChannelPool<H> {
+impl<H: TransferHost> ChannelPool<H> {
     /// A pool of up to 32 slots, which have no channels yet.
     pub fn new(class: Class, slots: usize) -> Self {
         let (queue, working, untried, draining) = Default::default();
@@ -145,21 +145,21 @@ impl<H: Host> ChannelPool<H> {
     }
 }
 
-impl<H: Host> fmt::Debug for ChannelPool<H> {
+impl<H: TransferHost> fmt::Debug for ChannelPool<H> {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.debug_struct("ChannelPool").field("class", &self.class).finish_non_exhaustive()
     }
 }
 
 /// One slot, and its channel if it has one. Dropping this gives both back.
-pub(super) struct Borrowed<'a, H: Host> {
+pub(super) struct Borrowed<'a, H: TransferHost> {
     pool: &'a ChannelPool<H>,
     slot: u32,
     pub open: Option<Open<H::Wire>>,
     is_suspended: bool,
 }
 
-impl<H: Host> Borrowed<'_, H> {
+impl<H: TransferHost> Borrowed<'_, H> {
     /// Gives back a slot whose channel could not be opened. If another slot has a working channel,
     /// this one is left out for a while, so that the threads share what they have. It says whether
     /// that is so.
@@ -171,7 +171,7 @@ impl<H: Host> Borrowed<'_, H> {
     }
 }
 
-impl<H: Host> Drop for Borrowed<'_, H> {
+impl<H: TransferHost> Drop for Borrowed<'_, H> {
     fn drop(&mut self) {
         let (pool, bit) = (self.pool, 1 << self.slot);
         // Only a pipeline that is dropped half-way leaves lists that still name a caller's memory.

@@ -16,7 +16,7 @@ pub trait WaitQueue {
 
 /// The word's fields.
 #[derive(Clone, Copy)]
-struct State {
+struct SlotsWord {
     /// A bit for each slot that nobody has borrowed.
     free: u32,
     /// So many of the free slots are kept for sleepers that have been woken. This is a number and
@@ -26,7 +26,7 @@ struct State {
     waiters: u32,
 }
 
-impl State {
+impl SlotsWord {
     /// Takes a free slot that is not promised, from the first of the `preferred` sets that has one.
     fn take(&mut self, preferred: &[u32]) -> Option<u32> {
         if self.free.count_ones() <= self.promised.into() {
@@ -92,13 +92,13 @@ impl Slots {
         self.0.load(Relaxed) >> 40 > 0
     }
 
-    fn update<T: Default>(&self, change: impl Fn(&mut State) -> T) -> T {
+    fn update<T: Default>(&self, change: impl Fn(&mut SlotsWord) -> T) -> T {
         let mut outcome = T::default();
         _ = self.0.fetch_update(Relaxed, Relaxed, |word| {
             let (free, promised, waiters) = (word as u32, (word >> 32) as u8, (word >> 40) as u32);
-            let mut state = State { free, promised, waiters };
+            let mut state = SlotsWord { free, promised, waiters };
             outcome = change(&mut state);
-            let State { free, promised, waiters } = state;
+            let SlotsWord { free, promised, waiters } = state;
             Some(u64::from(free) | u64::from(promised) << 32 | u64::from(waiters) << 40)
         });
         outcome

@@ -23,14 +23,14 @@ const GROWTH_MAX: f64 = 2.0;
 const MEMORY: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
-pub(super) struct Window {
+pub(super) struct SendWindow {
     limit: usize,
     learned_at: Instant,
 }
 
-impl Window {
-    pub fn new(now: Instant) -> Window {
-        Window { limit: LIST_BYTES_FIRST, learned_at: now }
+impl SendWindow {
+    pub fn new(now: Instant) -> SendWindow {
+        SendWindow { limit: LIST_BYTES_FIRST, learned_at: now }
     }
 
     /// The most bytes in a list that is posted now. It is a whole number of pages.

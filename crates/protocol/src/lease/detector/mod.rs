@@ -1,7 +1,7 @@
 //! The failure detector: finding the seats whose holders have stopped, and reclaiming them.
 //!
 //! Every client and every warden runs one for each server. It reads the lease words of a
-//! [`Window`] of seats, and keeps an [`Observation`] of each. How much
+//! [`SeatWindow`] of seats, and keeps an [`Observation`] of each. How much
 //! of a holder's silence counts against it depends on the [`Evidence`](evidence::Evidence) that the
 //! holder could have renewed. After half a lease the detector marks the word as suspected, so that
 //! its count is not lost if the detector dies too. After a whole lease it reclaims the seat.
@@ -24,7 +24,7 @@ use keelring_verbs::{Pending, WorkList};
 
 pub(crate) use evidence::{Evidence, Scan, ServiceHistory};
 use observation::Observation;
-use window::Window;
+use window::SeatWindow;
 
 use super::reclaim::{end_quarantine, reclaim};
 use crate::base::timing::{RECLAIMER_LEASE, SCAN_PERIOD, TICK, WARDEN_HEAD_START};
@@ -42,7 +42,7 @@ pub(crate) type Jobs<'a> = FuturesUnordered<Pending<'a, Result<(), Fault>>>;
 #[derive(Default)]
 pub(crate) struct FailureDetector {
     format_id: u64,
-    window: Window,
+    window: SeatWindow,
     history: ServiceHistory,
     /// How long the last scan took.
     round_trip: Duration,

@@ -20,7 +20,7 @@ use crate::{Branch, Connection, Instant};
 const SUCCESSORS: usize = 16;
 
 #[derive(Default)]
-pub(super) struct Window {
+pub(super) struct SeatWindow {
     /// How many seats the next scan reads.
     len: u32,
     /// The seats that the last scan read.
@@ -33,7 +33,7 @@ pub(super) struct Window {
     earlier: Vec<Observation>,
 }
 
-impl Window {
+impl SeatWindow {
     /// The seats to read next, in the order of their numbers. The first range is empty unless the
     /// window reaches round the end. Without a seat of its own, a detector reads every seat.
     pub fn ranges(&mut self, conn: &Connection) -> [Range<u32>; 2] {

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use keelring_protocol::client::cache::{Cache, Grab, Handle, Refusal};
 use keelring_protocol::client::parcels::Failure;
-use keelring_protocol::client::store::{Host, Store, StoreError, StoreOptions};
-use keelring_protocol::client::transfer::{Job, JobError, Pipeline, Waiting};
+use keelring_protocol::client::store::{Store, StoreError, StoreHost, StoreOptions};
+use keelring_protocol::client::transfer::{Awaited, Job, JobError, Pipeline};
 use keelring_protocol::layout::PAGE_SIZE;
 use keelring_protocol::{Instant, Runtime, ServerId};
 use keelring_verbs::channel::Direction;
@@ -121,7 +121,7 @@ impl Storer {
             pipeline.advance(&mut |buffer, result| {
                 outcome = outcome.and(route.conclude(buffer, result).map(drop));
             });
-            if pipeline.waiting() == Waiting::Idle {
+            if pipeline.waiting() == Awaited::Idle {
                 return outcome.map_err(|why| classify(server, why));
             }
             route.sleep(&mut pipeline).await;
@@ -136,7 +136,7 @@ fn classify(server: ServerId, failure: JobError) -> StoreError<Failure> {
     }
 }
 
-impl Host for &Storer {
+impl StoreHost for &Storer {
     type Platform = Simulated;
     type Error = Failure;
 
