@@ -12,7 +12,7 @@ only READ, WRITE, CAS and FAA, and no page may be lost when any of them dies bet
 The figures in this file are other people's, from papers and published benchmark logs. We have no
 RDMA hardware and did not repeat them.
 
-These are the queues that we could have copied, and what each does when a claimer stops. None was built here.
+These are the queues that we could have copied, and what each does when a claimer stops. None was built here, so this comparison is on paper.
 
 | Queue | A claimer stalls | A claimer dies | Lesson |
 |---|---|---|---|

@@ -11,7 +11,7 @@ never change afterwards.
 
 ## The options
 
-Only the last option was built. The others fail by argument, so they have no figures.
+Only the last option was built. The others were compared on paper, so they have no figures.
 
 | Option | Verbs for a commit and a renewal | What goes wrong |
 |---|---|---|

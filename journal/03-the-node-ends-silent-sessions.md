@@ -12,7 +12,7 @@ The fault test `late_writer` shows that this write really lands when nothing sto
 
 ## The options
 
-The first four options were rejected by argument.
+The first four options were rejected on paper.
 
 | Option | Cost | Verdict |
 |---|---|---|

@@ -11,7 +11,7 @@ after its lease. A pause of 2 s, or an outage of the server, must cost nobody a 
 
 ## The options
 
-The costs are by arithmetic, for 640 clients, 4,096 seats of 8 bytes, and one scan every 300 ms.
+The costs were worked out on paper, for 640 clients, 4,096 seats of 8 bytes, and one scan every 300 ms.
 
 | Option | READs from each server | Verdict |
 |---|---|---|

@@ -11,7 +11,7 @@ fast as it grows, by the one thread that also refills the reserve.
 
 ## The options
 
-These options were weighed by arithmetic before any was built; only the last was built.
+These options were compared on paper before any was built; only the last was built.
 
 | Option | Space for each page held | Why not |
 |---|---|---|

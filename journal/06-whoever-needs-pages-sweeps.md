@@ -10,7 +10,7 @@ also sit in other clients' reserves, which one-sided verbs cannot see.
 
 ## The options
 
-These choices were made by reasoning, and then tested by the simulator.
+These choices were made on paper, and then tested by the simulator.
 
 | Option | Cost in quiet times | Verdict |
 |---|---|---|

@@ -11,7 +11,7 @@ even if the reclaimer has died too, and crash loops must not use it all up.
 
 ## The options
 
-The options were compared by reasoning, and only the last was built.
+The options were compared on paper, and only the last was built.
 
 | Option | Verdict |
 |---|---|

@@ -10,7 +10,7 @@ only 16 bytes for each page held, the caller's own handle included.
 
 ## The options, and the choice
 
-The options that were ruled out were not built, so they have no figures.
+The options that were ruled out were compared only on paper, so they have no figures.
 
 | Part | Ruled out | Why | Chosen |
 |---|---|---|---|

@@ -11,7 +11,7 @@ moment between two verbs too seldom to test them.
 
 ## The options
 
-These were the choices for the checker that watches each simulated run.
+These were the choices for the checker that watches each simulated run. The first three rows were compared on paper. Only the last row was run both ways.
 
 | Choice | Other option | Why |
 |---|---|---|

@@ -12,6 +12,8 @@ nothing of leases.
 
 ## The options, and the choice
 
+These choices were made on paper.
+
 | Question | Choice | Why not the other |
 |---|---|---|
 | How does a reader see a partial page? | The tail stays in local memory, and readers are served from it | Writing it on each flush means rewriting a page that a reader may be reading, or wasting the rest of it. Readers are in the writer's process anyway. |

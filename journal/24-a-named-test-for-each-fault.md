@@ -10,6 +10,8 @@ each failure that we fear has a test with real processes, which also shows that 
 
 ## The options
 
+Both were built, but their merits were compared only on paper.
+
 | Option | What it gives | What it lacks | Used for |
 |---|---|---|---|
 | A workload with faults | load, and the checker | It strikes whoever comes to a step first, and cannot say what that left behind. | faults in large fleets |

@@ -10,6 +10,8 @@ what passes between the workers and the background thread.
 
 ## The options
 
+The first two options were compared only on paper.
+
 | Option | Result |
 |---|---|
 | Real threads only | x86 hides most mistakes of ordering. |

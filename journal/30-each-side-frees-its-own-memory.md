@@ -26,6 +26,8 @@ blocks in both directions too.
 
 ## The options
 
+The first two options were compared only on paper.
+
 | Option | |
 |---|---|
 | Another allocator, such as mimalloc | A library cannot choose for its host, and in the benchmark it would hide the fault from us only. |

@@ -14,7 +14,7 @@ The client counts its lease from when it *posted* a CAS, and failure detectors c
 
 ## The options
 
-Only the last option was built.
+Only the last option was built. The others were compared on paper.
 
 | Option | Why, or why not |
 |---|---|

@@ -11,6 +11,8 @@ minutes, and varies from run to run by more than most rules are worth.
 
 ## The options
 
+These options were compared on paper.
+
 | Option | For | Against |
 |---|---|---|
 | Real benchmarks only | They show processors, schedulers and caches. | They cannot be tests, because they do not repeat. |

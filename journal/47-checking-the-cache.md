@@ -9,6 +9,8 @@ ran the cache on one thread, where nothing could come between a grab's look at t
 
 ## The choices
 
+These choices were made on paper.
+
 | Question | Options | Choice |
 |---|---|---|
 | How does loom learn that sequentially consistent accesses are ordered? | An empty function in the shipped code, which is a fence in the models. Or the models' atomics add that fence themselves. | The second. With the first, relaxing those accesses could fail no model. |

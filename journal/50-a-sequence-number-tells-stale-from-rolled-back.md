@@ -16,7 +16,7 @@ A field that wraps cannot say which of two values is the older. The lease word h
 
 ## The options
 
-Only the first and the last were built. The others fail by argument.
+Only the first and the last were built. The others were compared on paper.
 
 | Option | Cost | Can a stale client poison? | Does one witness catch a rollback? |
 |---|---|---|---|

@@ -25,7 +25,7 @@ and there is no warden. Fleets of up to 2,560 have 4,096 seats, and the fleet of
     git checkout c941eb7    # then set SUCCESSORS in lease/detector/window.rs to 4, 8, 16 or 16384
     cargo test -p keelring-sim --test watching -- --ignored --nocapture
 
-Two more designs were worked out and not built.
+Two more designs were worked out on paper, and not built.
 
 | Option | Why not |
 |---|---|

@@ -36,7 +36,7 @@ neither serves nor wipes the region.
 | The node says whether its memory is gone | nothing lost | it cannot know: after a reboot, a tmpfs is as empty as a mistyped path |
 | **Keep the seat until other memory has answered for four leases** | nothing lost, if the node is stopped within 16 s | holders are told after 16 s, or at the format |
 
-These options were reasoned, not built. My first plan was the second. The existing fault test
+These options were compared on paper. My first plan was the second. The existing fault test
 `blank_it_is_refused_until_it_is_formatted` expects `LeaseLost` before any format, and it is right: a job that can
 recompute its pages should not wait for a person. That test is unchanged. Only time in which the wrong memory
 answers counts, so stopping the node stops the clock.

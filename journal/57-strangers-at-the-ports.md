@@ -8,6 +8,8 @@ At f0d1979 a node kept up to 4,096 unfinished handshakes, and dropped the oldest
 key only in its second message, a round trip later. A flood of more than 4,096 connections in a round trip therefore
 displaced every distant client: at 200 ms, that is 20,000 connections a second.
 
+Only the first and the last option were built. The others were compared on paper.
+
 | Option | What defeats it |
 |---|---|
 | Drop the oldest (f0d1979) | any fast flood |
@@ -28,6 +30,8 @@ messages while 800 strangers connect from the same address to a node that may op
 
 `tiny_http` has a thread for each connection and no limit on a line. 1,100 idle connections took all of a warden's files,
 so that it could not reach a restarted node, and one endless line took all of its memory.
+
+These choices were made on paper.
 
 | Choice | Taken | Passed over |
 |---|---|---|

@@ -2,6 +2,8 @@
 
 **Status:** adopted, in `packaging/` and `scripts/package`.
 
+These choices were made on paper.
+
 | Choice | Taken | Passed over |
 |---|---|---|
 | Packing | debhelper, from Debian's archive. It works out the shared library's dependencies, the maintainer scripts and the system user. | `cargo-deb` must be compiled on each fresh machine, and knows little of C libraries. `nfpm` is not in Debian 12. |

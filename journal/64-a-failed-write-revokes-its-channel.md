@@ -13,6 +13,8 @@ would break every sibling's transfer, and close the validity window for every gr
 
 ## The options
 
+These options were compared on paper, and the table has no measured figure.
+
 | Option | Cost | Verdict |
 |---|---|---|
 | End the session. | Every timeout is a small outage. | Allowed at first, as a fallback for a transport. See below. |

@@ -13,7 +13,7 @@ shipped code unchanged. The question was who should execute the verbs.
 
 ## The options
 
-Only the last was built. The others fail a requirement, whatever their speed.
+Only the last was built. On paper, the others fail a requirement, whatever their speed.
 
 | Who executes a verb | Why not |
 |---|---|

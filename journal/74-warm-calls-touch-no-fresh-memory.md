@@ -45,7 +45,7 @@ The third row blocked nobody here, because this kernel locks only the one mappin
 the fourth all the same. Before Linux 6.4 every fault takes the lock, and a fault alone can cost a grab its 12 us.
 Of 600 first grabs, 3 took over 12 us. At f0d1979 all 600 did.
 
-Two options were not built. A thread-local with the initial-exec model needs no `malloc`, but stable Rust
+Two options were compared only on paper. A thread-local with the initial-exec model needs no `malloc`, but stable Rust
 cannot ask for one, and `dlopen` fails when the loader's spare room runs out. A table entry that travels
 through the reserve with each page would save a grab one CAS, but would make the reserve three times as
 large and tie the Rust cache to C.

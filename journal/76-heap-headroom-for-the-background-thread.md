@@ -55,6 +55,8 @@ These runs used f0d1979 with the headroom behind an environment variable, off an
 | 32, 4096, 0 | 48 | 0 | 13.1 s | under 0.7 s |
 | 16, 2048, 2 | 120 | 0 | 13.0 s | under 0.7 s |
 
+The two options that are marked "Not built" were compared only on paper.
+
 | Option | Verdict |
 |---|---|
 | Keep the library's workers from mapping memory | Needed for prompt grabs, but not enough. In the last row our workers are warm, and the application's own `mmap` evicts 30 clients. |

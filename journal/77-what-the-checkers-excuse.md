@@ -41,7 +41,7 @@ time, and stalls account for none of that (one run, on 32 cores).
 | A sentinel thread in each client | The main job already uses 31,400 of the 32,768 process ids. |
 | **The kernel's `schedstat` for the background thread, and one sentinel for the machine** | Chosen. The recorder reads that file each second anyway. It says how long the wait was, but not exactly when, so we place the wait at the end of the interval. |
 
-The last three were compared by reasoning, not by runs.
+The last three were compared only on paper.
 
 ## Tests that changed
 

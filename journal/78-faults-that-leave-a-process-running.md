@@ -10,7 +10,7 @@ servers, crash loops, exhausted files and keyless floods. No test of ours could 
 
 ## The choices
 
-These were decided by reasoning. Only the chosen side of each was built.
+These were decided on paper. Only the chosen side of each was built.
 
 | Fault | Chosen | Rejected, and why |
 |---|---|---|

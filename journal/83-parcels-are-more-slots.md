@@ -10,7 +10,7 @@ auditing and repairing. The main job also had to be no slower.
 
 ## The options
 
-Only the last was built. The others were turned down by reasoning, and have no numbers.
+Only the last was built. The others were turned down on paper, and have no numbers.
 
 | Option | For | Against |
 |---|---|---|

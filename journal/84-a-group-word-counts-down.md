@@ -9,7 +9,7 @@ three: it has one holder, no name that anything relies on, and a watcher times i
 
 ## The options
 
-These were compared by reasoning. Only the chosen ones were built.
+These were compared on paper. Only the chosen ones were built.
 
 | Question | Option | Verdict |
 |---|---|---|
