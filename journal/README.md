@@ -7,6 +7,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 [17](17-lists-of-ids-not-owner-words.md) and [20](20-compare-with-the-best-redis.md) for its strongest rivals.
 
 - Decisions 01 to 33 led to commit `f0d1979`, and the later decisions build on that commit. The numbers have gaps.
+- An option that is marked "on paper" or "not built" was only reasoned about, and never run.
 - A figure belongs to the commit that is named beside it. [Performance](../docs/performance.md) has the present figures.
 - A command is given as it was run at that commit. `keelring bench` and `keelring sim` have since become `keelring-lab bench` and `keelring-lab sim`.
   [Decision 39](39-vocabulary-and-layout.md) translates the other old names, and [the glossary](../docs/architecture.md#glossary) defines the present ones.
@@ -98,7 +99,6 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 191 | [A Spark task does not wait to hear that the pool is full](191-a-task-does-not-wait-for-a-full-pool.md) | stands |
 | 192 | [Spark beside its own shuffle](192-spark-beside-its-own-shuffle.md) | several targets are missed |
 | 203 | [An independent attack on transfers, the store, leases and RDMA](203-second-look-at-transfers.md) | stands |
-| 192 | [Spark beside its own shuffle](192-spark-beside-its-own-shuffle.md) | stands |
 | 206 | [What the simulator found once the new refill policy had shifted its schedules](206-what-the-new-schedules-found.md) | stands |
 | 130 | [One word for the free channels, and no destructor on an I/O thread](130-one-word-for-the-free-channels.md) | stands |
 | 131 | [No deadline destroys shared progress, and a full link is not a dead one](131-no-deadline-destroys-shared-progress.md) | stands |
@@ -196,6 +196,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | No. | Decision | Status |
 |---|---|---|
 | 39 | [Use the field's own words, and keep test code out of the product](39-vocabulary-and-layout.md) | stands |
+| 245 | [The documents' examples are run, and their charts are drawn from logs](245-documents-that-are-checked.md) | stands |
 
 ## Run logs
 
@@ -217,6 +218,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [review-of-changed-tests.md](runs/review-of-changed-tests.md) | The same review for the tests and checkers that changed after f0d1979 |
 | [window-on-32-machines.md](runs/window-on-32-machines.md) | Every run of the new refill policy on real machines |
 | [simulator.md](runs/simulator.md) | Millions of seeds, and cold grabs in simulated time |
+| [charts/](runs/charts/), [readme-demo.txt](runs/readme-demo.txt) | The reports behind the charts of the page on performance, and behind the README's demonstration |
 | [links/](runs/links/) | Transfers over real TCP on full and lossy links, and the program of decision 134 |
 | [rdma/](runs/rdma/) | Loads that were run on the stand-in for a NIC |
 | [starved/](runs/starved/) | The load generator of decision 76 |
