@@ -23,6 +23,7 @@ impl ServerSet {
     }
 
     /// Whether the set has `server`.
+    #[inline]
     pub fn contains(self, server: usize) -> bool {
         server < SERVERS_MAX && self.0 >> server & 1 == 1
     }

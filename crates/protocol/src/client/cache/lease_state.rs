@@ -16,10 +16,12 @@ fn settled(lease: LeaseId) -> u64 {
     u64::from(lease.to_raw()) << 32 | u64::from(lease.to_raw())
 }
 
+#[inline]
 fn believed(word: u64) -> LeaseId {
     current(word >> 32)
 }
 
+#[inline]
 fn current(word: u64) -> LeaseId {
     LeaseId::from_raw(word as u32)
 }
