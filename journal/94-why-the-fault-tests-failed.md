@@ -1,6 +1,6 @@
 # Find the cause of every rare failure of the fault tests
 
-**Status:** adopted. The changes are in `testing/check`, `testing/lab`, the simulator's checker of parcels, and `crates/verbs/src/kept_socket.rs`.
+**Status:** adopted. The changes are in `testing/check`, `testing/lab`, the simulator's checker of parcels, and `crates/verbs/src/handshake/kept_socket.rs`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A node that is behind says so, and a client keeps its place in the queue
 
-**Status:** adopted, in `crates/node/src/tcp/lag.rs` and `crates/verbs/src/dial.rs`. It extends [decision 51](51-silence-counts-only-with-evidence.md).
+**Status:** adopted, in `crates/node/src/tcp/lag.rs` and `crates/verbs/src/handshake/dial.rs`. It extends [decision 51](51-silence-counts-only-with-evidence.md).
 
 ## The problem
 

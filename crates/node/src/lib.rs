@@ -1,7 +1,7 @@
 //! The memory node, which is the process that offers a server's memory to the clients of a pool.
 //!
-//! The memory is a file, the [`Region`]. The node never interprets the region's bytes. One thread
-//! runs the [`Listener`], which admits only peers that prove the pool's key.
+//! The memory is a file, the *region*. The node never interprets the region's bytes. One thread
+//! runs the listener, which admits only peers that prove the pool's key.
 //!
 //! Over TCP, the node stands in for a NIC, and executes the four verbs itself. Each admitted socket
 //! goes to a worker thread. The worker reads requests, asks a model of a NIC when each request is
@@ -24,13 +24,14 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
-pub use admission::credentials::Credential;
-pub use admission::listener::{Admitted, Listener};
+use admission::credentials::Credential;
+use admission::listener::{Admitted, Listener};
 use keelring_verbs::Keyring;
 pub use node::Node;
+pub use region::Origin;
+use region::Region;
 pub use region::room::Room;
-pub use region::space::{NoSpace, RangeUse};
-pub use region::{Origin, Region};
+use region::space::{NoSpace, RangeUse};
 
 /// What a node offers, and to whom.
 #[derive(Clone, Debug)]

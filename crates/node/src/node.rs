@@ -37,10 +37,10 @@ impl Node {
 
     /// Starts a node of any transport. `open` runs on the node's thread, inside a [`LocalSet`],
     /// and gives its address, its region's origin, and the future that serves until it is dropped.
-    pub fn start_with<F: Future, E: From<Error> + Send + 'static>(
-        open: impl FnOnce() -> Result<(SocketAddr, Origin, F), E> + Send + 'static,
-    ) -> Result<Self, E> {
-        let runtime = Builder::new_current_thread().enable_all().build().map_err(Error::from)?;
+    pub(crate) fn start_with<F: Future>(
+        open: impl FnOnce() -> Result<(SocketAddr, Origin, F), Error> + Send + 'static,
+    ) -> Result<Self, Error> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
         let (ready, is_ready) = std::sync::mpsc::channel();
         let (stop, stopped) = oneshot::channel();
         let thread = thread::Builder::new().name("memnode-listen".into()).spawn(move || {
@@ -54,10 +54,8 @@ impl Node {
                     Err(error) => drop(ready.send(Err(error))),
                 }
             })
-        });
-        let thread = thread.map_err(Error::from)?;
-        let (address, origin) =
-            is_ready.recv().map_err(io::Error::other).map_err(Error::from)??;
+        })?;
+        let (address, origin) = is_ready.recv().map_err(io::Error::other)??;
         Ok(Self { address, origin, running: Some((stop, thread)) })
     }
 

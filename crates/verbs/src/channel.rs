@@ -24,7 +24,6 @@
 //! completed WRITE is visible to every verb that is posted later, on any channel or session. A word is
 //! read atomically only in a list whose extents are all single aligned words.
 
-use std::fmt::Debug;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
@@ -42,7 +41,7 @@ pub const LISTS_MAX: usize = 2;
 pub const CHANNELS_MAX: usize = 64;
 
 /// Opens the channels of one session, from any thread.
-pub trait ChannelOpener: Debug + Send + Sync {
+pub trait ChannelOpener: Send + Sync {
     /// Starts to open a channel. This does not wait for the network: lists may be posted at once,
     /// and [`Channel::poll`] finishes the handshake before it sends them.
     ///
@@ -95,7 +94,7 @@ pub struct Extent {
 unsafe impl Send for Extent {}
 
 /// One connection for READs and WRITEs. One thread at a time uses it.
-pub trait Channel: Debug + Send {
+pub trait Channel: Send {
     /// Queues a list, which leaves now or at the next [`poll`](Self::poll). The list is not empty,
     /// and keeps within [`LIST_EXTENTS_MAX`], [`LIST_BYTES_MAX`] and [`LISTS_MAX`].
     ///

@@ -30,22 +30,12 @@ pub mod channel;
 #[cfg(feature = "conformance")]
 pub mod conformance;
 #[cfg(feature = "tcp")]
-mod dial;
-#[cfg(feature = "tcp")]
 pub mod handshake;
 #[cfg(feature = "ibverbs")]
 pub mod ibverbs;
 pub mod keep_alive;
-#[cfg(feature = "tcp")]
-mod kept_socket;
-#[cfg(feature = "tcp")]
-mod key;
 pub mod memory;
-#[cfg(feature = "tcp")]
-mod random;
 mod rdma_device;
-#[cfg(feature = "tcp")]
-mod report;
 mod session;
 mod silence;
 #[cfg(feature = "tcp")]
@@ -55,16 +45,14 @@ pub mod testing;
 mod work_list;
 
 #[cfg(feature = "tcp")]
-pub use dial::{Dialed, Dialer, patiently};
-#[cfg(feature = "tcp")]
-pub use kept_socket::KeptSocket;
-#[cfg(feature = "tcp")]
-pub use key::{Key, Keyring, KeyringId, Keys};
-#[cfg(feature = "tcp")]
-pub use random::random;
+pub use handshake::{
+    dial::{Dialed, Dialer, patiently},
+    kept_socket::KeptSocket,
+    key::{Key, Keyring, KeyringId, Keys},
+    random,
+    report::NodeReport,
+};
 pub use rdma_device::RdmaDevice;
-#[cfg(feature = "tcp")]
-pub use report::NodeReport;
 pub use session::{
     ConnectError, Fabric, InDoubt, KEEP_ALIVE, KeepAliveToken, Pending, SILENCE_MAX, ServerHello,
     Session, VOUCHED,

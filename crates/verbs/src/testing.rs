@@ -1,6 +1,5 @@
 //! A wrapper around any transport, through which a test injects faults.
 
-use std::fmt;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -134,12 +133,6 @@ pub fn intercepted_channels<I: ChannelInterceptor>(
 struct Intercepted<T, H> {
     inner: T,
     hook: H,
-}
-
-impl<T: fmt::Debug, H> fmt::Debug for Intercepted<T, H> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.inner.fmt(f)
-    }
 }
 
 #[warn(clippy::missing_trait_methods)]

@@ -22,35 +22,34 @@ pub(super) fn on_event_loop<T: Send>(task: impl AsyncFnOnce() -> T + Send) -> Re
     })
 }
 
-/// One server of a pool that has passed its checks.
-#[derive(Clone)]
-pub(crate) struct BlockingConnection {
-    pool: Pool,
+/// Runs a task against one server of a pool.
+pub(super) fn on_server<T: Send>(
+    pool: &Pool,
     index: usize,
+    task: impl AsyncFnOnce(&Server) -> Result<T, Fault> + Send,
+) -> Result<T> {
+    check(pool, index)?;
+    on_event_loop(async || task(&dial(pool, index)).await)?.map_err(|why| pool.explain(index, why))
 }
 
-impl BlockingConnection {
-    pub fn new(pool: &Pool, index: usize) -> Result<BlockingConnection> {
-        pool.check()?;
-        if pool.address(index).is_none() {
-            let servers = pool.numbers().collect();
-            return Err(Invalid::NoSuchServer { server: index, servers }.into());
-        }
-        Ok(BlockingConnection { pool: pool.clone(), index })
-    }
+/// The same, for a task that needs a session with a formatted server.
+pub(super) fn on_session<T: Send>(
+    pool: &Pool,
+    index: usize,
+    task: impl AsyncFnOnce(&Connection) -> Result<T, Fault> + Send,
+) -> Result<T> {
+    on_server(pool, index, async |server| task(&server.open().await?).await)
+}
 
-    pub fn run<T: Send>(
-        &self,
-        task: impl AsyncFnOnce(&Server) -> Result<T, Fault> + Send,
-    ) -> Result<T> {
-        let outcome = on_event_loop(async || task(&self.server()).await)?;
-        outcome.map_err(|fault| self.pool.explain(self.index, fault))
-    }
+fn check(pool: &Pool, server: usize) -> Result<()> {
+    pool.check()?;
+    let unknown = || Invalid::NoSuchServer { server, servers: pool.numbers().collect() }.into();
+    pool.address(server).map(drop).ok_or_else(unknown)
+}
 
-    /// Must be called inside an event loop.
-    fn server(&self) -> Server {
-        runtime::server(&self.pool, self.index, &Options::default(), 0, Default::default())
-    }
+/// The way to a server, for an operator. It must be called inside an event loop.
+pub(super) fn dial(pool: &Pool, index: usize) -> Server {
+    runtime::server(pool, index, &Options::default(), 0, Default::default())
 }
 
 /// Looks at a server again and again, over one session and with READs alone.
@@ -63,15 +62,12 @@ pub struct Observer {
 
 impl Observer {
     /// Connects to a server.
-    ///
-    /// # Errors
-    ///
-    /// Fails with the [errors of all these calls](crate::admin#errors).
     pub fn connect(pool: &Pool, server: usize) -> Result<Observer> {
-        let target = BlockingConnection::new(pool, server)?;
+        check(pool, server)?;
+        let pool = pool.clone();
         let ((requests, queue), (started, start)) = (mpsc::channel(), mpsc::channel());
         let observe = move || {
-            if let Err(error) = observe(&target, &started, queue) {
+            if let Err(error) = observe(&pool, server, &started, queue) {
                 _ = started.send(Err(error));
             }
         };
@@ -102,13 +98,14 @@ impl Drop for Observer {
 
 /// The body of an observer's thread. It fails only if the first connection does.
 fn observe(
-    target: &BlockingConnection,
+    pool: &Pool,
+    index: usize,
     started: &mpsc::Sender<Result<()>>,
     requests: mpsc::Receiver<mpsc::Sender<Result<Snapshot>>>,
 ) -> Result<()> {
-    let explain = |fault| target.pool.explain(target.index, fault);
+    let explain = |fault| pool.explain(index, fault);
     let runtime = OsRuntime::new()?;
-    let server = runtime.block_on(async { target.server() });
+    let server = runtime.block_on(async { dial(pool, index) });
     let mut conn = Some(runtime.block_on(server.open()).map_err(explain)?);
     _ = started.send(Ok(()));
     for answer in requests {

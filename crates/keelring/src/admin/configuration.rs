@@ -6,9 +6,9 @@ use keelring_protocol::admin::{ChangeError, Format, Operator, PoolSettings};
 use keelring_protocol::layout::ClientId;
 use keelring_protocol::settings::{Limit, Settings};
 
-use super::blocking::on_event_loop;
+use super::blocking::{dial, on_event_loop};
 use crate::runtime;
-use crate::{Error, Invalid, Options, Pool, Result};
+use crate::{Error, Invalid, Pool, Result};
 
 /// A pool's settings, as its servers have them.
 ///
@@ -31,10 +31,6 @@ pub struct Configuration {
 }
 
 /// Reads the settings. A server that cannot be used is no error here.
-///
-/// # Errors
-///
-/// Fails with the [errors of all these calls](super#errors).
 pub fn configuration(pool: &Pool) -> Result<Configuration> {
     operate(pool, async |operator| Ok(operator.read().await))
 }
@@ -88,19 +84,11 @@ pub fn set_limit(pool: &Pool, pattern: &str, limit: Option<Limit>) -> Result<Con
 ///
 /// The client may still be writing, so its pages stay where they are for a whole lease. Then any
 /// warden or client takes them back.
-///
-/// # Errors
-///
-/// Fails with the [errors of all these calls](super#errors).
 pub fn evict(pool: &Pool, client: ClientId) -> Result<Configuration> {
     operate(pool, async |operator| operator.evict(client).await)
 }
 
 /// Asks every client and warden to read the keys in its pool file again, and to prove the newest.
-///
-/// # Errors
-///
-/// Fails with the [errors of all these calls](super#errors).
 pub fn request_key_reload(pool: &Pool) -> Result<Configuration> {
     operate(pool, async |operator| operator.request_key_reload().await)
 }
@@ -168,10 +156,7 @@ pub fn confirm_server(pool: &Pool, server: usize) -> Result<Configuration> {
 
 /// Runs a task with an operator of this pool. It must be called inside an event loop.
 pub(crate) async fn as_operator<T>(pool: &Pool, task: impl AsyncFnOnce(&Operator) -> T) -> T {
-    let dial = |server: usize, address: &str| {
-        let pool = pool.with_server(server, address);
-        runtime::server(&pool, server, &Options::default(), 0, Default::default())
-    };
+    let dial = |server, address: &str| dial(&pool.with_server(server, address), server);
     let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
     task(&Operator { file: &pool.servers, added: &pool.added, dial: &dial, clock: clock as u64 })
         .await

@@ -20,6 +20,8 @@
 //! - [`Error::Unusable`]: the server answers, but has another key or is not formatted as needed.
 //! - [`Error::Io`]: this machine has no thread or file descriptor to spare.
 
+#![allow(clippy::missing_errors_doc, reason = "the errors of all these calls are listed above")]
+
 mod blocking;
 mod configuration;
 pub(crate) mod warden;
@@ -33,13 +35,14 @@ use keelring_verbs::Dialer;
 pub use keelring_verbs::ibverbs::Preflight;
 pub use keelring_verbs::{NodeReport, ServerHello};
 
-use blocking::BlockingConnection;
 pub use blocking::Observer;
+use blocking::{on_server, on_session};
 pub(crate) use configuration::as_operator;
 pub use configuration::{
     Configuration, add_server, check_format, configuration, confirm_server, drain_server, evict,
     format, remove_lost_server, remove_server, request_key_reload, set_limit,
 };
+use keelring_protocol::client::parcels;
 
 #[cfg(doc)]
 use crate::Error;
@@ -51,45 +54,26 @@ use crate::{Pool, Result};
 const AUDIT_ATTEMPTS: usize = 3;
 
 /// The geometry that a server was formatted with.
-///
-/// # Errors
-///
-/// Fails with the [errors of all these calls](self#errors).
 pub fn geometry(pool: &Pool, server: usize) -> Result<Geometry> {
-    BlockingConnection::new(pool, server)?
-        .run(async |server| Ok(server.open().await?.layout.geometry))
+    on_session(pool, server, async |conn| Ok(conn.layout.geometry))
 }
 
 /// What a server's memory node says about itself. The server need not be formatted.
-///
-/// # Errors
-///
-/// Fails with the [errors of all these calls](self#errors).
 pub fn greet(pool: &Pool, server: usize) -> Result<ServerHello> {
-    BlockingConnection::new(pool, server)?
-        .run(async |server| Ok(server.fabric.connect().await?.server_hello()))
+    on_server(pool, server, async |server| Ok(server.fabric.connect().await?.server_hello()))
 }
 
 /// What a server's memory node says about its storage and its keys. It need not be formatted.
-///
-/// # Errors
-///
-/// Fails with the [errors of all these calls](self#errors).
 pub fn node_report(pool: &Pool, server: usize) -> Result<NodeReport> {
-    BlockingConnection::new(pool, server)?.run(async |_| {
+    on_server(pool, server, async |_| {
         Ok(Dialer::new(pool.servers[server].clone(), pool.keyring()).report().await?)
     })
 }
 
 /// Times a server's round trips and atomics. It changes nothing, but for some tens of milliseconds
 /// it competes with clients for the atomics.
-///
-/// # Errors
-///
-/// Fails with the [errors of all these calls](self#errors).
 pub fn measure(pool: &Pool, server: usize) -> Result<Speed> {
-    BlockingConnection::new(pool, server)?
-        .run(async |server| protocol::measure(&server.open().await?).await)
+    on_session(pool, server, protocol::measure)
 }
 
 /// Tries out what the protocol assumes of the RDMA devices on this machine and on a server. This
@@ -103,7 +87,7 @@ pub fn preflight(pool: &Pool, server: usize) -> Result<Preflight> {
     let crate::Transport::Rdma(device) = &pool.transport else {
         return Err(Invalid::Pool("a preflight needs `transport = \"rdma\"`".into()).into());
     };
-    BlockingConnection::new(pool, server)?.run(async |_| {
+    on_server(pool, server, async |_| {
         let fabric = || {
             let address = pool.servers[server].clone();
             keelring_verbs::ibverbs::RdmaFabric::new(address, pool.key.clone(), device.clone())
@@ -113,17 +97,12 @@ pub fn preflight(pool: &Pool, server: usize) -> Result<Preflight> {
 }
 
 /// Accounts for every page of a server by id. See [`Audit::quiet`] and [`Audit::is_sound`].
-///
-/// # Errors
-///
-/// Fails with the [errors of all these calls](self#errors).
 pub fn audit(pool: &Pool, server: usize) -> Result<Audit> {
-    BlockingConnection::new(pool, server)?.run(async |server| {
-        let conn = server.open().await?;
+    on_session(pool, server, async |conn| {
         let mut audit = Audit::default();
         for _ in 0..AUDIT_ATTEMPTS {
             if !audit.quiet {
-                audit = protocol::audit(&conn, &mut |_, _| {}).await?;
+                audit = protocol::audit(conn, &mut |_, _| {}).await?;
             }
         }
         Ok(audit)
@@ -139,20 +118,13 @@ pub fn audit(pool: &Pool, server: usize) -> Result<Audit> {
 ///
 /// Fails with the [errors of all these calls](self#errors). It is harmless to repeat.
 pub fn end_group(pool: &Pool, server: usize, name: &str) -> Result<bool> {
-    BlockingConnection::new(pool, server)?.run(async |server| {
-        keelring_protocol::client::parcels::end_group(&server.open().await?, name).await
-    })
+    on_session(pool, server, async |conn| parcels::end_group(conn, name).await)
 }
 
 /// Frees the slots and ledger segments that a frozen client claimed after its seat had been freed,
 /// and says how many. That happens only without the keep-alive. Clients may be running.
-///
-/// # Errors
-///
-/// Fails with the [errors of all these calls](self#errors).
 pub fn free_stray_claims(pool: &Pool, server: usize) -> Result<usize> {
-    BlockingConnection::new(pool, server)?
-        .run(async |server| protocol::free_stray_claims(&server.open().await?).await)
+    on_session(pool, server, protocol::free_stray_claims)
 }
 
 /// Puts the pages of corrupt batches and corrupt ledgers back in the ring, and says how many. It
@@ -163,6 +135,5 @@ pub fn free_stray_claims(pool: &Pool, server: usize) -> Result<usize> {
 /// Fails with the [errors of all these calls](self#errors). A server that is in use is
 /// [`Error::Unusable`].
 pub fn repair(pool: &Pool, server: usize) -> Result<u64> {
-    BlockingConnection::new(pool, server)?
-        .run(async |server| protocol::repair(&server.open().await?).await)
+    on_session(pool, server, protocol::repair)
 }

@@ -10,15 +10,9 @@ use keelring_verbs::{ConnectError, Pending, RdmaDevice, Session};
 use super::{Pool, Transport};
 
 impl Pool {
-    /// The transport to one server, for tests. It must be used inside a Tokio `LocalSet`.
-    #[cfg(feature = "testing")]
+    /// The transport to one server. It must be used inside a Tokio `LocalSet`.
     #[doc(hidden)]
     pub fn fabric(&self, server: usize) -> Box<dyn Fabric> {
-        self.fabric_of(server)
-    }
-
-    /// The transport to one server. It must be used inside a Tokio `LocalSet`.
-    pub(crate) fn fabric_of(&self, server: usize) -> Box<dyn Fabric> {
         let (address, key) = (self.servers[server].clone(), self.keyring());
         match &self.transport {
             Transport::Tcp => Box::new(TcpFabric::new(address, key)),

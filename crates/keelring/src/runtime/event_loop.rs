@@ -59,7 +59,7 @@ pub(crate) fn server(
     Server {
         pool: pool.name.clone(),
         index: index as u32,
-        fabric: options.wrap(index, pool.fabric_of(index)),
+        fabric: options.wrap(index, pool.fabric(index)),
         runtime: machine(index, phase, counters),
     }
 }

@@ -8,10 +8,9 @@ use keelring_verbs::handshake::Proof;
 use keelring_verbs::{Key, Keyring, KeyringId};
 
 /// The key that a process has proved most recently. All of its sessions share this.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Credential(Arc<ProvedKey>);
 
-#[derive(Debug)]
 struct ProvedKey {
     key: Mutex<Key>,
     peer: IpAddr,
@@ -34,7 +33,6 @@ impl Credential {
 }
 
 /// The credentials that sessions refer to.
-#[derive(Debug)]
 pub(crate) struct Credentials {
     accepted: Keyring,
     by_keyring: HashMap<KeyringId, Weak<ProvedKey>>,

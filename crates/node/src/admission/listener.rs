@@ -36,7 +36,6 @@ const PENDING_MAX: u64 = 4096;
 const MESSAGE_TIME_MAX: Duration = SILENCE_MAX.saturating_mul(5);
 
 /// A listening socket.
-#[derive(Debug)]
 pub struct Listener {
     address: SocketAddr,
     keyring: Keyring,
@@ -47,7 +46,6 @@ pub struct Listener {
 }
 
 /// A client that has proved a key, and is waiting for [`keelring_verbs::handshake::answer`].
-#[derive(Debug)]
 pub struct Admitted {
     /// The client's connection.
     pub stream: TcpStream,

@@ -21,14 +21,12 @@ impl From<IpAddr> for Network {
 /// with the most entries, then the source with the oldest entry.
 type Rank = (bool, usize, Reverse<u64>, Network);
 
-#[derive(Debug)]
 struct Entries<T> {
     is_unknown: bool,
     by_serial: BTreeMap<u64, T>,
 }
 
 /// Entries are named by their source and by a serial number that rises with time.
-#[derive(Debug)]
 pub(crate) struct HandshakeTable<T> {
     room: usize,
     sources: HashMap<Network, Entries<T>>,

@@ -85,7 +85,6 @@ pub(crate) fn words(map: &MmapRaw) -> &[AtomicU64] {
     unsafe { std::slice::from_raw_parts(map.as_ptr().cast(), map.len() / 8) }
 }
 
-#[derive(Debug)]
 pub(crate) struct IdentityFile(MmapRaw);
 
 impl IdentityFile {

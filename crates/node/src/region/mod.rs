@@ -31,7 +31,6 @@ pub enum Origin {
 }
 
 /// A node's bytes. All access is by whole atomic words, so an aligned word never tears.
-#[derive(Debug)]
 pub struct Region {
     map: MmapRaw,
     len: u64,
@@ -106,7 +105,6 @@ impl Region {
     }
 
     /// The size in bytes.
-    #[expect(clippy::len_without_is_empty, reason = "a region is never empty")]
     pub fn len(&self) -> u64 {
         self.len
     }

@@ -35,7 +35,6 @@ pub enum RangeUse {
     Pages,
 }
 
-#[derive(Debug)]
 pub(crate) struct Space {
     /// The region's file, which stays locked for as long as it is open.
     file: File,

@@ -148,7 +148,7 @@ fn an_overtaken_handshake_does_not_end_the_newer_session() {
 fn a_client_of_the_other_transport_is_told_so() {
     let fixture = TcpFixture::start(true);
     let dialer = fixture.dialer();
-    let refusal = run(dialer.dial(Purpose::Rdma, dialer.next_session())).unwrap_err();
+    let refusal = run(dialer.dial(Purpose::Rdma, dialer.next_session())).err().unwrap();
     assert!(refusal.to_string().contains("another transport"));
 }
 

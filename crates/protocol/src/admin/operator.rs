@@ -25,12 +25,6 @@ pub struct Operator<'a> {
     pub clock: u64,
 }
 
-impl std::fmt::Debug for Operator<'_> {
-    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        out.debug_struct("Operator").field("file", &self.file).finish_non_exhaustive()
-    }
-}
-
 /// What a pool's servers say about its settings.
 #[derive(Clone, Debug, Default)]
 pub struct PoolSettings {

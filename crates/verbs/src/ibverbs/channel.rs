@@ -24,7 +24,6 @@ use crate::channel::{
 pub(super) struct ClassesUsed([AtomicBool; 2]);
 
 /// Opens a session's channels.
-#[derive(Debug)]
 pub(super) struct RdmaChannels {
     pub opener: RdmaOpener,
     pub used: Arc<ClassesUsed>,
@@ -88,7 +87,6 @@ impl ChannelOpener for RdmaChannels {
     }
 }
 
-#[derive(Debug)]
 struct RdmaChannel {
     opener: RdmaOpener,
     class: Class,
@@ -99,7 +97,6 @@ struct RdmaChannel {
     failure: Option<ChannelError>,
 }
 
-#[derive(Debug)]
 enum ChannelState {
     Connecting(PendingConnection),
     Connected(Box<ChannelConnection>),

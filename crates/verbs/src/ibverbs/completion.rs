@@ -17,7 +17,6 @@ use super::nic::Nic;
 pub(super) const SPIN: Duration = Duration::from_micros(20);
 
 /// A completion queue, and the completion channel that announces its completions.
-#[derive(Debug)]
 pub struct CompletionQueue {
     pub(super) queue: NonNull<sys::ibv_cq>,
     pub(super) channel: Arc<EventChannel>,
@@ -98,7 +97,6 @@ impl Drop for CompletionQueue {
 }
 
 /// A completion channel, which is a descriptor.
-#[derive(Debug)]
 pub(super) struct EventChannel {
     raw: NonNull<sys::ibv_comp_channel>,
     pub nic: Arc<Nic>,

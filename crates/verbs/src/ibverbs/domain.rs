@@ -1,6 +1,5 @@
 //! What a client keeps in a device for one server, from one session to the next.
 
-use std::fmt;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -79,12 +78,6 @@ fn ring_len(class: Class, used: usize) -> usize {
         Class::Bulk => 256 << 10,
     };
     1 << (RINGS_LEN.saturating_sub(used) / 2).clamp(RING_LEN_MIN, full).ilog2()
-}
-
-impl fmt::Debug for Domain {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        out.debug_struct("Domain").field("nic", &self.nic).finish_non_exhaustive()
-    }
 }
 
 #[cfg(test)]

@@ -1,6 +1,5 @@
 //! Runs a client's calls into the driver, one after another and away from the lease's thread.
 
-use std::fmt;
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -17,13 +16,12 @@ const LINGER: Duration = Duration::from_millis(10);
 type Call = Box<dyn FnOnce() + Send>;
 
 /// A queue of calls, which has at most one thread. Adding a call takes no lock.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub(super) struct DriverThread {
     calls: mpsc::Sender<Call>,
     consumer: Arc<Consumer>,
 }
 
-#[derive(Debug)]
 struct Consumer {
     calls: Mutex<mpsc::Receiver<Call>>,
     is_running: AtomicBool,
@@ -111,12 +109,6 @@ impl<T: Send> Deref for DriverOwned<T> {
 impl<T: Send> DerefMut for DriverOwned<T> {
     fn deref_mut(&mut self) -> &mut T {
         self.value.as_mut().expect("the value is moved out only at the end")
-    }
-}
-
-impl<T: Send + fmt::Debug> fmt::Debug for DriverOwned<T> {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        T::fmt(self, out)
     }
 }
 

@@ -30,7 +30,6 @@ const QUEUE_PERIODS_MAX: u32 = 10;
 
 /// The way to one memory node over RDMA. It must be used inside a [`tokio::task::LocalSet`]. It
 /// has one thread while it is calling the driver, and one while it is pinning the user's buffers.
-#[derive(Debug)]
 pub struct RdmaFabric {
     dialer: Dialer,
     device: RdmaDevice,

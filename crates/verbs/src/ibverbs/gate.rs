@@ -18,7 +18,6 @@ use crate::VOUCHED;
 use crate::keep_alive::now;
 
 /// The only state that a session's thread shares with the threads that drive its channels.
-#[derive(Debug)]
 pub(super) struct Gate {
     /// On the clock of [`now`], which counts suspended time.
     vouched_until: AtomicU64,

@@ -31,7 +31,6 @@ pub enum Access {
 }
 
 /// A memory region, which is deregistered when this is dropped.
-#[derive(Debug)]
 pub struct MemoryRegion {
     region: NonNull<sys::ibv_mr>,
     _nic: Arc<Nic>,
@@ -111,7 +110,6 @@ impl Drop for MemoryRegion {
 ///
 /// It is a mapping of its own and not a part of the heap. So registering it pins nothing else, and
 /// a device that failed to let go of it could not write into the program's data.
-#[derive(Debug)]
 pub(super) struct BounceBuffer {
     pub region: MemoryRegion,
     pub memory: MmapRaw,

@@ -234,12 +234,6 @@ impl fmt::Display for Nic {
     }
 }
 
-impl fmt::Debug for Nic {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        out.debug_struct("Nic").field("name", &self.name).finish_non_exhaustive()
-    }
-}
-
 impl Drop for Nic {
     fn drop(&mut self) {
         // SAFETY: whatever was made in the domain held this `Nic`, and so has been destroyed.

@@ -34,7 +34,6 @@ const BEHIND_FOR: Duration = BEHIND_PERIOD.saturating_mul(5);
 type Question = (Message, Option<oneshot::Sender<Message>>);
 
 /// Lets any thread ask the node for queue pairs, and hand tasks to the session's thread.
-#[derive(Debug)]
 pub(super) struct NodeHandle {
     pub gate: Gate,
     requests: mpsc::UnboundedSender<Question>,
@@ -108,7 +107,6 @@ pub(super) fn endpoint_in(answer: Option<Message>) -> Result<Endpoint, Error> {
 }
 
 /// The node's end of one connection. Dropping this tells the node to close that end in due course.
-#[derive(Debug)]
 pub(super) struct RemotePair {
     node: Arc<NodeHandle>,
     /// `None` once the node has been asked to revoke the queue pair.

@@ -22,7 +22,7 @@ use crate::channel::Class;
 const DRAIN_PERIOD: Duration = Duration::from_millis(1);
 
 /// What a channel needs from its session.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub(super) struct RdmaOpener {
     pub domain: Arc<DriverOwned<Domain>>,
     pub driver: DriverThread,
@@ -38,21 +38,19 @@ pub(super) struct RdmaOpener {
 /// The connections that no channel has. The next channel takes one over. If every impatient caller
 /// went to the back of the node's queue, a busy node would make queue pairs only for callers that
 /// had left.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(super) struct Spares {
     pub connected: SegQueue<ChannelConnection>,
     pub pending: SegQueue<PendingConnection>,
 }
 
 /// Both ends of a channel's connection.
-#[derive(Debug)]
 pub(super) struct ChannelConnection {
     pub queue: DriverOwned<SendQueue>,
     pub remote: RemotePair,
 }
 
 /// A connection that is being made. `is_done` becomes readable at the end.
-#[derive(Debug)]
 pub(super) struct PendingConnection {
     pub outcome: mpsc::Receiver<Result<ChannelConnection, Error>>,
     pub is_done: Arc<OwnedFd>,

@@ -17,7 +17,6 @@ use crate::RdmaDevice;
 const INLINE_MAX: u32 = 64;
 
 /// A queue pair. Once the drop has returned, the device executes nothing more for it.
-#[derive(Debug)]
 pub struct QueuePair {
     pub(super) pair: NonNull<sys::ibv_qp>,
     pub(super) completions: Arc<CompletionQueue>,

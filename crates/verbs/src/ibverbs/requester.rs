@@ -2,14 +2,11 @@
 
 use std::slice;
 
-use tokio::sync::oneshot;
-
 use super::driver_thread::DriverOwned;
 use super::error::Error;
 use super::send_queue::SendQueue;
 use super::wire::RemoteMemory;
 use super::work_lists::{DEPTH, PIECE_LEN_MAX, WorkLists};
-use crate::{Replies, WorkList};
 
 /// The size of the bounce buffer that a [`Requester`]'s send queue must have.
 pub(super) const BUFFER_LEN: usize = DEPTH * PIECE_LEN_MAX;
@@ -20,7 +17,8 @@ pub(super) struct Requester {
     pub window: RemoteMemory,
     /// How many pieces have completed in all.
     pub progress: usize,
-    lists: WorkLists,
+    /// What [`post`](Self::post) has yet to hand to the device, and what has not completed.
+    pub lists: WorkLists,
 }
 
 impl Requester {
@@ -28,26 +26,6 @@ impl Requester {
     pub fn new(queue: DriverOwned<SendQueue>, window: RemoteMemory) -> Self {
         assert_eq!(queue.buffer.memory.len(), BUFFER_LEN);
         Self { queue, window, progress: 0, lists: WorkLists::default() }
-    }
-
-    /// Queues a work list for the next [`post`](Self::post).
-    pub fn push(&mut self, work: &WorkList) -> oneshot::Receiver<Replies> {
-        self.lists.push(work)
-    }
-
-    /// Fails every work list, and posts nothing more of them.
-    pub fn abandon(&mut self) {
-        self.lists.abandon();
-    }
-
-    /// Whether every work list has finished.
-    pub fn is_idle(&self) -> bool {
-        self.lists.is_idle()
-    }
-
-    /// Whether some pieces have not been handed to the device yet.
-    pub fn has_backlog(&self) -> bool {
-        self.lists.has_backlog()
     }
 
     /// Hands the device as many pieces as there are buffers for.

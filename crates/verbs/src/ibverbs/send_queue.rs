@@ -1,8 +1,8 @@
 //! A client's end of one connection: a queue pair, its completion queue and a bounce buffer.
 
 use std::mem::zeroed;
+use std::ptr;
 use std::sync::Arc;
-use std::{fmt, ptr};
 
 use rdma_mummy_sys::{self as sys, ibv_send_flags as Flags, ibv_wr_opcode as Opcode};
 
@@ -115,11 +115,5 @@ impl SendQueue {
             verbs += count as usize;
         }
         Ok(verbs)
-    }
-}
-
-impl fmt::Debug for SendQueue {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        out.debug_struct("SendQueue").field("pair", &self.pair).finish_non_exhaustive()
     }
 }

@@ -84,7 +84,7 @@ impl KeptConnection {
     /// Waits until a silence has ended the session, and all of its verbs have completed since.
     pub async fn next_session(&self) -> RdmaSession {
         let shared = &self.template.shared;
-        let is_idle = || shared.with(|requester| Ok(requester.is_idle())) == Ok(true);
+        let is_idle = || shared.with(|requester| Ok(requester.lists.is_idle())) == Ok(true);
         while !(shared.silences.get() > self.began.1
             && is_idle()
             && shared.node.handle.gate.is_open())
@@ -94,12 +94,6 @@ impl KeptConnection {
         let mut session = self.template.copy(Some(shared.silences.get()));
         session.server_hello.uptime += self.began.0.elapsed();
         session
-    }
-}
-
-impl std::fmt::Debug for KeptConnection {
-    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
-        out.debug_struct("KeptConnection").finish_non_exhaustive()
     }
 }
 
@@ -205,10 +199,10 @@ impl SessionCore {
 
     fn push(&self, work: &WorkList) -> Result<oneshot::Receiver<Replies>, InDoubt> {
         self.with(|requester| {
-            let replies = requester.push(work);
+            let replies = requester.lists.push(work);
             self.post_backlog(requester)?;
             // The caller may drop its result, and the verbs must leave all the same.
-            if requester.has_backlog() {
+            if requester.lists.has_backlog() {
                 self.unattended.notify_one();
             }
             Ok(replies)
@@ -216,7 +210,7 @@ impl SessionCore {
     }
 
     fn post_backlog(&self, requester: &mut Requester) -> Result<(), Error> {
-        let may_post = requester.has_backlog() && self.node.handle.gate.is_open();
+        let may_post = requester.lists.has_backlog() && self.node.handle.gate.is_open();
         if may_post { requester.post() } else { Ok(()) }
     }
 
@@ -227,7 +221,7 @@ impl SessionCore {
 
     /// Lets the session's task post what the gate has held back.
     fn resume(&self) {
-        if self.with(|requester| Ok(requester.has_backlog())) == Ok(true) {
+        if self.with(|requester| Ok(requester.lists.has_backlog())) == Ok(true) {
             self.unattended.notify_one();
         }
     }
@@ -277,7 +271,7 @@ impl SessionCore {
         loop {
             self.with(|requester| requester.queue.completions().arm())?;
             self.advance()?;
-            let (is_idle, progress) = self.with(|it| Ok((it.is_idle(), it.progress)))?;
+            let (is_idle, progress) = self.with(|it| Ok((it.lists.is_idle(), it.progress)))?;
             if is_idle {
                 return Ok(());
             } else if seen.replace(progress) != Some(progress) {
@@ -288,7 +282,7 @@ impl SessionCore {
                 }
                 self.silences.set(self.silences.get() + 1);
                 self.with(|requester| {
-                    requester.abandon();
+                    requester.lists.abandon();
                     Ok(())
                 })?;
                 silence.reset(Instant::now());

@@ -1,6 +1,5 @@
 //! A channel over TCP: a socket that sends from the caller's memory, and receives into it.
 
-use std::fmt;
 use std::io;
 use std::net::{SocketAddr, TcpStream};
 use std::ops::Range;
@@ -26,7 +25,6 @@ use crate::handshake::{Hello, Purpose, SessionId};
 const SINK_LEN: usize = 16 << 10;
 
 /// What the channels of one session share with it.
-#[derive(Debug)]
 pub(super) struct SessionChannels {
     /// Where the session's own socket leads, so that a channel needs no name resolution.
     node: SocketAddr,
@@ -68,7 +66,6 @@ impl SessionChannels {
     }
 }
 
-#[derive(Debug)]
 pub(super) struct Opener(pub Arc<SessionChannels>);
 
 impl ChannelOpener for Opener {
@@ -264,12 +261,6 @@ impl Drop for TcpChannel {
         // of the socket.
         _ = rustix::net::connect_unspec(&*self.socket);
         self.channels.slots.fetch_and(!(1 << self.id.slot()), Release);
-    }
-}
-
-impl fmt::Debug for TcpChannel {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("TcpChannel").field("id", &self.id).finish_non_exhaustive()
     }
 }
 

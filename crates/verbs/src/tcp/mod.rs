@@ -34,7 +34,6 @@ pub use fault::WireFault;
 use pipeline::Outstanding;
 
 /// The way to one memory node over TCP. It must be used inside a [`tokio::task::LocalSet`].
-#[derive(Debug)]
 pub struct TcpFabric(Dialer);
 
 impl TcpFabric {

@@ -11,7 +11,6 @@ use super::channel_wire::ChannelId;
 use crate::channel::CHANNELS_MAX;
 
 /// The revoked channels of one session. It has no lock, since the session's thread reads it.
-#[derive(Debug)]
 pub(super) struct Revocations {
     /// For each slot, the id of the last channel that was revoked, or zero.
     newest: [AtomicU64; CHANNELS_MAX],

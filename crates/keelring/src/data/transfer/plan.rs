@@ -74,7 +74,6 @@ impl TransferPlan {
     }
 
     /// Makes the jobs that were added so far wait for a silent server until their deadline.
-    #[allow(dead_code, reason = "streams and parcels are about to use this")]
     pub fn wait_out_silence(&mut self) {
         self.jobs.iter_mut().for_each(|job| job.is_patient = true);
     }

@@ -9,7 +9,6 @@ use crate::base::timing::CONFIRMED_PAUSE;
 use crate::{Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet};
 
 /// A wait for every page of some leases that was returned before the flush began.
-#[derive(Debug)]
 pub struct Flush<'a, P: ?Sized> {
     cache: &'a Cache<P>,
     until: Instant,

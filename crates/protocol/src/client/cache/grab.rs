@@ -69,7 +69,6 @@ impl Sink for Vec<Handle> {
 ///
 /// The grab takes no page until the reserves have enough for it. So the pages for a large grab
 /// gather in the reserves, where other threads can have them and the policy can give them back.
-#[derive(Debug)]
 pub struct Grab<'a, P: Platform + ?Sized> {
     cache: &'a Cache<P>,
     least: usize,

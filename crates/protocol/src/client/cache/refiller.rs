@@ -105,12 +105,6 @@ impl ServerSide {
     }
 }
 
-impl std::fmt::Debug for Refiller {
-    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        out.debug_struct("Refiller").field("planner", &self.planner).finish_non_exhaustive()
-    }
-}
-
 /// The calls of the client's runtime.
 impl Refiller {
     /// A refiller for a cache that has none. `phase` is that of the client's [`Runtime`](crate::Runtime).

@@ -72,12 +72,6 @@ impl Default for ReturnSet {
     }
 }
 
-impl std::fmt::Debug for ReturnSet {
-    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        out.debug_struct("ReturnSet").field("chunks", &self.chunks).finish_non_exhaustive()
-    }
-}
-
 impl Level {
     /// Fills a cell if this level has it and it is vacant, and says whether that made its chunk dirty.
     #[inline(always)]

@@ -50,12 +50,6 @@ pub struct Cache<P: ?Sized> {
     platform: P,
 }
 
-impl<P: ?Sized> std::fmt::Debug for Cache<P> {
-    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        out.debug_struct("Cache").field("counters", &*self.counters).finish_non_exhaustive()
-    }
-}
-
 impl<P: Platform> Cache<P> {
     /// A cache that has no servers yet. `returns` may have served an earlier client.
     pub fn new(platform: P, returns: Arc<ReturnSet>) -> Cache<P> {

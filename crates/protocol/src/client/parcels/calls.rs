@@ -45,12 +45,6 @@ pub struct Parcels {
     pub(crate) groups: Groups,
 }
 
-impl std::fmt::Debug for Parcels {
-    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        out.debug_struct("Parcels").finish_non_exhaustive()
-    }
-}
-
 /// The calls of the client's runtime.
 impl Parcels {
     /// For the client that has this refiller.

@@ -35,7 +35,6 @@ pub(crate) enum Liveness {
 }
 
 /// The way to one server's pages under one session. Any thread may use it, and it has no lock.
-#[derive(Debug)]
 pub struct DataPath {
     channels: Option<Arc<dyn ChannelOpener>>,
     layout: Layout,
@@ -206,7 +205,6 @@ impl DataPath {
 
 /// The right to have one list outstanding. Keep it until the list has completed, or its channel
 /// has been dropped.
-#[derive(Debug)]
 #[must_use]
 pub(super) struct Permit {
     path: Arc<DataPath>,

@@ -6,7 +6,6 @@
 //! shared the channel can safely post their lists again.
 
 use std::collections::VecDeque;
-use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -617,11 +616,5 @@ impl<H: TransferHost, T> Drop for Pipeline<'_, H, T> {
     /// The channel lets go of the jobs' memory before their owners are dropped.
     fn drop(&mut self) {
         self.borrowed = None;
-    }
-}
-
-impl<H: TransferHost, T> fmt::Debug for Pipeline<'_, H, T> {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.debug_struct("Pipeline").field("waiting", &self.waiting).finish_non_exhaustive()
     }
 }

@@ -5,7 +5,6 @@
 //! has borrowed, because no lock covers more than one slot.
 
 use std::collections::VecDeque;
-use std::fmt;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -142,12 +141,6 @@ impl<H: TransferHost> ChannelPool<H> {
 
     fn contents(&self, slot: u32) -> MutexGuard<'_, Option<Open<H::Wire>>> {
         self.slots[slot as usize].lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-impl<H: TransferHost> fmt::Debug for ChannelPool<H> {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.debug_struct("ChannelPool").field("class", &self.class).finish_non_exhaustive()
     }
 }
 

@@ -18,8 +18,8 @@ use tokio::net::TcpStream;
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 
+use crate::handshake::kept_socket::{KeptSocket, Spare};
 use crate::handshake::{self, Greeting, Hello, Purpose, SessionId};
-use crate::kept_socket::{KeptSocket, Spare};
 use crate::{ConnectError, KeepAliveToken, Keyring, NodeReport, SILENCE_MAX, ServerHello, Silence};
 
 /// The kernel repeats a lost SYN only after a second, which is all the time that a server gets to
@@ -34,7 +34,6 @@ type Lookup = oneshot::Receiver<io::Result<Vec<SocketAddr>>>;
 
 /// The part of a fabric that every transport shares: the fabric's identity, and the means of
 /// connecting to the node.
-#[derive(Debug)]
 pub struct Dialer {
     address: String,
     keyring: Keyring,
@@ -48,7 +47,6 @@ pub struct Dialer {
 }
 
 /// A stream on which the handshake has succeeded.
-#[derive(Debug)]
 #[non_exhaustive]
 pub struct Dialed {
     /// The stream.
@@ -62,7 +60,6 @@ pub struct Dialed {
 }
 
 /// A handshake in which it is the node's turn.
-#[derive(Debug)]
 struct Handshake {
     stream: KeptSocket,
     session: SessionId,

@@ -53,7 +53,6 @@ impl Spare {
 
 /// A connection to a node. Dropping it ends the connection, and leaves the socket with its
 /// [`Dialer`](crate::Dialer).
-#[derive(Debug)]
 pub struct KeptSocket {
     /// This is `None` only during the drop.
     stream: Option<TcpStream>,

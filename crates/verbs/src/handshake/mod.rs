@@ -16,6 +16,11 @@
 //! sending it, and a recording opens no second session. What follows is neither encrypted nor
 //! signed, as on an RDMA fabric. Neither end reads past the handshake, so the stream can go on.
 
+pub(crate) mod dial;
+pub(crate) mod kept_socket;
+pub(crate) mod key;
+pub(crate) mod report;
+
 use std::io;
 use std::time::Duration;
 
@@ -24,7 +29,6 @@ use sha2::Sha256;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 pub use crate::keep_alive::SessionId;
-use crate::random::random;
 use crate::{ConnectError, KeepAliveToken, Key, Keyring, KeyringId, Keys, ServerHello};
 
 const MAGIC: [u8; 8] = *b"KEELWIRE";
@@ -306,4 +310,11 @@ async fn receive<const N: usize>(stream: &mut (impl AsyncRead + Unpin)) -> io::R
     let mut bytes = [0; N];
     stream.read_exact(&mut bytes).await?;
     Ok(bytes)
+}
+
+/// Bytes from the operating system's random source.
+pub fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes).expect("Linux always has random bytes");
+    bytes
 }

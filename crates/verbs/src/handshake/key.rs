@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::{Arc, PoisonError, RwLock};
 
-use crate::random::random;
+use crate::random;
 
 /// A pool's key. Whoever has it is trusted with all of the pool's memory.
 #[derive(Clone, PartialEq, Eq)]
