@@ -1,6 +1,8 @@
 //! The real machine, as the protocol's runtime.
 
 use std::cell::RefCell;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -9,6 +11,7 @@ use keelring_verbs::Pending;
 use tokio::task::LocalSet;
 
 use super::thread_times;
+use super::timers::{Timer, sleep_until};
 use crate::os::clock;
 use crate::stats::ServerCounters;
 use crate::{Error, Options, Pool, Result};
@@ -17,6 +20,7 @@ use crate::{Error, Options, Pool, Result};
 pub(crate) struct OsRuntime {
     // Tasks hold sockets, so they are dropped before the loop is.
     tasks: LocalSet,
+    timer: Timer,
     event_loop: tokio::runtime::Runtime,
 }
 
@@ -28,18 +32,17 @@ impl OsRuntime {
             .on_thread_unpark(thread_times::note_waking)
             .build();
         let event_loop = event_loop.map_err(Error::io("start an event loop"))?;
-        Ok(OsRuntime { tasks: LocalSet::new(), event_loop })
+        let timer = {
+            let _inside = event_loop.enter();
+            Timer::new()
+        };
+        let timer = timer.map_err(Error::io("create a timer"))?;
+        Ok(OsRuntime { tasks: LocalSet::new(), timer, event_loop })
     }
 
     pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
-        self.tasks.block_on(&self.event_loop, future)
-    }
-}
-
-/// Waits until the lease clock shows `deadline`.
-async fn sleep_until(deadline: Instant) {
-    while clock::now() < deadline {
-        tokio::time::sleep(deadline - clock::now()).await;
+        let mut tasks = pin!(self.tasks.run_until(future));
+        self.event_loop.block_on(poll_fn(|cx| self.timer.drive(cx, |cx| tasks.as_mut().poll(cx))))
     }
 }
 

@@ -8,6 +8,7 @@ mod keys;
 mod listener;
 mod priority;
 mod thread_times;
+mod timers;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

@@ -56,7 +56,9 @@ impl Pump<'_> {
         if sent.max(received) >= TURN_BYTES {
             return Poll::Ready(Ok(()));
         }
-        if !pipeline.is_idle() && self.silence.is_too_long(cx) {
+        if pipeline.is_idle() {
+            self.silence.stop();
+        } else if self.silence.is_too_long(cx) {
             // Just after a pause the runtime may not know yet what the socket holds.
             if recv(&*self.stream, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT).is_err() {
                 return Poll::Ready(Err(InDoubt(format!("no answer within {SILENCE_MAX:?}"))));

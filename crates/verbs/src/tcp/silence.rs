@@ -4,7 +4,7 @@ use std::pin::Pin;
 use std::task::Context;
 use std::time::Duration;
 
-use tokio::time::{Instant, Sleep, sleep_until};
+use tokio::time::{Instant, Sleep, sleep};
 
 use crate::{SILENCE_MAX, Silence};
 
@@ -14,34 +14,41 @@ const STEP: Duration = Duration::from_millis(500);
 
 pub(super) struct SilenceTimer {
     silence: Silence<Instant>,
-    timer: Pin<Box<Sleep>>,
+    /// Runs only while a reply is awaited, so on a healthy link it never wakes the thread.
+    timer: Pin<Box<Option<Sleep>>>,
 }
 
 impl SilenceTimer {
     pub(super) fn new() -> Self {
-        let now = Instant::now();
-        Self { silence: Silence::new(now, STEP), timer: Box::pin(sleep_until(now + STEP)) }
+        Self { silence: Silence::new(Instant::now(), STEP), timer: Box::pin(None) }
     }
 
-    /// Starts the count afresh. The timer is not replaced for each work list, but only a few times
-    /// a second. It is replaced before it is due, so on a healthy link it never wakes the thread.
+    /// Starts the count afresh. In a stream of replies, the timer is replaced only a few times a
+    /// second.
     pub(super) fn reset(&mut self) {
         let now = Instant::now();
         self.silence.reset(now);
-        if self.timer.deadline() < now + STEP / 2 {
-            self.timer.set(sleep_until(now + STEP));
+        if self.timer.iter().any(|timer| timer.deadline() < now + STEP / 2) {
+            self.stop();
         }
+    }
+
+    /// Stops the timer until the next call of [`is_too_long`](Self::is_too_long).
+    pub(super) fn stop(&mut self) {
+        self.timer.set(None);
     }
 
     /// Whether the silence has reached [`SILENCE_MAX`]. If not, the task is woken to ask again.
     pub(super) fn is_too_long(&mut self, cx: &mut Context<'_>) -> bool {
-        while self.timer.as_mut().poll(cx).is_ready() {
-            let now = Instant::now();
-            if self.silence.look(now) >= SILENCE_MAX {
-                return true;
+        loop {
+            if let Some(timer) = self.timer.as_mut().as_pin_mut() {
+                if timer.poll(cx).is_pending() {
+                    return false;
+                } else if self.silence.look(Instant::now()) >= SILENCE_MAX {
+                    return true;
+                }
             }
-            self.timer.set(sleep_until(now + self.silence.nap(SILENCE_MAX)));
+            self.timer.set(Some(sleep(self.silence.nap(SILENCE_MAX))));
         }
-        false
     }
 }

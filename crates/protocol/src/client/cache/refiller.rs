@@ -70,7 +70,7 @@ pub struct Refiller {
     cycle_rate: CycleRate,
     gathered_at: Cell<Instant>,
     review_at: Cell<Instant>,
-    /// Tells [`run`](Self::run) that `review_at` has moved closer.
+    /// Tells [`run`](Self::run) that `review_at` has moved.
     timer: Notify,
 }
 
@@ -238,7 +238,7 @@ impl Refiller {
         }
         let has_missed_a_return = cache.returns.wake_after(outlook.wake_after_returns);
         let review_at = if has_missed_a_return { now } else { outlook.review_at };
-        if review_at < self.review_at.replace(review_at) {
+        if review_at != self.review_at.replace(review_at) {
             self.timer.notify();
         }
         review_at
