@@ -10,6 +10,7 @@ use keelring_verbs::{
 
 use crate::base::notify::Notify;
 use crate::base::round_trips::RoundTrips;
+use crate::base::timing::{RENEWAL, TICK};
 use crate::layout::{
     ClientInfo, FORMAT_WORD, FormatWord, HEADER_LEN, Header, HolderWord, Layout, LeaseWord,
     ServerState, SettingsWord,
@@ -118,6 +119,9 @@ pub struct Connection {
     pub(crate) watched_seats: Cell<u32>,
     /// How many clients have joined the ring's wait list and left it, as last read.
     pub(crate) wait_list: Cell<[u64; 2]>,
+    /// The latest transaction that stood in for a tick began at this time, and notified `ticked`.
+    ticked_at: Cell<Option<Instant>>,
+    ticked: Notify,
     lanes: RefCell<Vec<Lane>>,
 }
 
@@ -150,6 +154,8 @@ impl Connection {
             round_trips: Cell::default(),
             watched_seats: Cell::new(header.geometry.seats),
             wait_list: Cell::default(),
+            ticked_at: Cell::new(None),
+            ticked: Notify::default(),
             lanes: RefCell::new(vec![Lane::default(); header.geometry.lanes as usize]),
             runtime,
         })
@@ -325,6 +331,27 @@ impl Connection {
             won += found.zip(cas_ops).filter(|(found, cas_op)| *found == cas_op.from).count();
         }
         Ok(won)
+    }
+
+    /// Lets the transaction that begins now stand in for this server's next tick. The failure
+    /// detector's scan then leaves together with the transaction's first work list.
+    pub(crate) fn tick_now(&self) {
+        self.ticked_at.set(Some(self.now()));
+        self.ticked.notify();
+    }
+
+    /// Waits for a call of [`tick_now`](Self::tick_now) that comes no earlier than `time`.
+    pub(crate) async fn ticks_after(&self, time: Instant) {
+        while self.ticked_at.get() < Some(time) {
+            self.ticked.notified().await;
+        }
+    }
+
+    /// When periodic work that was last done at `done_at` is next due, given the client's next
+    /// `tick`. Work that went with a transaction has a whole period, in which another may come.
+    pub(crate) fn due_at(&self, done_at: Instant, tick: Instant) -> Instant {
+        let ticked_at = self.ticked_at.get().filter(|&at| done_at < at + TICK);
+        ticked_at.map_or(tick, |at| at.min(done_at) + RENEWAL)
     }
 
     pub(crate) fn now(&self) -> Instant {

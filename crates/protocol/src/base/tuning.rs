@@ -42,6 +42,10 @@ pub const UNUSED_AGE: Duration = Duration::from_nanos(RENEWAL.as_nanos() as u64 
 /// smaller refills reuse their own returns, unless their refills keep to the [`VISIT_GAP`].
 pub const REFILL_BATCHES_MIN: usize = 4;
 
+/// A busy client takes up to so many batches from one server before it asks another, unless that
+/// server's part of the window is larger. A transaction can always move that many.
+pub const VISIT_BATCHES: usize = 8;
+
 /// A reply or a refill that is this late is overdue. Its server is then suspect, and grabs with a
 /// shorter deadline stop waiting for it. A busy machine's scheduler causes shorter delays.
 pub const OVERDUE_AFTER: Duration = Duration::from_millis(50);

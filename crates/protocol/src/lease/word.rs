@@ -115,6 +115,7 @@ impl Lease {
             (false, true) => return self.confirmed_at + 2 * RECLAIMER_LEASE,
         };
         let tick = conn.runtime.next_tick(self.renewed_at + RENEWAL_GAP_MIN, period);
+        let tick = if period == RENEWAL { conn.due_at(self.renewed_at, tick) } else { tick };
         tick.max(self.confirmed_at + RENEWAL_GAP_MIN)
     }
 

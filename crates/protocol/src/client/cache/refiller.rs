@@ -59,6 +59,8 @@ pub struct Plan {
     pub may_sweep: bool,
     /// Whether the client has pages of this server that no worker is using.
     pub has_spare: bool,
+    /// Whether a transaction stands in for the server's next renewal and scan.
+    pub rotates: bool,
 }
 
 /// Keeps a [`Cache`] filled. All of a client's drivers share one refiller.
@@ -445,6 +447,7 @@ impl Refiller {
             skips_ahead: now >= source.skips_at(),
             may_sweep: (work.quota > 0 || work.polls) && planner.may_sweep(&source),
             has_spare: stock.reserved() + stock.outbox + leaving.len() > 0,
+            rotates: planner.rotates(),
         };
         (plan, returns)
     }

@@ -123,6 +123,9 @@ impl<'a> Service<'a> {
         };
         if takes.len() > 0 || now >= give_at {
             // A commit also renews the lease.
+            if plan.rotates {
+                conn.tick_now();
+            }
             self.transact(takes).await?;
             self.seat.renew_or_yield(conn).await
         } else if now >= renew_at || !self.seat.is_finished() {

@@ -60,6 +60,7 @@ impl FailureDetector {
         conn.clients.set(self.window.estimate_clients(conn));
         let mut jobs = Jobs::new();
         loop {
+            let scanned_at = conn.now();
             alongside(&mut jobs, self.scan(conn)).await?;
             let (quarantined, mut dead): (Vec<_>, Vec<_>) =
                 self.expired(conn).partition(|seen| seen.word.state == SeatState::Quarantined);
@@ -69,7 +70,10 @@ impl FailureDetector {
             }
 
             let at_once = self.share_of(conn, dead.len());
-            let mut next_scan = conn.runtime.sleep_until(self.next_scan_at(conn));
+            let next_scan = conn.runtime.sleep_until(self.next_scan_at(conn, scanned_at));
+            // A scan that leaves together with a transaction costs no system call of its own.
+            let transaction = pin!(conn.ticks_after(scanned_at + TICK));
+            let mut next_scan = select(next_scan, transaction);
             loop {
                 while jobs.len() < at_once && !dead.is_empty() {
                     let seen = dead.swap_remove(conn.pick(dead.len()));
@@ -79,7 +83,7 @@ impl FailureDetector {
                 match select(&mut next_scan, jobs.next()).await {
                     Either::Left(_) => break,
                     Either::Right((Some(outcome), _)) => outcome?,
-                    Either::Right((None, _)) => break next_scan.await,
+                    Either::Right((None, _)) => break drop(next_scan.await),
                 }
             }
         }
@@ -164,13 +168,14 @@ impl FailureDetector {
 
     /// A warden scans at every tick. So does a client while a reclaimer is at work in its window,
     /// or a lease there is about to end.
-    fn next_scan_at(&self, conn: &Connection) -> Instant {
+    fn next_scan_at(&self, conn: &Connection, scanned_at: Instant) -> Instant {
         let ends_soon = self.window.observations.iter().any(|seen| {
             let remaining = seen.remaining(&conn.layout.geometry, Duration::ZERO);
             remaining.is_some_and(|remaining| remaining <= RECLAIMER_LEASE + TICK)
         });
         let period = if ends_soon || conn.own_seat.get().is_none() { TICK } else { SCAN_PERIOD };
-        conn.runtime.next_tick(conn.now(), period)
+        let tick = conn.runtime.next_tick(conn.now(), period);
+        if period == SCAN_PERIOD { conn.due_at(scanned_at, tick) } else { tick }
     }
 }
 

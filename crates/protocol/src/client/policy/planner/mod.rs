@@ -3,6 +3,7 @@
 mod gives;
 mod retry;
 mod reuse;
+mod rotation;
 mod takes;
 #[cfg(test)]
 mod tests;
@@ -10,6 +11,7 @@ mod trims;
 mod waits;
 
 use self::retry::Retry;
+use self::rotation::ROTATION;
 use super::options::Policy;
 use super::rate::Rate;
 use super::source::{RingView, Source};
@@ -102,6 +104,10 @@ pub(crate) struct Planner {
     largest: Remembered,
     refused: Retry,
     tick_at: Instant,
+    /// The low watermark of the last review, which is the one that workers know.
+    low: usize,
+    /// Whether the last review found that the client [rotates](rotation).
+    rotates: bool,
     /// When the reserved pages are next aged.
     age_at: Instant,
     /// Since when the reserves have had too few pages for any waiting grab while other clients
@@ -124,6 +130,8 @@ impl Planner {
             largest: Remembered::default(),
             refused: Retry::default(),
             tick_at: Instant::default(),
+            low: 0,
+            rotates: false,
             age_at: Instant::default(),
             hoarding: None,
             hoarded_for: 0,
@@ -175,7 +183,9 @@ impl Planner {
         let load = Load { pages_per_s, largest, allowance: demand.allowance };
         let window = Window::new(&self.policy, load, self.sources());
         let is_tick = now >= self.tick_at;
-        self.tick_at = now.next_tick(RENEWAL, self.phase);
+        self.rotates = self.should_rotate(&window);
+        self.tick_at =
+            if self.rotates { now + ROTATION } else { now.next_tick(RENEWAL, self.phase) };
 
         let mut outlook = Outlook {
             review_at: self.tick_at,
@@ -188,6 +198,7 @@ impl Planner {
         self.reuse(&review, &mut outlook, reuse);
         self.plan_gives(&review, &mut outlook);
         self.plan_takes(&review, &mut outlook);
+        self.low = window.low;
 
         let is_over_limit = demand.waiting.max(self.refused.pages) > demand.allowance;
         if is_over_limit && demand.waiting > 0 {

@@ -95,12 +95,19 @@ impl Planner {
             planner.sources().filter(|at| counts(at)).map(Source::level).sum()
         };
         let in_window = level(self, |source| source.is_prompt);
-        let is_urgent = in_window < window.low.max(wanted);
-        if is_urgent || is_tick && !window.reuses_first {
+        // A worker that woke us must not have to do so again because the watermark has just fallen.
+        let is_urgent = in_window < window.low.max(self.low).max(wanted);
+        let is_giving = self.sources().any(|source| source.work.gives);
+        let is_visit = if self.rotates { is_giving } else { is_tick };
+        if is_urgent || is_visit && !window.reuses_first {
             let goal = self.goal(review);
             let missing =
                 goal.saturating_sub(in_window + if is_urgent { 0 } else { window.batch / 2 });
-            self.distribute(review, goal, missing, |source| source.is_prompt);
+            if self.rotates {
+                self.take_in_rotation(review, goal, missing);
+            } else {
+                self.distribute(review, goal, missing, |source| source.is_prompt);
+            }
         }
         // A waiting grab would rather have a slow server's pages than none.
         let lacking = wanted.saturating_sub(level(self, Source::lends));

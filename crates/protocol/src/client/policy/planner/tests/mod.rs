@@ -5,6 +5,7 @@
 
 mod gives;
 mod reuse;
+mod rotation;
 mod takes;
 mod trims;
 mod waits;

@@ -24,6 +24,16 @@ fn a_window_is_filled_at_the_tick_or_when_it_runs_low() {
 }
 
 #[test]
+fn a_worker_that_reaches_the_watermark_it_was_given_gets_a_refill() {
+    let mut client = Client::with(Policy::default(), STOCKED, PEAK);
+    client.reserve(client.window().size);
+    let low = client.review().wake_below;
+    client.reserve(low - 1);
+    client.after(ms(100)).review();
+    assert!(client.window().low < low - 1 && client.takes() > 0);
+}
+
+#[test]
 fn a_client_that_prefers_its_own_returns_takes_nothing_at_the_tick() {
     let mut client = Client::with(Policy::default().with_reuse(true), STOCKED, 0);
     client.reserve(client.window().low);
