@@ -41,7 +41,7 @@ pub struct Args {
     /// Never end a silent session. A frozen client's late write can then reach another's page
     #[arg(long)]
     no_keep_alive: bool,
-    /// Threads that execute verbs [default: one for every eight cores, from 2 to 8]
+    /// Threads that execute verbs [default: 2 to 8, by the number of cores]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
     threads: Option<u16>,
     #[command(flatten)]

@@ -55,7 +55,7 @@ pub struct Config {
 }
 
 impl Config {
-    /// The defaults: a NIC of 3 us and 2 M atomics/s, and a thread for every eight cores.
+    /// The defaults: a NIC of 3 us and 2 M atomics/s, and 2 to 8 threads, by the number of cores.
     pub fn new(
         region_path: impl Into<PathBuf>,
         region_len: u64,
@@ -70,7 +70,7 @@ impl Config {
             latency: Duration::from_micros(3),
             atomics_per_s: 2_000_000,
             keep_alive: true,
-            threads: (cores / 8).clamp(2, 8),
+            threads: (cores / 2).clamp(2, 4).max(cores / 8).min(8),
         }
     }
 }
