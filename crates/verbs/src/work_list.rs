@@ -168,6 +168,8 @@ impl WorkList {
     }
 
     fn push(&mut self, address: u64, op: Op) -> usize {
+        // Most work lists then allocate once.
+        self.verbs.reserve(if self.verbs.is_empty() { 24 } else { 1 });
         self.verbs.push(Verb { address, op, fenced: std::mem::take(&mut self.fence_next) });
         let start = self.reply_len;
         self.reply_len += op.reply_len();

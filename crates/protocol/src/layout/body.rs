@@ -15,13 +15,20 @@ impl Layout {
     /// Encodes `ids` as a body. The checksum makes the body valid only in this slot, under this
     /// stamp.
     pub fn encode_body(&self, slot: u32, stamp: Stamp, ids: &[u32]) -> Vec<u8> {
-        assert!((1..=self.geometry.batch as usize).contains(&ids.len()));
         let mut body = Vec::with_capacity(self.body_len());
-        put_ids(&mut body, &[0, ids.len() as u32]);
-        put_ids(&mut body, ids);
+        self.append_body(slot, stamp, ids, &mut body);
+        body
+    }
+
+    /// The same, at the end of `out`.
+    pub(crate) fn append_body(&self, slot: u32, stamp: Stamp, ids: &[u32], out: &mut Vec<u8>) {
+        assert!((1..=self.geometry.batch as usize).contains(&ids.len()));
+        let start = out.len();
+        put_ids(out, &[0, ids.len() as u32]);
+        put_ids(out, ids);
+        let body = &mut out[start..];
         let sum = checksum([self.format_id, slot.into(), stamp.0.into()], &body[4..]);
         body[..4].copy_from_slice(&sum.to_le_bytes());
-        body
     }
 
     /// The ids in a body, or `None` if the body was not written whole for this slot and stamp.

@@ -39,11 +39,7 @@ impl<'a> ByteReader<'a> {
 }
 
 pub(crate) fn put_ids(out: &mut Vec<u8>, ids: &[u32]) {
-    let start = out.len();
-    out.resize(start + 4 * ids.len(), 0);
-    for (bytes, id) in out[start..].as_chunks_mut().0.iter_mut().zip(ids) {
-        *bytes = id.to_le_bytes();
-    }
+    out.extend(ids.iter().flat_map(|id| id.to_le_bytes()));
 }
 
 /// Appends `name`, cut or padded with zeros to `len` bytes.

@@ -37,9 +37,9 @@ impl Commit {
         gave: &[u32],
     ) -> Commit {
         let took = claims.taking.iter().map(|(_, ids)| &ids[..]).chain([found]);
-        let took = took.collect::<Vec<_>>().concat();
+        let took: Vec<_> = took.collect();
         let draft = ledger.draft(layout, &Vec::from_iter(claims.moves()), &took, gave);
-        Commit { draft, taken: took.len(), given: gave.len() }
+        Commit { draft, taken: took.iter().map(|ids| ids.len()).sum(), given: gave.len() }
     }
 }
 
@@ -116,8 +116,10 @@ impl Seat {
         for (slot_ref, len) in filling.iter().zip(lens) {
             work.label("give.commit");
             let ids = rest.split_off(..len).expect("the lengths add up to `leaving`");
-            let body = layout.encode_body(slot_ref.slot, slot_ref.word.stamp, ids);
-            work.write(layout.body(slot_ref.slot), &body);
+            let SlotRef { slot, word } = *slot_ref;
+            work.write_with(layout.body(slot), |out| {
+                layout.append_body(slot, word.stamp, ids, out)
+            });
         }
         self.commit_behind(conn, work, commit).await
     }

@@ -58,7 +58,7 @@ impl IdSet {
     }
 
     /// Adds those ids that are absent, and removes those that are present.
-    pub fn toggle(&mut self, ids: &[u32]) {
+    pub fn toggle(&mut self, ids: impl ExactSizeIterator<Item = u32>) {
         let (groups, shift) = (&mut self.groups[..], self.shift + GROUP_LEN.ilog2());
         // The processor waits for scattered stores that miss its cache one by one. A fill lets it
         // fetch the lines that each list is about to need together.
@@ -67,7 +67,7 @@ impl IdSet {
             toggled.resize(toggled.len() + share, 0);
             toggled.truncate(toggled.len() - share);
         }
-        ids.iter().for_each(|&id| groups[(id >> shift) as usize].toggled.push(id));
+        ids.for_each(|id| groups[(id >> shift) as usize].toggled.push(id));
     }
 
     /// Brings a bucket's list up to date, and says which of the open group's lists it is.
@@ -172,7 +172,7 @@ mod tests {
             universe.push(pages - 1);
             for _ in 0..20 {
                 let ids: Vec<u32> = (0..300).map(|_| universe[random.usize(..501)]).collect();
-                set.toggle(&ids);
+                set.toggle(ids.iter().copied());
                 for id in ids {
                     _ = model.insert(id) || model.remove(&id);
                 }

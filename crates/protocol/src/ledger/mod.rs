@@ -62,7 +62,6 @@ pub(crate) struct Draft {
     checkpoint_range: CheckpointRange,
     /// How many buckets at the start of that range the record gives whole.
     emptied: u32,
-    toggles: Vec<u32>,
     held: usize,
 }
 
@@ -158,28 +157,29 @@ impl Ledger {
         &mut self,
         layout: &Layout,
         moves: &[SlotRef],
-        took: &[u32],
+        took: &[&[u32]],
         gave: &[u32],
     ) -> Draft {
-        let held = (self.held + took.len()).saturating_sub(gave.len());
+        let taken: usize = took.iter().map(|ids| ids.len()).sum();
+        let held = (self.held + taken).saturating_sub(gave.len());
         let (mut emptied, mut rest) = (0, gave);
         while emptied < self.buckets()
             && let Some(after) = self.set.strip((self.cursor + emptied) % self.buckets(), rest)
         {
             (emptied, rest) = (emptied + 1, after);
         }
-        let toggles = [took, rest].concat();
-        let budget = match took.len() + gave.len() {
+        let toggles = [took, &[rest]].concat();
+        let budget = match taken + gave.len() {
             0 => CHECKPOINT_WHEN_COMPACTING,
-            _ if self.is_bloated(layout) => 2 * (toggles.len() + CHECKPOINT_MIN),
-            _ => toggles.len() + CHECKPOINT_MIN,
+            _ if self.is_bloated(layout) => 2 * (taken + rest.len() + CHECKPOINT_MIN),
+            _ => taken + rest.len() + CHECKPOINT_MIN,
         };
         // The ids of the emptied buckets count as checkpointed.
         let budget = budget.saturating_sub(gave.len() - rest.len());
         let empty = CheckpointRange { first: self.cursor, count: emptied };
         let (bytes, checkpoint_range) =
             record::encode(&mut self.set, empty, budget, held, moves, &toggles);
-        Draft { bytes, checkpoint_range, emptied, toggles, held }
+        Draft { bytes, checkpoint_range, emptied, held }
     }
 
     /// How many fresh segments a draft needs.
@@ -220,7 +220,7 @@ impl Ledger {
         for step in 0..draft.emptied {
             self.set.replace((self.cursor + step) % self.buckets(), &[]);
         }
-        self.set.toggle(&draft.toggles);
+        self.set.toggle(record::toggles(&draft.bytes));
         self.held = draft.held;
         let begun = self.dropped + self.chain.len() as u64;
         self.push_entry(draft.checkpoint_range, begun - u64::from(self.offset.is_some()));
@@ -263,7 +263,7 @@ mod tests {
 
     /// Commits a record, replays it on a reader's copy, and gives its length.
     fn commit(layout: &Layout, ledger: &mut Ledger, copy: &mut IdSet, moved: [&[u32]; 2]) -> usize {
-        let draft = ledger.draft(layout, &[], moved[0], moved[1]);
+        let draft = ledger.draft(layout, &[], &[moved[0]], moved[1]);
         let record = record::Record::decode(layout, ledger.buckets(), &draft.bytes).unwrap();
         record.replay(copy, layout.geometry.pages).unwrap();
         let segment = Segment { index: 0, owner: OwnerTag { seat: 1, generation: 1 } };

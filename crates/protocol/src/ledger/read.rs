@@ -151,7 +151,7 @@ mod tests {
         for (held, page) in [(1, 6), (2, 8)] {
             let mut set = IdSet::new(layout.geometry.pages);
             let empty = record::CheckpointRange { first: 0, count: 0 };
-            let (bytes, _) = record::encode(&mut set, empty, 0, held, &[], &[page]);
+            let (bytes, _) = record::encode(&mut set, empty, 0, held, &[], &[&[page]]);
             let (front, back) = bytes.split_at(bytes.len() / 2);
             for (bytes, starts_record) in [(front, true), (back, false)] {
                 let segment = Segment { index: fragments.len() as u32, owner: OWNER };

@@ -31,16 +31,17 @@ pub(super) fn encode(
     budget: usize,
     held_after: usize,
     moves: &[SlotRef],
-    toggles: &[u32],
+    toggles: &[&[u32]],
 ) -> (Vec<u8>, CheckpointRange) {
     let CheckpointRange { first: cursor, mut count } = empty;
-    let mut out = Vec::with_capacity(4 * toggles.len() + 3 * budget + 512);
-    put_ids(&mut out, &[held_after as u32, cursor, 0, moves.len() as u32, toggles.len() as u32]);
+    let toggled: usize = toggles.iter().map(|ids| ids.len()).sum();
+    let mut out = Vec::with_capacity(4 * toggled + 3 * budget + 1024);
+    put_ids(&mut out, &[held_after as u32, cursor, 0, moves.len() as u32, toggled as u32]);
     for slot_ref in moves {
         out.extend(slot_ref.slot.to_le_bytes());
         out.extend(slot_ref.word.word().to_le_bytes());
     }
-    put_ids(&mut out, toggles);
+    toggles.iter().for_each(|ids| put_ids(&mut out, ids));
 
     let mut checkpointed = 0;
     while count < set.buckets() && checkpointed < budget {
@@ -48,7 +49,7 @@ pub(super) fn encode(
         let offsets = set.offsets(bucket);
         if let Some(last) = offsets.len().checked_sub(1) {
             out.extend([bucket as u16, last as u16].map(u16::to_le_bytes).as_flattened());
-            put_offsets(&mut out, offsets);
+            out.extend(offsets.iter().flat_map(|offset| offset.to_le_bytes()));
         }
         checkpointed += offsets.len();
         count += 1;
@@ -57,12 +58,11 @@ pub(super) fn encode(
     (out, CheckpointRange { first: cursor, count })
 }
 
-fn put_offsets(out: &mut Vec<u8>, offsets: &[u16]) {
-    let start = out.len();
-    out.resize(start + 2 * offsets.len(), 0);
-    for (bytes, offset) in out[start..].as_chunks_mut().0.iter_mut().zip(offsets) {
-        *bytes = offset.to_le_bytes();
-    }
+/// The toggles of a record that [`encode`] has made.
+pub(super) fn toggles(record: &[u8]) -> impl ExactSizeIterator<Item = u32> {
+    let words = record.as_chunks().0;
+    let [moves, toggles] = [3, 4].map(|field| u32::from_le_bytes(words[field]) as usize);
+    words[5 + 3 * moves..][..toggles].iter().map(|id| u32::from_le_bytes(*id))
 }
 
 /// A record that was read back.
@@ -111,7 +111,7 @@ impl Record {
             set.id(bucket, *offsets.iter().max()?).filter(|&id| id < pages)?;
             set.replace(bucket, &offsets);
         }
-        set.toggle(&self.toggles);
+        set.toggle(self.toggles.iter().copied());
         Some(())
     }
 }
