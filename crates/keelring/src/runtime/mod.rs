@@ -17,9 +17,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
 use std::thread::JoinHandle;
-use std::time::Duration;
 
 use futures_util::future::{Either, join_all, select};
+use keelring_protocol::base::timing::{CLOSE_SILENCE, CLOSE_STALL};
 use keelring_protocol::layout::ClientId;
 use keelring_protocol::{Background, ClientConfig};
 use tokio::task::spawn_local;
@@ -36,14 +36,6 @@ use crate::os::clock;
 use crate::shared::Shared;
 use crate::stats::ServerCounters;
 use crate::{Busy, Error, Options, Result};
-
-/// A closing client waits this long for a server that does not answer.
-const CLOSE_SILENCE: Duration = Duration::from_secs(1);
-
-/// A close waits this long for a server that answers but accepts no pages. Whatever the client
-/// leaves behind is reclaimed. A close that is making progress has no limit, since a reclaimer
-/// would have to do the same work.
-const CLOSE_STALL: Duration = Duration::from_secs(30);
 
 /// Starts a client's thread. It ends once the client is closing, and says how that went.
 pub(crate) fn start(shared: Arc<Shared>, options: Options) -> Result<JoinHandle<Result<()>>> {

@@ -110,6 +110,9 @@ pub const MISPLACED_LEASES: u32 = 4;
 /// How long a client waits before it connects again.
 pub const RECONNECT: Duration = ms(50);
 
+/// The same, after a server has answered that it cannot be used. That seldom mends soon.
+pub(crate) const RECONNECT_UNUSABLE: Duration = RECONNECT.saturating_mul(4);
+
 /// A transfer whose channel makes no progress for this long, beyond a round trip, has the driver
 /// probe its server.
 pub const PROBE_AFTER: Duration = ms(30);
@@ -138,6 +141,21 @@ pub const HANDSHAKE_STUCK: Duration = ms(10_000);
 
 /// A channel shortens its lists when they take this much longer than an empty round trip.
 pub const QUEUE_DELAY_MAX: Duration = ms(150);
+
+/// A closing client waits this long for a server that does not answer.
+pub const CLOSE_SILENCE: Duration = ms(1_000);
+
+/// A close waits this long for a server that answers but accepts no pages. Whatever the client
+/// leaves behind is reclaimed. A close that is making progress has no limit, since a reclaimer
+/// would have to do the same work.
+pub const CLOSE_STALL: Duration = ms(30_000);
+
+/// How long one grab of a store waits, before the store looks again at its servers and its deadlines.
+pub(crate) const STORE_GRAB_DEADLINE: Duration = ms(100);
+
+/// A store's pause between attempts doubles from the first of these to the second.
+pub(crate) const STORE_PAUSE_MIN: Duration = ms(2);
+pub(crate) const STORE_PAUSE_MAX: Duration = ms(100);
 
 /// How long to wait so that `span` passes on every other clock. Clocks agree to within 1%.
 pub(crate) const fn with_drift(span: Duration) -> Duration {

@@ -27,7 +27,7 @@ pub use warden::run_warden;
 use watch::Watch;
 
 use crate::base::timing::{
-    MISPLACED_LEASES, RECONNECT, SCAN_PERIOD, SILENT_AFTER, VALIDITY_WINDOW,
+    MISPLACED_LEASES, RECONNECT, RECONNECT_UNUSABLE, SCAN_PERIOD, SILENT_AFTER, VALIDITY_WINDOW,
 };
 use crate::client::cache::Refiller;
 use crate::client::parcels::Role;
@@ -297,7 +297,7 @@ impl Driver {
 
 /// Waits before the next session, by a random amount so that a fleet does not come back as one.
 async fn pause_after(server: &Server, fault: &Fault) {
-    let base = if matches!(fault, Fault::Unusable(_)) { 4 * RECONNECT } else { RECONNECT };
+    let base = if matches!(fault, Fault::Unusable(_)) { RECONNECT_UNUSABLE } else { RECONNECT };
     let pause = base / 64 * (32 + server.runtime.random(64) as u32);
     server.runtime.sleep_until(server.runtime.now() + pause).await;
 }

@@ -17,16 +17,10 @@ use std::time::Duration;
 pub use host::{StoreError, StoreHost};
 pub use options::StoreOptions;
 
+use crate::base::timing::{STORE_GRAB_DEADLINE, STORE_PAUSE_MAX, STORE_PAUSE_MIN};
 use crate::client::cache::{GiveUp, Grab, Handle, Platform, Refusal};
 use crate::layout::{PAGE_SIZE, Part};
 use crate::{Instant, ServerId, ServerSet};
-
-/// How long one grab waits, before the store looks again at the servers and at its own deadlines.
-const GRAB_DEADLINE: Duration = Duration::from_millis(100);
-
-/// The pause between attempts doubles from the first of these to the second.
-const PAUSE_MIN: Duration = Duration::from_millis(2);
-const PAUSE_MAX: Duration = Duration::from_millis(100);
 
 type Outcome<T, H> = Result<T, StoreError<<H as StoreHost>::Error>>;
 
@@ -57,7 +51,7 @@ impl<H: StoreHost> Store<H> {
             is_one_server,
             home: None,
             avoided: ServerSet(0),
-            pause: PAUSE_MIN,
+            pause: STORE_PAUSE_MIN,
         }
     }
 
@@ -169,7 +163,7 @@ impl<H: StoreHost> Store<H> {
             let may_move = server.is_some() && self.home.is_none();
             let is_other = |other| Some(other) != server;
             let has_other = may_move && (!self.is_one_server || self.candidates().any(is_other));
-            let deadline = GRAB_DEADLINE.min(self.time_left());
+            let deadline = STORE_GRAB_DEADLINE.min(self.time_left());
             let at = if has_other { began } else { full_at.min(began + deadline) };
             let grab = Grab::new(self.host.cache(), least, most, deadline).on(server);
             let refusal = match self.host.grab(grab.giving_up(GiveUp { at, findings_from })).await {
@@ -273,7 +267,7 @@ impl<H: StoreHost> Store<H> {
 
     async fn pause(&mut self, most: Duration) {
         self.host.sleep_until(self.until.min(self.now() + self.pause.min(most))).await;
-        self.pause = PAUSE_MAX.min(2 * self.pause);
+        self.pause = STORE_PAUSE_MAX.min(2 * self.pause);
     }
 
     fn now(&self) -> Instant {
