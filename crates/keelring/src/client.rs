@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::mem::MaybeUninit;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
@@ -10,7 +11,10 @@ use std::time::Duration;
 
 use keelring_protocol::client::cache::{Cache, Flush, Grab, Refusal, Sink};
 use keelring_protocol::{SERVERS_MAX, ServerId, Unusable};
+use keelring_verbs::channel::Direction;
 
+use crate::data::parcels;
+use crate::data::transfer::{TransferPlan, lay_out, run, whole_pages};
 use crate::io::{CHANNELS_MAX, is_io_thread};
 use crate::os::clock::CycleCounter;
 use crate::os::platform::{Os, block_on};
@@ -18,6 +22,7 @@ use crate::os::{clock, fork};
 use crate::shared::Shared;
 use crate::sinks::{SliceSink, VecSink};
 use crate::{Error, Invalid, LeaseId, Options, Page, Pool, Result, Stats, runtime};
+use crate::{Group, Parcel, ParcelRead, ParcelRef, ReadRange, Transfer, WriteRange};
 
 /// A connection to a pool, for all the threads of a process. Dropping it closes it.
 ///
@@ -224,7 +229,7 @@ impl Client {
     ///
     /// Fails as [`grab`](Self::grab) does. If some pages are free, but fewer than `count`, the
     /// error is [`Busy::TooFew`](crate::Busy::TooFew). If the whole pool has fewer, the error is
-    /// [`Invalid::LargerThanPool`](crate::Invalid::LargerThanPool), at once.
+    /// [`Invalid::LargerThanPool`], at once.
     ///
     /// # Examples
     ///
@@ -375,6 +380,284 @@ impl Client {
         fork::check(self.number)?;
         self.shared.close();
         self.thread.take().map_or(Ok(()), |thread| thread.join().unwrap_or(Err(Error::Closed)))
+    }
+}
+
+/// Reading and writing pages.
+impl Client {
+    /// Reads whole pages into consecutive parts of `into`, from all their servers at once.
+    ///
+    /// # Errors
+    ///
+    /// The same as for [`read_ranges`](Self::read_ranges), with
+    /// [`Options::transfer_deadline`](crate::Options::transfer_deadline) as the deadline. It is
+    /// also [`Invalid`] if `into` is not exactly as long as the pages.
+    pub fn read_pages(&self, pages: &[Page], into: &mut [u8]) -> Result<()> {
+        // SAFETY: `into` is borrowed for the call.
+        unsafe {
+            whole_pages(self.shared()?, Direction::Read, pages, into.as_mut_ptr(), into.len())
+        }
+    }
+
+    /// Writes consecutive parts of `from` to whole pages, on all their servers at once.
+    ///
+    /// # Errors
+    ///
+    /// The same as for [`write_ranges`](Self::write_ranges), with
+    /// [`Options::transfer_deadline`](crate::Options::transfer_deadline) as the deadline. It is
+    /// also [`Invalid`] if `from` is not exactly as long as the pages.
+    ///
+    /// # Examples
+    ///
+    /// ```
+    /// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+    /// # let options = keelring::Options::default().with_deadline(std::time::Duration::from_secs(30));
+    /// # let client = keelring::Client::connect(&pool, options)?;
+    /// let mut pages = Vec::new();
+    /// client.grab_exact(8, std::time::Duration::from_secs(30), &mut pages)?;
+    /// let rows = vec![7; 8 * keelring::PAGE_SIZE];
+    /// client.write_pages(&mut pages, &rows)?;
+    ///
+    /// let mut copy = vec![0; rows.len()];
+    /// client.read_pages(&pages, &mut copy)?;
+    /// assert_eq!(copy, rows);
+    /// # Ok::<(), keelring::Error>(())
+    /// ```
+    pub fn write_pages(&self, pages: &mut [Page], from: &[u8]) -> Result<()> {
+        let first = from.as_ptr().cast_mut();
+        // SAFETY: `from` is borrowed for the call, and a write only reads it.
+        unsafe { whole_pages(self.shared()?, Direction::Write, pages, first, from.len()) }
+    }
+
+    /// Reads any byte ranges of any pages, from all their servers at once.
+    ///
+    /// ```
+    /// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+    /// # let options = keelring::Options::default().with_deadline(std::time::Duration::from_secs(30));
+    /// # let client = keelring::Client::connect(&pool, options)?;
+    /// use std::time::Duration;
+    /// use keelring::{ReadRange, WriteRange};
+    ///
+    /// let (keys, values) = (client.grab()?, client.grab()?);
+    /// let deadline = Duration::from_secs(10);
+    /// let row = [WriteRange::new(&keys, 16, b"key"), WriteRange::new(&values, 512, b"value")];
+    /// client.write_ranges(&row, deadline)?;
+    ///
+    /// let (mut key, mut value) = ([0; 3], [0; 5]);
+    /// let mut row = [ReadRange::new(&keys, 16, &mut key), ReadRange::new(&values, 512, &mut value)];
+    /// client.read_ranges(&mut row, deadline)?;
+    /// assert_eq!((&key, &value), (b"key", b"value"));
+    /// # Ok::<(), keelring::Error>(())
+    /// ```
+    ///
+    /// # Errors
+    ///
+    /// After any error but `Invalid`, the buffers may hold anything.
+    ///
+    /// - [`Busy::TimedOut`](crate::Busy::TimedOut): the deadline passed. Under overload, a transfer
+    ///   that has waited for over half of its time may fail up to 0.3 s and a round trip sooner.
+    /// - [`Busy::Unreachable`](crate::Busy::Unreachable): a server is silent. The first transfer
+    ///   takes about 0.25 s to learn that, and later ones fail at once.
+    /// - [`Error::LeaseLost`], [`Error::Closed`],
+    ///   [`Error::Forked`]: a page is no longer this process's.
+    /// - [`Invalid`]: a range overruns its page, or a page is another client's.
+    /// - [`Error::Io`]: no channel could be opened, as at the limit of open files.
+    pub fn read_ranges(&self, ranges: &mut [ReadRange<'_>], deadline: Duration) -> Result<()> {
+        // SAFETY: the buffers are borrowed for the call.
+        unsafe { run(self.shared()?, ReadRange::plan(ranges, deadline)?) }
+    }
+
+    /// Writes any byte ranges of any pages, on all their servers at once.
+    ///
+    /// # Errors
+    ///
+    /// The same as for [`read_ranges`](Self::read_ranges), and
+    /// [`Error::NoSpace`]. After any error but `Invalid`, any part of the
+    /// write may have happened. No part of it can land on top of a later write, or after its page
+    /// has been returned.
+    pub fn write_ranges(&self, ranges: &[WriteRange<'_>], deadline: Duration) -> Result<()> {
+        // SAFETY: the buffers are borrowed for the call.
+        unsafe { run(self.shared()?, WriteRange::plan(ranges, deadline)?) }
+    }
+
+    /// Starts to read byte ranges of `pages`, laid end to end, into consecutive parts of `into`.
+    ///
+    /// A range may span pages. The buffer may be longer than the ranges together. `pages` can be a
+    /// `Vec<Page>`, an array, or an `Arc<[Page]>` that many transfers share.
+    ///
+    /// # Errors
+    ///
+    /// The transfer's result has the errors of [`read_ranges`](Self::read_ranges). It is also
+    /// [`Invalid`] if a range is outside the pages, or the buffer is too short.
+    pub fn submit_read<P, B>(
+        &self,
+        pages: P,
+        ranges: impl IntoIterator<Item = Range<usize>>,
+        into: B,
+        deadline: Duration,
+    ) -> Transfer<(P, B)>
+    where
+        P: AsRef<[Page]> + Send + 'static,
+        B: AsMut<[u8]> + Send + 'static,
+    {
+        let plan = |(pages, into): &mut (P, B)| {
+            let plan = TransferPlan::new(Direction::Read, deadline);
+            lay_out(plan, pages.as_ref(), ranges, std::ptr::from_mut(into.as_mut()))
+        };
+        // SAFETY: the plan's memory is borrowed from what the transfer owns.
+        unsafe { Transfer::start(self, (pages, into), plan) }
+    }
+
+    /// Starts to write consecutive parts of `from` to byte ranges of `pages`, laid end to end.
+    ///
+    /// Transfers that are in flight together are not ordered. The arguments are otherwise as for
+    /// [`submit_read`](Self::submit_read).
+    ///
+    /// # Errors
+    ///
+    /// The transfer's result has the errors of [`write_ranges`](Self::write_ranges). It is also
+    /// [`Invalid`] if a range is outside the pages, or the buffer is too short.
+    pub fn submit_write<P, B>(
+        &self,
+        pages: P,
+        ranges: impl IntoIterator<Item = Range<usize>>,
+        from: B,
+        deadline: Duration,
+    ) -> Transfer<(P, B)>
+    where
+        P: AsRef<[Page]> + Send + 'static,
+        B: AsRef<[u8]> + Send + 'static,
+    {
+        let plan = |(pages, from): &mut (P, B)| {
+            let plan = TransferPlan::new(Direction::Write, deadline);
+            lay_out(plan, pages.as_ref(), ranges, std::ptr::from_ref(from.as_ref()).cast_mut())
+        };
+        // SAFETY: the plan's memory is borrowed from what the transfer owns, and is only read.
+        unsafe { Transfer::start(self, (pages, from), plan) }
+    }
+
+    /// Starts [`read_ranges`](Self::read_ranges) on memory whose lifetime Rust cannot check, as a
+    /// binding to another language must. The transfer owns `owned` until it has ended.
+    ///
+    /// # Safety
+    ///
+    /// Until the transfer has ended, the buffers must stay valid and be left alone, and the pages
+    /// must not be returned. That also holds if the [`Transfer`] is dropped.
+    pub unsafe fn submit_read_ranges<T: Send + 'static>(
+        &self,
+        ranges: &mut [ReadRange<'_>],
+        owned: T,
+        deadline: Duration,
+    ) -> Transfer<T> {
+        // SAFETY: the caller's promise.
+        unsafe { Transfer::start(self, owned, |_| ReadRange::plan(ranges, deadline)) }
+    }
+
+    /// Starts [`write_ranges`](Self::write_ranges) on memory whose lifetime Rust cannot check.
+    ///
+    /// # Safety
+    ///
+    /// As for [`submit_read_ranges`](Self::submit_read_ranges), but the buffers may be read.
+    pub unsafe fn submit_write_ranges<T: Send + 'static>(
+        &self,
+        ranges: &[WriteRange<'_>],
+        owned: T,
+        deadline: Duration,
+    ) -> Transfer<T> {
+        // SAFETY: the caller's promise.
+        unsafe { Transfer::start(self, owned, |_| WriteRange::plan(ranges, deadline)) }
+    }
+}
+
+/// Groups and parcels.
+impl Client {
+    /// Joins the group of this name, and creates it if there is none.
+    ///
+    /// `keep` is how long the group outlasts its last member, and is raised to one lease. If the
+    /// members choose different times, the longest counts.
+    ///
+    /// # Errors
+    ///
+    /// - [`Invalid::GroupName`], [`Invalid::KeepTime`]: an argument is out of range.
+    /// - [`ParcelError::TooManyGroups`](crate::ParcelError::TooManyGroups): no server has room.
+    /// - [`Error::Busy`]: no server answers. If only some do not, the group is
+    ///   joined there when they come back.
+    /// - [`Error::LeaseLost`]: no call had reported that loss yet. Call again.
+    pub fn join_group(&self, name: &str, keep: Duration) -> Result<Group> {
+        parcels::join_group(self, name, keep)
+    }
+
+    /// Opens a parcel for any number of reads.
+    ///
+    /// # Errors
+    ///
+    /// The same as for [`Parcel::read_at`].
+    pub fn open_parcel(&self, reference: &ParcelRef) -> Result<Parcel> {
+        parcels::open_parcel(self, reference)
+    }
+
+    /// Opens a parcel, and fills `into` from it, starting at `offset`.
+    ///
+    /// # Errors
+    ///
+    /// The same as for [`Parcel::read_at`].
+    pub fn read_parcel(&self, reference: &ParcelRef, offset: u64, into: &mut [u8]) -> Result<()> {
+        parcels::read_parcel(self, reference, offset, into)
+    }
+
+    /// Frees parcels of any groups, and waits until that is committed. A parcel that is gone
+    /// already counts as freed. Freeing many with one call is much faster than one by one.
+    ///
+    /// # Errors
+    ///
+    /// Some of the parcels may then be freed, or partly freed. Calling this again finishes the job,
+    /// and so does the end of their group.
+    ///
+    /// - [`Error::Busy`]: the deadline passed, perhaps while a server was silent. If another client has died in
+    ///   the middle of freeing the same parcel, this call waits for that client's lease to expire.
+    /// - [`ParcelError::Corrupt`](crate::ParcelError::Corrupt): a parcel's list of pages is damaged.
+    /// - [`Error::LeaseLost`]: no call had reported that loss yet. Call again.
+    pub fn free_parcels(&self, references: &[ParcelRef]) -> Result<()> {
+        parcels::free_parcels(self, references)
+    }
+
+    /// Opens many parcels, in as many round trips as the largest of them takes alone. Each has its
+    /// own result, which is what [`open_parcel`](Self::open_parcel) would give.
+    #[must_use = "some parcels may not have been opened"]
+    pub fn open_parcels(&self, references: &[ParcelRef]) -> Vec<Result<Parcel>> {
+        parcels::open_parcels(self, references)
+    }
+
+    /// Reads ranges of many parcels together. That takes one round trip, after those of
+    /// [`open_parcels`](Self::open_parcels) for the parcels that are not open.
+    ///
+    /// Each read has its own result, which is what [`Parcel::read_at`] would give. So a parcel that
+    /// is gone, or a server that is silent, fails only its own reads. The opening and the reading
+    /// each wait for a silent server for up to the client's deadline. If the call reports a lost
+    /// lease, every read has that error.
+    ///
+    /// # Examples
+    ///
+    /// ```
+    /// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
+    /// use keelring::{Client, ParcelRead};
+    ///
+    /// let client = Client::open(&pool_file)?;
+    /// let group = client.join_group("shuffle", std::time::Duration::ZERO)?;
+    /// let outputs = [group.put(b"map 0", b"aabb")?, group.put(b"map 1", b"ccdd")?];
+    ///
+    /// let mut blocks = [[0; 2]; 2];
+    /// let reads = outputs.iter().zip(&mut blocks).map(|(at, into)| ParcelRead::new(*at, 2, into));
+    /// client.read_parcels(reads).into_iter().collect::<Result<(), _>>()?;
+    /// assert_eq!(blocks, [*b"bb", *b"dd"]);
+    /// # Ok::<(), keelring::Error>(())
+    /// ```
+    #[must_use = "some reads may have failed"]
+    pub fn read_parcels<'a>(
+        &self,
+        reads: impl IntoIterator<Item = ParcelRead<'a>>,
+    ) -> Vec<Result<()>> {
+        parcels::read_parcels(self, reads)
     }
 }
 

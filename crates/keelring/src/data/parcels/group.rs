@@ -13,7 +13,7 @@ use keelring_protocol::client::parcels::{Failure, KEEP_MAX, Listing, Member, Par
 use keelring_protocol::client::store::StoreError;
 use keelring_protocol::layout::{NAME_LEN_MAX, Part};
 
-use super::{ClientRef, reporting_loss};
+use super::{ClientRef, ParcelWriter, reporting_loss};
 use crate::data::store::{Attempt, BlockingStore, explain};
 use crate::os::clock;
 use crate::{Client, Invalid, ListedParcel, PAGE_SIZE, Page, ParcelRef, Result, StoreOptions};
@@ -66,43 +66,29 @@ struct GroupInner {
     number: u64,
 }
 
-impl Client {
-    /// Joins the group of this name, and creates it if there is none.
-    ///
-    /// `keep` is how long the group outlasts its last member, and is raised to one lease. If the
-    /// members choose different times, the longest counts.
-    ///
-    /// # Errors
-    ///
-    /// - [`Invalid::GroupName`], [`Invalid::KeepTime`]: an argument is out of range.
-    /// - [`ParcelError::TooManyGroups`](crate::ParcelError::TooManyGroups): no server has room.
-    /// - [`Error::Busy`](crate::Error::Busy): no server answers. If only some do not, the group is
-    ///   joined there when they come back.
-    /// - [`Error::LeaseLost`](crate::Error::LeaseLost): no call had reported that loss yet. Call again.
-    pub fn join_group(&self, name: &str, keep: Duration) -> Result<Group> {
-        static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
-        let shared = self.shared()?;
-        if !(1..=NAME_LEN_MAX).contains(&name.len()) || name.contains(char::is_control) {
-            return Err(Invalid::GroupName.into());
-        } else if keep > KEEP_MAX {
-            return Err(Invalid::KeepTime.into());
-        }
-        let (client, number) =
-            (ClientRef(self.shared_unchecked().clone()), NEXT_NUMBER.fetch_add(1, Relaxed));
-        let group = Group(Arc::new(GroupInner { client, name: name.into(), number }));
-        let (name, wanted) = (name.to_owned(), Arc::downgrade(&group.0));
-        let join = || {
-            shared.calls.run(async move |context| {
-                let member = context.parcels.join(&name, keep).await?;
-                // The caller may have stopped waiting, and has then left the group already.
-                if wanted.strong_count() > 0 {
-                    context.members.borrow_mut().insert(number, member);
-                }
-                Ok::<_, Failure>(())
-            })
-        };
-        reporting_loss(shared, || join()?.map(|()| group).map_err(|why| explain(shared, why)))
+pub(crate) fn join_group(client: &Client, name: &str, keep: Duration) -> Result<Group> {
+    static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
+    let shared = client.shared()?;
+    if !(1..=NAME_LEN_MAX).contains(&name.len()) || name.contains(char::is_control) {
+        return Err(Invalid::GroupName.into());
+    } else if keep > KEEP_MAX {
+        return Err(Invalid::KeepTime.into());
     }
+    let (client, number) =
+        (ClientRef(client.shared_unchecked().clone()), NEXT_NUMBER.fetch_add(1, Relaxed));
+    let group = Group(Arc::new(GroupInner { client, name: name.into(), number }));
+    let (name, wanted) = (name.to_owned(), Arc::downgrade(&group.0));
+    let join = || {
+        shared.calls.run(async move |context| {
+            let member = context.parcels.join(&name, keep).await?;
+            // The caller may have stopped waiting, and has then left the group already.
+            if wanted.strong_count() > 0 {
+                context.members.borrow_mut().insert(number, member);
+            }
+            Ok::<_, Failure>(())
+        })
+    };
+    reporting_loss(shared, || join()?.map(|()| group).map_err(|why| explain(shared, why)))
 }
 
 impl Group {
@@ -148,6 +134,16 @@ impl Group {
         check_key(key)?;
         let mut store = BlockingStore::new(self.client().get()?, options, None);
         self.seal_until(key, &mut store.write(bytes)?, bytes.len() as u64, store.until())
+    }
+
+    /// Begins a parcel whose bytes come bit by bit.
+    pub fn writer(&self) -> ParcelWriter {
+        self.writer_with(StoreOptions::default())
+    }
+
+    /// The same as [`writer`](Self::writer), with a choice of how to get pages.
+    pub fn writer_with(&self, options: StoreOptions) -> ParcelWriter {
+        ParcelWriter::new(self.clone(), options)
     }
 
     /// Whether the pages of a lease belong to this group's client, as far as that client knows. Only

@@ -14,8 +14,11 @@ use std::sync::Arc;
 use keelring_protocol::client::cache::Refusal;
 
 pub use group::Group;
+pub(crate) use group::join_group;
 pub use many::ParcelRead;
+pub(crate) use many::{open_parcels, read_parcels};
 pub use parcel::Parcel;
+pub(crate) use parcel::{free_parcels, open_parcel, read_parcel};
 pub use writer::ParcelWriter;
 
 use crate::os::fork;

@@ -22,56 +22,37 @@ pub struct Parcel {
     position: u64,
 }
 
-impl Client {
-    /// Opens a parcel for any number of reads.
-    ///
-    /// # Errors
-    ///
-    /// The same as for [`Parcel::read_at`].
-    pub fn open_parcel(&self, reference: &ParcelRef) -> Result<Parcel> {
-        let shared = self.shared()?;
-        let load = || patiently(shared, async |at| Manifest::load(at, *reference).await);
-        Ok(Parcel::new(self, reporting_loss(shared, load)?))
-    }
+pub(crate) fn open_parcel(client: &Client, reference: &ParcelRef) -> Result<Parcel> {
+    let shared = client.shared()?;
+    let load = || patiently(shared, async |at| Manifest::load(at, *reference).await);
+    Ok(Parcel::new(client, reporting_loss(shared, load)?))
+}
 
-    /// Opens a parcel, and fills `into` from it, starting at `offset`.
-    ///
-    /// # Errors
-    ///
-    /// The same as for [`Parcel::read_at`].
-    pub fn read_parcel(&self, reference: &ParcelRef, offset: u64, into: &mut [u8]) -> Result<()> {
-        check_range(reference, offset, into.len())?;
-        let shared = self.shared()?;
-        read_reporting_loss(shared, into, |into| {
-            patiently(shared, async |channels| {
-                Manifest::load(channels, *reference).await?.read(channels, offset, into).await
-            })
+pub(crate) fn read_parcel(
+    client: &Client,
+    reference: &ParcelRef,
+    offset: u64,
+    into: &mut [u8],
+) -> Result<()> {
+    check_range(reference, offset, into.len())?;
+    let shared = client.shared()?;
+    read_reporting_loss(shared, into, |into| {
+        patiently(shared, async |channels| {
+            Manifest::load(channels, *reference).await?.read(channels, offset, into).await
         })
-    }
+    })
+}
 
-    /// Frees parcels of any groups, and waits until that is committed. A parcel that is gone
-    /// already counts as freed. Freeing many with one call is much faster than one by one.
-    ///
-    /// # Errors
-    ///
-    /// Some of the parcels may then be freed, or partly freed. Calling this again finishes the job,
-    /// and so does the end of their group.
-    ///
-    /// - [`Error::Busy`](crate::Error::Busy): the deadline passed, perhaps while a server was silent. If another client has died in
-    ///   the middle of freeing the same parcel, this call waits for that client's lease to expire.
-    /// - [`ParcelError::Corrupt`](crate::ParcelError::Corrupt): a parcel's list of pages is damaged.
-    /// - [`Error::LeaseLost`](crate::Error::LeaseLost): no call had reported that loss yet. Call again.
-    pub fn free_parcels(&self, references: &[ParcelRef]) -> Result<()> {
-        let shared = self.shared()?;
-        let free = async |&ChannelReader { until, .. }: &ChannelReader<'_>| {
-            let references = references.to_vec();
-            let freed = shared
-                .calls
-                .run_until(until, async move |at| at.parcels.free(&references, until).await);
-            Ok(freed.map_err(StoreError::Final)??)
-        };
-        reporting_loss(shared, || patiently(shared, free))
-    }
+pub(crate) fn free_parcels(client: &Client, references: &[ParcelRef]) -> Result<()> {
+    let shared = client.shared()?;
+    let free = async |&ChannelReader { until, .. }: &ChannelReader<'_>| {
+        let references = references.to_vec();
+        let freed = shared
+            .calls
+            .run_until(until, async move |at| at.parcels.free(&references, until).await);
+        Ok(freed.map_err(StoreError::Final)??)
+    };
+    reporting_loss(shared, || patiently(shared, free))
 }
 
 impl Parcel {

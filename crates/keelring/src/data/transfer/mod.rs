@@ -10,8 +10,9 @@ mod plan;
 mod range;
 mod submitted;
 
-pub(crate) use blocking::attempt;
+pub(crate) use blocking::{attempt, run, whole_pages};
 pub use buffer::{Buffer, RegisteredMemory};
 pub(crate) use plan::TransferPlan;
 pub use range::{ReadRange, WriteRange};
 pub use submitted::Transfer;
+pub(crate) use submitted::lay_out;

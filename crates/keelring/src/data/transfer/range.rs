@@ -21,7 +21,7 @@ impl<'a> ReadRange<'a> {
         ReadRange { page, offset, into }
     }
 
-    pub(super) fn plan(ranges: &mut [ReadRange<'_>], deadline: Duration) -> Result<TransferPlan> {
+    pub(crate) fn plan(ranges: &mut [ReadRange<'_>], deadline: Duration) -> Result<TransferPlan> {
         let mut plan = TransferPlan::new(Direction::Read, deadline);
         for ReadRange { page, offset, into } in ranges {
             plan.add(page, *offset, into.as_mut_ptr(), into.len())?;
@@ -47,7 +47,7 @@ impl<'a> WriteRange<'a> {
         WriteRange { page, offset, from }
     }
 
-    pub(super) fn plan(ranges: &[WriteRange<'_>], deadline: Duration) -> Result<TransferPlan> {
+    pub(crate) fn plan(ranges: &[WriteRange<'_>], deadline: Duration) -> Result<TransferPlan> {
         let mut plan = TransferPlan::new(Direction::Write, deadline);
         for WriteRange { page, offset, from } in ranges {
             plan.add(page, *offset, from.as_ptr().cast_mut(), from.len())?;

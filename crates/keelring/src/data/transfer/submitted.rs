@@ -5,14 +5,12 @@ use std::ops::Range;
 use std::pin::Pin;
 use std::sync::{Arc, Condvar, Mutex};
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
 
 use keelring_protocol::Instant;
 use keelring_protocol::client::transfer::JobError;
 use keelring_verbs::channel::Direction;
 
 use super::plan::TransferPlan;
-use super::range::{ReadRange, WriteRange};
 use crate::io::{self, JobListener};
 use crate::os::lock::lock;
 use crate::os::{clock, fork};
@@ -68,98 +66,8 @@ struct JobTally {
     is_abandoned: bool,
 }
 
-impl Client {
-    /// Starts to read byte ranges of `pages`, laid end to end, into consecutive parts of `into`.
-    ///
-    /// A range may span pages. The buffer may be longer than the ranges together. `pages` can be a
-    /// `Vec<Page>`, an array, or an `Arc<[Page]>` that many transfers share.
-    ///
-    /// # Errors
-    ///
-    /// The transfer's result has the errors of [`read_ranges`](Self::read_ranges). It is also
-    /// [`Invalid`] if a range is outside the pages, or the buffer is too short.
-    pub fn submit_read<P, B>(
-        &self,
-        pages: P,
-        ranges: impl IntoIterator<Item = Range<usize>>,
-        into: B,
-        deadline: Duration,
-    ) -> Transfer<(P, B)>
-    where
-        P: AsRef<[Page]> + Send + 'static,
-        B: AsMut<[u8]> + Send + 'static,
-    {
-        let plan = |(pages, into): &mut (P, B)| {
-            let plan = TransferPlan::new(Direction::Read, deadline);
-            lay_out(plan, pages.as_ref(), ranges, std::ptr::from_mut(into.as_mut()))
-        };
-        // SAFETY: the plan's memory is borrowed from what the transfer owns.
-        unsafe { Transfer::start(self, (pages, into), plan) }
-    }
-
-    /// Starts to write consecutive parts of `from` to byte ranges of `pages`, laid end to end.
-    ///
-    /// Transfers that are in flight together are not ordered. The arguments are otherwise as for
-    /// [`submit_read`](Self::submit_read).
-    ///
-    /// # Errors
-    ///
-    /// The transfer's result has the errors of [`write_ranges`](Self::write_ranges). It is also
-    /// [`Invalid`] if a range is outside the pages, or the buffer is too short.
-    pub fn submit_write<P, B>(
-        &self,
-        pages: P,
-        ranges: impl IntoIterator<Item = Range<usize>>,
-        from: B,
-        deadline: Duration,
-    ) -> Transfer<(P, B)>
-    where
-        P: AsRef<[Page]> + Send + 'static,
-        B: AsRef<[u8]> + Send + 'static,
-    {
-        let plan = |(pages, from): &mut (P, B)| {
-            let plan = TransferPlan::new(Direction::Write, deadline);
-            lay_out(plan, pages.as_ref(), ranges, std::ptr::from_ref(from.as_ref()).cast_mut())
-        };
-        // SAFETY: the plan's memory is borrowed from what the transfer owns, and is only read.
-        unsafe { Transfer::start(self, (pages, from), plan) }
-    }
-
-    /// Starts [`read_ranges`](Self::read_ranges) on memory whose lifetime Rust cannot check, as a
-    /// binding to another language must. The transfer owns `owned` until it has ended.
-    ///
-    /// # Safety
-    ///
-    /// Until the transfer has ended, the buffers must stay valid and be left alone, and the pages
-    /// must not be returned. That also holds if the [`Transfer`] is dropped.
-    pub unsafe fn submit_read_ranges<T: Send + 'static>(
-        &self,
-        ranges: &mut [ReadRange<'_>],
-        owned: T,
-        deadline: Duration,
-    ) -> Transfer<T> {
-        // SAFETY: the caller's promise.
-        unsafe { Transfer::start(self, owned, |_| ReadRange::plan(ranges, deadline)) }
-    }
-
-    /// Starts [`write_ranges`](Self::write_ranges) on memory whose lifetime Rust cannot check.
-    ///
-    /// # Safety
-    ///
-    /// As for [`submit_read_ranges`](Self::submit_read_ranges), but the buffers may be read.
-    pub unsafe fn submit_write_ranges<T: Send + 'static>(
-        &self,
-        ranges: &[WriteRange<'_>],
-        owned: T,
-        deadline: Duration,
-    ) -> Transfer<T> {
-        // SAFETY: the caller's promise.
-        unsafe { Transfer::start(self, owned, |_| WriteRange::plan(ranges, deadline)) }
-    }
-}
-
 /// Adds ranges of the pages, laid end to end, with consecutive parts of `buffer`.
-fn lay_out(
+pub(crate) fn lay_out(
     mut plan: TransferPlan,
     pages: &[Page],
     ranges: impl IntoIterator<Item = Range<usize>>,
