@@ -244,7 +244,7 @@ impl Operator<'_> {
             known.copies[&server].as_ref().map_err(Fault::clone)?;
             let conn = (self.dial)(server, &known.addresses[server]).open().await?;
             settings::publish(&conn, &known.settings).await?;
-            remove(&conn, self.clock).await
+            remove(self, &conn).await
         };
         match removal.await {
             // A crash here leaves the removal on that server alone. Every client reads it there.
@@ -252,6 +252,11 @@ impl Operator<'_> {
             Ok(Removal::NotDraining) => Err(not_draining()),
             Ok(Removal::InUse(clients)) => Err(ChangeError::InUse(clients)),
             Ok(Removal::HasParcels(parts)) => Err(ChangeError::HasParcels(parts)),
+            Ok(Removal::Needs(other, fault)) => Err(ChangeError::Refused(format!(
+                "the number {server} has been removed so often that every other server must answer, \
+                 but server {other} cannot be used ({fault}). Bring it back or remove it, and run \
+                 this again"
+            ))),
             Err(fault) if !is_lost => Err(known.blame(server, fault)),
             Err(_) => {
                 let edit = |settings: &mut Settings, revision| {
@@ -334,6 +339,6 @@ impl Operator<'_> {
     }
 }
 
-fn members(addresses: &[String]) -> impl Iterator<Item = (usize, String)> {
+pub(super) fn members(addresses: &[String]) -> impl Iterator<Item = (usize, String)> {
     addresses.iter().cloned().enumerate().filter(|(_, address)| !address.is_empty())
 }

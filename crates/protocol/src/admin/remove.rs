@@ -1,5 +1,9 @@
 //! Taking a drained server out of the pool, without losing a page.
 
+use futures_util::future::try_join_all;
+
+use super::operator::{Operator, members};
+use crate::client::parcels::erase_tokens;
 use crate::layout::{ServerState, SlotState};
 use crate::settings::{self, Settings};
 use crate::{Connection, Fault};
@@ -16,10 +20,11 @@ pub(super) enum Removal {
     InUse(usize),
     /// So many parts of parcels are still there.
     HasParcels(usize),
+    /// This other server must answer first, so that its groups can forget an earlier removal.
+    Needs(usize, Fault),
 }
 
-/// Marks a draining server as removed, if no client has a seat there. `clock` is as for
-/// [`Settings::next_revision`].
+/// Marks a draining server as removed, if no client has a seat there.
 ///
 /// A client reads the settings word after it has taken a seat and before it takes a page, and we
 /// read the seats after the word that says "draining". So either we see that client's seat, or
@@ -28,7 +33,7 @@ pub(super) enum Removal {
 /// # Errors
 ///
 /// Fails if the session does. Running this again finishes the job.
-pub(super) async fn remove(conn: &Connection, clock: u64) -> Result<Removal, Fault> {
+pub(super) async fn remove(operator: &Operator<'_>, conn: &Connection) -> Result<Removal, Fault> {
     loop {
         conn.read_counters().await?;
         let settings::Stored { word, mut settings, .. } = settings::load(conn).await?;
@@ -46,9 +51,22 @@ pub(super) async fn remove(conn: &Connection, clock: u64) -> Result<Removal, Fau
         if let parts @ 1.. = table.iter().filter(|at| at.word.state != SlotState::Empty).count() {
             return Ok(Removal::HasParcels(parts));
         }
-        // The CAS expects the very word that we read, so the drain was not undone in between.
-        settings.set_server_state(conn.server, ServerState::Removed, settings.next_revision(clock));
+        let revision = settings.next_revision(operator.clock);
+        settings.set_server_state(conn.server, ServerState::Removed, revision);
+        if let Some(format_id) = settings.format_to_forget(conn.server) {
+            let erase = async |(other, address): (usize, String)| {
+                let peer = (operator.dial)(other, &address);
+                let erasure =
+                    async { erase_tokens(&peer.open().await?, conn.server, format_id).await };
+                erasure.await.map_err(|fault| Removal::Needs(other, fault))
+            };
+            let addresses = settings.addresses(operator.file);
+            if let Err(refusal) = try_join_all(members(&addresses).map(erase)).await {
+                return Ok(refusal);
+            }
+        }
         settings.retire_format(conn.server, conn.layout.format_id);
+        // The CAS expects the very word that we read, so the drain was not undone in between.
         if settings::try_store(conn, word, &settings).await? {
             return Ok(Removal::Done(settings));
         }

@@ -2,8 +2,8 @@
 //!
 //! Each life of an entry has a [`Token`], which is as good as random. A group's record has, for each
 //! server, the token of the first entry that the group had there. Every entry of the group keeps a
-//! copy. A token is recorded once and never changes, so two records that have different tokens for
-//! one server belong to different groups, and a token whose entry is missing proves a loss.
+//! copy. A token stays until its server is removed in good order. So two records that have different
+//! tokens for one server belong to different groups, and a token whose entry is missing proves a loss.
 
 use super::{EntryId, Layout, checksum};
 use crate::SERVERS_MAX;
@@ -42,6 +42,11 @@ fn format_hash(format_id: u64) -> u64 {
 }
 
 impl Layout {
+    /// The address of one server's token in an entry's record.
+    pub(crate) fn group_token(&self, entry: u16, server: usize) -> u64 {
+        self.group_record(entry) + 8 * server as u64
+    }
+
     /// The token of one life of one of this server's entries.
     pub(crate) fn token(&self, id: EntryId) -> Token {
         let hash = checksum([self.format_id, id.entry.into(), id.generation.into()], &[]);
@@ -61,7 +66,7 @@ impl GroupRecord {
     }
 
     /// Each token, with its server.
-    pub fn tokens(&self) -> impl Iterator<Item = (usize, Token)> {
+    pub fn tokens(&self) -> impl Iterator<Item = (usize, Token)> + use<> {
         self.0.into_iter().enumerate().filter_map(|(server, token)| Some((server, token?)))
     }
 

@@ -121,6 +121,11 @@ impl Settings {
         retired.truncate(RETIRED_FORMATS_MAX);
     }
 
+    /// The retired format that the next removal of this server number makes the settings forget.
+    pub(crate) fn format_to_forget(&self, server: usize) -> Option<u64> {
+        self.retired_formats(server).get(RETIRED_FORMATS_MAX - 1).copied()
+    }
+
     /// The formats of the last servers of this number that were removed in good order.
     pub(crate) fn retired_formats(&self, server: usize) -> &[u64] {
         self.servers.get(&(server as u8)).map_or(&[], |entry| &entry.retired_formats)

@@ -40,8 +40,11 @@ const LAST: std::ops::Range<u64> = 12 * COUNT..12 * COUNT + 40;
 /// The seeds after those, which run two scripts about a group without members.
 const MISSED: std::ops::Range<u64> = LAST.end..LAST.end + 60;
 
-/// The last seeds, in which a joiner dies half-way.
-pub(super) const HALF_JOINED: std::ops::Range<u64> = MISSED.end..MISSED.end + 4;
+/// The seeds in which a joiner dies half-way.
+const HALF_JOINED: std::ops::Range<u64> = MISSED.end..MISSED.end + 4;
+
+/// The last seeds. They run three scripts about an uneven keep time, and one about many removals.
+pub(super) const UNEVEN: std::ops::Range<u64> = HALF_JOINED.end..HALF_JOINED.end + 24;
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -53,11 +56,13 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if LAST.contains(&seed) => COUNT + seed % 2,
         _ if MISSED.contains(&seed) => COUNT + 2 + u64::from(seed.is_multiple_of(6)),
         _ if HALF_JOINED.contains(&seed) => COUNT + 4,
+        _ if UNEVEN.contains(&seed) => COUNT + 5 + seed % 4,
         _ => seed % COUNT,
     };
     let (servers, pages, batch, seats, parcel_slots) = match script {
         4 | 5 => (1, 4_096, 16, 64, 256),
         7 | 14 | 16 => (2, 64, 2, 16, 24),
+        21 => (3, 64, 2, 16, 24),
         9 => (2, 2_048, 4, 256, 4_096),
         _ => (2, 16, 2, 16, 24),
     };
@@ -90,6 +95,10 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             17 => die_between_renewals(pool).await,
             14 => delay_a_root_on_a_draining_server(pool).await,
             15 => miss_a_server(pool).await,
+            18 => follow_a_dead_joiner(pool).await,
+            19 => pause_a_joiner_that_misses_a_server(pool).await,
+            20 => merge_with_a_longer_twin(pool).await,
+            21 => outlast_the_retired_formats(pool).await,
             _ => replace_a_server_often(pool).await,
         }
     })
@@ -493,6 +502,68 @@ async fn die_between_renewals(pool: &[Rc<World>]) {
     runner.expect(&*runner.join("job", LEASE).await, vec![parcel]).await;
 }
 
+/// Leaves a group that has no member, a parcel on each server, and a keep time of one lease.
+async fn leave_a_short_group(pool: &[Rc<World>], runner: &Runner) -> Vec<ParcelRef> {
+    start_wardens(pool);
+    runner.seal_on_both(&*runner.join("job", LEASE).await).await
+}
+
+/// Demands that a group without members keeps these parcels for much longer than a lease.
+async fn expect_kept(pool: &[Rc<World>], parcels: Vec<ParcelRef>) {
+    pool[0].sleep(4 * LEASE).await;
+    let reader = Runner::start(pool, ms(0)).await;
+    reader.expect(&*reader.join("job", LEASE).await, parcels).await;
+}
+
+/// A joiner chooses an hour, renews one server's entry, and dies. A second joiner finds that hour, and
+/// misses the server that lacks it.
+async fn follow_a_dead_joiner(pool: &[Rc<World>]) {
+    let (world, missed) = (&pool[0], pool[0].rng.within(0..=1));
+    let (dying, second) = (Runner::start(pool, ms(0)).await, Runner::start(pool, ms(0)).await);
+    let (parcels, joiner) = (leave_a_short_group(pool, &second).await, dying.clone());
+    let cut = Failpoint::at_step("group.renew", 0, Injection { kind: Kind::CutBoth, span: HOUR });
+    dying.client().process.spawn(async move { _ = joiner.join("job", HOUR).await });
+    pool[missed].failpoints.spring(cut.only_for(&dying.0.0[missed].process)).await;
+    world.sleep(ms(100)).await;
+    dying.suffer(0, Kind::Crash, ms(0));
+    pool[missed].node.restart(world.now(), ms(2_000));
+    world.sleep(ms(100)).await;
+    second.join("job", HOUR).await;
+    expect_kept(pool, parcels).await;
+}
+
+/// A joiner chooses an hour, and is cut off from server 1. It is paused between its two changes of the
+/// entry on server 0, while watchers reach both servers.
+async fn pause_a_joiner_that_misses_a_server(pool: &[Rc<World>]) {
+    let (world, joiner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    let (writer, pause) = (Runner::start(pool, ms(0)).await, Kind::Pause);
+    joiner.suffer(1, Kind::CutBoth, HOUR);
+    world.sleep(ms(2_000)).await;
+    let parcels = leave_a_short_group(pool, &writer).await;
+    let pause = Failpoint::at_step("group.renew", 1, Injection { kind: pause, span: ms(1_500) });
+    world.failpoints.arm(pause.only_for(&joiner.client().process));
+    joiner.join("job", HOUR).await;
+    joiner.suffer(0, Kind::Crash, ms(0));
+    expect_kept(pool, parcels).await;
+}
+
+/// Two members start one job on the two sides of a partition, and the member that chose an hour leaves.
+/// The other member chose a lease, and dies as soon as it has made the two groups one.
+async fn merge_with_a_longer_twin(pool: &[Rc<World>]) {
+    let (world, runners) = (&pool[0], join_all([(); 2].map(|()| Runner::start(pool, ms(0)))).await);
+    start_wardens(pool);
+    (0..2).for_each(|at| runners[at].suffer(1 - at, Kind::CutBoth, ms(3_200)));
+    world.sleep(ms(2_000)).await;
+    let mut members = join_all((0..2).map(|at| runners[at].join("job", [LEASE, HOUR][at]))).await;
+    let parcels = join_all((0..2).map(|at| runners[at].seal(&members[at], at, 1))).await;
+    members.pop();
+    let linked = Failpoint::at_step("group.link", 0, Injection { kind: Kind::Pause, span: us(1) });
+    world.failpoints.spring(linked).await;
+    world.sleep(ms(20)).await;
+    runners[0].suffer(0, Kind::Crash, ms(0));
+    expect_kept(pool, parcels).await;
+}
+
 /// The member that chooses an hour never reaches server 1. A member that chooses only a lease does,
 /// and is the last to leave. The group must be kept for the hour on both servers.
 async fn mix_keep_times(pool: &[Rc<World>]) {
@@ -567,6 +638,42 @@ async fn replace_a_server_often(pool: &[Rc<World>]) {
     }
     let reader = Runner::start(pool, ms(0)).await;
     reader.expect(&*reader.join("job", HOUR).await, vec![parcel]).await;
+}
+
+/// One server number is replaced more often than the settings can remember. One group has no member
+/// meanwhile, and the member of another sleeps through it all. Server 2 is down whenever a removal
+/// begins. Neither group has lost anything, but a third did lose a parcel beforehand.
+async fn outlast_the_retired_formats(pool: &[Rc<World>]) {
+    let (world, writer) = (&pool[0], Runner::start(pool, ms(0)).await);
+    writer.seal_on_both(&*writer.join("lossy", HOUR).await).await;
+    writer.client().close();
+    world.sleep(ms(1_000)).await;
+    restart_blank(&pool[1], ms(100));
+    let shape = admin::Format { force: false, ..lifecycle::shape(&pool[1]) };
+    operator::insist(pool, async move |it: &Operator| it.format(1, &shape, &[].into()).await).await;
+    start_wardens(pool);
+    let sleeper = Runner::start(pool, ms(0)).await;
+    let idle = sleeper.seal(&*sleeper.join("idle", HOUR).await, 0, 1).await;
+    let member = sleeper.join("job", HOUR).await;
+    let parcel = sleeper.seal(&member, 2, 1).await;
+    let wakes_at = world.now() + ms(200_000);
+    sleeper.suffer(0, Kind::Pause, wakes_at - world.now());
+    world.sleep(3 * LEASE).await;
+    for _ in 0..world.rng.within(17..=19) {
+        operator::insist(pool, async |it: &Operator| it.drain(1).await).await;
+        pool[2].node.restart(world.now(), ms(1_500));
+        _ = operator::run(pool, async |it: &Operator| it.remove(1, false).await).await;
+        operator::insist(pool, async |it: &Operator| it.remove(1, false).await).await;
+        operations::switch_off(&pool[1]);
+        operations::add(pool, &pool[1]).await;
+    }
+    assert!(world.now() < wakes_at, "the member must sleep through every removal");
+    world.executor.sleep_until(wakes_at + LEASE).await;
+    sleeper.expect(&member, vec![parcel]).await;
+    sleeper.expect(&*sleeper.join("idle", HOUR).await, vec![idle]).await;
+    if sleeper.list(&*sleeper.join("lossy", HOUR).await).await.is_some() {
+        world.fail("parcel_gone", "a group has lost a parcel, and its list does not say so".into());
+    }
 }
 
 /// An operator ends a group under its running member, one server at a time. The member must not bring

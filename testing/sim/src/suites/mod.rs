@@ -133,7 +133,7 @@ impl Suite {
             Suite::Distances => 1_000,
             Suite::Leases => leases::COUNT,
             Suite::Parcels => 2_000,
-            Suite::Groups => groups::HALF_JOINED.end,
+            Suite::Groups => groups::UNEVEN.end,
             Suite::Handovers => parcels::HANDOVERS.count(),
             Suite::Removals => 500,
             Suite::Operators => operators::SCRIPTED.end,

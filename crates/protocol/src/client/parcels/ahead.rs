@@ -1,6 +1,6 @@
 //! A keep time that has not reached every entry of its group.
 //!
-//! A join that misses a server leaves an entry there whose time may run out early. So the join marks
+//! A join that misses a server cannot know how much time the entry there has left. So the join marks
 //! the entries that it does reach as **ahead**. Their watchers pass the time on when that server is
 //! back. If they come too late, the mark tells a joiner that the entry was lost, and not closed.
 
@@ -8,25 +8,32 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use keelring_verbs::WORK_LIST_VERBS_MAX;
 
 use super::directory::{look_up, read_records};
 use super::entries::{Entry, read_names, update};
 use super::member::Member;
+use super::removals::drop_retired;
 use super::survey::{Fate, Found, Survey};
 use super::watcher::Role;
 use crate::layout::{GroupRecord, GroupState, GroupWord};
-use crate::{Connection, Fault};
+use crate::{Connection, Fault, SERVERS_MAX, settings};
 
-/// Marks a group's entries if a join that brings more time has missed one. A marked group that has lost
-/// an entry marks its new ones too. The marks come before the time, so a crash leaves only marks, which
-/// the watchers take away. An error names a server whose session has failed.
-pub(super) async fn mark_ahead(member: &Member, survey: &Survey) -> Result<(), usize> {
-    let record = member.record.get();
+/// Marks a group's live entries if a member that `vouches` for a long keep time has missed one. The time
+/// that the others have left proves nothing, since whoever gave it may have died half-way. A marked
+/// group that has lost an entry marks its new ones too. An error names a server whose session has failed.
+///
+/// The entries must have the member's time already, or a watcher could pass the old time on and take the
+/// marks away. A crash before the marks leaves a time that nobody has been promised.
+pub(super) async fn mark_ahead(
+    member: &Member,
+    (survey, record): (&Survey, &GroupRecord),
+    entries: &[&Found],
+    vouches: bool,
+) -> Result<(), usize> {
     let has = |fate| record.tokens().any(|at| survey.fate(at) == fate);
-    let entries = survey.entries_of(&record);
+    let is_long = entries.iter().any(|at| member.keeps_longer_than_a_lease(&at.conn));
     let is_marked = entries.iter().any(|at| at.namesake.entry.word.is_ahead);
-    if !(member.brings_time.get() && has(Fate::Unknown) || is_marked && has(Fate::Lost)) {
+    if !(vouches && is_long && has(Fate::Unknown) || is_marked && has(Fate::Lost)) {
         return Ok(());
     }
     let marks = entries.iter().map(async |Found { conn, namesake }| {
@@ -42,17 +49,13 @@ pub(super) async fn pass_time_on(
     role: Role<'_>,
     entries: Vec<Entry>,
 ) -> Result<(), Fault> {
-    let mut marked = Vec::new();
-    for entries in entries.chunks(WORK_LIST_VERBS_MAX / 4) {
-        marked.extend(read_records(conn, entries).await?);
-    }
+    let mut marked = read_records(conn, &entries).await?;
     marked.retain(|at| at.entry.word.is_ahead);
-    let mut named = GroupRecord::default();
-    marked.iter().for_each(|at| named.absorb(&at.record));
-    let others = named.tokens().filter(|(server, _)| *server != conn.server);
-    let peers = join_all(others.map(|(server, _)| role.reach(server))).await;
+    let others = (0..SERVERS_MAX).filter(|&server| server != conn.server);
+    let peers = join_all(others.map(|server| role.reach(server))).await;
     let peers: Vec<_> = peers.into_iter().flatten().collect();
     let steps = async {
+        let settings = settings::load(conn).await?.settings;
         let entries: Vec<_> = marked.iter().map(|at| at.entry).collect();
         for (at, name) in marked.iter().zip(read_names(conn, &entries).await?) {
             let (Some(name), time) = (name, at.entry.word.time_left()) else { continue };
@@ -64,6 +67,7 @@ pub(super) async fn pass_time_on(
             for other in &found {
                 missing.0[other.conn.server].take_if(|token| *token == other.token());
             }
+            drop_retired(&settings, &peers, &mut missing);
             // While an entry is missing, the mark stays and these steps are repeated. They then spare
             // an entry that has only been aged sooner, or two entries would renew each other for ever.
             let slack =

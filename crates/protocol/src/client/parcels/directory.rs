@@ -8,7 +8,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use keelring_verbs::WorkList;
+use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
 use super::entries::{Change, Entry, update};
 use crate::base::timing::{WRITE_AGE_MAX, with_drift};
@@ -36,7 +36,7 @@ pub(super) struct Namesake {
     pub entry: Entry,
     pub record: GroupRecord,
     /// The words from which `record` was read.
-    words: Vec<u64>,
+    pub words: Vec<u64>,
 }
 
 impl Namesake {
@@ -50,8 +50,7 @@ impl Namesake {
     pub async fn link(&self, conn: &Connection, record: &GroupRecord) -> Result<bool, Fault> {
         let (id, mut work) = (self.entry.id(), WorkList::labelled("group.link"));
         for (server, token) in record.tokens().filter(|(at, _)| self.record.0[*at].is_none()) {
-            let address = conn.layout.group_record(id.entry) + 8 * server as u64;
-            work.cas(address, self.words[server], token.word(id));
+            work.cas(conn.layout.group_token(id.entry, server), self.words[server], token.word(id));
         }
         work.fence();
         let word = work.read_word(conn.layout.group_word(id.entry));
@@ -130,13 +129,19 @@ pub(super) async fn look_up(conn: &Connection, name: &str) -> Result<Lookup, Fau
     Ok(Lookup { namesakes: read_records(conn, &named).await?, vacant, is_crowded, opened })
 }
 
+/// Reads the records of those entries that are still in the same life.
 pub(super) async fn read_records(
     conn: &Connection,
     entries: &[Entry],
 ) -> Result<Vec<Namesake>, Fault> {
-    if entries.is_empty() {
-        return Ok(Vec::new());
+    let mut found = Vec::new();
+    for entries in entries.chunks(WORK_LIST_VERBS_MAX / 4) {
+        found.extend(read_some_records(conn, entries).await?);
     }
+    Ok(found)
+}
+
+async fn read_some_records(conn: &Connection, entries: &[Entry]) -> Result<Vec<Namesake>, Fault> {
     let (layout, mut work) = (&conn.layout, WorkList::labelled("group.read"));
     let records: Vec<_> =
         entries.iter().map(|at| work.read(layout.group_record(at.number), RECORD_LEN)).collect();

@@ -17,13 +17,14 @@ use super::directory::{Namesake, choose, find_or_create, look_up};
 use super::ending::{end, ended};
 use super::entries::{still_in, update};
 use super::member::{Member, renew};
+use super::removals::heed_removals;
 use super::sessions::{READS_MAX, SILENCE_MAX, Sessions};
 use super::survey::{Fate, Found, Survey};
 use super::{Failure, ParcelError, ParcelRef};
 use crate::base::timing::SCAN_PERIOD;
 use crate::client::cache::Refusal;
-use crate::layout::{EntryId, GroupRecord, GroupState, Link, Part, ServerState, SlotState};
-use crate::{Connection, Fault, SERVERS_MAX};
+use crate::layout::{EntryId, GroupRecord, GroupState, Link, Part, SlotState};
+use crate::{Connection, Fault};
 
 /// The most groups that a client extends to one server at once.
 const EXTENSIONS_MAX: usize = 64;
@@ -64,7 +65,6 @@ impl Groups {
             let member = Rc::new(Member::new(name, keep));
             self.members.borrow_mut().push(Rc::downgrade(&member));
             let survey = self.gather(&member, Duration::ZERO, true).await;
-            member.brings_time.set(false);
             let refusal = match &survey.answered[..] {
                 // The group ended as we joined it, so the name is free for a new one.
                 _ if member.ended_on.get().is_some() => continue,
@@ -239,11 +239,6 @@ impl Groups {
             let record = survey.complete(known.unwrap_or_else(|| survey.current()));
             member.record.set(record);
             let own = survey.entries_of(&record);
-            let live = own.iter().filter(|at| at.namesake.is_live());
-            if known.is_none() {
-                live.clone().for_each(|at| member.compare_time(&at.conn, at.namesake.entry.word));
-            }
-            live.for_each(|at| member.adopt_time(at.namesake.entry.word));
             let ending = own.iter().find(|at| !at.namesake.is_live()).map(|at| at.conn.server);
             let gone = survey.worst(&record).filter(|(fate, _)| *fate == Fate::Ended);
             ending.or(gone.map(|(_, server)| server)).map(|server| member.ended(server));
@@ -275,9 +270,10 @@ impl Groups {
         creates: bool,
         full: &mut Vec<usize>,
     ) -> Result<bool, usize> {
-        mark_ahead(member, survey).await?;
         let mut record = member.record.get();
         let own = survey.entries_of(&record);
+        let mut live = Vec::from_iter(own.iter().copied().filter(|at| at.namesake.is_live()));
+        live.iter().for_each(|at| member.adopt_time(at.namesake.entry.word));
         let (mut new, has_ended) = (Vec::new(), member.ended_on.get().is_some());
         // Members that reached no common server have each made a group of this name. Two such groups
         // become one when they meet, unless either has ended.
@@ -317,15 +313,22 @@ impl Groups {
 
         let lacks =
             |at: &&Found| record.tokens().any(|(server, _)| at.namesake.record.0[server].is_none());
-        let live = || own.iter().copied().filter(|at| at.namesake.is_live());
-        if has_ended || new.is_empty() && !live().any(|at| lacks(&at)) {
-            return settle(member, live(), !has_ended).await.map(|_| true);
+        let (is_done, older) = (has_ended || new.is_empty() && !live.iter().any(lacks), live.len());
+        // Entries get one time before they are linked, since the first that runs out ends them all.
+        new.iter().for_each(|at| member.adopt_time(at.namesake.entry.word));
+        live.extend(&new);
+        settle(member, &live, is_done && !has_ended).await?;
+        if !has_ended {
+            mark_ahead(member, (survey, &record), &live, creates || !new.is_empty()).await?;
         }
-        settle(member, new.iter(), false).await?;
+        if is_done {
+            return Ok(true);
+        }
+        let (older, new) = live.split_at(older);
         // An older entry must name the new ones first, and must be live after that. So a group that
         // has been closed takes over no entry of its successor. A crash here leaves new entries
         // that the next member finds by their name, or that end with their keep time.
-        let is_vouched = link(live(), &record).await?;
+        let is_vouched = link(older, &record).await?;
         if !is_vouched && !own.is_empty() {
             return Ok(false);
         } else if !is_vouched
@@ -333,7 +336,7 @@ impl Groups {
         {
             return Ok(true);
         }
-        link(new.iter(), &record).await.map(|_| false)
+        link(new, &record).await.map(|_| false)
     }
 
     /// Looks a member's name up on every server but the `silent` ones.
@@ -357,7 +360,7 @@ impl Groups {
                 survey.answered.push(conn);
             }
             survey.silent = self.sessions.pool().filter(|at| silent.contains(at)).collect();
-            self.heed_removals(&mut survey, member);
+            heed_removals(&self.sessions.settings(), &mut survey, member);
             // An entry that is ending behind the others counts as lost already.
             let mut found = survey.found.clone();
             found.retain(|at| {
@@ -368,57 +371,27 @@ impl Groups {
             // A token that was recorded during the survey may name an entry that was created after its
             // server's lookup. Only a later lookup proves that such an entry is missing.
             let records = survey.found.iter().map(|at| at.namesake.record);
-            let tokens: Vec<_> = records
-                .chain([member.record.get()])
-                .flat_map(|at| Vec::from_iter(at.tokens()))
-                .collect();
+            let tokens: Vec<_> =
+                records.chain([member.record.get()]).flat_map(|at| at.tokens()).collect();
             if tokens.iter().all(|at| survey.fate(*at) <= Fate::Unknown || known.contains(at)) {
                 return survey;
             }
             known = tokens;
         }
     }
-
-    /// A server that was removed in good order had no parts, so the records need not name it.
-    fn heed_removals(&self, survey: &mut Survey, member: &Member) {
-        let (settings, mut record) = (self.sessions.settings(), member.record.get());
-        for server in 0..SERVERS_MAX {
-            // A server that we have not heard of may have just been added.
-            if settings.has_heard_of(server)
-                && settings.server_state(server) == ServerState::Removed
-            {
-                survey.removed.push(server);
-            }
-            let retired = settings.retired_formats(server);
-            let conn = survey.answered.iter().find(|conn| conn.server == server);
-            let current = conn.map(|conn| conn.layout.format_id);
-            for record in
-                survey.found.iter_mut().map(|at| &mut at.namesake.record).chain([&mut record])
-            {
-                record.0[server].take_if(|token| {
-                    retired.iter().any(|id| token.is_of_format(*id))
-                        && current.is_none_or(|id| !token.is_of_format(id))
-                });
-            }
-        }
-        member.record.set(record);
-    }
 }
 
 /// Adds a record to entries, and says whether any of them was live afterwards.
-async fn link(entries: impl Iterator<Item = &Found>, record: &GroupRecord) -> Result<bool, usize> {
+async fn link(entries: &[&Found], record: &GroupRecord) -> Result<bool, usize> {
     let links = entries
+        .iter()
         .map(async |at| at.namesake.link(&at.conn, record).await.map_err(|_| at.conn.server));
     join_all(links).await.into_iter().try_fold(false, |any, is_live| Ok(is_live? | any))
 }
 
 /// Has a member renew these entries from now on.
-async fn settle(
-    member: &Member,
-    entries: impl Iterator<Item = &Found>,
-    is_linked: bool,
-) -> Result<(), usize> {
-    let renewals = entries.map(async |Found { conn, namesake }| {
+async fn settle(member: &Member, entries: &[&Found], is_linked: bool) -> Result<(), usize> {
+    let renewals = entries.iter().map(async |Found { conn, namesake }| {
         member.settle_on(conn, namesake.entry, is_linked).await.map_err(|_| conn.server)
     });
     join_all(renewals).await.into_iter().collect()

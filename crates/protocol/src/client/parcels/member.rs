@@ -22,8 +22,6 @@ pub struct Member {
     /// The most time that any of the group's entries has had left. A group whose time runs out on one
     /// server has ended, so every entry must get the longest keep time that any member has chosen.
     longest: Cell<Duration>,
-    /// Whether the member is joining, and wants more time than one of the entries had.
-    pub(super) brings_time: Cell<bool>,
     /// Which group of that name this is. It is empty until the join has found or created one.
     pub(super) record: Cell<GroupRecord>,
     places: [Cell<Option<Place>>; SERVERS_MAX],
@@ -45,8 +43,8 @@ struct Place {
 
 impl Member {
     pub(super) fn new(name: &str, keep: Duration) -> Member {
-        let (longest, brings_time, record, places, ended_on) = Default::default();
-        Member { name: name.into(), keep, longest, brings_time, record, places, ended_on }
+        let (longest, record, places, ended_on) = Default::default();
+        Member { name: name.into(), keep, longest, record, places, ended_on }
     }
 
     /// The entry into which parts may be sealed on a server. The group may have ended since.
@@ -73,14 +71,20 @@ impl Member {
     ) -> Result<(), Fault> {
         let (id, format_id, time) = (entry.id(), conn.layout.format_id, self.time(conn));
         let (before, first) = (self.place(conn), entry.word);
-        if before.is_some_and(|place| place.is_linked) {
-            return Ok(());
+        match before {
+            Some(place) if place.is_linked && place.id != id => return Ok(()),
+            Some(place) if place.is_linked => {}
+            _ => self.places[conn.server].set(Some(Place {
+                format_id,
+                id,
+                is_linked,
+                heartbeat: None,
+            })),
         }
-        self.places[conn.server].set(Some(Place { format_id, id, is_linked, heartbeat: None }));
         // Another member's renewal will do, unless that member wants less time than we do.
-        while before.is_none_or(|place| place.id != id)
-            && entry.word.is(id, GroupState::Live)
-            && (entry.word.heartbeat == first.heartbeat || entry.word.time_left() < time)
+        let is_new = before.is_none_or(|place| place.id != id);
+        while entry.word.is(id, GroupState::Live)
+            && (is_new && entry.word.heartbeat == first.heartbeat || entry.word.time_left() < time)
             && !renewal(entry, time).make(conn).await?
         {
             entry = read_each(conn, &[id]).await?[0];
@@ -99,12 +103,9 @@ impl Member {
         (self.keep.max(conn.layout.geometry.lease) + RENEWAL_AGE_MAX).max(self.longest.get())
     }
 
-    /// Hears the word of a live entry before the join has renewed any.
-    pub(super) fn compare_time(&self, conn: &Connection, word: GroupWord) {
-        // Every renewal gives a lease, so only a longer keep time can be news to an entry.
-        let is_news = self.keep > conn.layout.geometry.lease
-            && self.keep + RENEWAL_AGE_MAX > word.time_left();
-        self.brings_time.update(|brings| brings || is_news);
+    /// Whether the member's time is more than every renewal gives.
+    pub(super) fn keeps_longer_than_a_lease(&self, conn: &Connection) -> bool {
+        self.time(conn) > conn.layout.geometry.lease + RENEWAL_AGE_MAX
     }
 
     /// Hears the word of one of the group's live entries.

@@ -12,6 +12,8 @@
 //! | `directory` | finding and creating the entries of one name on one server |
 //! | `survey`    | telling apart the groups that have one name |
 //! | `member`    | one membership, and the renewal of its entries |
+//! | `ahead`     | a keep time that has not reached every entry |
+//! | `removals`  | the tokens of servers that were removed in good order |
 //! | `groups`    | joining, listing and closing a group across all servers |
 //! | `ending`    | giving back the pages of a group that has ended |
 //! | `watcher`   | finding the groups whose time is up |
@@ -34,6 +36,7 @@ mod moves;
 mod orphans;
 mod queue;
 mod reference;
+mod removals;
 mod sessions;
 mod survey;
 mod watcher;
@@ -48,4 +51,5 @@ pub use member::Member;
 pub(crate) use orphans::free_orphans;
 pub(crate) use queue::Queue;
 pub use reference::{BadReference, ParcelRef};
+pub(crate) use removals::erase_tokens;
 pub(crate) use watcher::{GroupWatcher, Role};
