@@ -62,8 +62,8 @@ pub struct GroupWord {
     pub generation: u32,
     /// Rises with each renewal.
     pub heartbeat: u16,
-    /// Whether this live entry may have more time than another of its group, which a join could not
-    /// reach. That other entry's end then does not prove the group's end.
+    /// Whether this live entry may have a longer time than another of its group has had. That other
+    /// entry's end then does not prove the group's end.
     pub is_ahead: bool,
     steps_left: u32,
 }
@@ -135,6 +135,11 @@ impl GroupWord {
     /// The same with or without the mark of an entry that is ahead.
     pub fn marked(self, is_ahead: bool) -> GroupWord {
         GroupWord { is_ahead, ..self }
+    }
+
+    /// The same once every entry has had `time`. An entry with more has met another join, and keeps its mark.
+    pub fn unmarked(self, time: Duration) -> GroupWord {
+        self.marked(self.is_ahead && self.time_left() >= time + TIME_STEP)
     }
 
     /// The same with up to `silence` less time left.

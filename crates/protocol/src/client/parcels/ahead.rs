@@ -1,8 +1,9 @@
 //! A keep time that has not reached every entry of its group.
 //!
-//! A join that misses a server cannot know how much time the entry there has left. So the join marks
-//! the entries that it does reach as **ahead**. Their watchers pass the time on when that server is
-//! back. If they come too late, the mark tells a joiner that the entry was lost, and not closed.
+//! Whoever gives an entry a longer time marks that entry as **ahead**, with the same CAS. The mark goes
+//! only when every entry has the time. So a later join that finds the time can rely on it, whoever has
+//! died and whichever server that join misses. The watchers of a marked entry pass the time on. If they
+//! come too late, the mark tells a joiner that the other entry was lost, and not closed.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,35 +12,30 @@ use futures_util::future::join_all;
 
 use super::directory::{look_up, read_records};
 use super::entries::{Entry, read_names, update};
-use super::member::Member;
-use super::removals::drop_retired;
+use super::removals::{drop_retired, is_current};
 use super::survey::{Fate, Found, Survey};
 use super::watcher::Role;
 use crate::layout::{GroupRecord, GroupState, GroupWord};
 use crate::{Connection, Fault, SERVERS_MAX, settings};
 
-/// Marks a group's live entries if a member that `vouches` for a long keep time has missed one. The time
-/// that the others have left proves nothing, since whoever gave it may have died half-way. A marked
-/// group that has lost an entry marks its new ones too. An error names a server whose session has failed.
-///
-/// The entries must have the member's time already, or a watcher could pass the old time on and take the
-/// marks away. A crash before the marks leaves a time that nobody has been promised.
-pub(super) async fn mark_ahead(
-    member: &Member,
+/// Follows a member's renewal, for `time`, of a marked group's live entries. The marks spread to all of those
+/// if another entry may lack the time, or has run out. Otherwise they go, once the entries `are_linked`.
+/// A crash leaves the marks to the watchers. An error names a server whose session has failed.
+pub(super) async fn update_marks(
     (survey, record): (&Survey, &GroupRecord),
-    entries: &[&Found],
-    vouches: bool,
+    (entries, time): (&[&Found], Duration),
+    are_linked: bool,
 ) -> Result<(), usize> {
-    let has = |fate| record.tokens().any(|at| survey.fate(at) == fate);
-    let is_long = entries.iter().any(|at| member.keeps_longer_than_a_lease(&at.conn));
-    let is_marked = entries.iter().any(|at| at.namesake.entry.word.is_ahead);
-    if !(vouches && is_long && has(Fate::Unknown) || is_marked && has(Fate::Lost)) {
-        return Ok(());
-    }
-    let marks = entries.iter().map(async |Found { conn, namesake }| {
-        change(conn, namesake.entry, |word| word.marked(true)).await.map_err(|_| conn.server)
+    let is_behind = record.tokens().any(|at| match survey.fate(at) {
+        Fate::Lost => is_current(&survey.answered, at),
+        fate => fate == Fate::Unknown,
     });
-    join_all(marks).await.into_iter().try_for_each(|outcome| outcome.map(drop))
+    let to = |word: GroupWord| if is_behind { word.marked(true) } else { word.unmarked(time) };
+    let changes = entries
+        .iter()
+        .filter(|_| is_behind || are_linked)
+        .map(async |at| change(&at.conn, at.namesake.entry, to).await.map_err(|_| at.conn.server));
+    join_all(changes).await.into_iter().try_for_each(|outcome| outcome.map(drop))
 }
 
 /// Passes the time of some marked entries on to the other entries of their groups. A mark goes only
@@ -73,14 +69,12 @@ pub(super) async fn pass_time_on(
             let slack =
                 if missing.is_empty() { Duration::ZERO } else { conn.layout.geometry.lease };
             let raised = |word: GroupWord| match word.time_left() + slack < time {
-                true => word.becoming(GroupState::Live, time),
+                true => word.becoming(GroupState::Live, time).marked(true),
                 false => word,
             };
             let raises = found.iter().map(|it| change(&it.conn, it.namesake.entry, raised));
             if join_all(raises).await.iter().all(|it| *it == Ok(true)) && missing.is_empty() {
-                // An entry with still more time has met another join meanwhile, and keeps its mark.
-                let unmarked =
-                    |word: GroupWord| word.marked(word.is_ahead && word.time_left() > time);
+                let unmarked = |word: GroupWord| word.unmarked(time);
                 join_all(found.iter().map(|it| change(&it.conn, it.namesake.entry, unmarked)))
                     .await;
                 change(conn, at.entry, unmarked).await?;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures_util::future::{join_all, try_join};
 use futures_util::{StreamExt, stream};
 
-use super::ahead::mark_ahead;
+use super::ahead::update_marks;
 use super::directory::{Namesake, choose, find_or_create, look_up};
 use super::ending::{end, ended};
 use super::entries::{still_in, update};
@@ -317,9 +317,9 @@ impl Groups {
         // Entries get one time before they are linked, since the first that runs out ends them all.
         new.iter().for_each(|at| member.adopt_time(at.namesake.entry.word));
         live.extend(&new);
-        settle(member, &live, is_done && !has_ended).await?;
-        if !has_ended {
-            mark_ahead(member, (survey, &record), &live, creates || !new.is_empty()).await?;
+        let time = live.iter().map(|at| member.time(&at.conn)).min().unwrap_or_default();
+        if settle(member, &live, is_done && !has_ended).await? && !has_ended {
+            update_marks((survey, &record), (&live, time), is_done).await?;
         }
         if is_done {
             return Ok(true);
@@ -389,12 +389,12 @@ async fn link(entries: &[&Found], record: &GroupRecord) -> Result<bool, usize> {
     join_all(links).await.into_iter().try_fold(false, |any, is_live| Ok(is_live? | any))
 }
 
-/// Has a member renew these entries from now on.
-async fn settle(member: &Member, entries: &[&Found], is_linked: bool) -> Result<(), usize> {
+/// Has a member renew these entries from now on, and says whether any of them is ahead.
+async fn settle(member: &Member, entries: &[&Found], is_linked: bool) -> Result<bool, usize> {
     let renewals = entries.iter().map(async |Found { conn, namesake }| {
         member.settle_on(conn, namesake.entry, is_linked).await.map_err(|_| conn.server)
     });
-    join_all(renewals).await.into_iter().collect()
+    join_all(renewals).await.into_iter().try_fold(false, |any, is_ahead| Ok(is_ahead? | any))
 }
 
 /// The parcels whose roots a group has on one server, or `None` if it has ended there.

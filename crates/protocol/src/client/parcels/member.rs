@@ -39,6 +39,8 @@ struct Place {
     is_linked: bool,
     /// The heartbeat at our last scan or renewal.
     heartbeat: Option<u16>,
+    /// The most time that we have seen the entry have.
+    time: Duration,
 }
 
 impl Member {
@@ -61,35 +63,49 @@ impl Member {
         self.places[conn.server].get().filter(|place| place.format_id == conn.layout.format_id)
     }
 
-    /// Renews a live entry from now on, and makes sure that it has our keep time. A linked entry is
-    /// never exchanged for another.
+    /// Renews a live entry from now on, and makes sure that it has our keep time. Says whether the entry
+    /// is ahead. A linked entry is never exchanged for another.
     pub(super) async fn settle_on(
         &self,
         conn: &Connection,
         mut entry: Entry,
         is_linked: bool,
-    ) -> Result<(), Fault> {
-        let (id, format_id, time) = (entry.id(), conn.layout.format_id, self.time(conn));
-        let (before, first) = (self.place(conn), entry.word);
-        match before {
-            Some(place) if place.is_linked && place.id != id => return Ok(()),
-            Some(place) if place.is_linked => {}
-            _ => self.places[conn.server].set(Some(Place {
-                format_id,
-                id,
-                is_linked,
-                heartbeat: None,
-            })),
-        }
+    ) -> Result<bool, Fault> {
+        let (id, format_id, first) = (entry.id(), conn.layout.format_id, entry.word);
+        let (place, is_new) = match self.place(conn) {
+            Some(at) if at.id == id => {
+                (Place { is_linked: is_linked || at.is_linked, ..at }, false)
+            }
+            Some(at) if at.is_linked => return Ok(false),
+            _ => {
+                (Place { format_id, id, is_linked, heartbeat: None, time: first.time_left() }, true)
+            }
+        };
+        self.places[conn.server].set(Some(place));
         // Another member's renewal will do, unless that member wants less time than we do.
-        let is_new = before.is_none_or(|place| place.id != id);
         while entry.word.is(id, GroupState::Live)
-            && (is_new && entry.word.heartbeat == first.heartbeat || entry.word.time_left() < time)
-            && !renewal(entry, time).make(conn).await?
+            && (is_new && entry.word.heartbeat == first.heartbeat
+                || entry.word.time_left() < self.time(conn))
         {
+            let renewal = self.renewal(conn, place, entry);
+            if renewal.make(conn).await? {
+                self.saw(conn, id, renewal.to, None);
+                return Ok(renewal.to.is_ahead);
+            }
             entry = read_each(conn, &[id]).await?[0];
         }
-        Ok(())
+        Ok(entry.word.is_ahead)
+    }
+
+    /// A renewal that gives an entry a longer time marks that entry, because we may die before the
+    /// other entries have the time. Every renewal gives a lease, so only more than that can be news.
+    fn renewal(&self, conn: &Connection, place: Place, entry: Entry) -> Change {
+        let (word, time) = (entry.word, self.time(conn));
+        let known =
+            place.time.max(word.time_left()).max(conn.layout.geometry.lease + RENEWAL_AGE_MAX);
+        let is_news = time > known && self.ended_on.get().is_none();
+        let to = word.becoming(GroupState::Live, time.max(word.time_left()));
+        Change { step: "group.renew", entry, to: to.marked(word.is_ahead || is_news) }
     }
 
     /// Notes that the group has ended on a server, and gives the error that says so.
@@ -103,26 +119,17 @@ impl Member {
         (self.keep.max(conn.layout.geometry.lease) + RENEWAL_AGE_MAX).max(self.longest.get())
     }
 
-    /// Whether the member's time is more than every renewal gives.
-    pub(super) fn keeps_longer_than_a_lease(&self, conn: &Connection) -> bool {
-        self.time(conn) > conn.layout.geometry.lease + RENEWAL_AGE_MAX
-    }
-
     /// Hears the word of one of the group's live entries.
     pub(super) fn adopt_time(&self, word: GroupWord) {
         self.longest.set(self.longest.get().max(word.time_left()));
     }
 
-    fn saw(&self, conn: &Connection, id: EntryId, heartbeat: u16) {
+    fn saw(&self, conn: &Connection, id: EntryId, word: GroupWord, heartbeat: Option<u16>) {
         if let Some(place) = self.place(conn).filter(|place| place.id == id) {
-            self.places[conn.server].set(Some(Place { heartbeat: Some(heartbeat), ..place }));
+            let time = place.time.max(word.time_left());
+            self.places[conn.server].set(Some(Place { heartbeat, time, ..place }));
         }
     }
-}
-
-fn renewal(entry: Entry, time: Duration) -> Change {
-    let to = entry.word.becoming(GroupState::Live, time.max(entry.word.time_left()));
-    Change { step: "group.renew", entry, to }
 }
 
 /// Renews each member's entry on one server, unless another member has done so since our last scan.
@@ -138,18 +145,18 @@ pub(super) async fn renew(conn: &Connection, members: Vec<Rc<Member>>) -> Result
             place.is_linked.then(|| member.ended(conn.server));
             continue;
         }
-        member.saw(conn, place.id, word.heartbeat);
+        member.saw(conn, place.id, word, Some(word.heartbeat));
         place.is_linked.then(|| member.adopt_time(word));
         if place.heartbeat.is_none_or(|seen| seen == word.heartbeat) || word.time_left() < time {
             renewers.push(member);
-            renewals.push(renewal(entry, time));
+            renewals.push(member.renewal(conn, place, entry));
         }
     }
     // A CAS that loses has met another member's renewal, or a watcher that aged the word. Either
     // way, the next scan finds out.
     let won = change_all(conn, &renewals).await?;
     for ((member, renewal), _) in renewers.iter().zip(renewals).zip(won).filter(|(_, won)| *won) {
-        member.saw(conn, renewal.entry.id(), renewal.to.heartbeat);
+        member.saw(conn, renewal.entry.id(), renewal.to, Some(renewal.to.heartbeat));
     }
     Ok(())
 }

@@ -27,7 +27,8 @@ pub(super) fn drop_retired(
     }
 }
 
-fn is_current(conns: &[Rc<Connection>], (server, token): (usize, Token)) -> bool {
+/// Whether a token is of the format that its server has now.
+pub(super) fn is_current(conns: &[Rc<Connection>], (server, token): (usize, Token)) -> bool {
     conns.iter().any(|conn| conn.server == server && token.is_of_format(conn.layout.format_id))
 }
 
