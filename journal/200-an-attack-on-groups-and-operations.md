@@ -41,9 +41,9 @@ A group without members got a false `PartlyLost`, because the settings remembere
 ## Open
 
 - **A longer keep time can still come too late.** That needs a watcher of the missed server that cannot reach a marked one, for all the time that the entry has left. The parcels on that server are then lost, and a list says so.
-- **Two faults can leave no mark.** A joiner must die between its renewals on two servers that both answer, and a second joiner with the same keep time must then miss the server that lacks it.
 - **A close that misses a marked entry** gives its error as before. But the next join then gets the old group with `PartlyLost`, and must close it again.
-- **The 17th removal of one server number** still gives a false `PartlyLost` to a group that has had no member since the first.
+
+[Decision 225](225-a-mark-travels-with-the-time.md) closes two further holes, which were a joiner that dies half-way and the 17th removal of one server number.
 
 ## What held
 

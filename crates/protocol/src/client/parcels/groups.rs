@@ -23,7 +23,7 @@ use super::survey::{Fate, Found, Survey};
 use super::{Failure, ParcelError, ParcelRef};
 use crate::base::timing::SCAN_PERIOD;
 use crate::client::cache::Refusal;
-use crate::layout::{EntryId, GroupRecord, GroupState, Link, Part, SlotState};
+use crate::layout::{EntryId, GroupRecord, GroupState, GroupWord, Link, Part, SlotState};
 use crate::{Connection, Fault};
 
 /// The most groups that a client extends to one server at once.
@@ -314,11 +314,14 @@ impl Groups {
         let lacks =
             |at: &&Found| record.tokens().any(|(server, _)| at.namesake.record.0[server].is_none());
         let (is_done, older) = (has_ended || new.is_empty() && !live.iter().any(lacks), live.len());
+        let words = live.iter().map(|at| at.namesake.entry.word);
+        let unmarked = words.filter(|word| !word.is_ahead && new.is_empty());
+        let known = unmarked.map(GroupWord::time_left).max().unwrap_or_default();
         // Entries get one time before they are linked, since the first that runs out ends them all.
         new.iter().for_each(|at| member.adopt_time(at.namesake.entry.word));
         live.extend(&new);
         let time = live.iter().map(|at| member.time(&at.conn)).min().unwrap_or_default();
-        if settle(member, &live, is_done && !has_ended).await? && !has_ended {
+        if settle(member, &live, (is_done && !has_ended, known)).await? && !has_ended {
             update_marks((survey, &record), (&live, time), is_done).await?;
         }
         if is_done {
@@ -390,9 +393,13 @@ async fn link(entries: &[&Found], record: &GroupRecord) -> Result<bool, usize> {
 }
 
 /// Has a member renew these entries from now on, and says whether any of them is ahead.
-async fn settle(member: &Member, entries: &[&Found], is_linked: bool) -> Result<bool, usize> {
+async fn settle(
+    member: &Member,
+    entries: &[&Found],
+    terms: (bool, Duration),
+) -> Result<bool, usize> {
     let renewals = entries.iter().map(async |Found { conn, namesake }| {
-        member.settle_on(conn, namesake.entry, is_linked).await.map_err(|_| conn.server)
+        member.settle_on(conn, namesake.entry, terms).await.map_err(|_| conn.server)
     });
     join_all(renewals).await.into_iter().try_fold(false, |any, is_ahead| Ok(is_ahead? | any))
 }

@@ -39,7 +39,7 @@ struct Place {
     is_linked: bool,
     /// The heartbeat at our last scan or renewal.
     heartbeat: Option<u16>,
-    /// The most time that we have seen the entry have.
+    /// The most time that the entry is known to have had.
     time: Duration,
 }
 
@@ -64,12 +64,13 @@ impl Member {
     }
 
     /// Renews a live entry from now on, and makes sure that it has our keep time. Says whether the entry
-    /// is ahead. A linked entry is never exchanged for another.
+    /// is ahead. All the group's entries are `known` to have had some time. A linked entry is never
+    /// exchanged for another.
     pub(super) async fn settle_on(
         &self,
         conn: &Connection,
         mut entry: Entry,
-        is_linked: bool,
+        (is_linked, known): (bool, Duration),
     ) -> Result<bool, Fault> {
         let (id, format_id, first) = (entry.id(), conn.layout.format_id, entry.word);
         let (place, is_new) = match self.place(conn) {
@@ -77,9 +78,16 @@ impl Member {
                 (Place { is_linked: is_linked || at.is_linked, ..at }, false)
             }
             Some(at) if at.is_linked => return Ok(false),
-            _ => {
-                (Place { format_id, id, is_linked, heartbeat: None, time: first.time_left() }, true)
-            }
+            _ => (
+                Place {
+                    format_id,
+                    id,
+                    is_linked,
+                    heartbeat: None,
+                    time: known.max(first.time_left()),
+                },
+                true,
+            ),
         };
         self.places[conn.server].set(Some(place));
         // Another member's renewal will do, unless that member wants less time than we do.
