@@ -13,7 +13,7 @@ use crate::base::round_trips::RoundTrips;
 use crate::base::timing::{RENEWAL, TICK};
 use crate::layout::{
     ClientInfo, FORMAT_WORD, FormatWord, HEADER_LEN, Header, HolderWord, Layout, LeaseWord,
-    ServerState, SettingsWord,
+    SettingsWord,
 };
 use crate::{Branch, Event, Fault, Instant, Runtime, Unusable};
 
@@ -104,8 +104,6 @@ pub struct Connection {
     groups_used: Cell<u32>,
     /// Is notified when a READ finds that the server's first group has been created.
     pub(crate) groups_changed: Notify,
-    /// Whether the parcel table may hold a part, as the group watcher last found.
-    pub(crate) may_have_parts: Cell<bool>,
     pub(crate) session: Rc<dyn Session>,
     pub(crate) runtime: Rc<dyn Runtime>,
     pub(crate) opened_at: Instant,
@@ -146,7 +144,6 @@ impl Connection {
             caught_up: Cell::new(None),
             groups_used: Cell::new(0),
             groups_changed: Notify::default(),
-            may_have_parts: Cell::new(false),
             session,
             opened_at: runtime.now(),
             own_seat: Cell::new(None),
@@ -204,7 +201,6 @@ impl Connection {
         // Replies may be seen out of order, and the number only rises.
         let groups_used = next().min(self.layout.groups.into()) as u32;
         if groups_used > self.groups_used.get() && self.groups_used.replace(groups_used) == 0 {
-            self.may_have_parts.set(settings_word.state() == ServerState::Active);
             self.groups_changed.notify();
         }
         let caught_up = next();

@@ -28,6 +28,8 @@ pub(crate) struct ServerRecord {
     /// What the server's own settings word says in this session. It can be ahead of every copy that we have
     /// read, or behind them.
     pub own_state: Cell<ServerState>,
+    /// Whether the server is draining, and its parcel table was empty at the last look.
+    pub is_table_empty: Cell<bool>,
     /// Tells its driver to look at its standing again.
     pub changed: Notify,
     /// The last renewal of a lease that we have lost there, until we hold another.
@@ -38,6 +40,11 @@ impl KnownPool {
     /// Whether a server is in the pool.
     pub fn has(&self, server: usize) -> bool {
         self.addresses.borrow().get(server).is_some_and(|address| !address.is_empty())
+    }
+
+    /// Whether a server may have parts, which a client can read and free only with a seat.
+    pub fn may_have_parts(&self, conn: &Connection) -> bool {
+        conn.groups_used() > 0 && !self.servers[conn.server].is_table_empty.get()
     }
 
     pub fn session(&self, server: usize) -> Option<Rc<Connection>> {

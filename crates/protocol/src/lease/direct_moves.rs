@@ -67,10 +67,9 @@ impl Seat {
         Ok(())
     }
 
-    /// The slots whose gives have committed since the last call, so that their pages have left our
-    /// ledger. After a broken session, only the resume knows that.
-    pub fn take_filled(&mut self) -> Vec<SlotRef> {
+    /// How many commits have won. After a broken session, only the resume knows that.
+    pub fn commits(&self) -> u64 {
         assert!(!self.transaction.is_staged(), "a commit in doubt is settled by a resume");
-        std::mem::take(&mut self.filled)
+        self.commits
     }
 }

@@ -40,8 +40,8 @@ pub(crate) struct Seat {
     pub leaving: Vec<u32>,
     /// Pages whose take has committed.
     pub arrived: Vec<u32>,
-    /// Slots outside the ring whose give has committed. Their pages never were in `leaving`.
-    pub(super) filled: Vec<SlotRef>,
+    /// How many of the seat's commits have won.
+    pub(super) commits: u64,
     /// Slots whose bodies failed their checksums.
     pub corrupt: Vec<SlotRef>,
 }
@@ -66,7 +66,7 @@ impl Seat {
             wait_list: WaitList::default(),
             leaving: Vec::new(),
             arrived: Vec::new(),
-            filled: Vec::new(),
+            commits: 0,
             corrupt: Vec::new(),
         }
     }
@@ -219,10 +219,10 @@ impl Seat {
     fn apply_commit(&mut self, conn: &Connection) -> Vec<Used> {
         let filling = &self.transaction.claims.filling;
         let is_to_ring = filling.iter().all(|at| at.slot < conn.layout.slots());
-        self.filled.extend(filling.iter().filter(|_| !is_to_ring));
         let (record, given) = self.transaction.commit(&conn.layout, &mut self.arrived);
         assert_eq!(record.log_tail, self.lease.word().log_tail, "another record was committed");
         self.leaving.drain(..if is_to_ring { given } else { 0 });
+        self.commits += 1;
         let held = self.ledger.held();
         let unneeded = self.ledger.commit(&conn.layout, record);
         self.client_info =

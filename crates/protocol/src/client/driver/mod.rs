@@ -128,7 +128,7 @@ impl Driver {
         if seat.as_ref().is_some_and(|seat| seat.format_id() != conn.layout.format_id) {
             self.lose(seat);
         }
-        watch.begin(conn).await?;
+        watch.groups.begin(conn, &self.membership.pool).await?;
         // A failure detector without a seat reads every lease word, so we try to join first.
         let resumes = seat.is_some();
         let (mut copy_read, catch_up) = (None, CatchUp::new(conn));
@@ -252,7 +252,7 @@ impl Driver {
         }
         // Reading and freeing parcels needs a seat, even on a server that lends nothing.
         let lends = self.membership.lends(self.number());
-        if !lends && !conn.may_have_parts.get() {
+        if !lends && !self.membership.pool.may_have_parts(conn) {
             self.shut(&Unusable::Draining.into());
             return Ok(None);
         }

@@ -86,7 +86,7 @@ impl<'a> Service<'a> {
         self.seat.held() == 0
             && self.seat.is_finished()
             && !self.driver.membership.lends(self.server)
-            && !self.conn.may_have_parts.get()
+            && !self.driver.membership.pool.may_have_parts(self.conn)
             && !self.parcel_queue.awaits_root()
     }
 

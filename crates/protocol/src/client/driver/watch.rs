@@ -12,15 +12,10 @@ use crate::{Connection, Fault};
 #[derive(Default)]
 pub(super) struct Watch {
     pub seats: FailureDetector,
-    groups: GroupWatcher,
+    pub groups: GroupWatcher,
 }
 
 impl Watch {
-    /// Begins a session. A client then knows whether a draining server has parts, and so needs a seat.
-    pub async fn begin(&mut self, conn: &Connection) -> Result<(), Fault> {
-        self.groups.begin(conn).await
-    }
-
     /// Watches, and keeps a client's groups alive, until the session fails.
     pub async fn run(&mut self, conn: &Connection, role: Role<'_>) -> Result<Infallible, Fault> {
         try_join(self.seats.run(conn), self.groups.run(conn, role)).await.map(|(never, _)| never)

@@ -6,21 +6,19 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{join_all, select};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::entries::read_each;
 use super::groups::{Groups, Listing};
 use super::manifest::{LEVELS_MAX, Remote, read_parts};
 use super::member::Member;
-use super::queue::{Outcome, Queue, Request, Work};
+use super::queue::{Placed, Queue, Work};
 use super::sessions::{READS_MAX, Sessions};
 use super::{Failure, ParcelError, ParcelRef};
-use crate::base::timing::TICK;
 use crate::client::cache::{Handle, Refiller, Refusal};
 use crate::client::servers::KnownPool;
 use crate::layout::{ClientId, Link, Part, SealedBy, ServerState};
@@ -28,9 +26,6 @@ use crate::{Branch, Connection, Instant, LeaseId, Runtime, SERVERS_MAX, ServerId
 
 /// The longest time for which a group can be kept after its last member has stopped.
 pub const KEEP_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
-
-/// The first pause before a move is tried again. It doubles up to a tick.
-const RETRY: Duration = Duration::from_millis(1);
 
 /// The most parts that one call has waiting for the drivers. That fills the commits of eight servers.
 const WINDOW: usize = 256;
@@ -259,18 +254,15 @@ impl Parcels {
         lease: LeaseId,
         part: Part,
         until: Instant,
-    ) -> Result<(u64, Link), Failure> {
+    ) -> Result<Placed, Failure> {
         let server = lease.server();
         let group = self.groups.entry(member, server, until - self.runtime.now()).await;
         let group = group.inspect_err(|_| self.refiller.take_back(lease, &part.pages))?;
-        match self.request(server, Work::Seal { lease, group, part }, until).await {
-            Ok(Outcome::Sealed { format_id, link }) => Ok((format_id, link)),
-            Ok(_) => unreachable!("a seal ends as sealed, or fails"),
-            Err(Failure::Parcel(ParcelError::GroupEnded { .. })) => {
-                Err(member.ended(server).into())
-            }
-            Err(failure) => Err(failure),
-        }
+        let work = (server, Work::Seal { lease, group, part });
+        self.queues[server].run(&self.sessions, work, until).await.map_err(|why| match why {
+            Failure::Parcel(ParcelError::GroupEnded { .. }) => member.ended(server).into(),
+            other => other,
+        })
     }
 
     /// Frees parts, each after the parts that it links to. Only a few hundred are in hand at a time.
@@ -296,52 +288,19 @@ impl Parcels {
         Ok(())
     }
 
-    async fn free_parts(&self, mut parts: Vec<(u64, Link)>, until: Instant) -> Result<(), Failure> {
+    async fn free_parts(&self, mut parts: Vec<Placed>, until: Instant) -> Result<(), Failure> {
         // Each server has its own window, so a silent server keeps no other from freeing its parts.
         parts.sort_unstable_by_key(|(_, link)| *link);
+        let free = async |&placed: &Placed| {
+            let server = usize::from(placed.1.server);
+            self.queues[server]
+                .run(&self.sessions, (server, Work::Free(placed)), until)
+                .await
+                .map(drop)
+        };
+        let servers = parts.chunk_by(|(_, one), (_, other)| one.server == other.server);
         let servers =
-            parts.chunk_by(|(_, one), (_, other)| one.server == other.server).map(|parts| {
-                stream::iter(parts).map(Ok).try_for_each_concurrent(
-                    WINDOW,
-                    async |&(format_id, link)| {
-                        self.request(link.server.into(), Work::Free { format_id, link }, until)
-                            .await
-                            .map(drop)
-                    },
-                )
-            });
+            servers.map(|at| stream::iter(at).map(Ok).try_for_each_concurrent(WINDOW, free));
         join_all(servers).await.into_iter().collect()
-    }
-
-    /// Has a server's driver do some work, and asks again for as long as the answer is "not yet".
-    async fn request(&self, server: usize, work: Work, until: Instant) -> Result<Outcome, Failure> {
-        let (request, queue, cache) =
-            (Request::new(work), &self.queues[server], self.refiller.cache());
-        let mut pause = RETRY;
-        queue.push(&request);
-        loop {
-            let look_at = self.runtime.now() + TICK;
-            select(request.done.notified(), pin!(self.runtime.sleep_until(look_at))).await;
-            match request.outcome.take() {
-                Some(Outcome::Failed(failure)) => return Err(failure),
-                Some(Outcome::NotYet) => {
-                    self.runtime.sleep_until(self.runtime.now() + pause).await;
-                    pause = TICK.min(2 * pause);
-                    queue.push(&request);
-                }
-                Some(outcome) => return Ok(outcome),
-                None => {}
-            }
-            let failure = match self.runtime.now() >= until {
-                _ if cache.is_closing() => Failure::Refused(Refusal::Closed),
-                true if cache.is_valid(ServerId::new(server), self.runtime.now()) => {
-                    Failure::TimedOut
-                }
-                true => Failure::unreachable(server),
-                false => continue,
-            };
-            queue.abandon(&request, &self.refiller);
-            return Err(failure);
-        }
     }
 }

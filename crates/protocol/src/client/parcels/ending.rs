@@ -13,7 +13,7 @@ use futures_util::future::select;
 
 use super::directory::look_up;
 use super::entries::{Change, read_each, still_in, update};
-use super::moves::{self, Freed, parts_per_commit};
+use super::moves::{self, parts_per_commit};
 use crate::base::timing::{LEASE_ROUND_TRIPS, RECLAIMER_LEASE, SCAN_PERIOD, TICK};
 use crate::layout::{EntryId, GroupState, GroupWord, SlotState};
 use crate::lease::Seat;
@@ -159,8 +159,7 @@ pub(super) async fn free_from_own_seat(
             remaining.clear();
             for chunk in due.chunks(parts_per_commit(conn)) {
                 let outcomes = moves::free(&mut seat, conn, chunk).await?.into_iter().zip(chunk);
-                remaining
-                    .extend(outcomes.filter(|(is, _)| *is == Freed::NotYet).map(|(_, at)| *at));
+                remaining.extend(outcomes.filter(|(is, _)| *is == Ok(false)).map(|(_, at)| *at));
                 seat.arrived.clear();
             }
             due.clone_from(&remaining);

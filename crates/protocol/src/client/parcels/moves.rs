@@ -12,6 +12,7 @@
 
 use keelring_verbs::WorkList;
 
+use super::ParcelError;
 use crate::connection::CasOp;
 use crate::layout::{EntryId, GroupState, GroupWord, MOVES_MAX, Part, Slot, SlotState};
 use crate::lease::Seat;
@@ -20,25 +21,6 @@ use crate::{Branch, Connection, Fault};
 
 /// How many slots a sealer reads at first, and by what factor that grows if none is empty.
 const SLOTS_READ: u32 = 64;
-
-/// What became of an attempt to claim slots for parts.
-pub(super) enum Claimed {
-    /// These slots are ours, for the first so many parts. There may be none.
-    Slots(Vec<SlotRef>),
-    TableFull,
-    GroupEnded,
-}
-
-/// What became of an attempt to free a part.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Freed {
-    /// The part is gone, by our doing or by somebody else's.
-    Done,
-    /// Another free is under way, or ours could not be committed yet.
-    NotYet,
-    /// Its body fails its checksum. It stays until the pool is repaired.
-    Corrupt,
-}
 
 /// The most parts that one commit moves. Their pages must fit a record, and a sealer that dies
 /// must leave only a small share of the table quarantined.
@@ -49,21 +31,20 @@ pub(super) fn parts_per_commit(conn: &Connection) -> usize {
 }
 
 /// Seal 1 and 2. A crash after a claim leaves a slot that holds no page, and is quarantined
-/// with our seat. Unless this gives no slots, [`seal`] comes next.
+/// with our seat. Gives the slots for the first so many parts. If there are any, [`seal`] comes next.
 pub(super) async fn claim_for_parts(
     seat: &mut Seat,
     conn: &Connection,
     group: EntryId,
     count: usize,
-) -> Result<Claimed, Fault> {
+) -> Result<Result<Vec<SlotRef>, ParcelError>, Fault> {
+    let server = conn.server;
     let empty = seat.keep_during(conn, find_empty_slots(conn, count)).await?;
     if empty.is_empty() {
         conn.took(Branch::TableFull);
-        return Ok(Claimed::TableFull);
+        return Ok(Err(ParcelError::TableFull { server }));
     }
-    let Some(tag) = seat.prepare_to_claim(conn).await? else {
-        return Ok(Claimed::Slots(Vec::new()));
-    };
+    let Some(tag) = seat.prepare_to_claim(conn).await? else { return Ok(Ok(Vec::new())) };
     let (layout, mut work) = (&conn.layout, WorkList::labelled("seal.claim"));
     let state = SlotState::Filling(tag);
     let claim = |at: &SlotRef| {
@@ -82,12 +63,12 @@ pub(super) async fn claim_for_parts(
     ours.filling.clone_from(&won);
     if !GroupWord::from_word(replies.word(group_word)).is(group, GroupState::Live) {
         conn.took(Branch::SealedTooLate);
-        return seat.unclaim(conn).await.map(|()| Claimed::GroupEnded);
+        return seat.unclaim(conn).await.map(|()| Err(ParcelError::GroupEnded { server }));
     }
-    Ok(Claimed::Slots(won))
+    Ok(Ok(won))
 }
 
-/// Seal 3 and 4, with each claimed slot and its part. [`Seat::take_filled`] then says
+/// Seal 3 and 4, with each claimed slot and its part. [`Seat::commits`] then says
 /// whether the commit won. If the session breaks, it says so after the resume.
 ///
 /// A crash before the commit leaves the pages in our ledger, and they go back to the ring. A
@@ -112,7 +93,8 @@ pub(super) async fn seal(
     seat.finish_behind(conn, work).await
 }
 
-/// Frees the parts in these FULL slots. Their pages are then in `arrived`.
+/// Frees the parts in these FULL slots, whose pages are then in `arrived`. Says of each part whether it
+/// is gone, by whoever's doing. If not, another free is under way, or ours could not be committed yet.
 ///
 /// A crash before the commit leaves tagged slots, which the next free makes FULL again once our
 /// generation is closed. A crash after it leaves the pages in our ledger.
@@ -120,9 +102,9 @@ pub(super) async fn free(
     seat: &mut Seat,
     conn: &Connection,
     parts: &[SlotRef],
-) -> Result<Vec<Freed>, Fault> {
+) -> Result<Vec<Result<bool, ParcelError>>, Fault> {
     let Some(tag) = seat.prepare_to_claim(conn).await? else {
-        return Ok(vec![Freed::NotYet; parts.len()]);
+        return Ok(vec![Ok(false); parts.len()]);
     };
     let (layout, mut work) = (&conn.layout, WorkList::labelled("free.claim"));
     let state = SlotState::Taking(tag);
@@ -143,10 +125,10 @@ pub(super) async fn free(
     for ((claim, found), body) in claims.into_iter().zip(found).zip(bodies) {
         let (found, stamp) = (Slot::from_word(replies.word(found)), claim.word.stamp);
         outcomes.push(if found.stamp != stamp || found.state == SlotState::Empty {
-            Some(Freed::Done)
+            Some(Ok(true))
         } else if found.state != SlotState::Full {
             contenders.push(SlotRef { word: found, ..claim });
-            Some(Freed::NotYet)
+            Some(Ok(false))
         } else if let Some(part) = layout.decode_part(claim.slot, stamp, replies.bytes(body)) {
             let pages = part.pages.len() as u64;
             work.faa(layout.group_pages(stamp.group()), pages.wrapping_neg());
@@ -154,14 +136,13 @@ pub(super) async fn free(
             None
         } else {
             ours.unreadable.push(claim);
-            Some(Freed::Corrupt)
+            Some(Err(ParcelError::Corrupt { server: conn.server }))
         });
     }
     let is_committed = seat.commit_claims(conn, work, &[]).await?;
     seat.finish(conn).await?;
     seat.keep_during(conn, undo_abandoned_frees(conn, &contenders)).await?;
-    let claimed = if is_committed { Freed::Done } else { Freed::NotYet };
-    Ok(outcomes.into_iter().map(|outcome| outcome.unwrap_or(claimed)).collect())
+    Ok(outcomes.into_iter().map(|outcome| outcome.unwrap_or(Ok(is_committed))).collect())
 }
 
 /// Finds up to `count` empty slots of the table, and at least one if there is any.

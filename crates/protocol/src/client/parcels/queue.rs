@@ -2,55 +2,53 @@
 //! driver carries them out between its other transactions, many with one commit.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
-use super::moves::{self, Claimed, Freed, parts_per_commit};
-use super::{Failure, ParcelError};
+use futures_util::future::{Either, select};
+
+use super::Failure;
+use super::moves::{self, parts_per_commit};
+use super::sessions::Sessions;
 use crate::base::notify::Notify;
+use crate::base::timing::TICK;
 use crate::client::cache::{Refiller, Refusal};
 use crate::layout::{EntryId, Link, Part};
 use crate::lease::Seat;
 use crate::ring::SlotRef;
-use crate::{Branch, Connection, Fault, LeaseId, ServerId};
+use crate::{Branch, Connection, Fault, Instant, LeaseId, ServerId};
+
+/// The first pause before a move is tried again. It doubles up to a tick.
+const RETRY: Duration = Duration::from_millis(1);
+
+/// A format, and a link that is valid under that format.
+pub(super) type Placed = (u64, Link);
 
 /// What a caller wants done with one part.
 pub(super) enum Work {
-    /// The part's pages are held under `lease`. Unless the outcome is "not yet", they are sealed,
-    /// returned or lost with that lease.
-    Seal { lease: LeaseId, group: EntryId, part: Part },
-    /// The link is valid under this format.
-    Free { format_id: u64, link: Link },
-}
-
-/// How some work has ended.
-#[derive(Clone, Copy)]
-pub(super) enum Outcome {
-    Sealed {
-        format_id: u64,
-        link: Link,
+    /// The part's pages are held under `lease`. They end up sealed, returned, or lost with that lease.
+    Seal {
+        lease: LeaseId,
+        group: EntryId,
+        part: Part,
     },
-    Freed,
-    /// Nothing has changed, and the same work may succeed later.
-    NotYet,
-    Failed(Failure),
+    Free(Placed),
 }
 
-pub(super) struct Request {
+struct Request {
     work: Work,
-    pub outcome: Cell<Option<Outcome>>,
+    /// The slot that a seal has claimed, and the number of the commit that would fill that slot.
+    claim: Cell<Option<(SlotRef, u64)>>,
+    /// If an attempt ends without an outcome, nothing has changed, and the work may succeed later.
+    outcome: Cell<Option<Result<Placed, Failure>>>,
     /// Wakes the caller.
-    pub done: Notify,
+    done: Notify,
     /// Whether the caller has stopped waiting.
     is_abandoned: Cell<bool>,
 }
 
 impl Request {
-    pub fn new(work: Work) -> Rc<Request> {
-        let (outcome, done, is_abandoned) = Default::default();
-        Rc::new(Request { work, outcome, done, is_abandoned })
-    }
-
     /// Returns the pages of a seal that will never be committed.
     fn return_pages(&self, refiller: &Refiller) {
         if let Work::Seal { lease, part, .. } = &self.work {
@@ -58,20 +56,20 @@ impl Request {
         }
     }
 
-    fn end(&self, outcome: Outcome) {
-        self.outcome.set(Some(outcome));
+    fn end(&self, outcome: Option<Result<Placed, Failure>>) {
+        self.outcome.set(outcome);
         self.done.notify();
     }
 
     fn refuse(&self, refusal: Refusal) {
-        self.end(Outcome::Failed(Failure::Refused(refusal)));
+        self.end(Some(Err(Failure::Refused(refusal))));
     }
 
     /// The group to seal into, or `None` for a free.
     fn group(&self) -> Option<EntryId> {
         match self.work {
             Work::Seal { group, .. } => Some(group),
-            Work::Free { .. } => None,
+            Work::Free(_) => None,
         }
     }
 }
@@ -79,7 +77,7 @@ impl Request {
 /// One server's requests.
 #[derive(Default)]
 pub(crate) struct Queue {
-    waiting: RefCell<VecDeque<Rc<Request>>>,
+    waiting: RefCell<Vec<Rc<Request>>>,
     /// The requests that the driver has begun. They stay here while a session is broken.
     begun: RefCell<Vec<Rc<Request>>>,
     work: Notify,
@@ -89,24 +87,52 @@ pub(crate) struct Queue {
 
 /// The calls of the callers' tasks.
 impl Queue {
-    pub(super) fn push(&self, request: &Rc<Request>) {
-        self.waiting.borrow_mut().push_back(request.clone());
-        self.work.notify();
+    /// Has the server's driver do some work, in as many attempts as that takes.
+    pub(super) async fn run(
+        &self,
+        Sessions { refiller, runtime, .. }: &Sessions,
+        (server, work): (usize, Work),
+        until: Instant,
+    ) -> Result<Placed, Failure> {
+        let (claim, outcome, done, is_abandoned) = Default::default();
+        let request = Rc::new(Request { work, claim, outcome, done, is_abandoned });
+        let push = || {
+            self.waiting.borrow_mut().push(request.clone());
+            self.work.notify();
+        };
+        let (cache, mut pause) = (refiller.cache(), RETRY);
+        push();
+        let failure = loop {
+            let tick = pin!(runtime.sleep_until(runtime.now() + TICK));
+            if let Either::Left(_) = select(request.done.notified(), tick).await {
+                if let Some(outcome) = request.outcome.get() {
+                    return outcome;
+                }
+                runtime.sleep_until(runtime.now() + pause).await;
+                pause = TICK.min(2 * pause);
+                push();
+            }
+            match runtime.now() >= until {
+                _ if cache.is_closing() => break Failure::Refused(Refusal::Closed),
+                true if cache.is_valid(ServerId::new(server), runtime.now()) => {
+                    break Failure::TimedOut;
+                }
+                true => break Failure::unreachable(server),
+                false => {}
+            }
+        };
+        // If the driver has begun the request, the driver ends it.
+        request.is_abandoned.set(true);
+        let mut waiting = self.waiting.borrow_mut();
+        waiting
+            .extract_if(.., |at| Rc::ptr_eq(at, &request))
+            .for_each(|at| at.return_pages(refiller));
+        Err(failure)
     }
 
     /// Keeps the driver in its seat on a draining server for as long as the result exists.
     pub(super) fn await_root(&self) -> Rc<()> {
         self.awaited_roots.clone()
-    }
-
-    /// Gives up a request that has no outcome. If the driver has begun it, the driver ends it.
-    pub(super) fn abandon(&self, request: &Rc<Request>, refiller: &Refiller) {
-        request.is_abandoned.set(true);
-        let mut waiting = self.waiting.borrow_mut();
-        if let Some(at) = waiting.iter().position(|other| Rc::ptr_eq(other, request)) {
-            waiting.remove(at);
-            request.return_pages(refiller);
-        }
     }
 }
 
@@ -136,18 +162,15 @@ impl Queue {
         refiller: &Refiller,
     ) -> Result<(), Fault> {
         // If a broken session has left requests, the resume has decided them.
-        self.settle(conn, seat.take_filled(), refiller);
+        self.settle(conn, seat, refiller);
         self.begin(conn, refiller);
         let begun = self.begun.borrow().clone();
         match begun.first().map(|first| first.group()) {
             None => {}
-            Some(Some(group)) => self.seal(conn, seat, refiller, group, &begun).await?,
-            Some(None) => {
-                free(conn, seat, &begun).await?;
-                self.begun.take();
-            }
+            Some(Some(group)) => seal(conn, seat, group, &begun).await?,
+            Some(None) => free(conn, seat, &begun).await?,
         }
-        self.settle(conn, seat.take_filled(), refiller);
+        self.settle(conn, seat, refiller);
         if !self.is_idle() {
             self.work.notify();
         }
@@ -160,7 +183,7 @@ impl Queue {
         for request in self.begun.take().into_iter().chain(self.waiting.take()) {
             match request.work {
                 Work::Seal { lease, .. } => request.refuse(Refusal::LeaseLost(lease)),
-                Work::Free { .. } => request.end(Outcome::NotYet),
+                Work::Free(_) => request.end(None),
             }
         }
     }
@@ -168,7 +191,7 @@ impl Queue {
     /// Chooses the oldest request, and others of its kind.
     fn begin(&self, conn: &Connection, refiller: &Refiller) {
         let (mut waiting, mut begun) = (self.waiting.borrow_mut(), self.begun.borrow_mut());
-        let (kind, most) = (waiting.front().map(|first| first.group()), parts_per_commit(conn));
+        let (kind, most) = (waiting.first().map(|first| first.group()), parts_per_commit(conn));
         waiting.retain(|request| {
             if begun.len() == most || Some(request.group()) != kind {
                 return true;
@@ -181,78 +204,64 @@ impl Queue {
                 Work::Seal { lease, .. } if !refiller.cache().holds(lease) => {
                     request.refuse(Refusal::LeaseLost(lease));
                 }
-                Work::Free { format_id, .. } if format_id != conn.layout.format_id => {
-                    request.end(Outcome::Freed);
-                }
+                Work::Free(at) if at.0 != conn.layout.format_id => request.end(Some(Ok(at))),
                 _ => begun.push(request.clone()),
             }
             false
         });
     }
 
-    async fn seal(
-        &self,
-        conn: &Connection,
-        seat: &mut Seat,
-        refiller: &Refiller,
-        group: EntryId,
-        begun: &[Rc<Request>],
-    ) -> Result<(), Fault> {
-        let parts = begun.iter().filter_map(|request| match &request.work {
-            Work::Seal { part, .. } => Some(part),
-            Work::Free { .. } => None,
-        });
-        let server = conn.server;
-        let error = match moves::claim_for_parts(seat, conn, group, begun.len()).await? {
-            Claimed::Slots(slots) if slots.is_empty() => return Ok(()),
-            Claimed::Slots(slots) => {
-                let parts: Vec<_> = slots.into_iter().zip(parts).collect();
-                return moves::seal(seat, conn, group, &parts).await;
-            }
-            Claimed::TableFull => ParcelError::TableFull { server },
-            Claimed::GroupEnded => ParcelError::GroupEnded { server },
-        };
+    /// Ends the requests that were begun. This must come before the seat's next commit.
+    fn settle(&self, conn: &Connection, seat: &Seat, refiller: &Refiller) {
         for request in self.begun.take() {
-            request.return_pages(refiller);
-            request.end(Outcome::Failed(error.into()));
-        }
-        Ok(())
-    }
-
-    /// Ends the requests that were begun. The first ones are sealed in the `filled` slots.
-    fn settle(&self, conn: &Connection, filled: Vec<SlotRef>, refiller: &Refiller) {
-        let (server, format_id) = (conn.server, conn.layout.format_id);
-        let mut sealed = filled.into_iter();
-        for request in self.begun.take() {
-            match (&request.work, sealed.next()) {
-                (Work::Seal { part, .. }, Some(SlotRef { slot, word })) => {
-                    refiller.sealed(ServerId::new(server), part.pages.len());
-                    let link = Link { server: server as u8, slot, stamp: word.stamp.0 };
-                    request.end(Outcome::Sealed { format_id, link });
+            let filled = request.claim.take().filter(|(_, commit)| *commit == seat.commits());
+            match (&request.work, filled, request.outcome.get()) {
+                (Work::Seal { part, .. }, Some((SlotRef { slot, word }, _)), _) => {
+                    refiller.sealed(ServerId::new(conn.server), part.pages.len());
+                    let link = Link { server: conn.server as u8, slot, stamp: word.stamp.0 };
+                    request.outcome.set(Some(Ok((conn.layout.format_id, link))));
                 }
-                _ if request.is_abandoned.get() => request.return_pages(refiller),
-                _ => request.end(Outcome::NotYet),
+                (_, _, None) if !request.is_abandoned.get() => {}
+                _ => request.return_pages(refiller),
             }
+            request.done.notify();
         }
     }
 }
 
-async fn free(conn: &Connection, seat: &mut Seat, begun: &[Rc<Request>]) -> Result<(), Fault> {
-    let parts = begun.iter().filter_map(|request| match request.work {
-        Work::Free { link, .. } => Some(SlotRef { slot: link.slot, word: link.sealed() }),
-        Work::Seal { .. } => None,
-    });
-    for (request, freed) in
-        begun.iter().zip(moves::free(seat, conn, &parts.collect::<Vec<_>>()).await?)
-    {
-        request.end(match freed {
-            Freed::Done => Outcome::Freed,
-            Freed::NotYet => {
-                conn.took(Branch::FreeWaited);
-                Outcome::NotYet
+async fn seal(
+    conn: &Connection,
+    seat: &mut Seat,
+    group: EntryId,
+    begun: &[Rc<Request>],
+) -> Result<(), Fault> {
+    let mut parts = Vec::new();
+    match moves::claim_for_parts(seat, conn, group, begun.len()).await? {
+        Err(error) => begun.iter().for_each(|at| at.outcome.set(Some(Err(error.into())))),
+        Ok(claims) => {
+            for (request, claim) in begun.iter().zip(claims) {
+                let Work::Seal { part, .. } = &request.work else { continue };
+                request.claim.set(Some((claim, seat.commits() + 1)));
+                parts.push((claim, part));
             }
-            Freed::Corrupt => Outcome::Failed(ParcelError::Corrupt { server: conn.server }.into()),
-        });
+        }
+    }
+    if parts.is_empty() { Ok(()) } else { moves::seal(seat, conn, group, &parts).await }
+}
+
+async fn free(conn: &Connection, seat: &mut Seat, begun: &[Rc<Request>]) -> Result<(), Fault> {
+    let parts = Vec::from_iter(begun.iter().filter_map(|request| match request.work {
+        Work::Free(placed) => Some(placed),
+        Work::Seal { .. } => None,
+    }));
+    let slots =
+        Vec::from_iter(parts.iter().map(|(_, at)| SlotRef { slot: at.slot, word: at.sealed() }));
+    let outcomes = moves::free(seat, conn, &slots).await?;
+    for ((request, placed), is_gone) in begun.iter().zip(parts).zip(outcomes) {
+        match is_gone {
+            Ok(false) => conn.took(Branch::FreeWaited),
+            _ => request.outcome.set(Some(is_gone.map(|_| placed).map_err(Failure::from))),
+        }
     }
     Ok(())
 }

@@ -72,7 +72,7 @@ impl Sessions {
     /// Whether a draining server has no part left. A client has no seat there, and so cannot read.
     async fn is_drained(&self, server: usize) -> bool {
         let look = async |conn: &Rc<Connection>| {
-            if !conn.has_caught_up() || conn.may_have_parts.get() {
+            if !conn.has_caught_up() || self.known.may_have_parts(conn) {
                 return Ok(false);
             }
             // The watcher's finding may be older than the seal.

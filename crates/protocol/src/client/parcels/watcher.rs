@@ -20,6 +20,7 @@ use super::ending::{ended, ending, give_back, handicap};
 use super::entries::{Change, Entry, change_all, read_entries, read_range};
 use super::groups::Groups;
 use crate::base::timing::{LEASE, PAUSE, SCAN_PERIOD, with_drift};
+use crate::client::servers::KnownPool;
 use crate::layout::{EntryId, GroupState, GroupWord, ServerState, SlotState};
 use crate::lease::{Evidence, Jobs, Scan, ServiceHistory, alongside};
 use crate::ring::SlotRef;
@@ -69,10 +70,10 @@ pub(crate) struct GroupWatcher {
 }
 
 impl GroupWatcher {
-    /// Finds out whether the server may have parts, before the first scan does.
-    pub async fn begin(&mut self, conn: &Connection) -> Result<(), Fault> {
+    /// Begins a client's session. The client then knows whether a draining server has parts.
+    pub async fn begin(&mut self, conn: &Connection, pool: &KnownPool) -> Result<(), Fault> {
         self.search = PartSearch::default();
-        self.search.may_have_parts(conn).await.map(|found| conn.may_have_parts.set(found))
+        self.search.look(conn, pool).await
     }
 
     /// Watches, and keeps a client's groups alive, until the session fails.
@@ -116,7 +117,9 @@ impl GroupWatcher {
                 ));
             }
             let rest = async {
-                conn.may_have_parts.set(self.search.may_have_parts(conn).await?);
+                if let Role::Client(groups) = role {
+                    self.search.look(conn, &groups.sessions.known).await?;
+                }
                 conn.runtime.sleep_until(conn.runtime.next_tick(conn.now(), SCAN_PERIOD)).await;
                 Ok(())
             };
@@ -214,10 +217,15 @@ struct PartSearch {
 }
 
 impl PartSearch {
-    async fn may_have_parts(&mut self, conn: &Connection) -> Result<bool, Fault> {
-        if conn.groups_used() == 0 || conn.settings_word().state() == ServerState::Active {
-            return Ok(conn.groups_used() > 0);
-        }
+    async fn look(&mut self, conn: &Connection, pool: &KnownPool) -> Result<(), Fault> {
+        let is_in_doubt =
+            conn.groups_used() > 0 && conn.settings_word().state() != ServerState::Active;
+        let is_empty = is_in_doubt && !self.finds_part(conn).await?;
+        pool.servers[conn.server].is_table_empty.set(is_empty);
+        Ok(())
+    }
+
+    async fn finds_part(&mut self, conn: &Connection) -> Result<bool, Fault> {
         let has_part = |at: &SlotRef| at.word.state != SlotState::Empty;
         let witness = conn.reread_slots("group.read", self.witness.as_slice()).await?;
         self.witness = witness.into_iter().find(has_part);
