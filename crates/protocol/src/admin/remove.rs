@@ -4,7 +4,7 @@ use futures_util::future::try_join_all;
 
 use super::operator::{Operator, members};
 use crate::client::parcels::erase_tokens;
-use crate::layout::{ServerState, SlotState};
+use crate::layout::ServerState;
 use crate::settings::{self, Settings};
 use crate::{Connection, Fault};
 
@@ -47,8 +47,7 @@ pub(super) async fn remove(operator: &Operator<'_>, conn: &Connection) -> Result
             return Ok(Removal::InUse(in_use));
         }
         // Only a seat with pages of this server can seal a part, and no such seat is left.
-        let table = conn.read_slots("remove", conn.layout.table()).await?;
-        if let parts @ 1.. = table.iter().filter(|at| at.word.state != SlotState::Empty).count() {
+        if let parts @ 1.. = conn.read_table("remove").await?.len() {
             return Ok(Removal::HasParcels(parts));
         }
         let revision = settings.next_revision(operator.clock);

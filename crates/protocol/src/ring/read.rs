@@ -5,7 +5,7 @@ use std::ops::Range;
 use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
 use super::SlotRef;
-use crate::layout::{Part, Slot};
+use crate::layout::{Part, Slot, SlotState};
 use crate::{Connection, Fault};
 
 impl Connection {
@@ -21,6 +21,13 @@ impl Connection {
             .zip(words)
             .map(|(slot, word)| SlotRef { slot, word: Slot::from_word(word) })
             .collect())
+    }
+
+    /// Reads the slots of the parcel table that are not empty.
+    pub(crate) async fn read_table(&self, step: &'static str) -> Result<Vec<SlotRef>, Fault> {
+        let mut slots = self.read_slots(step, self.layout.table()).await?;
+        slots.retain(|at| at.word.state != SlotState::Empty);
+        Ok(slots)
     }
 
     /// Reads the words that these slots have now.

@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use super::directory::{look_up, read_records};
 use super::entries::{Entry, read_names, update};
 use super::removals::{drop_retired, is_current};
-use super::survey::{Fate, Found, Survey};
+use super::survey::{Fate, Found, Survey, on_each};
 use super::watcher::Role;
 use crate::layout::{GroupRecord, GroupState, GroupWord};
 use crate::{Connection, Fault, SERVERS_MAX, settings};
@@ -31,11 +31,8 @@ pub(super) async fn update_marks(
         fate => fate == Fate::Unknown,
     });
     let to = |word: GroupWord| if is_behind { word.marked(true) } else { word.unmarked(time) };
-    let changes = entries
-        .iter()
-        .filter(|_| is_behind || are_linked)
-        .map(async |at| change(&at.conn, at.namesake.entry, to).await.map_err(|_| at.conn.server));
-    join_all(changes).await.into_iter().try_for_each(|outcome| outcome.map(drop))
+    let entries = if is_behind || are_linked { entries } else { &[] };
+    on_each(entries, async |conn, at| change(conn, at.entry, to).await).await.map(drop)
 }
 
 /// Passes the time of some marked entries on to the other entries of their groups. A mark goes only

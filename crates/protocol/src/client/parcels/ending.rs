@@ -106,12 +106,12 @@ pub(super) async fn give_back(conn: &Connection, ids: Vec<EntryId>) -> Result<()
 /// Ends when the groups have no part and can get none, or when somebody else has seen to that.
 async fn free_parts(conn: &Connection, ids: &[EntryId]) -> Result<(), Fault> {
     // A sealer that claims a slot after this READ finds its group ended, and commits nothing.
-    let mut left = conn.read_slots("group.read", conn.layout.table()).await?;
+    let mut left = conn.read_table("group.read").await?;
     // Had we been slow, an entry might belong to another group by now, and its parts with it.
     let ending = still_in(conn, GroupState::Ending, ids).await?;
     let mut ids: Vec<_> = ending.iter().map(|entry| entry.id()).collect();
     let entries: BTreeSet<u16> = ids.iter().map(|id| id.entry).collect();
-    left.retain(|at| at.word.state != SlotState::Empty && entries.contains(&at.word.stamp.group()));
+    left.retain(|at| entries.contains(&at.word.stamp.group()));
 
     let mut pause = RETRY;
     loop {

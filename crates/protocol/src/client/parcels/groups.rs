@@ -19,7 +19,7 @@ use super::entries::{still_in, update};
 use super::member::{Member, renew};
 use super::removals::heed_removals;
 use super::sessions::{READS_MAX, SILENCE_MAX, Sessions};
-use super::survey::{Fate, Found, Survey};
+use super::survey::{Fate, Found, Survey, on_each};
 use super::{Failure, ParcelError, ParcelRef};
 use crate::base::timing::SCAN_PERIOD;
 use crate::client::cache::Refusal;
@@ -161,12 +161,8 @@ impl Groups {
         });
         join_all(ends).await.into_iter().try_for_each(|outcome| outcome.map(drop))?;
         let unknown = record.tokens().find(|at| survey.fate(*at) == Fate::Unknown).map(|at| at.0);
-        survey
-            .silent
-            .first()
-            .copied()
-            .or(unknown)
-            .map_or(Ok(()), |at| Err(Failure::unreachable(at)))
+        let missed = survey.silent.first().copied().or(unknown);
+        missed.map_or(Ok(()), |server| Err(Failure::unreachable(server)))
     }
 
     /// Works on an entry in as many sessions as that takes. `None` means that its server has been
@@ -321,7 +317,10 @@ impl Groups {
         new.iter().for_each(|at| member.adopt_time(at.namesake.entry.word));
         live.extend(&new);
         let time = live.iter().map(|at| member.time(&at.conn)).min().unwrap_or_default();
-        if settle(member, &live, (is_done && !has_ended, known)).await? && !has_ended {
+        let terms = (is_done && !has_ended, known);
+        let is_ahead =
+            on_each(&live, async |conn, at| member.settle_on(conn, at.entry, terms).await);
+        if is_ahead.await? && !has_ended {
             update_marks((survey, &record), (&live, time), is_done).await?;
         }
         if is_done {
@@ -331,7 +330,8 @@ impl Groups {
         // An older entry must name the new ones first, and must be live after that. So a group that
         // has been closed takes over no entry of its successor. A crash here leaves new entries
         // that the next member finds by their name, or that end with their keep time.
-        let is_vouched = link(older, &record).await?;
+        let link = async |conn: &Connection, at: &Namesake| at.link(conn, &record).await;
+        let is_vouched = on_each(older, link).await?;
         if !is_vouched && !own.is_empty() {
             return Ok(false);
         } else if !is_vouched
@@ -339,7 +339,7 @@ impl Groups {
         {
             return Ok(true);
         }
-        link(new, &record).await.map(|_| false)
+        on_each(new, link).await.map(|_| false)
     }
 
     /// Looks a member's name up on every server but the `silent` ones.
@@ -384,30 +384,9 @@ impl Groups {
     }
 }
 
-/// Adds a record to entries, and says whether any of them was live afterwards.
-async fn link(entries: &[&Found], record: &GroupRecord) -> Result<bool, usize> {
-    let links = entries
-        .iter()
-        .map(async |at| at.namesake.link(&at.conn, record).await.map_err(|_| at.conn.server));
-    join_all(links).await.into_iter().try_fold(false, |any, is_live| Ok(is_live? | any))
-}
-
-/// Has a member renew these entries from now on, and says whether any of them is ahead.
-async fn settle(
-    member: &Member,
-    entries: &[&Found],
-    terms: (bool, Duration),
-) -> Result<bool, usize> {
-    let renewals = entries.iter().map(async |Found { conn, namesake }| {
-        member.settle_on(conn, namesake.entry, terms).await.map_err(|_| conn.server)
-    });
-    join_all(renewals).await.into_iter().try_fold(false, |any, is_ahead| Ok(is_ahead? | any))
-}
-
 /// The parcels whose roots a group has on one server, or `None` if it has ended there.
 async fn list_roots(conn: &Connection, id: EntryId) -> Result<Option<Vec<ListedParcel>>, Fault> {
-    let (layout, mut listed) = (&conn.layout, Vec::new());
-    let mut slots = conn.read_slots("parcel.read", layout.table()).await?;
+    let (mut slots, mut listed) = (conn.read_table("parcel.read").await?, Vec::new());
     slots.retain(|at| at.word.state == SlotState::Full && at.word.stamp.group() == id.entry);
     for slots in slots.chunks(READS_MAX) {
         for (at, part) in slots.iter().zip(conn.read_parts("parcel.read", slots).await?) {

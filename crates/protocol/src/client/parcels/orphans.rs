@@ -12,7 +12,7 @@ use std::time::Duration;
 use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
 use super::ending::free_from_own_seat;
-use crate::layout::{ClientId, Head, HolderWord, SealedBy, SeatState, SlotState};
+use crate::layout::{ClientId, Head, HolderWord, SealedBy, SeatState};
 use crate::ring::SlotRef;
 use crate::{Connection, Fault, Server};
 
@@ -127,8 +127,8 @@ async fn judge(conn: &Connection, doubtful: &mut Vec<Suspect>) -> Result<Vec<Sus
 
 /// The slots that have parts.
 async fn read_table(conn: &Connection) -> Result<Vec<SlotRef>, Fault> {
-    let mut slots = conn.read_slots("orphans", conn.layout.table()).await?;
-    slots.retain(|at| matches!(at.word.state, SlotState::Full | SlotState::Taking(_)));
+    let mut slots = conn.read_table("orphans").await?;
+    slots.retain(|at| !at.word.is_filling());
     Ok(slots)
 }
 

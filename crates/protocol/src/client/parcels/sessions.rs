@@ -5,15 +5,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use keelring_verbs::Silence;
-use keelring_verbs::WorkList;
+use keelring_verbs::{Silence, WorkList};
 
 use super::Failure;
 use super::manifest::{Remote, Span};
 use crate::base::timing::{PAUSE, RECONNECT};
 use crate::client::cache::{Refiller, Refusal};
 use crate::client::servers::KnownPool;
-use crate::layout::{Layout, ServerState, SlotState};
+use crate::layout::{Layout, ServerState};
 use crate::settings::{self, Settings};
 use crate::{Connection, Fault, Instant, Runtime, SERVERS_MAX};
 
@@ -76,8 +75,7 @@ impl Sessions {
                 return Ok(false);
             }
             // The watcher's finding may be older than the seal.
-            let table = conn.read_slots("parcel.read", conn.layout.table()).await?;
-            Ok(table.iter().all(|at| at.word.state == SlotState::Empty))
+            Ok(conn.read_table("parcel.read").await?.is_empty())
         };
         let is_draining = self.settings().server_state(server) == ServerState::Draining;
         // A driver that has just left its seat pauses before its next session.

@@ -2,9 +2,11 @@
 
 use std::rc::Rc;
 
+use futures_util::future::join_all;
+
 use super::directory::Namesake;
-use crate::Connection;
 use crate::layout::{GroupRecord, Token};
+use crate::{Connection, Fault};
 
 /// A live or ending entry, and the session in which it was found.
 #[derive(Clone)]
@@ -29,6 +31,18 @@ impl Found {
         let is_named = record.0[self.conn.server] == Some(self.token());
         is_named || self.namesake.record.is_linked_to(record)
     }
+}
+
+/// Takes a step on each entry, and says whether any step gave `true`. An error names a server whose
+/// session has failed.
+pub(super) async fn on_each(
+    entries: &[&Found],
+    step: impl AsyncFn(&Connection, &Namesake) -> Result<bool, Fault>,
+) -> Result<bool, usize> {
+    let steps = entries
+        .iter()
+        .map(async |at| step(&at.conn, &at.namesake).await.map_err(|_| at.conn.server));
+    join_all(steps).await.into_iter().try_fold(false, |any, outcome| Ok(outcome? | any))
 }
 
 /// What has become of an entry that a record names. The better fates come first.

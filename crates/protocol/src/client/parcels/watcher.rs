@@ -226,16 +226,14 @@ impl PartSearch {
     }
 
     async fn finds_part(&mut self, conn: &Connection) -> Result<bool, Fault> {
-        let has_part = |at: &SlotRef| at.word.state != SlotState::Empty;
         let witness = conn.reread_slots("group.read", self.witness.as_slice()).await?;
-        self.witness = witness.into_iter().find(has_part);
+        self.witness = witness.into_iter().find(|at| at.word.state != SlotState::Empty);
         if self.witness.is_some() {
             return Ok(true);
         }
         let counts: Vec<u64> = read_entries(conn).await?.iter().map(Entry::pages).collect();
         if counts != self.empty.0 || conn.now() >= self.empty.1 {
-            let table = conn.read_slots("group.read", conn.layout.table()).await?;
-            self.witness = table.into_iter().find(has_part);
+            self.witness = conn.read_table("group.read").await?.first().copied();
             if self.witness.is_none() {
                 self.empty = (counts, conn.now() + 8 * LEASE);
             }
