@@ -180,7 +180,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 156 | [The confirmed return is checked strictly again](156-the-confirmed-return-is-checked-strictly.md) | stands |
 | 157 | [One launcher and one relay, and a test against circles between folders](157-one-launcher-and-one-relay.md) | stands |
 | 158 | [Build first, then give each timed step cores of its own](158-the-tests-take-about-ten-minutes.md) | stands |
-| 200 | [An attack on groups, parcels and operations](200-an-attack-on-groups-and-operations.md) | seven fixed; the rest is listed as open |
+| 200 | [An attack on groups, parcels and operations](200-an-attack-on-groups-and-operations.md) | seven fixed, and two more by 225; the rest is listed as open |
+| 225 | [A mark travels with the time, and an operator erases what the settings forget](225-a-mark-travels-with-the-time.md) | stands |
 
 ## Benchmarks
 
