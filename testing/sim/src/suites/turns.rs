@@ -1,10 +1,11 @@
 //! Scripts for those rules of the refill policy on which a promise rests, and which random faults
 //! seldom put to the test: turns on the wait list, reused pages, and what a sweep has found.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all};
+use futures_util::future::{join, join_all, select};
 use keelring_protocol::{Policy, ServerId};
 
 use super::ordeals::{grab_all, ordeal};
@@ -14,13 +15,17 @@ use crate::base::executor::ms;
 use crate::base::rng::Rng;
 use crate::base::scenario::Scenario;
 use crate::checker::REFUSAL_LIMIT;
+use crate::faults::slow_link;
 use crate::world::World;
 
 /// The seeds after which the scripts repeat, with other details.
 const COUNT: u64 = 6;
 
 /// The seeds after twenty rounds of those scripts. They run three further scripts.
-pub(super) const FURTHER: std::ops::Range<u64> = 20 * COUNT..20 * COUNT + 12;
+const FURTHER: std::ops::Range<u64> = 20 * COUNT..20 * COUNT + 12;
+
+/// The seeds after those. Each puts a waiter at some distance.
+pub(super) const DISTANT: std::ops::Range<u64> = FURTHER.end..FURTHER.end + 24;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
@@ -30,6 +35,11 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         ..Scenario::calm(seed, pages, batch, rng.pick(&[1, 2]), 16)
     };
     match seed % COUNT {
+        _ if DISTANT.contains(&seed) || seed > DISTANT.end && rng.percent(10) => {
+            let mut scenario = pool(16_384, 64);
+            (scenario.geometry.lanes, scenario.geometry.segment_len) = (rng.pick(&[1, 8]), 8_192);
+            ordeal(scenario, traced, distant_waiter)
+        }
         0 | 3 if FURTHER.contains(&seed) => ordeal(pool(64, 8), traced, stray_scan_start),
         1 | 4 if FURTHER.contains(&seed) => ordeal(pool(64, 8), traced, still_hungry),
         _ if FURTHER.contains(&seed) => ordeal(pool(64, 8), traced, behind_a_slow_list),
@@ -83,6 +93,35 @@ async fn newcomer(world: &Rc<World>, change: fn([u64; 2]) -> [u64; 2]) {
         }
     };
     join(ask(&newcomer, ms(2_000)), recycle).await;
+}
+
+/// Near clients grab every page as it is returned. A distant client must get its turn among them,
+/// although they can use the ring many times within one of its round trips.
+async fn distant_waiter(world: &Rc<World>) {
+    let holder = Client::start(world, Policy::PLAIN);
+    let pages = grab_all(&holder).await;
+    let distant = Client::start(world, Policy::default());
+    slow_link(&distant.process, ms(world.rng.pick(&[15, 40, 120, 200])), ms(60_000));
+    let near = [(); 4].map(|()| Client::start(world, Policy::default()));
+    world.sleep(ms(3_000)).await;
+    let gap_ms = world.rng.pick(&[5, 20, 300]);
+    let contest = async {
+        let mut pages = pages.chunks(gap_ms * 3 / 5);
+        for now_ms in (0..).step_by(5) {
+            if now_ms % gap_ms == 0 {
+                holder.give_back(pages.next().unwrap_or_default());
+            }
+            for client in near.iter().flat_map(|client| [client; 8]) {
+                client.grab_at_once(1);
+            }
+            world.sleep(ms(5)).await;
+        }
+    };
+    let turn = async {
+        world.sleep(ms(1_000)).await;
+        ask(&distant, ms(5_000)).await;
+    };
+    select(pin!(contest), pin!(turn)).await;
 }
 
 /// Eight clients wait at an empty ring, which then gets one batch. That must serve them all.
