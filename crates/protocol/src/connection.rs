@@ -115,11 +115,8 @@ pub struct Connection {
     pub(crate) round_trips: Cell<RoundTrips>,
     /// How many seats after our own the failure detector watches.
     pub(crate) watched_seats: Cell<u32>,
-    /// How many clients have joined the ring's wait list and left it, as last read.
-    pub(crate) wait_list: Cell<[u64; 2]>,
-    /// The latest transaction that stood in for a tick began at this time, and notified `ticked`.
-    ticked_at: Cell<Option<Instant>>,
-    ticked: Notify,
+    /// The words of the ring's wait list, as last read.
+    pub(crate) wait_list: Cell<[u64; 3]>,
     lanes: RefCell<Vec<Lane>>,
 }
 
@@ -177,7 +174,7 @@ impl Connection {
         &self,
         mut work: WorkList,
     ) -> Result<Replies, Fault> {
-        let read = work.read(FORMAT_WORD, 48 + 16 * self.layout.geometry.lanes as usize);
+        let read = work.read(FORMAT_WORD, 56 + 16 * self.layout.geometry.lanes as usize);
         let replies = self.post(work).await?;
         self.see(&replies, read)?;
         Ok(replies)
@@ -207,7 +204,7 @@ impl Connection {
         if !self.has_caught_up() {
             self.caught_up.set(Some(caught_up));
         }
-        self.wait_list.set([next(), next()]);
+        self.wait_list.set([next(), next(), next()]);
         Ok(())
     }
 

@@ -50,6 +50,9 @@ pub const VISIT_BATCHES: usize = 8;
 /// shorter deadline stop waiting for it. A busy machine's scheduler causes shorter delays.
 pub const OVERDUE_AFTER: Duration = Duration::from_millis(50);
 
+/// The round trips of a transaction: it draws tickets, claims slots, commits and finishes.
+pub const TRANSACTION_TRIPS: u32 = 4;
+
 // What a client does at a dry ring.
 
 /// A ring is dry with fewer batches than one for each lane, and one for each so many clients.

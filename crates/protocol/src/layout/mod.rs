@@ -200,7 +200,7 @@ impl Layout {
         self.groups_used() + 8
     }
 
-    /// The address of the wait list's two counters. The READ of the lanes' counters ends with them.
+    /// The address of the wait list's three words. The READ of the lanes' counters ends with them.
     pub fn wait_list(&self) -> u64 {
         self.caught_up() + 8
     }

@@ -78,6 +78,7 @@ impl Seat {
         let request = WantedSlots {
             takes: takes.min(most),
             is_called_off,
+            waiting: self.wait_list.view(conn),
             skipped_batches,
             gives,
             short: short(&self.leaving),

@@ -2,8 +2,8 @@
 
 use keelring_verbs::{Bytes, Replies, Word, WorkList};
 
-use super::SlotRef;
 use super::ticket::{PendingTicket, Ticket, TicketRequest, Tickets, pass_occupied_slots};
+use super::{SlotRef, Waiting};
 use crate::base::tuning::{EXTRA_TRIES, TICKET_TRIPS_MAX};
 use crate::connection::CasOp;
 use crate::layout::{MOVES_MAX, OwnerTag, Slot, SlotState};
@@ -19,6 +19,8 @@ pub(crate) struct WantedSlots<'a> {
     pub takes: usize,
     /// Says whether the takes have been called off. No more tickets are then drawn for them.
     pub is_called_off: Option<&'a dyn Fn() -> bool>,
+    /// Who is waiting for the ring's batches.
+    pub waiting: Waiting,
     /// FULL slots that a sweep has found already.
     pub skipped_batches: Vec<SlotRef>,
     /// How many EMPTY slots to find by ticket.
@@ -176,7 +178,7 @@ impl Claims {
             let mut work = WorkList::new();
             due.iter().for_each(|cas_op| cas_op.add_to(&mut work));
             let posted: Vec<_> = attempts.iter().map(|a| a.post(conn, &mut work)).collect();
-            let takes = TicketRequest::from_head(conn, &mut work, lacking.0, own);
+            let takes = TicketRequest::from_head(conn, &mut work, lacking.0, own, request.waiting);
             let gives = (lacking.1 > 0)
                 .then(|| TicketRequest::from_tail(conn, &mut work, lacking.1, request.short));
             if work.is_empty() {

@@ -5,6 +5,7 @@
 
 use keelring_verbs::{Replies, Word, WorkList};
 
+use super::Waiting;
 use crate::base::tuning::{DEEP_LANE, TICKET_KEPT_FOR};
 use crate::connection::Lane;
 use crate::layout::Slot;
@@ -108,20 +109,27 @@ enum TicketKind {
 impl TicketRequest {
     /// Draws up to `count` tickets for taking, unless every lane looks empty. It stops short of
     /// `own`, a ticket with which we have yet to give.
+    ///
+    /// The first lane that has a batch keeps one for the front of the wait list. That waiter's draw
+    /// then succeeds however often near clients have moved the heads since it last saw them.
     pub fn from_head(
         conn: &Connection,
         work: &mut WorkList,
         count: usize,
         own: Option<Ticket>,
+        waiting: Waiting,
     ) -> Option<TicketRequest> {
         let lanes = conn.lanes();
+        let first = lanes.iter().position(|lane| lane.depth() > 0);
         let depth = |&lane: &usize| {
             let own = own.filter(|own| own.lane as usize == lane).map_or(u64::MAX, |at| at.number);
-            lanes[lane].depth().min(own.saturating_sub(lanes[lane].head))
+            let kept = u64::from(first == Some(lane) && waiting.before_us() > 0);
+            (lanes[lane].depth() - kept).min(own.saturating_sub(lanes[lane].head))
         };
+        let ours = first.filter(|lane| waiting.ahead == Some(0) && count == 1 && depth(lane) > 0);
         let pair = [conn.pick(lanes.len()), conn.pick(lanes.len())];
         let deeper = pair.into_iter().max_by_key(depth).filter(|lane| depth(lane) > 0);
-        let lane = deeper.or_else(|| (0..lanes.len()).max_by_key(depth))?;
+        let lane = ours.or(deeper).or_else(|| (0..lanes.len()).max_by_key(depth))?;
         let (head, depth) = (lanes[lane].head, depth(&lane));
         let count = depth.min(count as u64).min(conn.layout.lane_len.into());
         if count == 0 {
@@ -132,7 +140,7 @@ impl TicketRequest {
         // Givers that find no room can run the tail many laps ahead. The last lap before the tail
         // names every slot, so the head may skip the earlier laps.
         let surplus = (lanes[lane].tail - head).saturating_sub(conn.layout.lane_len.into());
-        let (old, kind) = if surplus == 0 && depth >= DEEP_LANE + count {
+        let (old, kind) = if surplus == 0 && (ours.is_some() || depth >= DEEP_LANE + count) {
             (work.faa(address, count), TicketKind::Head)
         } else {
             (

@@ -4,9 +4,16 @@
 //! have left. The counters only advise who takes next, so any value is safe. A client that stops
 //! while it is on the list delays the others once, until one of them skips it. A skip drops
 //! every client ahead of the skipper, so those that are still running take their places again.
+//!
+//! A third word has the round trip of the most distant waiter. Near clients could otherwise not
+//! tell that waiter from one that has stopped.
+
+use std::time::Duration;
 
 use keelring_verbs::WorkList;
 
+use crate::base::timing::RENEWAL;
+use crate::base::tuning::{BACKOFF_MAX, TRANSACTION_TRIPS};
 use crate::{Branch, Connection, Fault};
 
 /// A ring's wait list, as one client sees it.
@@ -18,12 +25,28 @@ pub struct Waiting {
     pub ahead: Option<usize>,
     /// A word that changes whenever a client leaves the list.
     pub departures: u64,
+    /// The round trip of the most distant waiter.
+    pub longest_trip: Duration,
+}
+
+impl Waiting {
+    /// How many waiters are served before this client.
+    pub(crate) fn before_us(&self) -> usize {
+        self.ahead.unwrap_or(self.others)
+    }
+
+    /// The time in which a running waiter notices its batch and claims it.
+    pub(crate) fn turn(&self) -> Duration {
+        2 * BACKOFF_MAX + (self.longest_trip * TRANSACTION_TRIPS).min(RENEWAL)
+    }
 }
 
 /// One session's place on the list.
 #[derive(Default)]
 pub(crate) struct WaitList {
     place: Option<PlaceInLine>,
+    /// The round trip that we last wrote to the list, in milliseconds.
+    published: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -34,7 +57,7 @@ struct PlaceInLine {
     skipper: u32,
 }
 
-/// The list's two words. The second has `left` in its lower half, and `skipper` in its upper half.
+/// The list's first two words. The second has `left` in its lower half, and `skipper` in its upper half.
 #[derive(Clone, Copy)]
 struct ListWords {
     joined: u32,
@@ -44,7 +67,7 @@ struct ListWords {
 }
 
 impl ListWords {
-    fn new([first, second]: [u64; 2]) -> ListWords {
+    fn new([first, second, _]: [u64; 3]) -> ListWords {
         ListWords { joined: first as u32, left: second as u32, skipper: (second >> 32) as u32 }
     }
 
@@ -70,7 +93,13 @@ impl WaitList {
         self.place.take_if(|place| !is_skipped && len == 0 && beyond(joined, place.number) > 0);
         let others = len.saturating_sub((self.place.is_some() && !is_skipped).into());
         let ahead = self.place.map(|place| clients(beyond(place.number, left)).min(others));
-        Waiting { others, ahead, departures: conn.wait_list.get()[1] }
+        let [_, departures, millis] = conn.wait_list.get();
+        Waiting {
+            others,
+            ahead,
+            departures,
+            longest_trip: Duration::from_millis(millis.min(60_000)),
+        }
     }
 
     /// Joins the list, or takes our place again if we were skipped, or else drops the clients ahead
@@ -82,6 +111,11 @@ impl WaitList {
         // A client may leave before it has seen that it was skipped, which puts `left` too far.
         let behind = beyond(list.left, list.joined);
         let draw = self.place.is_none().then(|| work.faa(address, u64::from(behind) + 1));
+        let millis = conn.round_trips.get().usual().as_millis() as u64;
+        if millis > words[2] || skips && millis < words[2] {
+            work.cas(address + 16, words[2], millis);
+            self.published = millis;
+        }
         match &mut self.place {
             Some(place) if list.has_skipped(*place) => {
                 place.skipper = list.skipper;
@@ -109,6 +143,10 @@ impl WaitList {
         if self.place.take().is_some_and(|place| !list.has_skipped(place)) {
             let mut work = WorkList::labelled("wait");
             work.faa(conn.layout.wait_list() + 8, 1);
+            if let millis @ 1.. = std::mem::take(&mut self.published) {
+                // Any other distant waiter writes its own round trip at its next poll.
+                work.cas(conn.layout.wait_list() + 16, millis, 0);
+            }
             work.fence();
             conn.post_and_read_counters(work).await?;
         }

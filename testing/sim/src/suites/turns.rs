@@ -15,7 +15,7 @@ use crate::base::executor::ms;
 use crate::base::rng::Rng;
 use crate::base::scenario::Scenario;
 use crate::checker::REFUSAL_LIMIT;
-use crate::faults::slow_link;
+use crate::run::faults::slow_link;
 use crate::world::World;
 
 /// The seeds after which the scripts repeat, with other details.

@@ -22,9 +22,6 @@ use crate::base::tuning;
 use crate::client::policy::{Demand, Planner, Policy, RingView, Source, Stock, Work};
 use crate::{Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet};
 
-/// The round trips of a transaction that meets no other client.
-const TRANSACTION_TRIPS: u32 = 4;
-
 /// Hears of pages that pass between the cache and the drivers. It runs on the background thread.
 pub trait PageListener {
     /// These pages are about to enter a server's reserve.
@@ -103,7 +100,7 @@ impl ServerSide {
     /// How long a transaction should take. A single slow reply does not raise that time.
     fn refill_time(&self) -> Duration {
         let [last, before] = self.round_trips.get();
-        TRANSACTION_TRIPS * last.min(before)
+        tuning::TRANSACTION_TRIPS * last.min(before)
     }
 }
 

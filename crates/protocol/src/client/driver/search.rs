@@ -1,9 +1,9 @@
 //! Finding batches to take: by ticket while the counters show any, and otherwise by a sweep.
 
-use crate::base::tuning::{BACKOFF_MAX, TICKET_KEPT_FOR};
+use crate::base::tuning::TICKET_KEPT_FOR;
 use crate::client::cache::{Availability, Plan};
 use crate::lease::Seat;
-use crate::ring::{Finding, SlotRef, Sweeper};
+use crate::ring::{Finding, SlotRef, Sweeper, Waiting};
 use crate::{Branch, Connection, Fault, Instant};
 
 /// The batches that the next transaction tries to take.
@@ -31,9 +31,8 @@ pub(super) struct Search {
     untried: Vec<SlotRef>,
     /// Whether other clients have taken a batch of that list before us.
     is_untried_stale: bool,
-    /// When those batches no longer count as being in sight. An idle client would otherwise take a
-    /// dry ring for stocked, and keep its reserve for ever.
-    untried_until: Instant,
+    /// When the sweep found those batches.
+    found_at: Instant,
 }
 
 impl Search {
@@ -45,9 +44,14 @@ impl Search {
         seat: &mut Seat,
         plan: &Plan,
     ) -> Result<(Takes, Availability), Fault> {
-        if self.found(conn.now()) == 0 {
+        let (began, waiting) = (conn.now(), seat.wait_list.view(conn));
+        if self.has_expired(began, waiting) {
             self.untried.clear();
         }
+        let distrusts_counters = std::mem::take(&mut self.were_tickets_stale);
+        let beyond = if plan.polls { waiting.before_us() } else { 0 };
+        let shows_none = seat.batches_in_sight(conn) <= beyond;
+        let mut availability = Availability::Unknown;
         if !self.untried.is_empty() {
             if std::mem::take(&mut self.is_untried_stale) || plan.polls {
                 let found =
@@ -55,18 +59,12 @@ impl Search {
                 let mut found = found.into_iter();
                 self.untried.retain(|slot_ref| found.next() == Some(*slot_ref));
             }
-            return Ok((self.take_untried(plan), Availability::Unknown));
-        }
-        let began = conn.now();
-        let distrusts_counters = std::mem::take(&mut self.were_tickets_stale) && plan.may_sweep;
-        let mut availability = Availability::Unknown;
-        if distrusts_counters || plan.may_sweep && (plan.polls || seat.batches_in_sight(conn) == 0)
-        {
+        } else if plan.may_sweep && (distrusts_counters || shows_none) {
             self.sweeper.corrupt.append(&mut seat.corrupt);
             match seat.keep_during(conn, self.sweeper.sweep(conn)).await? {
                 Finding::SkippedBatches(skipped) => {
                     self.is_untried_stale = false;
-                    (self.untried, self.untried_until) = (skipped, conn.now() + TICKET_KEPT_FOR);
+                    (self.untried, self.found_at) = (skipped, conn.now());
                 }
                 Finding::Unsure => {}
                 Finding::Empty => availability = Availability::Empty(began),
@@ -75,34 +73,34 @@ impl Search {
         } else if seat.batches_in_sight(conn) == 0 {
             conn.took(Branch::SweepSkipped);
         }
-        let mut takes = self.take_untried(plan);
-        if takes.skipped.is_empty() && seat.batches_in_sight(conn) > 0 {
-            takes.by_ticket = plan.takes;
-        }
-        Ok((takes, availability))
+        let count = plan.takes.min(self.found(conn.now(), waiting));
+        let by_ticket = if count == 0 && seat.batches_in_sight(conn) > 0 { plan.takes } else { 0 };
+        Ok((Takes { by_ticket, skipped: self.untried.drain(..count).collect() }, availability))
     }
 
-    fn take_untried(&mut self, plan: &Plan) -> Takes {
-        let skipped = self.untried.drain(..plan.takes.min(self.untried.len())).collect();
-        Takes { by_ticket: 0, skipped }
+    /// Whether the last sweep's batches are no longer in sight. An idle client would otherwise take
+    /// a dry ring for stocked, and keep its reserve for ever.
+    fn has_expired(&self, now: Instant, waiting: Waiting) -> bool {
+        now >= self.found_at + waiting.turn() + TICKET_KEPT_FOR
     }
 
-    /// How many batches of the last sweep are worth a try.
-    pub fn found(&self, now: Instant) -> usize {
-        if now < self.untried_until { self.untried.len() } else { 0 }
+    /// How many batches of the last sweep are worth a try. A batch behind a head may belong to a
+    /// waiter that has drawn its ticket and is about to claim it.
+    pub fn found(&self, now: Instant, waiting: Waiting) -> usize {
+        let are_too_many = self.untried.len() > waiting.before_us();
+        let are_free = are_too_many || self.has_found_unclaimed(now, waiting);
+        if are_free && !self.has_expired(now, waiting) { self.untried.len() } else { 0 }
     }
 
-    /// Whether some of those batches have lain there for as long as a waiter's turn lasts. A newer
-    /// batch probably belongs to a waiter that has drawn its ticket and is about to claim it.
-    pub fn has_found_unclaimed(&self, now: Instant) -> bool {
-        self.found(now) > 0 && self.untried_until - now <= TICKET_KEPT_FOR - 2 * BACKOFF_MAX
+    /// Whether some of those batches have lain there for as long as a waiter's turn lasts.
+    pub fn has_found_unclaimed(&self, now: Instant, waiting: Waiting) -> bool {
+        let is_old = now >= self.found_at + waiting.turn();
+        is_old && !self.untried.is_empty() && !self.has_expired(now, waiting)
     }
 
-    /// Hears that a transaction got none of the batches that it tried for. Says whether the last
-    /// sweep found further batches, which are worth a look before the client backs off.
-    pub fn failed(&mut self, was_by_ticket: bool) -> bool {
+    /// Hears that a transaction got none of the batches that it tried for.
+    pub fn failed(&mut self, was_by_ticket: bool) {
         // Others have been here since our last look at the counters, or since our sweep.
         (self.were_tickets_stale, self.is_untried_stale) = (was_by_ticket, true);
-        !self.untried.is_empty()
     }
 }

@@ -148,15 +148,15 @@ impl<'a> Service<'a> {
 
     /// The ring, as its counters last showed it.
     fn ring(&mut self) -> RingView {
-        let (conn, found) = (self.conn, self.search.found(self.conn.now()));
+        let (conn, waiting) = (self.conn, self.seat.wait_list.view(self.conn));
         RingView {
             geometry: conn.layout.geometry,
-            depth: self.seat.batches_in_sight(conn) + found,
-            has_found: self.search.has_found_unclaimed(conn.now()),
+            depth: self.seat.batches_in_sight(conn) + self.search.found(conn.now(), waiting),
+            has_found: self.search.has_found_unclaimed(conn.now(), waiting),
             has_shallow_lane: conn.has_shallow_lane(),
             clients: conn.clients.get(),
             taken: conn.lanes().iter().fold(0, |sum, lane| lane.head.wrapping_add(sum)),
-            waiting: self.seat.wait_list.view(conn),
+            waiting,
         }
     }
 
@@ -217,7 +217,13 @@ impl<'a> Service<'a> {
         } else {
             self.give_backoff.reset();
         }
-        if batches > 0 && (!self.seat.arrived.is_empty() || !self.search.failed(was_by_ticket)) {
+        let has_failed = batches > 0 && self.seat.arrived.is_empty();
+        if has_failed {
+            self.search.failed(was_by_ticket);
+        }
+        // Further batches of the last sweep are worth a look before the client backs off.
+        let has_more = self.search.found(conn.now(), self.seat.wait_list.view(conn)) > 0;
+        if batches > 0 && !(has_failed && has_more) {
             self.refiller.took(
                 self.server,
                 batches,

@@ -72,7 +72,7 @@ impl RingView {
     /// Whether the ring has a batch for this client, after one for each client ahead on the list.
     /// Those clients may know nothing of a batch that a sweep has found, so its finder takes it.
     pub(crate) fn is_our_turn(&self) -> bool {
-        self.has_found || self.depth > self.waiting.ahead.unwrap_or(self.waiting.others)
+        self.has_found || self.depth > self.waiting.before_us()
     }
 }
 
