@@ -5,7 +5,7 @@
 
 use keelring_verbs::{Replies, Word, WorkList};
 
-use super::Waiting;
+use super::wait_list::{Waiting, announce_distance, distance};
 use crate::base::tuning::{DEEP_LANE, TICKET_KEPT_FOR};
 use crate::connection::Lane;
 use crate::layout::Slot;
@@ -110,8 +110,8 @@ impl TicketRequest {
     /// Draws up to `count` tickets for taking, unless every lane looks empty. It stops short of
     /// `own`, a ticket with which we have yet to give.
     ///
-    /// The first lane that has a batch keeps one for the front of the wait list. That waiter's draw
-    /// then succeeds however often near clients have moved the heads since it last saw them.
+    /// A distant client at the front of the wait list draws from the first lane that has a batch, by
+    /// FAA. The others leave one batch there, so that draw succeeds however far they move the head.
     pub fn from_head(
         conn: &Connection,
         work: &mut WorkList,
@@ -123,10 +123,12 @@ impl TicketRequest {
         let first = lanes.iter().position(|lane| lane.depth() > 0);
         let depth = |&lane: &usize| {
             let own = own.filter(|own| own.lane as usize == lane).map_or(u64::MAX, |at| at.number);
-            let kept = u64::from(first == Some(lane) && waiting.before_us() > 0);
+            let kept = u64::from(first == Some(lane) && waiting.must_yield(conn.now()));
             (lanes[lane].depth() - kept).min(own.saturating_sub(lanes[lane].head))
         };
-        let ours = first.filter(|lane| waiting.ahead == Some(0) && count == 1 && depth(lane) > 0);
+        let is_distant_front = waiting.ahead == Some(0) && distance(conn).is_some();
+        let ours = first.filter(|lane| is_distant_front && (1..DEEP_LANE).contains(&depth(lane)));
+        let count = if ours.is_some() { count.min(1) } else { count };
         let pair = [conn.pick(lanes.len()), conn.pick(lanes.len())];
         let deeper = pair.into_iter().max_by_key(depth).filter(|lane| depth(lane) > 0);
         let lane = ours.or(deeper).or_else(|| (0..lanes.len()).max_by_key(depth))?;
@@ -136,6 +138,9 @@ impl TicketRequest {
             return None;
         }
         work.label("take.draw");
+        if ours.is_some() {
+            announce_distance(conn, work);
+        }
         let address = conn.layout.head(lane as u32);
         // Givers that find no room can run the tail many laps ahead. The last lap before the tail
         // names every slot, so the head may skip the earlier laps.

@@ -5,8 +5,8 @@
 //! while it is on the list delays the others once, until one of them skips it. A skip drops
 //! every client ahead of the skipper, so those that are still running take their places again.
 //!
-//! A third word has the round trip of the most distant waiter. Near clients could otherwise not
-//! tell that waiter from one that has stopped.
+//! A distant waiter adds its round trip to a third word at each step. Near clients could
+//! otherwise not tell that waiter from one that has stopped.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use keelring_verbs::WorkList;
 
 use crate::base::timing::RENEWAL;
 use crate::base::tuning::{BACKOFF_MAX, TRANSACTION_TRIPS};
-use crate::{Branch, Connection, Fault};
+use crate::{Branch, Connection, Fault, Instant};
 
 /// A ring's wait list, as one client sees it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,19 +25,25 @@ pub struct Waiting {
     pub ahead: Option<usize>,
     /// A word that changes whenever a client leaves the list.
     pub departures: u64,
-    /// The round trip of the most distant waiter.
-    pub longest_trip: Duration,
+    /// Until when a distant waiter must be taken to be running.
+    pub distant_until: Instant,
 }
 
 impl Waiting {
+    /// Whether a distant waiter may be on its way to a batch before this client.
+    pub(crate) fn must_yield(&self, now: Instant) -> bool {
+        self.before_us() > 0 && now < self.distant_until
+    }
+
     /// How many waiters are served before this client.
     pub(crate) fn before_us(&self) -> usize {
         self.ahead.unwrap_or(self.others)
     }
 
-    /// The time in which a running waiter notices its batch and claims it.
-    pub(crate) fn turn(&self) -> Duration {
-        2 * BACKOFF_MAX + (self.longest_trip * TRANSACTION_TRIPS).min(RENEWAL)
+    /// The time by which a running waiter has claimed a batch that was there `since` then.
+    pub(crate) fn turn_ends_at(&self, since: Instant) -> Instant {
+        let near = since + 2 * BACKOFF_MAX;
+        self.distant_until.clamp(near, near + RENEWAL)
     }
 }
 
@@ -45,8 +51,9 @@ impl Waiting {
 #[derive(Default)]
 pub(crate) struct WaitList {
     place: Option<PlaceInLine>,
-    /// The round trip that we last wrote to the list, in milliseconds.
-    published: u64,
+    /// The sum of the distant waiters' round trips in milliseconds, and when we saw that sum.
+    trips: Option<(u64, Instant)>,
+    distant_until: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -82,6 +89,18 @@ fn beyond(later: u32, earlier: u32) -> u32 {
     (later.wrapping_sub(earlier) as i32).max(0) as u32
 }
 
+/// This client's round trip, if near clients would take a turn at that pace for a waiter's death.
+pub(super) fn distance(conn: &Connection) -> Option<Duration> {
+    Some(conn.round_trips.get().usual()).filter(|&trip| trip * TRANSACTION_TRIPS > BACKOFF_MAX)
+}
+
+/// Tells the other clients that a distant waiter is running. Gives what it adds to the third word.
+pub(super) fn announce_distance(conn: &Connection, work: &mut WorkList) -> u64 {
+    let Some(trip) = distance(conn) else { return 0 };
+    work.faa(conn.layout.wait_list() + 16, trip.as_millis() as u64);
+    trip.as_millis() as u64
+}
+
 impl WaitList {
     /// The list, as the counters last showed it.
     pub fn view(&mut self, conn: &Connection) -> Waiting {
@@ -93,13 +112,15 @@ impl WaitList {
         self.place.take_if(|place| !is_skipped && len == 0 && beyond(joined, place.number) > 0);
         let others = len.saturating_sub((self.place.is_some() && !is_skipped).into());
         let ahead = self.place.map(|place| clients(beyond(place.number, left)).min(others));
-        let [_, departures, millis] = conn.wait_list.get();
-        Waiting {
-            others,
-            ahead,
-            departures,
-            longest_trip: Duration::from_millis(millis.min(60_000)),
+        let [_, departures, trips] = conn.wait_list.get();
+        if let Some((before, seen_at)) = self.trips.replace((trips, conn.now()))
+            && trips != before
+        {
+            let trip = Duration::from_millis(trips.wrapping_sub(before)).min(RENEWAL);
+            let next_poll = seen_at + 2 * BACKOFF_MAX + trip * TRANSACTION_TRIPS;
+            self.distant_until = self.distant_until.max(next_poll);
         }
+        Waiting { others, ahead, departures, distant_until: self.distant_until }
     }
 
     /// Joins the list, or takes our place again if we were skipped, or else drops the clients ahead
@@ -111,11 +132,7 @@ impl WaitList {
         // A client may leave before it has seen that it was skipped, which puts `left` too far.
         let behind = beyond(list.left, list.joined);
         let draw = self.place.is_none().then(|| work.faa(address, u64::from(behind) + 1));
-        let millis = conn.round_trips.get().usual().as_millis() as u64;
-        if millis > words[2] || skips && millis < words[2] {
-            work.cas(address + 16, words[2], millis);
-            self.published = millis;
-        }
+        let own = announce_distance(conn, &mut work);
         match &mut self.place {
             Some(place) if list.has_skipped(*place) => {
                 place.skipper = list.skipper;
@@ -130,6 +147,9 @@ impl WaitList {
         }
         work.fence();
         let replies = conn.post_and_read_counters(work).await?;
+        if let Some((sum, _)) = &mut self.trips {
+            *sum = sum.wrapping_add(own);
+        }
         if let Some(draw) = draw {
             let number = (replies.word(draw) as u32).wrapping_add(behind);
             self.place = Some(PlaceInLine { number, skipper: list.skipper });
@@ -143,10 +163,6 @@ impl WaitList {
         if self.place.take().is_some_and(|place| !list.has_skipped(place)) {
             let mut work = WorkList::labelled("wait");
             work.faa(conn.layout.wait_list() + 8, 1);
-            if let millis @ 1.. = std::mem::take(&mut self.published) {
-                // Any other distant waiter writes its own round trip at its next poll.
-                work.cas(conn.layout.wait_list() + 16, millis, 0);
-            }
             work.fence();
             conn.post_and_read_counters(work).await?;
         }

@@ -81,20 +81,19 @@ impl Search {
     /// Whether the last sweep's batches are no longer in sight. An idle client would otherwise take
     /// a dry ring for stocked, and keep its reserve for ever.
     fn has_expired(&self, now: Instant, waiting: Waiting) -> bool {
-        now >= self.found_at + waiting.turn() + TICKET_KEPT_FOR
+        now >= waiting.turn_ends_at(self.found_at) + TICKET_KEPT_FOR
     }
 
     /// How many batches of the last sweep are worth a try. A batch behind a head may belong to a
-    /// waiter that has drawn its ticket and is about to claim it.
+    /// distant waiter that has drawn its ticket and is about to claim it.
     pub fn found(&self, now: Instant, waiting: Waiting) -> usize {
-        let are_too_many = self.untried.len() > waiting.before_us();
-        let are_free = are_too_many || self.has_found_unclaimed(now, waiting);
+        let are_free = !waiting.must_yield(now) || self.has_found_unclaimed(now, waiting);
         if are_free && !self.has_expired(now, waiting) { self.untried.len() } else { 0 }
     }
 
     /// Whether some of those batches have lain there for as long as a waiter's turn lasts.
     pub fn has_found_unclaimed(&self, now: Instant, waiting: Waiting) -> bool {
-        let is_old = now >= self.found_at + waiting.turn();
+        let is_old = now >= waiting.turn_ends_at(self.found_at);
         is_old && !self.untried.is_empty() && !self.has_expired(now, waiting)
     }
 

@@ -58,6 +58,8 @@ impl Planner {
         let Some(source) = self.source(server) else { return pages };
         if pages == 0 {
             source.work.quota = 0;
+            // A hungry client may lose every race for a ring that never looks empty.
+            source.work.polls |= source.ring.waiting.ahead.is_none();
             source.backoff.fail(now, phase, source.ring.waiting.ahead.unwrap_or(0));
             return 0;
         }

@@ -77,7 +77,7 @@ impl Source {
     /// A client that is further back waits longer, so that the rest of the list keeps its order.
     pub fn skips_at(&self) -> Instant {
         let place = VISIT_GAP * self.ring.waiting.ahead.unwrap_or(0) as u32;
-        let patience = self.ring.waiting.turn() + place.min(2 * BACKOFF_MAX);
-        self.stalled_since.map_or(Instant::NEVER, |since| since + patience)
+        let skips_at = |since| self.ring.waiting.turn_ends_at(since) + place.min(2 * BACKOFF_MAX);
+        self.stalled_since.map_or(Instant::NEVER, skips_at)
     }
 }
