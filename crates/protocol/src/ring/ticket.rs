@@ -120,10 +120,11 @@ impl TicketRequest {
         waiting: Waiting,
     ) -> Option<TicketRequest> {
         let lanes = conn.lanes();
+        let yields = waiting.before_us() > 0 && waiting.has_distant(conn.now());
         let first = lanes.iter().position(|lane| lane.depth() > 0);
         let depth = |&lane: &usize| {
             let own = own.filter(|own| own.lane as usize == lane).map_or(u64::MAX, |at| at.number);
-            let kept = u64::from(first == Some(lane) && waiting.must_yield(conn.now()));
+            let kept = u64::from(first == Some(lane) && yields);
             (lanes[lane].depth() - kept).min(own.saturating_sub(lanes[lane].head))
         };
         let is_distant_front = waiting.ahead == Some(0) && distance(conn).is_some();

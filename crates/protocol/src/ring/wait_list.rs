@@ -30,9 +30,9 @@ pub struct Waiting {
 }
 
 impl Waiting {
-    /// Whether a distant waiter may be on its way to a batch before this client.
-    pub(crate) fn must_yield(&self, now: Instant) -> bool {
-        self.before_us() > 0 && now < self.distant_until
+    /// Whether one of the other waiters is distant, and is running.
+    pub(crate) fn has_distant(&self, now: Instant) -> bool {
+        self.others > 0 && now < self.distant_until
     }
 
     /// How many waiters are served before this client.

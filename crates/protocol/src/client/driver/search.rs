@@ -87,7 +87,7 @@ impl Search {
     /// How many batches of the last sweep are worth a try. A batch behind a head may belong to a
     /// distant waiter that has drawn its ticket and is about to claim it.
     pub fn found(&self, now: Instant, waiting: Waiting) -> usize {
-        let are_free = !waiting.must_yield(now) || self.has_found_unclaimed(now, waiting);
+        let are_free = !waiting.has_distant(now) || self.has_found_unclaimed(now, waiting);
         if are_free && !self.has_expired(now, waiting) { self.untried.len() } else { 0 }
     }
 
