@@ -174,3 +174,12 @@ fn a_crowd_draws_lots_for_a_sweep_but_the_front_of_the_list_need_not() {
     assert_eq!(sweeps(1, 0, CLIENTS), CLIENTS, "nobody is taking");
     assert_eq!(sweeps(1, 1_000_000, 8), CLIENTS, "the fleet is small");
 }
+
+#[test]
+fn a_hungry_client_that_loses_a_race_joins_the_list_although_the_ring_has_batches() {
+    for (mut client, joins) in [(Client::hungry(DRY), true), (Client::new(STOCKED), false)] {
+        client.fail(0);
+        client.review();
+        assert_eq!(client.source(0).work.polls, joins);
+    }
+}
