@@ -117,6 +117,9 @@ pub struct Connection {
     pub(crate) watched_seats: Cell<u32>,
     /// The words of the ring's wait list, as last read.
     pub(crate) wait_list: Cell<[u64; 3]>,
+    /// The latest transaction that stood in for a tick began at this time, and notified `ticked`.
+    ticked_at: Cell<Option<Instant>>,
+    ticked: Notify,
     lanes: RefCell<Vec<Lane>>,
 }
 
