@@ -122,6 +122,20 @@ def test_a_join_on_unnamed_indexes_equals_that_of_pandas(either, how, keys):
     assert_same_rows(joined, left.merge(right, how, **keys))
 
 
+@pytest.mark.parametrize("names", [["a", "b"], ["b", "a"], ["c", "a"], ["b"]], ids="".join)
+def test_the_levels_of_two_indexes_are_paired_by_name(either, names):
+    def grouped(levels, seed):
+        frame = sample(200, 9, seed)
+        frame = frame.assign(a=frame.key, b=frame.row % 7, c=frame.row % 2)
+        source = dd.from_pandas(frame, 3).groupby(levels)[["row"]].sum(split_out=2)
+        return source, frame.groupby(levels)[["row"]].sum()
+
+    (left, whole_left), (right, whole_right) = grouped(["a", "b"], 23), grouped(names, 24)
+    options = dict(left_index=True, right_index=True)
+    joined = either.merge(left, right, npartitions=5, **options)
+    assert_same_rows(joined, whole_left.merge(whole_right, **options))
+
+
 def test_a_series_and_a_tuple_of_keys_are_taken_as_dask_takes_them(either):
     left = sample(90, 40, 15)
     source = dd.from_pandas(left, 3)

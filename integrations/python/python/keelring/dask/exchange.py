@@ -119,6 +119,8 @@ class Exchange:
 
         left_keys = keys.get("on") or keys.get("left_on") or partitioning.levels(metas[0])
         right_keys = keys.get("on") or keys.get("right_on") or partitioning.levels(metas[1])
+        if left_index and right_index:
+            left_keys, right_keys = partitioning.shared_levels(*metas)
         partitioning.check_join_keys(metas[0], left_keys, metas[1], right_keys)
         sides, count = [(left, left_keys), (right, right_keys)], _count(npartitions, left, right)
         if readers := self._store(sides, count):

@@ -29,6 +29,15 @@ def levels(frame: Any) -> list[Hashable]:
     return [Level(number) for number in range(frame.index.nlevels)]
 
 
+def shared_levels(left: Any, right: Any) -> tuple[list[Hashable], list[Hashable]]:
+    """The keys of a join of two indexes. pandas pairs several levels by name, if the names differ."""
+    ours, theirs = list(left.index.names), list(right.index.names)
+    if ours == theirs or len(ours) == len(theirs) == 1:
+        return levels(left), levels(right)
+    shared = [name for name in ours if name is not None and name in theirs]
+    return [Level(ours.index(at)) for at in shared], [Level(theirs.index(at)) for at in shared]
+
+
 def split(frame: Any, keys: list[Hashable], npartitions: int) -> Iterator[tuple[int, Any]]:
     """Yields each output partition that gets any rows, and those rows in their original order."""
     hashes: Any = np.zeros(len(frame), np.uint64)
