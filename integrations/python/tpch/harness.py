@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -16,6 +17,8 @@ import pandas as pd
 import psutil
 
 import keelring
+
+PATIENCE_S = 600  # Longer than any one job or command should take, even on a busy machine.
 
 
 @dataclass
@@ -42,10 +45,27 @@ def tpch_data(scale, files):
     with tempfile.TemporaryDirectory() as folder:
         for table, parts in ("lineitem", files), ("orders", max(files // 4, 2)):
             options = f"--scale-factor={scale} --tables={table} --parts={parts} --quiet"
-            subprocess.run(
-                [program, "parquet", *options.split(), "--output-dir", folder], check=True
-            )
+            command = [program, "parquet", *options.split(), "--output-dir", folder]
+            subprocess.run(command, check=True, timeout=PATIENCE_S)
         yield Path(folder)
+
+
+@contextlib.contextmanager
+def process_group(command, **pipes):
+    """Runs a command, and kills it with its children when the block ends or the time is up."""
+
+    def kill():
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+
+    with subprocess.Popen(list(map(str, command)), process_group=0, **pipes) as process:
+        timer = threading.Timer(PATIENCE_S, kill)
+        timer.start()
+        try:
+            yield process
+        finally:
+            timer.cancel()
+            kill()
 
 
 @dataclass
@@ -65,7 +85,7 @@ class ProcessPool:
 
     def audit(self):
         command = [self.program, "audit", "--pool", self.pool_file, "--json"]
-        report = json.loads(subprocess.run(command, capture_output=True).stdout)
+        report = json.loads(subprocess.run(command, capture_output=True, timeout=PATIENCE_S).stdout)
         return [{**server, "sound": report["sound"]} for server in report["servers"]]
 
 
@@ -77,14 +97,16 @@ def pool_of_processes(size, servers):
         pool = ProcessPool(program, Path(folder, "pool.toml"), [])
         command = [program, "up", f"--pool={pool.pool_file}", f"--servers={servers}"]
         pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
-        with psutil.Popen([*command, f"--pages={pages}"], **pipes) as up:
+        with process_group([*command, f"--pages={pages}"], **pipes) as up:
             try:
                 up.stdout.readline()
-                pool.nodes += [child for child in up.children() if "memnode" in child.cmdline()]
+                children = psutil.Process(up.pid).children()
+                pool.nodes += [child for child in children if "memnode" in child.cmdline()]
                 yield pool
             finally:
                 for process in *pool.nodes, up:
                     process.terminate()
+                up.wait()
 
 
 def run_job(data, *options, between_stages=None):
@@ -94,17 +116,13 @@ def run_job(data, *options, between_stages=None):
         command = [sys.executable, Path(__file__).with_name("job.py"), data, scratch, *options]
         command += ["--pause"] if between_stages else []
         pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True)
-        with subprocess.Popen(list(map(str, command)), process_group=0, **pipes) as job:
-            try:
+        with process_group(command, **pipes) as job:
+            line = job.stdout.readline()
+            if line == "shuffled\n":
+                between_stages()
+                print(file=job.stdin, flush=True)
                 line = job.stdout.readline()
-                if line == "shuffled\n":
-                    between_stages()
-                    print(file=job.stdin, flush=True)
-                    line = job.stdout.readline()
-                job.wait()
-            except BaseException:
-                os.killpg(job.pid, signal.SIGKILL)
-                raise
+            job.wait()
         log.seek(0)
         return _outcome(scratch, json.loads(line or '{"error": "no report"}'), log.read())
 
