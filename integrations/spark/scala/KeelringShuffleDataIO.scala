@@ -2,15 +2,16 @@ package org.apache.spark.shuffle.keelring
 
 import java.util.UUID
 
-import scala.collection.immutable.BitSet
+import scala.collection.concurrent.TrieMap
 
 import org.apache.spark.{MapOutputTrackerMaster, SparkConf, SparkContext, SparkEnv}
+import org.apache.spark.internal.Logging
 import org.apache.spark.rpc.{RpcCallContext, RpcEndpoint, RpcEnv}
+import org.apache.spark.scheduler.KeelringTasks
 import org.apache.spark.shuffle.ShuffleDataIOUtils
 import org.apache.spark.shuffle.api.ShuffleDriverComponents
 import org.apache.spark.shuffle.sort.io.{LocalDiskShuffleDataIO, LocalDiskShuffleDriverComponents}
 import org.apache.spark.storage.BlockManagerId
-import org.apache.spark.util.RpcUtils
 
 /** The value of `spark.shuffle.sort.io.plugin.class`. Executors write their files as usual. */
 class KeelringShuffleDataIO(conf: SparkConf) extends LocalDiskShuffleDataIO(conf) {
@@ -25,50 +26,57 @@ private object Driver {
   /** Spark passes what [[Driver.initializeApplication]] returns to the executors under this prefix. */
   def group(conf: SparkConf): String = conf.get(ShuffleDataIOUtils.SHUFFLE_SPARK_CONF_PREFIX + Name)
 
-  /** Only Spark's own classes may be in a message, since the driver's network threads load no others. */
-  def tell(message: Any): Unit = {
-    val env = SparkEnv.get
-    RpcUtils.makeDriverRef(Name, env.conf, env.rpcEnv).askSync[Boolean](message)
-  }
+  // These tag the executors' messages, which are tuples. The driver's network threads load only Spark's own classes.
+  val MayUsePool = "may use pool"
+  val InFile = "in file"
+  val ReadFailed = "read failed"
+  val Silent = "silent"
 }
 
 /**
  * The driver's part: it holds the application's group, frees shuffles, and tells Spark what is lost.
  * If the driver dies, its executors exit, and the group ends after its keep time.
  */
-private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents {
+private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents with Logging {
   private val env = SparkEnv.get
   private val tracker = env.mapOutputTracker.asInstanceOf[MapOutputTrackerMaster]
   private val group = s"spark-${UUID.randomUUID}"
   private val pool = new Pool(conf, group)
-  @volatile private var dropped, swept = BitSet.empty
 
-  /** The context is complete by the first shuffle. With a shuffle service, files outlive executors. */
+  /**
+   * For each dropped shuffle that is yet to be swept, the id of the first task after the drop.
+   * Spark may run a dropped shuffle again under the same number, so later tasks' outputs are in use.
+   */
+  private val dropped = TrieMap.empty[Int, Long]
+
+  /** The executors that have failed to read from a server which answers the driver. */
+  private val cutOff = TrieMap.empty[String, Unit]
+
+  // The context is complete by the first shuffle.
+  private lazy val sc = SparkContext.getActive.get
+  private lazy val tasks = new KeelringTasks(sc)
+
+  /** With a shuffle service, files outlive executors. */
   private lazy val localFiles =
-    SparkContext.getActive.filterNot(_ => env.blockManager.externalShuffleServiceEnabled).map(new LocalFiles(_, tracker))
+    Option.unless(env.blockManager.externalShuffleServiceEnabled)(new LocalFiles(sc, tracker))
 
   override def supportsReliableStorage() = true
 
   override def initializeApplication(): java.util.Map[String, String] = {
     super.initializeApplication()
     env.rpcEnv.setupEndpoint(Driver.Name, new Endpoint(env.rpcEnv))
-    // Spark has no record of the parcels of tasks that were killed or repeated. A sweep finds those,
-    // and any that a silent server kept from being freed.
-    pool.regularly {
-      val shuffles = dropped
-      if (shuffles != swept && pool.sweep(shuffles.toArray)) swept = shuffles
-    }
+    pool.regularly(if (dropped.nonEmpty) sweep())
     java.util.Map.of(Driver.Name, group)
   }
 
-  override def registerShuffle(shuffle: Int): Unit = localFiles
+  override def registerShuffle(shuffle: Int): Unit = { tasks; localFiles }
 
   override def removeShuffle(shuffle: Int, blocking: Boolean): Unit = {
+    dropped(shuffle) = tasks.nextId
     val parcels = outputsInPool(shuffle)
     // Spark would otherwise look for a shuffle service on the invented hosts.
     tracker.shuffleStatuses.get(shuffle).foreach(_.removeOutputsByFilter(Location.isInPool))
     pool.free(parcels)
-    synchronized(dropped += shuffle)
     localFiles.foreach(_.dropped(shuffle))
     super.removeShuffle(shuffle, blocking)
   }
@@ -78,19 +86,39 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents {
     pool.close()
   }
 
+  /**
+   * Spark has no record of the parcels of tasks that were killed or repeated. A sweep finds those, and
+   * any that a silent server kept from being freed. A task that still runs may seal one more.
+   */
+  private def sweep(): Unit = {
+    val due = dropped.toMap
+    val unfinished = for ((shuffle, task) <- tasks.runningMaps if due.get(shuffle).exists(task < _)) yield shuffle
+    if (pool.sweep(due)) for ((shuffle, next) <- due -- unfinished) dropped.remove(shuffle, next)
+  }
+
   private def outputsInPool(shuffle: Int): Seq[BlockManagerId] = tracker.shuffleStatuses.get(shuffle).toSeq
     .flatMap(_.withMapStatuses(_.filter(_ != null).map(_.location)))
     .filter(Location.isInPool)
 
   private class Endpoint(val rpcEnv: RpcEnv) extends RpcEndpoint {
     override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = {
-      case (shuffle: Int, executor: BlockManagerId) =>
-        if (!dropped(shuffle)) localFiles.foreach(_.written(shuffle, executor))
+      // Any executor may get any reduce task, so one that is cut off keeps all outputs in files.
+      case Driver.MayUsePool => context.reply(cutOff.filterInPlace((id, _) => tasks.isAlive(id)).isEmpty)
+      case (Driver.InFile, shuffle: Int, task: Long, executor: BlockManagerId) =>
+        if (!dropped.get(shuffle).exists(task < _)) localFiles.foreach(_.written(shuffle, executor))
         context.reply(true)
       // A reader names a parcel of each server that failed it. Spark allows a stage only four attempts,
-      // so all those servers are given up at once. A parcel that has been replaced is old news.
-      case (shuffle: Int, parcels: Array[BlockManagerId]) =>
-        outputsInPool(shuffle).intersect(parcels).foreach(at => tracker.removeOutputsOnExecutor(at.executorId))
+      // so all servers that the reader cannot use are given up at once. A replaced parcel is old news.
+      case (Driver.ReadFailed, shuffle: Int, parcels: Array[BlockManagerId], executor: String, silent: Int) =>
+        val missed = Location.executors(silent & pool.answering)
+        if (missed.nonEmpty && cutOff.put(executor, ()).isEmpty) {
+          logWarning(s"Executor $executor cannot reach ${missed.mkString(", ")}. Until it can, all outputs stay in files.")
+        }
+        val lost = outputsInPool(shuffle).intersect(parcels).map(_.executorId)
+        if (lost.nonEmpty) (lost ++ missed).distinct.foreach(tracker.removeOutputsOnExecutor)
+        context.reply(true)
+      case (Driver.Silent, executor: String, silent: Int) =>
+        if ((silent & pool.answering) == 0) cutOff -= executor
         context.reply(true)
     }
   }

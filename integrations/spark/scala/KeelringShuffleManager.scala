@@ -1,11 +1,15 @@
 package org.apache.spark.shuffle.keelring
 
+import scala.concurrent.duration.Duration
+import scala.util.Try
+
 import org.apache.spark.{SparkConf, SparkEnv, TaskContext}
 import org.apache.spark.network.buffer.ManagedBuffer
 import org.apache.spark.scheduler.MapStatus
 import org.apache.spark.shuffle._
 import org.apache.spark.shuffle.sort.SortShuffleManager
-import org.apache.spark.storage.BlockId
+import org.apache.spark.storage.{BlockId, BlockManagerId}
+import org.apache.spark.util.{RpcUtils, ThreadUtils}
 
 /**
  * The value of `spark.shuffle.manager`. Spark's own writers and reader do the work. A finished map
@@ -15,10 +19,29 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
   Pool.checkSettings(conf)
 
   // An executor connects while it starts. The driver needs this connection only if it runs tasks.
-  private var connection = Option.unless(isDriver)(new Pool(conf, Driver.group(conf)))
+  private var connection = Option.unless(isDriver)(connect())
   private def pool: Pool = synchronized {
-    if (connection.isEmpty) connection = Some(new Pool(conf, Driver.group(conf)))
+    if (connection.isEmpty) connection = Some(connect())
     connection.get
+  }
+
+  private def connect(): Pool = {
+    val pool = new Pool(conf, Driver.group(conf))
+    // After a failed read, the driver must hear when this executor can use the pool again.
+    pool.regularly(if (hasFailed) Try(tellSilent((Driver.Silent, SparkEnv.get.executorId, _))))
+    pool
+  }
+
+  private lazy val driver = RpcUtils.makeDriverRef(Driver.Name, conf, SparkEnv.get.rpcEnv)
+  private val telling = new Object
+  @volatile private var hasFailed = false
+
+  /** Tells the driver which servers do not answer. The lock keeps such messages in order. */
+  private def tellSilent(message: Int => Any): Unit = telling.synchronized {
+    val silent = pool.silentSinceFailure
+    hasFailed = true
+    driver.askSync[Boolean](message(silent))
+    hasFailed = silent != 0
   }
 
   /** The blocks of the reader that this thread is starting. Spark takes them for local ones. */
@@ -37,20 +60,23 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
     val writer = super.getWriter[K, V](handle, map, context, metrics)
     if (isPushed(handle)) writer
     else new ShuffleWriter[K, V] {
+      private val mayUsePool = driver.ask[Boolean](Driver.MayUsePool)
       override def write(rows: Iterator[Product2[K, V]]): Unit = writer.write(rows)
       override def getPartitionLengths(): Array[Long] = writer.getPartitionLengths()
       override def stop(success: Boolean): Option[MapStatus] = writer.stop(success).map { status =>
         val (began, lengths, shuffle) = (System.nanoTime, getPartitionLengths(), handle.shuffleId)
+        val task = context.taskAttemptId()
         val place =
           if (lengths.sum == 0) Some(Location.Empty)
-          // A stage that is run for the third time may have readers that cannot reach the pool.
+          else if (!ThreadUtils.awaitResult(mayUsePool, Duration.Inf)) None
+          // A stage that is run for the third time must not depend on a pool that keeps failing.
           else if (context.stageAttemptNumber() >= 2) None
-          else pool.put(shuffle, shuffleBlockResolver.getDataFile(shuffle, map), lengths)
+          else pool.put(shuffle, task, shuffleBlockResolver.getDataFile(shuffle, map), lengths)
         place match {
           case Some(at) =>
             status.updateLocation(at)
             shuffleBlockResolver.removeDataByMap(shuffle, map)
-          case None => Driver.tell((shuffle, status.location))
+          case None => driver.askSync[Boolean]((Driver.InFile, shuffle, task, status.location))
         }
         metrics.incWriteTime(System.nanoTime - began)
         status
@@ -79,8 +105,10 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
     val all = onDisk.iterator ++ outputs.map { case (_, blocks) => (env.blockManager.blockManagerId, blocks) }
     val isBatched = SortShuffleManager.canUseBatchFetch(firstPartition, endPartition, context)
     val reader = new BlockStoreShuffleReader(shuffle, all, context, metrics, shouldBatchFetch = isBatched)
+    def giveUp(parcels: Array[BlockManagerId]) =
+      tellSilent((Driver.ReadFailed, handle.shuffleId, parcels, env.executorId, _))
     () => {
-      starting.set(Option.when(outputs.nonEmpty)(new PoolBlocks(pool, shuffle, outputs, metrics)))
+      starting.set(Option.when(outputs.nonEmpty)(new PoolBlocks(pool, shuffle, outputs, metrics, giveUp)))
       try reader.read() finally starting.remove()
     }
   }

@@ -20,10 +20,12 @@ import org.apache.spark.util.ThreadUtils
 private class Native {
   @native def open(poolFile: String, group: String, keepMs: Long, readMs: Long, writeMs: Long): Long
   @native def join(id: Long): Unit
-  @native def put(id: Long, shuffle: Int, path: String, index: Array[Byte]): Array[Byte]
+  @native def put(id: Long, shuffle: Int, task: Long, path: String, index: Array[Byte]): Array[Byte]
   @native def read(id: Long, parcels: Array[Byte], ranges: Array[Long], errors: Array[String]): Array[Byte]
   @native def free(id: Long, parcels: Array[Byte]): Unit
-  @native def sweep(id: Long, dropped: Array[Int]): Unit
+  @native def sweep(id: Long, dropped: Array[Long]): Unit
+  @native def answering(id: Long): Int
+  @native def silentSinceFailure(id: Long): Int
   @native def closeGroup(id: Long): Unit
   @native def close(id: Long): Unit
 }
@@ -52,6 +54,9 @@ private object Location {
   def apply(server: Int, parcel: Array[Byte]): BlockManagerId =
     BlockManagerId(Prefix + server, Prefix + server, 1, Some(Base64.getEncoder.encodeToString(parcel)))
 
+  /** The invented executors of the servers whose bits are set. */
+  def executors(servers: Int): Seq[String] = (0 until 32).filter(at => (servers >> at & 1) == 1).map(Prefix + _)
+
   def isInPool(at: BlockManagerId): Boolean = at.executorId.startsWith(Prefix)
 
   def parcels(places: Iterable[BlockManagerId]): Array[Byte] =
@@ -77,7 +82,7 @@ private class Pool(conf: SparkConf, group: String) extends Logging {
     group,
     millis("spark.keelring.keepTime", "60s"),
     millis("spark.keelring.readTimeout", "15s"),
-    millis("spark.keelring.writeTimeout", "1s"))
+    millis("spark.keelring.writeTimeout", "15s"))
   private val timer = ThreadUtils.newDaemonSingleThreadScheduledExecutor("keelring-timer")
   private val lastWarned = TrieMap.empty[String, Long]
 
@@ -89,12 +94,13 @@ private class Pool(conf: SparkConf, group: String) extends Logging {
   def regularly(work: => Unit): Unit = timer.scheduleWithFixedDelay(() => work, 2, 2, SECONDS)
 
   /** Stores a map task's file, and then the offset of each partition and of the file's end. */
-  def put(shuffle: Int, file: File, lengths: Array[Long]): Option[BlockManagerId] = {
+  def put(shuffle: Int, task: Long, file: File, lengths: Array[Long]): Option[BlockManagerId] = {
     val index = ByteBuffer.allocate(8 * (lengths.length + 1))
     index.asLongBuffer.put(lengths.scanLeft(0L)(_ + _))
     firstJoin.get()
-    attempt("take a map output, which stays on local disk")(Native.put(id, shuffle, file.getPath, index.array))
-      .map(reply => Location(reply.last, reply.init))
+    attempt("take a map output, which stays on local disk") {
+      Native.put(id, shuffle, task, file.getPath, index.array)
+    }.map(reply => Location(reply.last, reply.init))
   }
 
   /** Reads the extents into one array, end to end, or fails with [[Lost]]. */
@@ -111,8 +117,17 @@ private class Pool(conf: SparkConf, group: String) extends Logging {
     Pool.threads.execute(() => attempt("free a shuffle yet")(Native.free(id, Location.parcels(some))))
   }
 
-  /** Frees every parcel of the shuffles in a sorted list, and says whether that worked. */
-  def sweep(dropped: Array[Int]): Boolean = attempt("free a shuffle yet")(Native.sweep(id, dropped)).nonEmpty
+  /** Frees each shuffle's parcels from the tasks before the given one, and says whether that worked. */
+  def sweep(dropped: Map[Int, Long]): Boolean = {
+    val pairs = dropped.toArray.flatMap { case (shuffle, task) => Array(shuffle.toLong, task) }
+    attempt("free a shuffle yet")(Native.sweep(id, pairs)).nonEmpty
+  }
+
+  /** A bit for each server that answers. */
+  def answering: Int = Native.answering(id)
+
+  /** A bit for each server that does not answer, while one of those has failed a read. Otherwise zero. */
+  def silentSinceFailure: Int = Native.silentSinceFailure(id)
 
   def closeGroup(): Unit = attempt("free all pages before the keep time")(Native.closeGroup(id))
 

@@ -17,12 +17,14 @@ import org.apache.spark.storage.{BlockId, BlockManagerId, ShuffleBlockBatchId, S
  * blocks then count as one run of bytes, which is read in windows, one window ahead of the task.
  *
  * @param outputs for each map output, its blocks in order, each with a rough size and the map's index
+ * @param giveUp tells the driver of a parcel on each server that has failed this task
  */
 private class PoolBlocks(
     pool: Pool,
     shuffle: BaseShuffleHandle[_, _, _],
     outputs: Seq[(BlockManagerId, collection.Seq[(BlockId, Long, Int)])],
-    metrics: ShuffleReadMetricsReporter) {
+    metrics: ShuffleReadMetricsReporter,
+    giveUp: Array[BlockManagerId] => Unit) {
   import PoolBlocks._
 
   private val maps = outputs.map { case (at, blocks) =>
@@ -105,7 +107,7 @@ private class PoolBlocks(
       Await.result(pool.read(others.map(map => Extent(map.at, 0, 1))), Duration.Inf)
       failed
     } catch { case Lost(more) => failed ++ more }
-    Driver.tell((shuffle.shuffleId, lost.map(_._1).toArray))
+    giveUp(lost.map(_._1).toArray)
     val reasons = lost.map { case (at, why) => s"${at.host}: $why" }
     new MetadataFetchFailedException(shuffle.shuffleId, maps.head.first, reasons.mkString("; "))
   }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use jni::errors::ThrowRuntimeExAndDefault;
-use jni::objects::{JByteArray, JIntArray, JLongArray, JObject, JObjectArray, JString};
+use jni::objects::{JByteArray, JLongArray, JObject, JObjectArray, JString};
 use jni::{Env, EnvUnowned};
 use keelring::ParcelRef;
 use session::{Range, Session, Settings};
@@ -32,6 +32,12 @@ fn run<'a, T: Default>(mut env: EnvUnowned<'a>, work: impl FnOnce(&mut Env<'a>) 
 fn references(env: &Env, bytes: &JByteArray) -> Result<Vec<ParcelRef>> {
     let bytes = env.convert_byte_array(bytes)?;
     Ok(bytes.chunks(ParcelRef::LEN).map(ParcelRef::from_bytes).collect::<Result<_, _>>()?)
+}
+
+fn numbers(env: &Env, array: &JLongArray) -> Result<Vec<i64>> {
+    let mut numbers = vec![0; array.len(env)?];
+    array.get_region(env, 0, &mut numbers)?;
+    Ok(numbers)
 }
 
 #[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_open")]
@@ -71,12 +77,13 @@ extern "system" fn put<'a>(
     _: JObject,
     id: i64,
     shuffle: i32,
+    task: i64,
     path: JString,
     index: JByteArray,
 ) -> JByteArray<'a> {
     run(env, |env| {
         let (path, index) = (path.try_to_string(env)?, env.convert_byte_array(index)?);
-        let parcel = session(id)?.put(shuffle, &path, &index)?;
+        let parcel = session(id)?.put(shuffle.into(), task, &path, &index)?;
         Ok(env
             .byte_array_from_slice(&[&parcel.to_bytes()[..], &[parcel.server() as u8]].concat())?)
     })
@@ -94,8 +101,7 @@ extern "system" fn read<'a>(
     errors: JObjectArray<JString>,
 ) -> JByteArray<'a> {
     run(env, |env| {
-        let mut numbers = vec![0; ranges.len(env)?];
-        ranges.get_region(env, 0, &mut numbers)?;
+        let numbers = numbers(env, &ranges)?;
         let ranges = references(env, &parcels)?.into_iter().zip(numbers.chunks(2));
         let ranges =
             ranges.map(|(parcel, at)| Range { parcel, offset: at[0], len: at[1] as usize });
@@ -117,13 +123,22 @@ extern "system" fn free(env: EnvUnowned, _: JObject, id: i64, parcels: JByteArra
     run(env, |env| session(id)?.free(&references(env, &parcels)?))
 }
 
+/// `dropped` has pairs of a shuffle and a task.
 #[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_sweep")]
-extern "system" fn sweep(env: EnvUnowned, _: JObject, id: i64, dropped: JIntArray) {
+extern "system" fn sweep(env: EnvUnowned, _: JObject, id: i64, dropped: JLongArray) {
     run(env, |env| {
-        let mut shuffles = vec![0; dropped.len(env)?];
-        dropped.get_region(env, 0, &mut shuffles)?;
-        session(id)?.sweep(&shuffles)
+        session(id)?.sweep(&numbers(env, &dropped)?.chunks(2).map(|at| (at[0], at[1])).collect())
     })
+}
+
+#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_answering")]
+extern "system" fn answering(env: EnvUnowned, _: JObject, id: i64) -> i32 {
+    run(env, |_| Ok(session(id)?.answering().cast_signed()))
+}
+
+#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_silentSinceFailure")]
+extern "system" fn silent_since_failure(env: EnvUnowned, _: JObject, id: i64) -> i32 {
+    run(env, |_| Ok(session(id)?.silent_since_failure().cast_signed()))
 }
 
 #[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_closeGroup")]

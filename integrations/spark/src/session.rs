@@ -3,13 +3,13 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use keelring::{
-    Client, Error, Group, Options, PAGE_SIZE, Parcel, ParcelError, ParcelRead, ParcelRef,
+    Busy, Client, Error, Group, Options, PAGE_SIZE, Parcel, ParcelError, ParcelRead, ParcelRef,
     ParcelWriter, Pool, StoreOptions,
 };
 use quick_cache::{Weighter, sync::Cache};
@@ -50,6 +50,10 @@ pub struct Session {
     must_join: AtomicBool,
     /// The length of the output that met a full or slow pool, or zero once a probe has succeeded.
     refused_len: AtomicUsize,
+    /// When each server was last seen to answer.
+    answered_at: Mutex<HashMap<usize, Instant>>,
+    /// A bit for each server that has failed a read, for another reason than that the parcel is gone.
+    failed: AtomicU32,
     open: Cache<ParcelRef, Parcel, ListOfPages>,
 }
 
@@ -70,6 +74,8 @@ impl Session {
             groups: Mutex::default(),
             must_join: AtomicBool::new(true),
             refused_len: AtomicUsize::new(0),
+            answered_at: Mutex::default(),
+            failed: AtomicU32::new(0),
             open: Cache::with_weighter(1024, OPEN_BYTES_MAX, ListOfPages),
         }
     }
@@ -89,34 +95,38 @@ impl Session {
             self.must_join.store(false, Relaxed);
         }
         let len = self.refused_len.load(Relaxed).min(PIECE_LEN);
-        if len > 0 && self.writer(&self.group()?).append(&vec![0; len.max(PROBE_LEN_MIN)]).is_ok() {
+        if self.is_present()
+            && len > 0
+            && self.writer(&self.group()?).append(&vec![0; len.max(PROBE_LEN_MIN)]).is_ok()
+        {
             self.refused_len.store(0, Relaxed);
         }
         Ok(())
     }
 
-    /// Seals a file, followed by its index, into a parcel on one server. The key is the shuffle.
+    /// Seals a file, followed by its index, into a parcel on one server. The key has the shuffle
+    /// and the task.
     ///
     /// A crash before the seal leaves pages that the lease brings back. A crash after it leaves a
     /// parcel that Spark never hears of, and [`sweep`](Self::sweep) finds that parcel by its key.
-    pub fn put(&self, shuffle: i32, path: &str, index: &[u8]) -> Result<ParcelRef> {
-        let servers = self.client()?.stats().servers;
-        ensure!(servers.iter().any(|server| server.reachable), "no server of the pool answers");
-        ensure!(self.refused_len.load(Relaxed) == 0, "the pool is full, or too slow");
+    pub fn put(&self, shuffle: i64, task: i64, path: &str, index: &[u8]) -> Result<ParcelRef> {
+        self.client()?;
         let group = self.group()?;
+        ensure!(self.is_present(), "no server of the pool answers");
+        ensure!(self.refused_len.load(Relaxed) == 0, "the pool is full, or too slow");
         // SAFETY: the file is the finished output of the calling task, and nobody changes it.
         let data = unsafe { memmap2::Mmap::map(&File::open(path)?)? };
         let store = || {
             let mut writer = self.writer(&group);
             data.chunks(PIECE_LEN).chain([index]).try_for_each(|piece| writer.append(piece))?;
-            writer.seal(&shuffle.to_be_bytes())
+            writer.seal([shuffle, task].map(i64::to_be_bytes).as_flattened())
         };
         // One call is told of each lease that was lost, however long ago, and can then begin again.
-        let mut outcome = store();
-        for _ in &servers {
-            if let Err(Error::LeaseLost { .. }) = outcome {
-                outcome = store();
-            }
+        // If the parcel's server has stayed silent, one of the others gets the parcel.
+        let mut outcome = past_losses(store);
+        let has_other = self.answered_within(Duration::ZERO) != 0;
+        if has_other && matches!(outcome, Err(Error::Busy(Busy::Unreachable(_)))) {
+            outcome = past_losses(store);
         }
         if outcome.as_ref().is_err_and(|error| error.is_full() || matches!(error, Error::Busy(_))) {
             self.refused_len.store(data.len(), Relaxed);
@@ -127,13 +137,17 @@ impl Session {
     /// Reads the ranges into one buffer, end to end. That takes one round trip if the parcels are open.
     pub fn read(&self, ranges: &[Range]) -> Result<Vec<u8>, Failures> {
         let mut failures = Failures::new();
-        let mut fail = |at: usize, why: String| {
-            failures.insert(ranges[at].parcel.server(), (at, why));
+        let fail = |failures: &mut Failures, at: usize, why: &anyhow::Error| {
+            let server = ranges[at].parcel.server();
+            if !matches!(why.downcast_ref(), Some(Error::Parcel(_))) {
+                self.failed.fetch_or(1 << server, Relaxed);
+            }
+            failures.insert(server, (at, format!("{why:#}")));
         };
         let client = match self.client() {
             Ok(client) => client,
             Err(why) => {
-                (0..ranges.len()).for_each(|at| fail(at, why.to_string()));
+                (0..ranges.len()).for_each(|at| fail(&mut failures, at, &why));
                 return Err(failures);
             }
         };
@@ -147,7 +161,7 @@ impl Session {
                 Ok(parcel) => {
                     self.open.insert(ranges[at].parcel, parcels[at].insert(parcel).clone())
                 }
-                Err(error) => fail(at, format!("{error:#}")),
+                Err(error) => fail(&mut failures, at, &error.into()),
             }
         }
 
@@ -170,7 +184,7 @@ impl Session {
         });
         for (at, outcome) in places.into_iter().zip(outcomes) {
             if let Err(error) = outcome {
-                failures.insert(ranges[at].parcel.server(), (at, format!("{error:#}")));
+                fail(&mut failures, at, &error.into());
             }
         }
         if failures.is_empty() { Ok(bytes) } else { Err(failures) }
@@ -181,11 +195,13 @@ impl Session {
         Ok(past_losses(|| client.free_parcels(parcels))?)
     }
 
-    /// Frees every parcel whose shuffle is in the sorted list `dropped`.
-    pub fn sweep(&self, dropped: &[i32]) -> Result<()> {
+    /// Frees the parcels of each dropped shuffle, from the tasks before the one that is given.
+    pub fn sweep(&self, dropped: &HashMap<i64, i64>) -> Result<()> {
         let group = self.group()?;
         let is_dropped = |key: &[u8]| {
-            key.try_into().is_ok_and(|key| dropped.binary_search(&i32::from_be_bytes(key)).is_ok())
+            let [shuffle, task] = *key.as_chunks().0 else { return false };
+            let next = dropped.get(&i64::from_be_bytes(shuffle));
+            next.is_some_and(|&next| i64::from_be_bytes(task) < next)
         };
         let mut parcels = self.noting_the_end(past_losses(|| group.list_surviving()))?;
         parcels.retain(|parcel| is_dropped(&parcel.key));
@@ -198,6 +214,31 @@ impl Session {
         Ok(groups.iter().map(|group| past_losses(|| group.close())).fold(Ok(()), Result::and)?)
     }
 
+    /// A bit for each server that has answered so lately that no read can have waited for it in vain.
+    pub fn answering(&self) -> u32 {
+        self.answered_within(self.settings.read_timeout / 2)
+    }
+
+    /// A bit for each server that does not answer, while one of those has failed a read. Otherwise zero.
+    pub fn silent_since_failure(&self) -> u32 {
+        let silent = !self.answered_within(Duration::ZERO);
+        if self.failed.fetch_and(silent, Relaxed) & silent == 0 { 0 } else { silent }
+    }
+
+    /// Whether a server has answered within the write timeout. A shorter silence is waited out.
+    fn is_present(&self) -> bool {
+        self.answered_within(self.settings.write_timeout) != 0
+    }
+
+    /// A bit for each server that answers now, or did at a look within this time. Each `join` looks.
+    fn answered_within(&self, time: Duration) -> u32 {
+        let servers = self.client.get().map(|client| client.stats().servers).unwrap_or_default();
+        let (mut answered_at, now) = (self.answered_at.lock().unwrap(), Instant::now());
+        answered_at
+            .extend((0..servers.len()).filter(|&at| servers[at].reachable).map(|at| (at, now)));
+        answered_at.iter().filter(|(_, at)| now - **at <= time).map(|(server, _)| 1 << server).sum()
+    }
+
     fn client(&self) -> Result<&Client> {
         self.client.get().context("this process is not connected to the pool; its log says why")
     }
@@ -206,8 +247,7 @@ impl Session {
         self.groups.lock().unwrap().last().cloned().context("this process has joined no group yet")
     }
 
-    /// The output is safe in its file, so nothing is worth a long wait. A pool that is nearly full can
-    /// take seconds to say so, when many tasks compete for its last pages.
+    /// The output is safe in its file, so room is not worth a wait.
     fn writer(&self, group: &Group) -> ParcelWriter {
         let options = StoreOptions::default().with_full_wait(Duration::ZERO).with_one_server(true);
         group.writer_with(options.with_deadline(self.settings.write_timeout))

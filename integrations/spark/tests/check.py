@@ -35,6 +35,9 @@ BRIEF = {
     f"spark.{jvm}.extraJavaOptions": "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:+UseSerialGC"
     for jvm in ("driver", "executor")
 }
+FOUR_TABLES = """select /*+ merge(a, b, c, d) */ count(*)
+    from range(0, 5000, 1, 2) a, range(0, 5000, 1, 2) b, range(0, 5000, 1, 2) c, range(0, 5000, 1, 2) d
+    where a.id = b.id and a.id = c.id and a.id + 1 = d.id"""
 KEEP_SHUFFLES = {"spark.cleaner.referenceTracking": "false"}
 
 
@@ -42,8 +45,6 @@ def on(pool, settings, cores=1):
     ours = keelring_settings(BUILT / "keelring-spark.jar", pool.file)
     # Unless a scenario says otherwise, the group outlasts it. So only freeing brings pages back.
     ours["spark.keelring.keepTime"] = "1h"
-    # The checks must know which outputs are in the pool, however busy the machine is.
-    ours["spark.keelring.writeTimeout"] = "15s"
     return application(f"local-cluster[2,{cores},1024]", ours | BRIEF | settings)
 
 
@@ -200,8 +201,13 @@ def executors():
             eventually(lambda: set(app.executors()) - set(old), "a new executor runs")
             ends = shuffle.run_with(lambda: time.sleep(1), "reduce")
             assert "FetchFailed" in map(failure, ends)
+            assert finished_maps(ends) == EVERY_MAP, finished_maps(ends)
+            # A stage that joins shuffles on several servers must not spend an attempt on each.
+            assert app.spark.sql(FOUR_TABLES).first()[0] == 4999
+            assert not any(map(failure, app.task_ends()))
             hidden.rename(pool.file)
-            say("an executor that cannot reach the pool does not fail the job")
+            eventually(lambda: is_used(app), "the pool is used again")
+            say("an executor that cannot reach the pool costs one repeat, and later jobs nothing")
 
             assert pool.sealed_bytes() > 0
             app.sc._gateway.proc.kill()
@@ -245,6 +251,7 @@ def servers():
             for stage in "reduce", "map":
                 ends = Shuffle(app).run_with(restart_nodes, stage)
                 assert finished_maps(ends) == EVERY_MAP and not any(map(failure, ends))
+                assert None not in app.servers(), f"outputs stayed in files: {app.servers()}"
                 restarts.pop().join()
             say(
                 "every memory node restarted under reads, and under writes: no task failed or repeated"
@@ -318,7 +325,19 @@ def room():
             del shuffle
             drop_shuffles(app, pool)
             eventually(lambda: is_used(app), "the pool is used again")
-    say("a driver that runs its own tasks uses a full pool again once it has room")
+            say("a driver that runs its own tasks uses a full pool again once it has room")
+
+            # Spark keeps a shuffle's number when it runs a dropped shuffle again.
+            drop, again = app.scala.shuffleDriverComponents().removeShuffle, Shuffle(app, 1)
+            again.run()
+            drop(app.shuffles()[-1], True)
+            assert finished_maps(again.run()) == EVERY_MAP
+            assert is_used(app)
+            drop(app.shuffles()[-1], True)
+            time.sleep(5)  # The driver sweeps every two seconds.
+            ends = again.run()
+            assert finished_maps(ends) == [] and not any(map(failure, ends)), finished_maps(ends)
+            say("a shuffle that was dropped and run again keeps its new outputs")
 
 
 def settings():
@@ -348,6 +367,8 @@ def run_apart(name):
         with subprocess.Popen(command, stdout=out, stderr=log, process_group=0, env=env) as process:
             try:
                 process.wait(900)
+            except subprocess.TimeoutExpired:
+                print("the scenario has not ended in time", file=log, flush=True)
             finally:
                 with contextlib.suppress(ProcessLookupError):
                     os.killpg(process.pid, signal.SIGKILL)
