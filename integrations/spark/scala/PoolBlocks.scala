@@ -14,7 +14,7 @@ import org.apache.spark.storage.{BlockId, BlockManagerId, ShuffleBlockBatchId, S
 
 /**
  * The blocks that one reduce task reads from the pool. One call reads the offsets of all blocks. The
- * blocks then count as one run of bytes, which is read in windows, one window ahead of the task.
+ * blocks then count as one run of bytes, which is read in windows, a few ahead of the task.
  *
  * @param outputs for each map output, its blocks in order, each with a rough size and the map's index
  * @param giveUp tells the driver of a parcel on each server that has failed this task
@@ -58,7 +58,7 @@ private class PoolBlocks(
   }
 
   private var reads = Map.empty[Int, Future[Array[Byte]]]
-  fetch(0 to 0)
+  fetch(0)
 
   /** The block, if it is in the pool. Its bytes are read only as its stream needs them. */
   def buffer(block: BlockId): Option[ManagedBuffer] = {
@@ -75,7 +75,7 @@ private class PoolBlocks(
   private def stream(from: Long, until: Long): InputStream = {
     def windowAt(position: Long) = starts.search(position + 1).insertionPoint - 1
     val pieces = (windowAt(from) to windowAt(until - 1)).iterator.map { window =>
-      fetch(window to window + 1)
+      fetch(window)
       val (bytes, start) = (await(reads(window)), starts(window))
       if (window == windows.size - 1 && until == start + bytes.length) reads = Map.empty
       val skipped = (from - start).max(0)
@@ -84,9 +84,11 @@ private class PoolBlocks(
     new SequenceInputStream(pieces.asJavaEnumeration)
   }
 
-  /** Keeps or begins the reads of these windows, and forgets the others. */
-  private def fetch(wanted: Range): Unit =
-    reads = wanted.filter(_ < windows.size).map(at => at -> reads.getOrElse(at, pool.read(windows(at).toVector))).toMap
+  /** Keeps or begins the reads of this window and those ahead, and forgets the others. */
+  private def fetch(window: Int): Unit = {
+    val wanted = (window to window + WindowsAhead).filter(_ < windows.size)
+    reads = wanted.map(at => at -> reads.getOrElse(at, pool.read(windows(at).toVector))).toMap
+  }
 
   private def await(read: Future[Array[Byte]]): Array[Byte] = {
     val began = System.nanoTime
@@ -115,6 +117,7 @@ private class PoolBlocks(
 
 private object PoolBlocks {
   private val WindowBytes = 4L << 20
+  private val WindowsAhead = 3
   private val WindowExtents = 4096
 
   /** The partitions from `first` until `end` of one map task's output. */

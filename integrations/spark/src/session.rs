@@ -14,8 +14,9 @@ use keelring::{
 };
 use quick_cache::{Weighter, sync::Cache};
 
-/// A large file is stored in pieces of this size, and each piece has the whole write timeout.
-const PIECE_LEN: usize = 16 << 20;
+/// A large file is stored in pieces of this size, and each piece has the whole write timeout. A piece
+/// is written only once it has all its pages, so a full pool refuses most outputs before any is sent.
+const PIECE_LEN: usize = 64 << 20;
 
 /// A writer keeps less than this in local memory, and would not ask the pool for room.
 const PROBE_LEN_MIN: usize = 1 << 20;
@@ -115,7 +116,7 @@ impl Session {
         ensure!(self.is_present(), "no server of the pool answers");
         ensure!(self.refused_len.load(Relaxed) == 0, "the pool is full, or too slow");
         // SAFETY: the file is the finished output of the calling task, and nobody changes it.
-        let data = unsafe { memmap2::Mmap::map(&File::open(path)?)? };
+        let data = unsafe { memmap2::MmapOptions::new().populate().map(&File::open(path)?)? };
         let store = || {
             let mut writer = self.writer(&group);
             data.chunks(PIECE_LEN).chain([index]).try_for_each(|piece| writer.append(piece))?;

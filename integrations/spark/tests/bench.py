@@ -42,6 +42,26 @@ def shuffle(spark, rows, maps, reducers):
     )
 
 
+def stages(ends):
+    """How long the map and reduce stages took, and how long their tasks wrote and waited for blocks."""
+    first = min(end["Stage ID"] for end in ends)
+    maps, reduces = ([end for end in ends if end["Stage ID"] == at] for at in (first, first + 1))
+
+    def span(tasks):
+        infos = [task["Task Info"] for task in tasks]
+        return (max(at["Finish Time"] for at in infos) - min(at["Launch Time"] for at in infos)) / 1e3
+
+    def mean(tasks, kind, key):
+        return statistics.mean(task["Task Metrics"][f"Shuffle {kind} Metrics"][key] for task in tasks)
+
+    writing = mean(maps, "Write", "Shuffle Write Time") / 1e6
+    waiting = mean(reduces, "Read", "Fetch Wait Time")
+    return (
+        f"maps {span(maps):.2f} s (each writes {writing:.0f} ms), "
+        f"reduces {span(reduces):.2f} s (each waits {waiting:.0f} ms)"
+    )
+
+
 def run(app, args, pool_bytes, set_latency):
     """Yields each case's name, seconds, answer, and what Spark did."""
     spark, rows = app.spark, int(0.6 * pool_bytes / ROW_BYTES)
@@ -63,6 +83,8 @@ def run(app, args, pool_bytes, set_latency):
         if name != "tpch":
             places = app.servers(min(set(app.shuffles()) - set(known)))
             note += f", {100 - 100 * places.count(None) // len(places)}% in the pool"
+        if name not in ("tpch", "killed"):
+            note += f"; {stages(ends)}"
         return name, seconds, answer, note
 
     def plain():
@@ -92,7 +114,7 @@ def run(app, args, pool_bytes, set_latency):
     drop_shuffles(pause=3)
     set_latency(1000)
     yield timed("small", small)
-    set_latency(3)
+    set_latency(args.latency_us)
     if args.tpch:
         spark.conf.set("spark.sql.adaptive.enabled", "true")
         tpch.open_tables(spark, args.tables)
@@ -114,6 +136,7 @@ def main():
     parser.add_argument(
         "--pool-mib", type=int, default=3072, help="a local pool's size (default 3072)"
     )
+    parser.add_argument("--latency-us", type=int, default=3, help="of a local pool (default 3)")
     parser.add_argument("--tpch", type=float, metavar="SCALE", help="only with local executors")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each shuffle (default 3)")
     parser.add_argument(
@@ -139,6 +162,7 @@ def main():
                 pool.start_node(server, "--latency-us", us)
             time.sleep(2 if pool else 0)
 
+        set_latency(args.latency_us)
         file = Path(args.pool or pool.file).absolute()
         audit = subprocess.run(
             ["keelring", "audit", "--json", "--pool", file], stdout=subprocess.PIPE
