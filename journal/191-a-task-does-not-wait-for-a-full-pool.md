@@ -1,6 +1,6 @@
 # A Spark task does not wait to hear that the pool is full
 
-**Status:** adopted. The library's slow refusal is still open.
+**Status:** the probe stands. [149](149-a-dry-ring-is-a-full-server.md) cured the slow refusal, and [240](240-an-attack-on-the-engines.md) replaced the deadline of 1 s.
 
 ## The problem
 

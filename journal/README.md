@@ -96,8 +96,10 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 148 | [DataFusion and Dask carry on without the pool](148-engines-without-the-pool.md) | stands |
 | 149 | [A store takes a dry ring for a full server, and waits for no proof](149-a-dry-ring-is-a-full-server.md) | stands |
 | 190 | [Spark keeps its own writers and reader, and the driver decides what is lost](190-spark-keeps-its-writers.md) | stands |
-| 191 | [A Spark task does not wait to hear that the pool is full](191-a-task-does-not-wait-for-a-full-pool.md) | stands |
+| 191 | [A Spark task does not wait to hear that the pool is full](191-a-task-does-not-wait-for-a-full-pool.md) | its deadline is replaced by 240 |
 | 192 | [Spark beside its own shuffle](192-spark-beside-its-own-shuffle.md) | several targets are missed |
+| 240 | [An attack on the adapters for Spark, Dask and DataFusion](240-an-attack-on-the-engines.md) | four defects are fixed |
+| 241 | [A Spark task waits for its upload, and that is most of the gap](241-a-task-waits-for-its-upload.md) | the target is missed |
 | 203 | [An independent attack on transfers, the store, leases and RDMA](203-second-look-at-transfers.md) | stands |
 | 206 | [What the simulator found once the new refill policy had shifted its schedules](206-what-the-new-schedules-found.md) | stands |
 | 130 | [One word for the free channels, and no destructor on an I/O thread](130-one-word-for-the-free-channels.md) | stands |

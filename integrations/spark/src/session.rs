@@ -21,6 +21,9 @@ const PIECE_LEN: usize = 64 << 20;
 /// A writer keeps less than this in local memory, and would not ask the pool for room.
 const PROBE_LEN_MIN: usize = 1 << 20;
 
+/// One output that is too large must not keep the smaller ones out of the pool.
+const PROBE_LEN_MAX: usize = 16 << 20;
+
 /// Open parcels may take about this much memory, which is enough for 64 GiB of map output.
 const OPEN_BYTES_MAX: u64 = 128 << 20;
 
@@ -95,7 +98,7 @@ impl Session {
             self.groups.lock().unwrap().push(group);
             self.must_join.store(false, Relaxed);
         }
-        let len = self.refused_len.load(Relaxed).min(PIECE_LEN);
+        let len = self.refused_len.load(Relaxed).min(PROBE_LEN_MAX);
         if self.is_present()
             && len > 0
             && self.writer(&self.group()?).append(&vec![0; len.max(PROBE_LEN_MIN)]).is_ok()

@@ -49,10 +49,14 @@ def stages(ends):
 
     def span(tasks):
         infos = [task["Task Info"] for task in tasks]
-        return (max(at["Finish Time"] for at in infos) - min(at["Launch Time"] for at in infos)) / 1e3
+        return (
+            max(at["Finish Time"] for at in infos) - min(at["Launch Time"] for at in infos)
+        ) / 1e3
 
     def mean(tasks, kind, key):
-        return statistics.mean(task["Task Metrics"][f"Shuffle {kind} Metrics"][key] for task in tasks)
+        return statistics.mean(
+            task["Task Metrics"][f"Shuffle {kind} Metrics"][key] for task in tasks
+        )
 
     writing = mean(maps, "Write", "Shuffle Write Time") / 1e6
     waiting = mean(reduces, "Read", "Fetch Wait Time")

@@ -58,10 +58,28 @@ def check_all_went_through(pool, app):
     return f"all {written:,} bytes of map output were in the pool"
 
 
+def joins_of_some_maps(spark):
+    """Adaptive execution can give a task the blocks of only some map tasks, in two ways."""
+    for key, value in {
+        "skewJoin.skewedPartitionThresholdInBytes": "10k",
+        "advisoryPartitionSizeInBytes": "50k",
+        "forceOptimizeSkewedJoin": "true",
+    }.items():
+        spark.conf.set(f"spark.sql.adaptive.{key}", value)
+    skewed = spark.range(0, 60_000, 1, 6).selectExpr("if(id % 9 > 0, 7, id) as key", "id as row")
+    for read, broadcast in ("skewed", "-1"), ("AQEShuffleRead local", "10m"):
+        spark.conf.set("spark.sql.adaptive.autoBroadcastJoinThreshold", broadcast)
+        joined = skewed.join(spark.range(30_000).toDF("key"), "key")
+        digest = joined.selectExpr("count(*)", "bit_xor(xxhash64(*))")
+        yield digest.collect()
+        assert read in digest._jdf.queryExecution().executedPlan().toString(), read
+
+
 def queries():
     def answers(app):
         tpch.open_tables(app.spark, tables)
-        return [app.spark.sql(query).collect() for query in tpch.queries(BUILT)]
+        rows = [app.spark.sql(query).collect() for query in tpch.queries(BUILT)]
+        return rows + list(joins_of_some_maps(app.spark))
 
     # Every join shuffles. Adaptive execution is on, so tasks read ranges of partitions.
     sql = {"spark.sql.autoBroadcastJoinThreshold": -1, "spark.sql.shuffle.partitions": 8}
@@ -73,9 +91,10 @@ def queries():
         pool.check_all_back()
         with application("local[2]", BRIEF | sql) as app:
             expected = answers(app)
+    assert len(ours) == 22 + 2
     for number, (rows, right) in enumerate(zip(ours, expected, strict=True), 1):
         assert rows == right and rows, f"query {number} gave {rows}, and not {right}"
-    say(f"{len(ours)} TPC-H queries give the rows of Spark's own shuffle; {used}")
+    say(f"TPC-H, a skewed join and a local read give the rows of Spark's own shuffle; {used}")
 
 
 def examples():

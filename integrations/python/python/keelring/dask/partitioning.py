@@ -30,7 +30,7 @@ def levels(frame: Any) -> list[Hashable]:
 
 
 def shared_levels(left: Any, right: Any) -> tuple[list[Hashable], list[Hashable]]:
-    """The keys of a join of two indexes. pandas pairs several levels by name, if the names differ."""
+    """The keys of a join of two indexes. pandas pairs their levels by name, if it has a choice."""
     ours, theirs = list(left.index.names), list(right.index.names)
     if ours == theirs or len(ours) == len(theirs) == 1:
         return levels(left), levels(right)
