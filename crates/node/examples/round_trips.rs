@@ -8,9 +8,9 @@
 use std::error::Error;
 use std::time::{Duration, Instant};
 
+use keelring_conformance::{KEY, run, work_list_of};
 use keelring_node::{Config, Node};
 use keelring_verbs::Fabric;
-use keelring_verbs::conformance::{KEY, run, work_list_of};
 use keelring_verbs::tcp::TcpFabric;
 use rustix::time::{ClockId, clock_gettime};
 

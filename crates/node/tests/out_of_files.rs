@@ -4,9 +4,9 @@ use std::fs::File;
 use std::net::TcpStream;
 use std::time::Duration;
 
+use keelring_conformance::{KEY, REGION_LEN, load, run};
 use keelring_node::{Config, Node};
 use keelring_verbs::Fabric;
-use keelring_verbs::conformance::{KEY, REGION_LEN, load, run};
 use keelring_verbs::tcp::TcpFabric;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 

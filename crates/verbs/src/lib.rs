@@ -27,8 +27,6 @@
 //! [fenced]: WorkList::fence
 
 pub mod channel;
-#[cfg(feature = "conformance")]
-pub mod conformance;
 #[cfg(feature = "tcp")]
 pub mod handshake;
 #[cfg(feature = "ibverbs")]
@@ -40,8 +38,6 @@ mod session;
 mod silence;
 #[cfg(feature = "tcp")]
 pub mod tcp;
-#[cfg(feature = "testing")]
-pub mod testing;
 mod work_list;
 
 #[cfg(feature = "tcp")]

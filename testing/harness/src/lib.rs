@@ -2,11 +2,12 @@
 //!
 //! A [`Launcher`] starts, kills and restarts memory nodes. The lab runs each node as a [`Process`],
 //! and the library's tests run them inside their own process, in a [`fixture::Fixture`]. A [`Relay`]
-//! delays, holds, refuses or resets the connections to a node.
+//! delays, holds, refuses or resets the connections to a node, and [`intercept`] injects faults between two verbs.
 //!
 //! The outsider's check uses none of this, so that a mistake here cannot blind both checks.
 
 pub mod fixture;
+pub mod intercept;
 mod launcher;
 mod process;
 mod relay;

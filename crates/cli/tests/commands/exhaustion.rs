@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use keelring::Pool;
+use keelring_conformance::run;
 use keelring_harness::Process;
-use keelring_verbs::conformance::run;
 use keelring_verbs::handshake::{self, Hello, Purpose, SessionId};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

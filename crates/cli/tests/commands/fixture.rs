@@ -9,11 +9,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use keelring::{Client, Options, Page, Policy, Pool};
+use keelring_conformance::{run, work_list_of};
 use keelring_harness::Process;
 use keelring_lab::Cluster;
 use keelring_lab::workload::PoolSpec;
 use keelring_verbs::WorkList;
-use keelring_verbs::conformance::{run, work_list_of};
 use serde_json::Value;
 
 pub use crate::KEELRING;

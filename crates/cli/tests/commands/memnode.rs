@@ -7,11 +7,11 @@ use std::process::Command;
 use std::time::Duration;
 
 use keelring::Pool;
+use keelring_conformance::channels::{open, put};
+use keelring_conformance::{load, run, store};
 use keelring_verbs::channel::Class::Small;
 use keelring_verbs::channel::Direction::Write;
 use keelring_verbs::channel::Extent;
-use keelring_verbs::conformance::channels::{open, put};
-use keelring_verbs::conformance::{load, run, store};
 use keelring_verbs::{ConnectError, KEEP_ALIVE};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tempfile::TempDir;

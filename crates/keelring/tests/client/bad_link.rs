@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use keelring::Options;
-use keelring_verbs::testing::{Interceptor, intercepted};
+use keelring_harness::intercept::{Interceptor, intercepted};
 use keelring_verbs::{ConnectError, InDoubt, Pending, Replies, Session, WorkList};
 use tokio::time::sleep;
 

@@ -7,8 +7,10 @@ use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use keelring::{Busy, Client, Error, Intercept, PAGE_SIZE, Page, ReadRange, Result, WriteRange};
+use keelring_harness::intercept::{
+    ChannelInterceptor, Interceptor, intercepted, intercepted_channels,
+};
 use keelring_verbs::channel::{Channel, ChannelError, ChannelOpener, Direction, Extent, Progress};
-use keelring_verbs::testing::{ChannelInterceptor, Interceptor, intercepted, intercepted_channels};
 use keelring_verbs::{InDoubt, Pending, Replies, Session, WorkList};
 
 use crate::small;

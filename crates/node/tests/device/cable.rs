@@ -4,7 +4,7 @@
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use keelring_verbs::conformance::{Fixture, KEY, connect, load, run, store, work_list_of};
+use keelring_conformance::{Fixture, KEY, connect, load, run, store, work_list_of};
 use keelring_verbs::{ConnectError, SILENCE_MAX, Session, WorkList};
 
 use super::RdmaFixture;

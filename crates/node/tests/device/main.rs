@@ -12,10 +12,10 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::ptr::NonNull;
 
 use futures_util::future::join_all;
+use keelring_conformance::channels::{open, transfer};
+use keelring_conformance::{Fixture, KEY, REGION_LEN, connect, load, run, work_list_of};
 use keelring_node::{Config, Node};
 use keelring_verbs::channel::{Class, Direction};
-use keelring_verbs::conformance::channels::{open, transfer};
-use keelring_verbs::conformance::{Fixture, KEY, REGION_LEN, connect, load, run, work_list_of};
 use keelring_verbs::ibverbs::RdmaFabric;
 use keelring_verbs::memory::DeclaredRange;
 use keelring_verbs::tcp::TcpFabric;
@@ -66,7 +66,7 @@ fn device_with(change: fn(&mut RdmaDevice)) -> RdmaDevice {
 }
 
 mod conformance {
-    keelring_verbs::conformance_tests!(super::RdmaFixture);
+    keelring_conformance::conformance_tests!(super::RdmaFixture);
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use std::io::{BufRead, BufReader, Read};
 use std::process::{Child, Command, Stdio};
 
+use keelring_conformance::{Fixture, KEY};
 use keelring_verbs::RdmaDevice;
-use keelring_verbs::conformance::{Fixture, KEY};
 use keelring_verbs::ibverbs::RdmaFabric;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use std::{iter, thread};
 
 use futures_util::future::join_all;
+use keelring_conformance::channels::{open, put, transfer};
+use keelring_conformance::{load, run, store};
 use keelring_verbs::channel::{Class, Direction};
-use keelring_verbs::conformance::channels::{open, put, transfer};
-use keelring_verbs::conformance::{load, run, store};
 use keelring_verbs::memory::DeclaredRange;
 use keelring_verbs::{Fabric, Session};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};

@@ -6,9 +6,9 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join, join_all};
+use keelring_conformance::channels::{open, put, transfer};
+use keelring_conformance::{Fixture, KEY, connect, load, run, store};
 use keelring_verbs::channel::{Channel, ChannelError, Class, Direction, Extent, LIST_BYTES_MAX};
-use keelring_verbs::conformance::channels::{open, put, transfer};
-use keelring_verbs::conformance::{Fixture, KEY, connect, load, run, store};
 use keelring_verbs::ibverbs::RdmaFabric;
 use keelring_verbs::memory::DeclaredRange;
 use keelring_verbs::{ConnectError, Fabric, KEEP_ALIVE, RdmaDevice, Session, VOUCHED, WorkList};

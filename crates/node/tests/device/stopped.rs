@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
+use keelring_conformance::channels::{open, put};
+use keelring_conformance::{load, run, store};
 use keelring_verbs::channel::Class;
-use keelring_verbs::conformance::channels::{open, put};
-use keelring_verbs::conformance::{load, run, store};
 use keelring_verbs::{ConnectError, Fabric, KEEP_ALIVE};
 use tokio::time::sleep;
 

@@ -5,8 +5,8 @@ mod queueing;
 mod restarts;
 mod strangers;
 
+use keelring_conformance::{Fixture, KEY, REGION_LEN};
 use keelring_node::{Config, Node};
-use keelring_verbs::conformance::{Fixture, KEY, REGION_LEN};
 use keelring_verbs::tcp::TcpFabric;
 use keelring_verbs::{Fabric, Key};
 use tempfile::TempDir;
@@ -50,5 +50,5 @@ impl Fixture for TcpFixture {
 }
 
 mod conformance {
-    keelring_verbs::conformance_tests!(super::TcpFixture);
+    keelring_conformance::conformance_tests!(super::TcpFixture);
 }

@@ -4,10 +4,10 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::{join_all, try_join_all};
+use keelring_conformance::channels::{open, put, transfer};
+use keelring_conformance::{connect, load, run, store, work_list_of};
 use keelring_verbs::channel::Class::Small;
 use keelring_verbs::channel::Direction::Read;
-use keelring_verbs::conformance::channels::{open, put, transfer};
-use keelring_verbs::conformance::{connect, load, run, store, work_list_of};
 use keelring_verbs::{SILENCE_MAX, WorkList};
 
 use crate::TcpFixture;

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use keelring_verbs::conformance::{Fixture, KEY, load, run};
+use keelring_conformance::{Fixture, KEY, load, run};
 use keelring_verbs::tcp::TcpFabric;
 use keelring_verbs::{Fabric, SILENCE_MAX};
 use tokio::io::copy_bidirectional;

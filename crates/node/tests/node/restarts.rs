@@ -3,8 +3,8 @@
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 
+use keelring_conformance::{Fixture, connect, load, run, store};
 use keelring_node::{Config, Error, Node, Origin};
-use keelring_verbs::conformance::{Fixture, connect, load, run, store};
 
 use crate::TcpFixture;
 

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::join;
-use keelring_verbs::conformance::{Fixture, KEY, connect, load, run, store, work_list_of};
+use keelring_conformance::{Fixture, KEY, connect, load, run, store, work_list_of};
 use keelring_verbs::handshake::{self, Hello, Purpose, SessionId};
 use keelring_verbs::tcp::{TcpFabric, wire};
 use keelring_verbs::{ConnectError, Dialer, Fabric, KeepAliveToken, KeptSocket, SILENCE_MAX};

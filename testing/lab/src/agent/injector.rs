@@ -12,10 +12,10 @@ use std::time::Duration;
 use anyhow::Result;
 use keelring::Intercept;
 use keelring_check::Span;
-use keelring_verbs::channel::{Channel, ChannelError, ChannelOpener, Direction, Extent, Progress};
-use keelring_verbs::testing::{
+use keelring_harness::intercept::{
     ChannelInterceptor, Interceptor, intercepted, intercepted_channels, step_of,
 };
+use keelring_verbs::channel::{Channel, ChannelError, ChannelOpener, Direction, Extent, Progress};
 use keelring_verbs::{ConnectError, InDoubt, Op, Pending, Replies, SILENCE_MAX, Session, WorkList};
 use rustix::process::{Signal, getpid, kill_process};
 

@@ -1,9 +1,9 @@
 //! What the verbs do, and in which order.
 
 use futures_util::future::{join, join_all, try_join_all};
+use keelring_verbs::{WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList};
 
 use super::{Fixture, REGION_LEN, connect, load, store, work_list_of};
-use crate::{WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList};
 
 /// A WRITE changes its own bytes and no others, up to the region's last.
 pub async fn bytes_come_back_at_any_alignment<R: Fixture>() {

@@ -5,10 +5,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::channel::{
+use keelring_verbs::channel::{
     Channel, ChannelError, ChannelOpener, Class, Direction, Extent, Progress, Readiness,
 };
-use crate::{
+use keelring_verbs::{
     ConnectError, Fabric, InDoubt, KeepAliveToken, Pending, Replies, ServerHello, Session, WorkList,
 };
 

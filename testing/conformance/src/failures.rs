@@ -2,16 +2,20 @@
 
 use std::time::{Duration, Instant};
 
+use keelring_verbs::channel::Class::Small;
+use keelring_verbs::{
+    ConnectError, Key, SILENCE_MAX, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList,
+};
+
 use super::channels::{open, put};
 use super::{Fixture, KEY, REGION_LEN, connect, load, store, work_list_of};
-use crate::channel::Class::Small;
-use crate::{ConnectError, SILENCE_MAX, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList};
 
 /// The node must also go on serving a client that has the right key.
 pub async fn a_wrong_key_is_refused<R: Fixture>() {
     let fixture = R::start(true);
-    let mut key = KEY;
-    key.0[31] ^= 1;
+    let mut key = *KEY.as_bytes();
+    key[31] ^= 1;
+    let key = Key::from_bytes(key);
     assert_eq!(fixture.fabric(key).connect().await.err(), Some(ConnectError::WrongKey));
     assert_eq!(load(&*connect(&fixture).await, 0).await, Ok(0));
 }

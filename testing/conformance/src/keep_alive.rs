@@ -2,10 +2,10 @@
 
 use std::time::{Duration, Instant};
 
+use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, Session};
 use tokio::time::{sleep, sleep_until};
 
 use super::{Fixture, KEY, connect, load, store, work_list_of};
-use crate::{KEEP_ALIVE, KeepAliveToken, Session};
 
 const BEAT: Duration = Duration::from_millis(100);
 

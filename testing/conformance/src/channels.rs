@@ -1,16 +1,16 @@
-//! The rules of [channels](crate::channel).
+//! The rules of [channels](keelring_verbs::channel).
 
 use std::time::{Duration, Instant};
 
+use keelring_verbs::channel::Class::{Bulk, Small};
+use keelring_verbs::channel::Direction::{Read, Write};
+use keelring_verbs::channel::{
+    Channel, ChannelError, Class, Direction, Extent, LIST_BYTES_MAX, LIST_EXTENTS_MAX, LISTS_MAX,
+};
+use keelring_verbs::{KEEP_ALIVE, Session};
 use tokio::time::{sleep, sleep_until};
 
 use super::{Fixture, KEY, REGION_LEN, connect, load};
-use crate::channel::Class::{Bulk, Small};
-use crate::channel::Direction::{Read, Write};
-use crate::channel::{
-    Channel, ChannelError, Class, Direction, Extent, LIST_BYTES_MAX, LIST_EXTENTS_MAX, LISTS_MAX,
-};
-use crate::{KEEP_ALIVE, Session};
 
 const PAUSE: Duration = Duration::from_millis(100);
 

@@ -10,13 +10,13 @@ pub mod ordering;
 
 use std::rc::Rc;
 
-use crate::{Fabric, InDoubt, Key, Session, WorkList};
+use keelring_verbs::{Fabric, InDoubt, Key, Session, WorkList};
 
 /// The size of the region that a fixture's node offers.
 pub const REGION_LEN: u64 = 8 << 20;
 
 /// The key that a fixture's node has.
-pub const KEY: Key = Key([7; 32]);
+pub const KEY: Key = Key::from_bytes([7; 32]);
 
 /// A memory node of the transport under test. Dropping it stops the node.
 pub trait Fixture {
@@ -112,7 +112,7 @@ macro_rules! conformance_tests {
     ($fixture:ty, $group:ident: $($case:ident)*) => {$(
         #[test]
         fn $case() {
-            $crate::conformance::run($crate::conformance::$group::$case::<$fixture>());
+            $crate::run($crate::$group::$case::<$fixture>());
         }
     )*};
 }
