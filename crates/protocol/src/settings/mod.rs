@@ -73,6 +73,7 @@ impl Settings {
     pub const EVERY_CLIENT: &str = "*";
 
     /// Takes in another copy, and says whether that changed anything.
+    #[doc(hidden)]
     pub fn merge(&mut self, other: &Settings) -> bool {
         let before = self.clone();
         keep_greater(&mut self.servers, &other.servers);
@@ -94,6 +95,7 @@ impl Settings {
     /// A revision for a change to these settings. It is later than all of theirs, so a change beats
     /// every change that its author could see. It is at least `clock`, which should be the time of
     /// day, so that it also beats an earlier change that is only on a server which is down.
+    #[doc(hidden)]
     pub fn next_revision(&self, clock: u64) -> Revision {
         let servers = self.servers.values().map(|entry| entry.revised);
         let formats = self.formats.values().map(|record| record.revision);
@@ -143,6 +145,7 @@ impl Settings {
     /// # Errors
     ///
     /// Says what is wrong with the pattern, or that there is no room for another.
+    #[doc(hidden)]
     pub fn set_limit(
         &mut self,
         pattern: &str,
@@ -186,11 +189,12 @@ impl Settings {
 
     /// Whether an eviction that came after `revision` has been dropped to make room. A client that
     /// knew only the evictions up to `revision` then cannot tell whether it was meant.
-    pub fn may_have_forgotten(&self, revision: Revision) -> bool {
+    pub(crate) fn may_have_forgotten(&self, revision: Revision) -> bool {
         self.evictions_forgotten > revision
     }
 
     /// Forbids a client to take a seat.
+    #[doc(hidden)]
     pub fn evict(&mut self, client: ClientId, revision: Revision) {
         if !self.is_evicted(client) {
             self.evictions.insert((revision, client));
@@ -199,12 +203,13 @@ impl Settings {
     }
 
     /// Rises each time that clients are asked to read the keys in their pool files again.
+    #[doc(hidden)]
     pub fn key_reload(&self) -> Revision {
         self.key_reload
     }
 
     /// Asks clients to read the keys in their pool files again.
-    pub fn request_key_reload(&mut self, revision: Revision) {
+    pub(crate) fn request_key_reload(&mut self, revision: Revision) {
         self.key_reload = revision;
     }
 

@@ -39,7 +39,7 @@ pub(crate) struct FormatRecord {
 
 impl Settings {
     /// Whether these settings have a list of servers. Only those of a blank pool have none.
-    pub fn is_founded(&self) -> bool {
+    pub(crate) fn is_founded(&self) -> bool {
         self.servers.values().any(|entry| !entry.address.is_empty())
     }
 
@@ -87,6 +87,7 @@ impl Settings {
 
     /// The members' addresses, by server number. A number that no member has gets an empty address.
     /// Until there is a list, these are the pool file's addresses.
+    #[doc(hidden)]
     pub fn addresses(&self, file: &[String]) -> Vec<String> {
         let address = |server: usize| {
             let in_file = file.get(server).filter(|address| !address.is_empty());

@@ -27,6 +27,7 @@ impl NodeReport {
     pub const PEERS_MAX: usize = 64;
 
     /// The report's bytes on the wire.
+    #[doc(hidden)]
     pub fn encode(&self) -> Vec<u8> {
         let peers = &self.old_key_peers[..self.old_key_peers.len().min(Self::PEERS_MAX)];
         let mut bytes =
