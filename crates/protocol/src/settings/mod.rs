@@ -30,7 +30,7 @@ pub const LIMITS_MAX: usize = 192;
 /// The most limits that are stored, counting those that were unset and wait to be forgotten.
 const LIMIT_ENTRIES_MAX: usize = 256;
 
-/// The most evictions that are remembered. See [`Settings::may_have_forgotten`].
+/// The most evictions that are remembered. See `Settings::may_have_forgotten`.
 pub const EVICTIONS_MAX: usize = 1024;
 
 /// Orders the changes to one entry. See [`Settings::next_revision`].

@@ -1,6 +1,6 @@
 //! Giving back the parts of seals that were cut off, while their groups live.
 //!
-//! A part that is not a root has an [`SealedBy`]: its sealer, and the server on which the root is to be.
+//! A part that is not a root has a [`SealedBy`]: its sealer, and the server on which the root is to be.
 //! The root is sealed under the lease that the sealer had there before it sealed any part. So once the
 //! sealer has no seat on that server, the root is either in the table or never will be. A part
 //! without a root is an *orphan*. No reference names it, and a warden frees it.
