@@ -7,6 +7,7 @@ use std::mem::MaybeUninit;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::RwLock;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
@@ -17,7 +18,8 @@ use rustix::process::{Signal, getpid, kill_process};
 
 use crate::api::{self, Client, Page};
 use crate::record::{self, Event, Kind, MS, PROBE, SECOND, Time, now};
-use crate::shape::Shape;
+use crate::shape::{SERVERS, Shape};
+use crate::witness::{self, Meter, Post, Usage};
 
 const DEADLINE: Duration = Duration::from_millis(5);
 const CONFIRM_DEADLINE: Duration = Duration::from_millis(200);
@@ -44,7 +46,7 @@ pub enum Order {
     Prove,
 }
 
-/// A client's file of some kind: `events`, `held`, `counted` or `proved`.
+/// A client's file of some kind: `events`, `usage`, `held`, `counted` or `proved`.
 pub fn file(directory: &Path, client: u16, kind: &str) -> PathBuf {
     directory.join(format!("{client}.{kind}"))
 }
@@ -70,12 +72,13 @@ pub fn run(shape: Shape, directory: &Path, pool: &Path, id: u16) -> Result<()> {
         events: appender(&file(directory, id, "events"))?,
         lost: RwLock::default(),
     };
+    let posts = &witness::posts(directory, shape.threads)?[usize::from(id) * shape.threads..];
     thread::scope(|scope| {
-        for _ in 1..if id == PROBE { 1 } else { shape.threads } {
+        for post in &posts[1..if id == PROBE { 1 } else { shape.threads }] {
             let builder = thread::Builder::new().stack_size(256 << 10);
-            builder.spawn_scoped(scope, || Worker::new(&process, false).work())?;
+            builder.spawn_scoped(scope, || Worker::new(&process, post, false).work())?;
         }
-        Worker::new(&process, true).work()
+        Worker::new(&process, &posts[0], true).work()
     })
 }
 
@@ -91,14 +94,24 @@ struct Worker<'a> {
     losses_seen: usize,
     /// The leases of the pages that it listed for the census.
     listed: HashSet<LeaseId>,
-    /// This thread's total wait for a core, when that was last looked up.
-    queued: Time,
+    post: &'a Post,
+    meter: Meter,
 }
 
 impl<'a> Worker<'a> {
-    fn new(process: &'a Process, is_first: bool) -> Self {
+    fn new(process: &'a Process, post: &'a Post, is_first: bool) -> Self {
         let (held, events, listed) = Default::default();
-        Worker { process, is_first, held, events, losses_seen: 0, listed, queued: 0 }
+        post.thread.store(rustix::thread::gettid().as_raw_nonzero().get().into(), Relaxed);
+        Worker {
+            process,
+            is_first,
+            held,
+            events,
+            losses_seen: 0,
+            listed,
+            post,
+            meter: Meter::new(),
+        }
     }
 
     fn work(mut self) -> ! {
@@ -149,24 +162,27 @@ impl<'a> Worker<'a> {
     fn grab(&mut self, count: usize) -> usize {
         let Process { id, shape, ref client, .. } = *self.process;
         let style = if id == PROBE { 0 } else { fastrand::u8(..8) };
-        if id != PROBE && fastrand::u8(..16) == 0 {
-            self.queued = time_queued();
-        }
         // Growing and touching its own array is the worker's time, and not the grab's.
         self.held.reserve(count);
         self.held.spare_capacity_mut()[..count].fill_with(MaybeUninit::zeroed);
+        let mut usage = self.meter.read();
         let (before, began) = (self.held.len(), now());
         let mut answered = began;
         while let wanted @ 1.. = before + count - self.held.len() {
             let asked = answered;
+            self.post.asked.store(asked, Relaxed);
             let answer = match style {
                 0 => client.grab_up_to(wanted, DEADLINE, &mut self.held).map(drop),
                 1 => client.grab_exact(wanted.min(64), DEADLINE, &mut self.held),
                 _ => client.grab().map(|page| self.held.push(page)),
             };
             answered = now();
+            self.post.asked.store(0, Relaxed);
             if answered - asked > 105 * MS {
-                self.note_slow(asked, answered);
+                self.note_slow(asked, answered, usage, style, answer.is_ok());
+                // Writing that down is no part of the next grab.
+                usage = self.meter.read();
+                answered = now();
             }
             let kind = match answer {
                 Ok(()) => continue,
@@ -178,7 +194,8 @@ impl<'a> Worker<'a> {
                 }
             };
             let value = (self.held.len() == before).into();
-            self.events.push(Event { value, ..Event::new(kind, id, asked, answered) });
+            let page = if style == 1 { wanted.min(64) as u32 } else { 1 };
+            self.events.push(Event { value, page, ..Event::new(kind, id, asked, answered) });
             break;
         }
         let mut run = Event::new(Kind::Run, id, began, answered);
@@ -242,6 +259,11 @@ impl<'a> Worker<'a> {
         let returns: Vec<_> =
             followed.map(|page| self.about(page, Kind::Return, asked, asked)).collect();
         self.events.extend(&returns);
+        for pages in pages.chunks(u16::MAX.into()) {
+            let mut counts = [0; SERVERS];
+            pages.iter().for_each(|page| counts[page.server() % SERVERS] += 1);
+            self.events.push(Event::returns(self.process.id, asked, counts));
+        }
         self.save();
         if !confirmed {
             drop(pages);
@@ -345,9 +367,21 @@ impl<'a> Worker<'a> {
         written.expect("the record's file system is full");
     }
 
-    fn note_slow(&mut self, asked: Time, answered: Time) {
-        let before = std::mem::replace(&mut self.queued, time_queued());
-        let overrun = answered - asked - DEADLINE.as_nanos() as Time - (self.queued - before);
+    /// `before` is from the start of the run of grabs.
+    fn note_slow(&mut self, asked: Time, answered: Time, before: Usage, style: u8, is_ok: bool) {
+        let after = self.meter.read();
+        let overrun =
+            answered - asked - DEADLINE.as_nanos() as Time - (after.queued - before.queued);
+        let line = format!(
+            "{asked} {} {}, ran {} ms, queued {} ms, {} sleeps, {} faults\n",
+            ["up_to", "exact", "grab"][usize::from(style.min(2))],
+            if is_ok { "ok" } else { "refused" },
+            (after.ran - before.ran) / MS,
+            (after.queued - before.queued) / MS,
+            after.sleeps - before.sleeps,
+            after.faults - before.faults,
+        );
+        self.report("usage", line.as_bytes());
         let value = (overrun.max(0) / MS) as u32;
         self.events
             .push(Event { value, ..Event::new(Kind::Slow, self.process.id, asked, answered) });
@@ -417,10 +451,4 @@ pub fn failed_proofs(pages: &[Page]) -> Vec<(LeaseId, Time, Error)> {
 pub fn unproven(client: u16, lease: LeaseId, is_lost: bool) -> Event {
     let event = Event::new(Kind::Unproven, client, now(), now());
     Event { value: is_lost.into(), lease: lease.to_raw(), servers: 1 << lease.server(), ..event }
-}
-
-/// How long this thread has been runnable without a core, in all. Zero if the kernel does not say.
-pub fn time_queued() -> Time {
-    let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-    text.split(' ').nth(1).and_then(|field| field.parse().ok()).unwrap_or(0)
 }

@@ -19,6 +19,7 @@ use crate::record::{
 };
 use crate::script::{Act, Blow, Step};
 use crate::shape::{SERVERS, Size};
+use crate::witness::{self, Meter};
 
 const STALL_WATCHERS: usize = 4;
 
@@ -53,19 +54,11 @@ pub fn play(size: Size, acts: &[Act], seed: u64) -> Result<Record> {
     }
     let stalls = watch_for_stalls();
     let run = Span { from: now(), to: NEVER };
-    let record = Record {
-        shape: size.shape(),
-        run,
-        calm: run,
-        stalls: vec![],
-        delays: vec![],
-        faults: vec![],
-        restarts: vec![],
-        events: vec![],
-        census: vec![],
-        deaths: vec![],
-    };
+    let record = Record::new(size.shape(), run);
+    let withheld = witness::watch_cores()?;
     let (fleet, random) = (Fleet::start(size)?, fastrand::Rng::with_seed(seed));
+    let threads = fleet.shape.threads;
+    let sightings = witness::watch_grabs(witness::posts(fleet.directory(), threads)?, threads);
     let mut director = Director { fleet, record, wounds: vec![], random, interrupted };
     director.wait(8.0)?;
     let from = now();
@@ -78,6 +71,8 @@ pub fn play(size: Size, acts: &[Act], seed: u64) -> Result<Record> {
         }
     }
     director.take_census()?;
+    director.record.evidence.sightings = sightings.try_iter().collect();
+    director.record.evidence.withheld = withheld.try_iter().collect();
     director.finish(stalls.try_iter().collect())
 }
 
@@ -311,10 +306,11 @@ impl Director {
     /// A grab that gathers many pages and is then refused must keep its deadline too.
     fn ask_too_much(&mut self, client: &Client) {
         let (count, deadline) = (self.fleet.shape.total() as usize / 2, 500 * MS);
-        let (queued, asked) = (client::time_queued(), now());
+        let meter = Meter::new();
+        let (queued, asked) = (meter.read().queued, now());
         let _ = client.grab_exact(count, Duration::from_nanos(deadline as u64), &mut vec![]);
         let slow = Event::new(Kind::Slow, self.fleet.clients_started, asked, now());
-        let overrun = slow.answered - asked - deadline - (client::time_queued() - queued);
+        let overrun = slow.answered - asked - deadline - (meter.read().queued - queued);
         if overrun > 100 * MS {
             self.record.events.push(Event { value: (overrun / MS) as u32, ..slow });
         }
@@ -332,6 +328,16 @@ impl Director {
             if path.exists() {
                 record::read_events(&path, &mut record.events)?;
             }
+            let usage = fs::read_to_string(client::file(fleet.directory(), id, "usage"));
+            for (asked, text) in usage.unwrap_or_default().lines().filter_map(|l| l.split_once(' '))
+            {
+                record.evidence.usage.insert((id, asked.parse()?), text.into());
+            }
+        }
+        for (server, proxy) in fleet.proxies.iter().enumerate() {
+            record.evidence.proxy_stalls.extend(
+                proxy.stalls().map(|time| (server, Span { from: time.start, to: time.end })),
+            );
         }
         let farewells = record.of(Kind::Farewell);
         let deaths = farewells.map(|e| Fault::new(Harm::Killed { client: e.client }, e.answered));

@@ -16,6 +16,7 @@ mod proxy;
 mod record;
 mod script;
 mod shape;
+mod witness;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -54,6 +54,10 @@ fn plant(forgery: &str, record: &mut Record) -> Option<()> {
             let last = probe_grabs.map(|grab| grab.asked).max()?;
             hide_grab(record, |grab| grab.asked == last)?;
         }
+        "starved" => {
+            let times = (0..=500).map(|step| calm.from - 3 * SECOND + step * 10 * MS);
+            record.events.extend(times.map(|time| Event::new(Kind::Busy, u16::MAX, time, time)));
+        }
         "guessed" => {
             let (server, _, to) = outage?;
             let run = Event::new(Kind::Run, grab.client, to - 2 * MS, to - MS);

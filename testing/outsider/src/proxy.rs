@@ -4,12 +4,17 @@
 //! late, even if its sender has long since hung up.
 
 use std::net::TcpListener;
+use std::ops::Range;
+use std::sync::{Mutex, mpsc};
+use std::time::Duration;
 use std::{io, thread};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::watch;
+
+use crate::record::now;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Cut {
@@ -21,6 +26,7 @@ pub enum Cut {
 pub struct Proxy {
     pub address: String,
     cut: watch::Sender<Option<Cut>>,
+    stalls: Mutex<mpsc::Receiver<Range<i64>>>,
 }
 
 impl Proxy {
@@ -29,15 +35,34 @@ impl Proxy {
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?.to_string();
         let (cut, watcher) = watch::channel(None);
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (sender, stalls) = mpsc::channel();
+        runtime.spawn(watch_for_stalls(sender));
         thread::spawn(move || {
             runtime.block_on(serve(listener, server, watcher)).expect("the proxy cannot accept");
         });
-        Ok(Proxy { address, cut })
+        Ok(Proxy { address, cut, stalls: stalls.into() })
+    }
+
+    /// When it forwarded nothing, although nobody had cut it.
+    #[allow(dead_code, reason = "only the first checker asks")]
+    pub fn stalls(&self) -> impl Iterator<Item = Range<i64>> {
+        self.stalls.lock().unwrap().try_iter().collect::<Vec<_>>().into_iter()
     }
 
     pub fn set(&self, cut: Option<Cut>) {
         self.cut.send_replace(cut);
+    }
+}
+
+async fn watch_for_stalls(stalls: mpsc::Sender<Range<i64>>) {
+    let mut last = now();
+    loop {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        let from = std::mem::replace(&mut last, now());
+        if last - from > 50_000_000 && stalls.send(from..last).is_err() {
+            return;
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! What clients sent and got back, and what was done to them meanwhile.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
@@ -8,7 +9,8 @@ use anyhow::{Result, anyhow};
 use bytemuck::{CheckedBitPattern, NoUninit};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::shape::Shape;
+use crate::shape::{SERVERS, Shape};
+use crate::witness::Sighting;
 
 /// Nanoseconds on the monotonic clock, which all processes of a machine share.
 pub type Time = i64;
@@ -29,9 +31,11 @@ pub fn now() -> Time {
 pub enum Kind {
     /// A run of grabs gave `value` pages, from the servers whose bits are in `servers`.
     Run,
-    /// A grab was refused as empty.
+    /// Pages were returned; see [`Event::counts`].
+    Returns,
+    /// A grab that needed `page` pages was refused as empty.
     Empty,
-    /// A grab was refused as busy; `value` is 1 if its run had got nothing.
+    /// The same, as busy; `value` is 1 if its run had got nothing.
     Busy,
     /// A grab overran its deadline by `value`, not counting time spent waiting for a core.
     Slow,
@@ -72,6 +76,16 @@ pub struct Event {
 impl Event {
     pub fn new(kind: Kind, client: u16, asked: Time, answered: Time) -> Event {
         Event { asked, answered, value: 0, page: 0, lease: 0, client, servers: 0, kind }
+    }
+
+    pub fn returns(client: u16, asked: Time, counts: [u16; SERVERS]) -> Event {
+        let [page, lease] = bytemuck::cast(counts);
+        Event { page, lease, ..Event::new(Kind::Returns, client, asked, asked) }
+    }
+
+    /// How many pages of each server were returned.
+    pub fn counts(&self) -> [u16; SERVERS] {
+        bytemuck::cast([self.page, self.lease])
     }
 
     pub fn server(&self) -> usize {
@@ -155,9 +169,40 @@ pub struct Record {
     pub census: Vec<u32>,
     /// Processes that ended though nobody ended them.
     pub deaths: Vec<String>,
+    pub evidence: Evidence,
+}
+
+/// What helps to explain a violation.
+#[derive(Clone, Default)]
+pub struct Evidence {
+    /// What the kernel counted for a slow grab, by its client and its start.
+    pub usage: HashMap<(u16, Time), String>,
+    pub sightings: Vec<Sighting>,
+    /// When a core was withheld.
+    pub withheld: Vec<(usize, Span)>,
+    /// When the proxy of a server did not run.
+    pub proxy_stalls: Vec<(usize, Span)>,
 }
 
 impl Record {
+    pub fn new(shape: Shape, run: Span) -> Record {
+        let (stalls, delays, faults, restarts, events, census, deaths, evidence) = <_>::default();
+        let calm = run;
+        Record {
+            shape,
+            run,
+            calm,
+            stalls,
+            delays,
+            faults,
+            restarts,
+            events,
+            census,
+            deaths,
+            evidence,
+        }
+    }
+
     pub fn of(&self, kind: Kind) -> impl Iterator<Item = &Event> {
         self.events.iter().filter(move |event| event.kind == kind)
     }
@@ -176,8 +221,7 @@ impl Record {
     #[cfg(test)]
     pub fn blank() -> Record {
         let (shape, run) = (crate::shape::Size::Small.shape(), Span { from: 0, to: NEVER });
-        let (stalls, delays, faults, restarts, events, census, deaths) = Default::default();
-        Record { shape, run, calm: run, stalls, delays, faults, restarts, events, census, deaths }
+        Record::new(shape, run)
     }
 
     /// Seconds into the run.

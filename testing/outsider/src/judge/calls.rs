@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use super::holds::Hold;
-use super::{PAUSE_SURVIVED, RECLAIM, Verdict};
+use super::{PAUSE_SURVIVED, RECLAIM, Verdict, explain};
 use crate::record::{Event, Harm, Kind, MS, Record, SECOND, Time};
 use crate::shape::SERVERS;
 
@@ -20,13 +20,13 @@ pub fn check(record: &Record, holds: &[Hold], verdict: &mut Verdict) {
 }
 
 fn check_deadlines(record: &Record, verdict: &mut Verdict) {
-    for &Event { client, asked, answered, value, .. } in record.of(Kind::Slow) {
+    for slow @ &Event { client, asked, answered, value, .. } in record.of(Kind::Slow) {
         let pauses = record.faults.iter().filter(|fault| fault.harm == Harm::Paused { client });
         let paused: Time =
             pauses.map(|f| (f.ended.min(answered) - f.began.max(asked)).max(0)).sum();
         if Time::from(value) * MS - paused - record.delayed(asked, answered) > 100 * MS {
-            let at = record.at(asked);
-            verdict.flag("hung", || format!("client {client} at {at}, {value} ms too long"));
+            verdict.hung.push(*slow);
+            verdict.flag("hung", || explain::slow_grab(record, slow));
         } else if paused == 0 {
             verdict.excuse("slow grabs put down to the machine");
         } else {
@@ -95,8 +95,9 @@ fn check_outages(record: &Record, holds: &[Hold], verdict: &mut Verdict) {
             verdict.flag("not_serving", || {
                 let at = record.at(from);
                 format!(
-                    "{refused} runs got nothing and {served} some from {at}, in {:?}",
-                    fault.harm
+                    "{refused} runs got nothing and {served} some from {at}, in {:?}; {}",
+                    fault.harm,
+                    explain::proxies(record, from - SECOND, from + SECOND),
                 )
             });
         }

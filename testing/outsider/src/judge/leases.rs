@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::{PAUSE_SURVIVED, Verdict};
+use super::{PAUSE_SURVIVED, Verdict, explain};
 use crate::record::{Event, Harm, Kind, NEVER, Record, SECOND, Span, Time};
 
 /// A client that runs for the scheduler's 100 ms has had its chance to renew.
@@ -110,7 +110,10 @@ impl<'a> Leases<'a> {
             if causes.len() < losses.count() || causes.iter().all(|cause| cause.to < renewed) {
                 let (client, server, at) =
                     (told.client, told.server(), self.record.at(told.answered));
-                verdict.flag("evicted", || format!("client {client} on server {server} at {at}"));
+                verdict.flag("evicted", || {
+                    let proxies = explain::proxies(self.record, renewed, told.answered);
+                    format!("client {client} on server {server} at {at}; {proxies}")
+                });
             } else {
                 verdict.excuse("lost leases");
             }

@@ -1,16 +1,18 @@
 //! Holds a record against the promises in docs/promises.md.
 
 mod calls;
+mod explain;
 mod gaps;
 mod holds;
+mod hunger;
 mod leases;
 
 use std::collections::BTreeMap;
 
-use crate::record::{Kind, Record, SECOND, Time, seconds};
+use crate::record::{Event, Kind, Record, SECOND, Time, seconds};
 
 /// The promises' own names, three for what they say but do not name, and one for a void census.
-pub const VIOLATIONS: [&str; 14] = [
+pub const VIOLATIONS: [&str; 15] = [
     "double_hold",
     "untold",
     "corrupt",
@@ -21,6 +23,7 @@ pub const VIOLATIONS: [&str; 14] = [
     "hung",
     "false_empty",
     "late_return",
+    "starved",
     "guessed",
     "not_serving",
     "surprise",
@@ -40,6 +43,8 @@ pub struct Verdict {
     /// How often a fault excused what would otherwise have been a violation.
     pub excused: BTreeMap<&'static str, usize>,
     pub slowest: BTreeMap<&'static str, Time>,
+    /// The grabs that count as `hung`.
+    hung: Vec<Event>,
 }
 
 impl Verdict {
@@ -74,6 +79,7 @@ impl Verdict {
         for (violation, (_, examples)) in &self.violations {
             examples.iter().for_each(|example| println!("{violation}: {example}"));
         }
+        explain::print(record, &self.hung);
         let Record { shape, calm, run, .. } = *record;
         let in_calm = |kind| record.of(kind).filter(|e| (calm.from..calm.to).contains(&e.asked));
         let grabbed: f64 = in_calm(Kind::Run).map(|run| f64::from(run.value)).sum();
@@ -128,6 +134,7 @@ pub fn judge(record: &Record) -> Verdict {
     leases.check(&mut verdict);
     gaps::check(record, &holds, &mut verdict);
     calls::check(record, &holds, &mut verdict);
+    hunger::check(record, &mut verdict);
     check_census(record, &mut verdict);
     verdict
 }
