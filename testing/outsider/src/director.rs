@@ -182,6 +182,12 @@ impl Director {
     }
 
     fn heal(&mut self, wound: Wound) -> Result<()> {
+        if let Victim::Node(n) = wound.victim
+            && wound.blow != Blow::PauseNode
+        {
+            // A killed node keeps its port until all of its threads have had a core to end on.
+            self.fleet.nodes[n].0.wait()?;
+        }
         let (fleet, lifting) = (&mut self.fleet, now());
         match (wound.victim, wound.blow) {
             (Victim::Client(n), Blow::Pause | Blow::PauseAll) => {

@@ -30,14 +30,14 @@ pub fn check(record: &Record, holds: &[Hold], verdict: &mut Verdict) {
     for page in (0..record.shape.total()).filter(|&page| record.shape.follows(page)) {
         let mut last = None;
         while let Some(next) = holds.next_if(|hold| hold.page == page) {
-            gaps.check_one(page, last, next.asked, verdict);
+            gaps.check_one(page, last, Some(next), verdict);
             gaps.measure(last, next, verdict);
             // A grab that was paused half-way may be listed after its successor.
             last = Some(
                 last.filter(|last| last.got > next.got && last.freed > next.freed).unwrap_or(next),
             );
         }
-        gaps.check_one(page, last, record.run.to, verdict);
+        gaps.check_one(page, last, None, verdict);
     }
 }
 
@@ -66,7 +66,14 @@ fn starved(record: &Record) -> Vec<Span> {
 }
 
 impl Gaps<'_> {
-    fn check_one(&self, page: u32, last: Option<&Hold>, grabbed: Time, verdict: &mut Verdict) {
+    fn check_one(
+        &self,
+        page: u32,
+        last: Option<&Hold>,
+        next: Option<&Hold>,
+        verdict: &mut Verdict,
+    ) {
+        let grabbed = next.map_or(self.record.run.to, |hold| hold.asked);
         let freed = last.map_or(self.record.run.from, |hold| hold.freed);
         let whole = Span { from: freed + SECOND, to: grabbed };
         if self.empty_in(whole).or(self.starved_in(whole)).is_none() {
@@ -84,10 +91,11 @@ impl Gaps<'_> {
             let evidence = || {
                 let [freed, due, refused, grabbed] =
                     [freed, owed.from, refused, grabbed].map(|time| self.record.at(time));
-                let (server, by) = (self.record.shape.server(page), last.map(|hold| hold.lease.0));
+                let server = self.record.shape.server(page);
+                let [by, taker] = [last, next].map(|hold| hold.map(|hold| hold.lease.0));
                 format!(
                     "page {page} of server {server}, freed by {by:?} at {freed}, \
-                     due {due}, refused {refused}, grabbed {grabbed}"
+                     due {due}, refused {refused}, grabbed by {taker:?} at {grabbed}"
                 )
             };
             if last.is_some_and(|hold| !hold.is_returned) {

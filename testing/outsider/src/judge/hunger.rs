@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use super::Verdict;
+use super::{PAUSE_SURVIVED, Verdict};
 use crate::record::{Event, Harm, Kind, MS, Record, SECOND, Span, Time};
 use crate::shape::SERVERS;
 
@@ -76,6 +76,7 @@ struct Demand {
 fn demand(record: &Record, calls: &[Event], client: u16, span: Span) -> Demand {
     // Promise 5 gives a server a second after its outage.
     let faults = record.faults.iter().filter(|f| f.began < span.to && span.from < f.ended + SECOND);
+    // A returner that is cut off delivers nothing, and neither does one that has lost its lease.
     let (mut is_up, mut cuts) = ([true; SERVERS], HashSet::new());
     for fault in faults {
         match fault.harm {
@@ -84,6 +85,9 @@ fn demand(record: &Record, calls: &[Event], client: u16, span: Span) -> Demand {
             Harm::Cut { client, server } => drop(cuts.insert((client, server))),
             Harm::Paused { client: paused } if paused == client && span.from < fault.lifting => {
                 is_up = [false; SERVERS]
+            }
+            Harm::Paused { client } if fault.ended - fault.began > PAUSE_SURVIVED => {
+                cuts.extend((0..SERVERS).map(|server| (client, server)))
             }
             _ => {}
         }
