@@ -14,6 +14,7 @@ use rustix::process::Signal;
 use crate::api::Client;
 use crate::client::{self, Order};
 use crate::fleet::Fleet;
+use crate::process::Rank;
 use crate::record::{
     self, Event, Fault, Harm, Kind, MS, NEVER, PROBE, Record, SECOND, Span, Time, now,
 };
@@ -60,6 +61,7 @@ pub fn play(size: Size, acts: &[Act], seed: u64) -> Result<Record> {
     let threads = fleet.shape.threads;
     let sightings = witness::watch_grabs(witness::posts(fleet.directory(), threads)?, threads);
     let mut director = Director { fleet, record, wounds: vec![], random, interrupted };
+    Rank::First.take();
     director.wait(8.0)?;
     let from = now();
     director.wait(2.0)?;
@@ -197,7 +199,11 @@ impl Director {
                 if blow == Blow::Farewell && !fleet.clients[n].process.has_ended() {
                     return Ok(());
                 }
+                // The script would otherwise wait for each successor to get a core. A client gives
+                // up the rank as its first step.
+                Rank::FirstWithChildren.take();
                 fleet.clients[n] = fleet.client(n)?;
+                Rank::First.take();
             }
             (Victim::Warden(n), Blow::PauseWarden) => fleet.wardens[n].signal(Signal::CONT)?,
             (Victim::Warden(n), _) => fleet.wardens[n] = fleet.warden()?,
@@ -260,6 +266,7 @@ impl Director {
         }
         self.take(Step::Tell(Order::Count))?;
         self.record.run.to = now();
+        Rank::Ordinary.take();
         let shape = self.fleet.shape;
         for place in 0..self.fleet.clients.len() {
             self.await_report(place, "counted", self.record.run.to)?;

@@ -49,6 +49,7 @@ struct Arguments {
 fn main() -> Result<ExitCode> {
     let Arguments { size, acts, seed, plant, client, pool } = Arguments::parse();
     if let (Some(id), Some(pool)) = (client, pool) {
+        process::Rank::Ordinary.take();
         client::run(size.shape(), pool.parent().context("no run's directory")?, &pool, id)?;
         return Ok(ExitCode::SUCCESS);
     }

@@ -28,6 +28,20 @@ impl Process {
     pub fn signal(&mut self, signal: Signal) -> Result<()> {
         if !self.has_ended() {
             kill_process(Pid::from_child(&self.0), signal)?;
+            if signal == Signal::STOP {
+                self.stop_each_thread()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A signal to a process waits for its main thread to get a core. On a full machine, threads of
+    /// a higher priority would work on for up to seconds into their pause.
+    fn stop_each_thread(&self) -> Result<()> {
+        for task in std::fs::read_dir(format!("/proc/{}/task", self.0.id()))? {
+            let thread: i32 = task?.file_name().to_string_lossy().parse()?;
+            // SAFETY: the call touches no memory.
+            unsafe { libc::syscall(libc::SYS_tgkill, self.0.id(), thread, libc::SIGSTOP) };
         }
         Ok(())
     }
@@ -40,6 +54,31 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// A thread's claim to a core. What stands for the network, or for the hand that strikes a fault,
+/// must not wait for the processes under test, whose background threads run at nice -20.
+#[derive(Clone, Copy)]
+#[allow(dead_code, reason = "each checker uses only some of these")]
+pub enum Rank {
+    Ordinary,
+    /// Before all ordinary threads.
+    First,
+    /// The same, and so are the processes that it starts.
+    FirstWithChildren,
+}
+
+impl Rank {
+    /// Gives the calling thread this rank, if the process has the right.
+    pub fn take(self) -> bool {
+        let (policy, sched_priority) = match self {
+            Rank::Ordinary => (libc::SCHED_OTHER, 0),
+            Rank::First => (libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, 1),
+            Rank::FirstWithChildren => (libc::SCHED_FIFO, 1),
+        };
+        // SAFETY: the call reads only its parameter.
+        unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority }) == 0 }
     }
 }
 

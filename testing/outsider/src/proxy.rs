@@ -14,7 +14,8 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::watch;
 
-use crate::record::now;
+use crate::process::Rank;
+use crate::record::{SECOND, now};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Cut {
@@ -39,6 +40,7 @@ impl Proxy {
         let (sender, stalls) = mpsc::channel();
         runtime.spawn(watch_for_stalls(sender));
         thread::spawn(move || {
+            Rank::First.take();
             runtime.block_on(serve(listener, server, watcher)).expect("the proxy cannot accept");
         });
         Ok(Proxy { address, cut, stalls: stalls.into() })
@@ -60,7 +62,7 @@ async fn watch_for_stalls(stalls: mpsc::Sender<Range<i64>>) {
     loop {
         tokio::time::sleep(Duration::from_millis(10)).await;
         let from = std::mem::replace(&mut last, now());
-        if last - from > 50_000_000 && stalls.send(from..last).is_err() {
+        if last - from > SECOND / 20 && stalls.send(from..last).is_err() {
             return;
         }
     }

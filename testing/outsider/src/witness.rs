@@ -14,6 +14,7 @@ use std::{io, thread};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
+use crate::process::Rank;
 use crate::record::{MS, Span, Time, now};
 
 const MOST_CLIENTS: usize = 2048;
@@ -70,13 +71,6 @@ impl Meter {
     }
 }
 
-/// Lets the calling thread run before all ordinary ones, if the process has that right.
-pub fn take_precedence() -> bool {
-    let policy = libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK;
-    // SAFETY: the call reads only the parameter.
-    unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: 1 }) == 0 }
-}
-
 /// What the worker of an overdue grab was doing at one moment.
 #[derive(Clone)]
 pub struct Sighting {
@@ -89,7 +83,7 @@ pub struct Sighting {
 pub fn watch_grabs(posts: &'static [Post], threads: usize) -> mpsc::Receiver<Sighting> {
     let (sender, receiver) = mpsc::channel();
     thread::spawn(move || {
-        take_precedence();
+        Rank::First.take();
         loop {
             thread::sleep(Duration::from_millis(40));
             let time = now();
@@ -143,7 +137,7 @@ pub fn watch_cores() -> io::Result<mpsc::Receiver<(usize, Span)>> {
         only.set(core);
         thread::spawn(move || {
             let (is_able, mut last) =
-                (take_precedence() && sched_setaffinity(None, &only).is_ok(), now());
+                (Rank::First.take() && sched_setaffinity(None, &only).is_ok(), now());
             if !is_able {
                 return;
             }
