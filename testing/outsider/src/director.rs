@@ -11,15 +11,16 @@ use anyhow::{Result, ensure};
 use keelring::Error;
 use rustix::process::Signal;
 
-use crate::api::Client;
+use crate::api::{Client, Page};
 use crate::client::{self, Order};
-use crate::fleet::Fleet;
-use crate::process::Rank;
+use crate::fleet::{Fleet, Local};
+use crate::process::{Process, Rank};
 use crate::record::{
     self, Event, Fault, Harm, Kind, MS, NEVER, PROBE, Record, SECOND, Span, Time, now,
 };
 use crate::script::{Act, Blow, Step};
 use crate::shape::{SERVERS, Size};
+use crate::spread::Share;
 use crate::witness::{self, Meter};
 
 const STALL_WATCHERS: usize = 4;
@@ -40,15 +41,17 @@ struct Wound {
     faults: std::ops::Range<usize>,
 }
 
-struct Director {
-    fleet: Fleet,
+struct Director<'a> {
+    fleet: Fleet<'a>,
+    /// How far the script has come by its timetable, if several machines must draw alike.
+    timetable: Option<Time>,
     record: Record,
     wounds: Vec<Wound>,
     random: fastrand::Rng,
     interrupted: Arc<AtomicBool>,
 }
 
-pub fn play(size: Size, acts: &[Act], seed: u64) -> Result<Record> {
+pub fn play(size: Size, acts: &[Act], seed: u64, share: &Share) -> Result<Record> {
     let interrupted = Arc::new(AtomicBool::new(false));
     for signal in [signal_hook::consts::SIGINT, signal_hook::consts::SIGTERM] {
         signal_hook::flag::register(signal, interrupted.clone())?;
@@ -57,10 +60,11 @@ pub fn play(size: Size, acts: &[Act], seed: u64) -> Result<Record> {
     let run = Span { from: now(), to: NEVER };
     let record = Record::new(size.shape(), run);
     let withheld = witness::watch_cores()?;
-    let (fleet, random) = (Fleet::start(size)?, fastrand::Rng::with_seed(seed));
+    let (fleet, random) = (Fleet::start(size, share)?, fastrand::Rng::with_seed(seed));
     let threads = fleet.shape.threads;
     let sightings = witness::watch_grabs(witness::posts(fleet.directory(), threads)?, threads);
-    let mut director = Director { fleet, record, wounds: vec![], random, interrupted };
+    let timetable = share.is_spread().then(now);
+    let mut director = Director { fleet, timetable, record, wounds: vec![], random, interrupted };
     Rank::First.take();
     director.wait(8.0)?;
     let from = now();
@@ -76,6 +80,14 @@ pub fn play(size: Size, acts: &[Act], seed: u64) -> Result<Record> {
     director.record.evidence.sightings = sightings.try_iter().collect();
     director.record.evidence.withheld = withheld.try_iter().collect();
     director.finish(stalls.try_iter().collect())
+}
+
+/// Starts a client or a node without waiting for it to get a core. Each gives up the rank at once.
+fn promptly<T>(start: impl FnOnce() -> T) -> T {
+    Rank::FirstWithChildren.take();
+    let started = start();
+    Rank::First.take();
+    started
 }
 
 /// Idle threads that report each time they overslept, so that a stall of the whole machine is not
@@ -97,7 +109,11 @@ fn watch_for_stalls() -> mpsc::Receiver<Span> {
     receiver
 }
 
-impl Director {
+impl Director<'_> {
+    fn time(&self) -> Time {
+        self.timetable.unwrap_or_else(now)
+    }
+
     fn take(&mut self, step: Step) -> Result<()> {
         match step {
             Step::Tell(order) => {
@@ -108,7 +124,7 @@ impl Director {
                 let victims = self.draw(blow);
                 let first = self.record.faults.len();
                 for &victim in &victims {
-                    let until = now() + (seconds * SECOND as f64) as Time;
+                    let until = self.time() + (seconds * SECOND as f64) as Time;
                     let from = self.record.faults.len();
                     self.strike(blow, victim)?;
                     let faults = from..self.record.faults.len();
@@ -140,8 +156,9 @@ impl Director {
         if blow == Blow::Farewell {
             // A successor that started in an empty pool has no page to return.
             let clients = &self.fleet.clients;
-            let is_founder = |place: usize| usize::from(clients[place].id) == place;
-            victims.retain(|&victim| matches!(victim, Victim::Client(place) if is_founder(place)));
+            victims.retain(
+                |&victim| matches!(victim, Victim::Client(place) if clients[place].is_founder),
+            );
         }
         self.random.shuffle(&mut victims);
         victims.truncate(count);
@@ -150,32 +167,31 @@ impl Director {
 
     fn strike(&mut self, blow: Blow, victim: Victim) -> Result<()> {
         self.note_death(victim);
-        let (fleet, began) = (&mut self.fleet, now());
+        let began = now();
         let pauses =
             matches!(blow, Blow::Pause | Blow::PauseAll | Blow::PauseWarden | Blow::PauseNode);
-        let signal = if pauses { Signal::STOP } else { Signal::KILL };
+        if blow != Blow::Farewell && !matches!(victim, Victim::Link(_)) {
+            let Some(process) = self.process(victim) else { return Ok(()) };
+            process.signal(if pauses { Signal::STOP } else { Signal::KILL })?;
+        }
+        let fleet = &self.fleet;
         let harms = match (victim, blow) {
             (Victim::Client(place), Blow::Farewell) => {
                 return fleet.order(fleet.clients[place].id, Order::Farewell);
             }
             (Victim::Client(place), _) => {
-                fleet.clients[place].process.signal(signal)?;
                 let client = fleet.clients[place].id;
                 vec![if pauses { Harm::Paused { client } } else { Harm::Killed { client } }]
             }
-            (Victim::Warden(place), _) => {
-                fleet.wardens[place].signal(signal)?;
-                vec![Harm::Warden]
-            }
+            (Victim::Warden(_), _) => vec![Harm::Warden],
             (Victim::Node(server), _) => {
-                fleet.nodes[server].signal(signal)?;
                 let wipes = matches!(blow, Blow::WipeNode | Blow::RestoreNode);
                 vec![if wipes { Harm::Wiped { server } } else { Harm::Outage { server } }]
             }
             (Victim::Link(server), _) => {
                 let Blow::Cut(cut) = blow else { unreachable!("only a cut strikes a link") };
                 fleet.proxies[server].set(Some(cut));
-                let behind = fleet.clients[fleet.proxied()].iter();
+                let behind = fleet.clients[fleet.proxied()].iter().filter(|m| m.process.is_some());
                 behind.map(|member| Harm::Cut { client: member.id, server }).collect()
             }
         };
@@ -184,33 +200,30 @@ impl Director {
     }
 
     fn heal(&mut self, wound: Wound) -> Result<()> {
-        if let Victim::Node(n) = wound.victim
-            && wound.blow != Blow::PauseNode
-        {
+        if let (Victim::Node(_), false) = (wound.victim, wound.blow == Blow::PauseNode) {
+            let Some(node) = self.process(wound.victim) else { return Ok(()) };
             // A killed node keeps its port until all of its threads have had a core to end on.
-            self.fleet.nodes[n].0.wait()?;
+            node.0.wait()?;
         }
         let (fleet, lifting) = (&mut self.fleet, now());
         match (wound.victim, wound.blow) {
-            (Victim::Client(n), Blow::Pause | Blow::PauseAll) => {
-                fleet.clients[n].process.signal(Signal::CONT)?
+            (victim, Blow::Pause | Blow::PauseAll | Blow::PauseWarden | Blow::PauseNode) => {
+                self.process(victim).map_or(Ok(()), |process| process.signal(Signal::CONT))?
             }
             (Victim::Client(n), blow) => {
-                if blow == Blow::Farewell && !fleet.clients[n].process.has_ended() {
+                let process = fleet.clients[n].process.as_mut();
+                if blow == Blow::Farewell && process.is_some_and(|process| !process.has_ended()) {
+                    // Other machines cannot know that it lives on, and count a successor.
+                    fleet.clients[n].is_founder = false;
+                    fleet.clients_started += 1;
                     return Ok(());
                 }
-                // The script would otherwise wait for each successor to get a core. A client gives
-                // up the rank as its first step.
-                Rank::FirstWithChildren.take();
-                fleet.clients[n] = fleet.client(n)?;
-                Rank::First.take();
+                fleet.clients[n] = promptly(|| fleet.client(n))?;
             }
-            (Victim::Warden(n), Blow::PauseWarden) => fleet.wardens[n].signal(Signal::CONT)?,
-            (Victim::Warden(n), _) => fleet.wardens[n] = fleet.warden()?,
+            (Victim::Warden(n), _) => fleet.wardens[n] = fleet.warden(n)?,
             (Victim::Link(n), _) => fleet.proxies[n].set(None),
-            (Victim::Node(n), Blow::PauseNode) => fleet.nodes[n].signal(Signal::CONT)?,
             (Victim::Node(n), Blow::KillNode) => {
-                fleet.nodes[n] = fleet.node(n)?;
+                fleet.nodes[n] = promptly(|| fleet.node(n))?;
                 self.record.restarts.push(wound.faults.start);
             }
             (Victim::Node(n), blow) => {
@@ -221,7 +234,7 @@ impl Director {
                 } else {
                     fs::remove_file(region)?;
                 }
-                fleet.nodes[n] = fleet.node(n)?;
+                fleet.nodes[n] = promptly(|| fleet.node(n))?;
                 fleet.format(n)?;
             }
         }
@@ -232,28 +245,34 @@ impl Director {
     }
 
     fn wait(&mut self, seconds: f64) -> Result<()> {
-        let end = now() + (seconds * SECOND as f64) as Time;
-        while now() < end {
+        let end = self.time() + (seconds * SECOND as f64) as Time;
+        while self.time() < end {
             ensure!(!self.interrupted.load(Relaxed), "interrupted");
-            match self.wounds.iter().position(|wound| wound.until <= now()) {
-                Some(place) => {
-                    let wound = self.wounds.remove(place);
-                    self.heal(wound)?;
-                }
-                None => thread::sleep(Duration::from_millis(2)),
+            if let Some(place) = self.wounds.iter().position(|wound| wound.until <= self.time()) {
+                let wound = self.wounds.remove(place);
+                self.heal(wound)?;
+                continue;
             }
+            let next = end.min(self.time() + 2 * MS);
+            thread::sleep(Duration::from_nanos((next - now()).max(0) as u64));
+            self.timetable = self.timetable.and(Some(next));
         }
         Ok(())
     }
 
-    fn note_death(&mut self, victim: Victim) {
-        let process = match victim {
+    /// A victim's process, if this machine has it.
+    fn process(&mut self, victim: Victim) -> Option<&mut Process> {
+        let process: &mut Local = match victim {
             Victim::Client(place) => &mut self.fleet.clients[place].process,
             Victim::Warden(place) => &mut self.fleet.wardens[place],
             Victim::Node(server) => &mut self.fleet.nodes[server],
-            Victim::Link(_) => return,
+            Victim::Link(_) => return None,
         };
-        if process.has_ended() {
+        process.as_mut()
+    }
+
+    fn note_death(&mut self, victim: Victim) {
+        if self.process(victim).is_some_and(Process::has_ended) {
             self.record.deaths.push(format!("{victim:?} ended by itself"));
         }
     }
@@ -264,18 +283,39 @@ impl Director {
         while !self.wounds.is_empty() {
             self.wait(0.1)?;
         }
+        let share = self.fleet.share;
+        share.meet(&[])?;
+        self.timetable = None;
         self.take(Step::Tell(Order::Count))?;
         self.record.run.to = now();
         Rank::Ordinary.take();
-        let shape = self.fleet.shape;
+        let mut listed = vec![];
         for place in 0..self.fleet.clients.len() {
             self.await_report(place, "counted", self.record.run.to)?;
             let held = client::file(self.fleet.directory(), self.fleet.clients[place].id, "held");
-            let bytes = fs::read(held).unwrap_or_default();
+            listed.extend(fs::read(held).unwrap_or_default());
+        }
+        for bytes in share.gather(&listed)?.into_iter().chain([listed]) {
             self.record
                 .census
                 .extend(bytes.chunks_exact(4).map(bytemuck::pod_read_unaligned::<u32>));
         }
+        let drained = share.is_first().then(|| self.drain()).transpose()?;
+        share.meet(&[])?;
+        self.take(Step::Tell(Order::Prove))?;
+        let ordered = now();
+        for (lease, _, error) in drained.iter().flat_map(|(_, pages)| client::failed_proofs(pages))
+        {
+            let is_lost = matches!(error, Error::LeaseLost { .. });
+            self.record.events.push(client::unproven(self.fleet.clients_started, lease, is_lost));
+        }
+        std::mem::forget(drained);
+        (0..self.fleet.clients.len()).try_for_each(|n| self.await_report(n, "proved", ordered))?;
+        share.meet(&[]).map(drop)
+    }
+
+    fn drain(&mut self) -> Result<(Client, Vec<Page>)> {
+        let shape = self.fleet.shape;
         let client = Client::open(self.fleet.directory().join("pool.toml"))?;
         self.ask_too_much(&client);
         let (mut pages, mut progress) = (vec![], now());
@@ -292,14 +332,7 @@ impl Director {
         }
         println!("{:>8} drained {} pages", self.record.at(now()), pages.len());
         self.record.census.extend(pages.iter().map(|page| shape.id(page)));
-        self.take(Step::Tell(Order::Prove))?;
-        let ordered = now();
-        for (lease, _, error) in client::failed_proofs(&pages) {
-            let is_lost = matches!(error, Error::LeaseLost { .. });
-            self.record.events.push(client::unproven(self.fleet.clients_started, lease, is_lost));
-        }
-        std::mem::forget((pages, client));
-        (0..self.fleet.clients.len()).try_for_each(|n| self.await_report(n, "proved", ordered))
+        Ok((client, pages))
     }
 
     /// Waits until each of a client's workers has added its byte to a file.
@@ -308,7 +341,7 @@ impl Director {
         let report = client::file(self.fleet.directory(), id, kind);
         let threads = if id == PROBE { 1 } else { self.fleet.shape.threads as u64 };
         while fs::metadata(&report).map_or(0, |file| file.len()) < threads
-            && !self.fleet.clients[place].process.has_ended()
+            && self.process(Victim::Client(place)).is_some_and(|process| !process.has_ended())
         {
             ensure!(now() < ordered + 60 * SECOND, "client {id} does not answer");
             self.wait(0.02)?;
@@ -334,17 +367,18 @@ impl Director {
         (0..self.fleet.wardens.len()).for_each(|place| self.note_death(Victim::Warden(place)));
         (0..SERVERS).for_each(|server| self.note_death(Victim::Node(server)));
         let Director { mut fleet, mut record, .. } = self;
-        fleet.clients.iter_mut().try_for_each(|member| member.process.signal(Signal::KILL))?;
+        let mut clients = fleet.clients.iter_mut().flat_map(|member| &mut member.process);
+        clients.try_for_each(|process| process.signal(Signal::KILL))?;
         fleet.clients.clear();
         for id in 0..fleet.clients_started {
             let path = client::file(fleet.directory(), id, "events");
             if path.exists() {
-                record::read_events(&path, &mut record.events)?;
+                record::parse_events(&fs::read(path)?, &mut record.events)?;
             }
             let usage = fs::read_to_string(client::file(fleet.directory(), id, "usage"));
             for (asked, text) in usage.unwrap_or_default().lines().filter_map(|l| l.split_once(' '))
             {
-                record.evidence.usage.insert((id, asked.parse()?), text.into());
+                record.evidence.usage.push((id, asked.parse()?, text.into()));
             }
         }
         for (server, proxy) in fleet.proxies.iter().enumerate() {

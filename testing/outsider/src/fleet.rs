@@ -12,42 +12,52 @@ use keelring::admin::{self, Format, Geometry};
 use tempfile::TempDir;
 
 use crate::client::Order;
-use crate::process::{Process, address};
+use crate::process::Process;
 use crate::proxy::Proxy;
 use crate::shape::{SERVERS, Shape, Size};
+use crate::spread::{Share, node_port};
 
 pub struct Member {
     pub id: u16,
-    pub process: Process,
+    /// Whether it has been there from the start.
+    pub is_founder: bool,
+    pub process: Local,
 }
 
-pub struct Fleet {
+/// A process, unless another machine of the run has it.
+pub type Local = Option<Process>;
+
+pub struct Fleet<'a> {
+    pub share: &'a Share,
     size: Size,
     pub shape: Shape,
     pub pool: Pool,
     /// The probe comes first. A client that is killed has a successor in the same place.
     pub clients: Vec<Member>,
-    pub wardens: Vec<Process>,
-    pub nodes: Vec<Process>,
+    pub wardens: Vec<Local>,
+    pub nodes: Vec<Local>,
     pub proxies: Vec<Proxy>,
     pub clients_started: u16,
     orders: File,
     directory: TempDir,
 }
 
-impl Fleet {
-    pub fn start(size: Size) -> Result<Fleet> {
+impl<'a> Fleet<'a> {
+    pub fn start(size: Size, share: &'a Share) -> Result<Self> {
         let directory =
             tempfile::Builder::new().prefix("keelring-outsider").tempdir_in("/dev/shm")?;
-        let pool = Pool::new("outsider", (0..SERVERS).map(address).collect());
+        let file = directory.path().join("pool.toml");
+        Pool::new("outsider", (0..SERVERS).map(|n| share.address(n)).collect()).save(&file)?;
+        fs::write(&file, share.meet(&fs::read(&file)?)?)?;
+        let pool = Pool::load(&file)?;
         let proxies =
             pool.servers.iter().cloned().map(Proxy::start).collect::<Result<Vec<_>, _>>()?;
         let servers = proxies.iter().map(|proxy| proxy.address.clone()).collect();
         let mut proxied = pool.clone();
         proxied.servers = servers;
         proxied.save(directory.path().join("proxied.toml"))?;
-        pool.save(directory.path().join("pool.toml"))?;
         let mut fleet = Fleet {
+            share,
             size,
             shape: size.shape(),
             pool,
@@ -67,9 +77,11 @@ impl Fleet {
                 (0..SERVERS).map(|n| scope.spawn(move || fleet.format(n))).collect();
             formats.into_iter().try_for_each(|format| format.join().expect("a format panicked"))
         })?;
-        fleet.wardens = vec![fleet.warden()?, fleet.warden()?];
+        share.meet(&[])?;
+        fleet.wardens = vec![fleet.warden(0)?, fleet.warden(1)?];
         fleet.clients =
             (0..=fleet.shape.clients).map(|n| fleet.client(n)).collect::<Result<_>>()?;
+        share.meet(&[])?;
         Ok(fleet)
     }
 
@@ -101,24 +113,42 @@ impl Fleet {
         let mut command = Command::new(env::current_exe()?);
         command.arg(format!("{:?}", self.size).to_lowercase());
         command.args(["--client", &id.to_string(), "--pool"]).arg(self.directory().join(pool));
-        Ok(Member { id, process: Process::spawn(&mut command)? })
+        let process =
+            self.share.has_client(place).then(|| Process::spawn(&mut command)).transpose()?;
+        Ok(Member { id, is_founder: usize::from(id) == place, process })
     }
 
-    pub fn warden(&self) -> Result<Process> {
-        Process::spawn(self.keelring("warden")?.stdout(Stdio::null()))
+    pub fn warden(&self, place: usize) -> Result<Local> {
+        let start = || Process::spawn(self.keelring("warden")?.stdout(Stdio::null()));
+        self.share.has_server(place).then(start).transpose()
     }
 
     /// Starts a node, and waits until it listens.
-    pub fn node(&self, server: usize) -> Result<Process> {
+    pub fn node(&self, server: usize) -> Result<Local> {
+        if !self.share.has_server(server) {
+            return Ok(None);
+        }
         let size = Geometry::new(self.shape.pages).region_len();
         let mut command = self.keelring("memnode")?;
         command.args(["--server", &server.to_string(), "--size", &size.to_string()]);
-        Process::spawn_node(command.arg("--region").arg(self.region(server))).inspect_err(|_| {
-            eprint!("{}", fs::read_to_string(self.directory().join("log")).unwrap_or_default())
-        })
+        if self.share.is_spread() {
+            command.args(["--listen", &self.share.listen_on(node_port(server))]);
+        }
+        Process::spawn_node(command.arg("--region").arg(self.region(server))).map(Some).inspect_err(
+            |_| {
+                let log = fs::read_to_string(self.directory().join("log")).unwrap_or_default();
+                eprintln!(
+                    "{}",
+                    log.lines().rfind(|line| line.starts_with("error")).unwrap_or(&log)
+                );
+            },
+        )
     }
 
     pub fn format(&self, server: usize) -> Result<()> {
+        if !self.share.has_server(server) {
+            return Ok(());
+        }
         let geometry = Geometry::new(self.shape.pages);
         let format = Format { geometry, shuffle: Some(fastrand::u64(..)), force: false };
         admin::format(&self.pool, server, &format).with_context(|| format!("formatting {server}"))

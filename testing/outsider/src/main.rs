@@ -16,6 +16,7 @@ mod proxy;
 mod record;
 mod script;
 mod shape;
+mod spread;
 mod witness;
 
 use std::path::PathBuf;
@@ -39,6 +40,13 @@ struct Arguments {
     /// With `--acts brief`: falsify the record once for each check, and fail unless it notices
     #[arg(long)]
     plant: bool,
+    /// Spread the run over these hosts: four for the servers, and the rest for the clients. Start
+    /// the same command on each within five minutes. The first prints the verdict
+    #[arg(long, value_delimiter = ',', requires = "me", value_name = "HOSTS")]
+    machines: Vec<String>,
+    /// Which of those hosts this is, counted from 0
+    #[arg(long, requires = "machines")]
+    me: Option<usize>,
     /// Be this client of a run
     #[arg(long, hide = true, requires = "pool")]
     client: Option<u16>,
@@ -47,13 +55,19 @@ struct Arguments {
 }
 
 fn main() -> Result<ExitCode> {
-    let Arguments { size, acts, seed, plant, client, pool } = Arguments::parse();
+    let Arguments { size, acts, seed, plant, machines, me, client, pool } = Arguments::parse();
     if let (Some(id), Some(pool)) = (client, pool) {
         process::Rank::Ordinary.take();
         client::run(size.shape(), pool.parent().context("no run's directory")?, &pool, id)?;
         return Ok(ExitCode::SUCCESS);
     }
-    let record = director::play(size, &acts, seed)?;
+    let plan = format!("{size:?} {acts:?} {seed} {}", api::NAME);
+    let share =
+        me.map(|me| spread::Share::join(machines, me, &plan)).transpose()?.unwrap_or_default();
+    let Some(record) = share.merge(director::play(size, &acts, seed, &share)?)? else {
+        println!("The first machine has this machine's record, and prints the verdict.");
+        return Ok(ExitCode::SUCCESS);
+    };
     let verdict = judge::judge(&record);
     let checks_work = !plant || plant::all_are_caught(&record, &verdict);
     verdict.print(&record);

@@ -5,7 +5,9 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::process::{
+    Pid, Signal, kill_process, set_parent_process_death_signal, setpriority_process,
+};
 
 /// A child that ends when it is dropped, or when the thread that started it does.
 pub struct Process(pub Child);
@@ -19,6 +21,13 @@ impl Process {
 
     /// Starts a memory node, and waits until it listens.
     pub fn spawn_node(command: &mut Command) -> Result<Process> {
+        // A node has a machine of its own in real life, so it must not start or end behind the clients.
+        let take_priority = || {
+            let _ = (setpriority_process(None, -20), Rank::Ordinary.take());
+            Ok(())
+        };
+        // SAFETY: the hook makes two system calls, and allocates nothing.
+        unsafe { command.pre_exec(take_priority) };
         let (mut node, mut line) = (Process::spawn(command.stdout(Stdio::piped()))?, String::new());
         BufReader::new(node.0.stdout.as_mut().expect("it is piped")).read_line(&mut line)?;
         ensure!(line.starts_with("listening"), "{command:?} did not start");

@@ -1,13 +1,12 @@
 //! What clients sent and got back, and what was done to them meanwhile.
 
-use std::collections::HashMap;
 use std::fs::File;
 use std::io::Write;
-use std::path::Path;
 
 use anyhow::{Result, anyhow};
 use bytemuck::{CheckedBitPattern, NoUninit};
 use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
 
 use crate::shape::{SERVERS, Shape};
 use crate::witness::Sighting;
@@ -99,15 +98,15 @@ pub fn append(mut file: &File, events: &mut Vec<Event>) {
     events.clear();
 }
 
-pub fn read_events(path: &Path, into: &mut Vec<Event>) -> Result<()> {
-    for bytes in std::fs::read(path)?.chunks_exact(size_of::<Event>()) {
+pub fn parse_events(bytes: &[u8], into: &mut Vec<Event>) -> Result<()> {
+    for bytes in bytes.chunks_exact(size_of::<Event>()) {
         let event = bytemuck::checked::try_pod_read_unaligned(bytes);
-        into.push(event.map_err(|error| anyhow!("{}: {error}", path.display()))?);
+        into.push(event.map_err(|error| anyhow!("a record is damaged: {error}"))?);
     }
     Ok(())
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Harm {
     Killed {
         client: u16,
@@ -130,7 +129,7 @@ pub enum Harm {
 }
 
 /// A fault was in force from `began` to `lifting`, and wholly over by `ended`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Fault {
     pub harm: Harm,
     pub began: Time,
@@ -144,7 +143,7 @@ impl Fault {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Span {
     pub from: Time,
     pub to: Time,
@@ -173,15 +172,32 @@ pub struct Record {
 }
 
 /// What helps to explain a violation.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Evidence {
     /// What the kernel counted for a slow grab, by its client and its start.
-    pub usage: HashMap<(u16, Time), String>,
+    pub usage: Vec<(u16, Time, String)>,
     pub sightings: Vec<Sighting>,
     /// When a core was withheld.
     pub withheld: Vec<(usize, Span)>,
     /// When the proxy of a server did not run.
     pub proxy_stalls: Vec<(usize, Span)>,
+}
+
+impl Evidence {
+    /// Adds another machine's evidence. `ours` translates its times.
+    pub fn add(&mut self, other: Evidence, machine: usize, ours: impl Fn(Time) -> Time) {
+        let span = |span: Span| Span { from: ours(span.from), to: ours(span.to) };
+        let core = |core| machine * rustix::thread::CpuSet::MAX_CPU + core;
+        self.usage
+            .extend(other.usage.into_iter().map(|(client, at, text)| (client, ours(at), text)));
+        self.sightings.extend(other.sightings.into_iter().map(|seen| Sighting {
+            asked: ours(seen.asked),
+            core: core(seen.core),
+            ..seen
+        }));
+        self.withheld.extend(other.withheld.into_iter().map(|(n, time)| (core(n), span(time))));
+        self.proxy_stalls.extend(other.proxy_stalls.into_iter().map(|(n, time)| (n, span(time))));
+    }
 }
 
 impl Record {
@@ -201,6 +217,15 @@ impl Record {
             deaths,
             evidence,
         }
+    }
+
+    /// Puts the faults in the order in which they began.
+    pub fn sort_faults(&mut self) {
+        let mut faults: Vec<_> = self.faults.iter().copied().enumerate().collect();
+        faults.sort_by_key(|(_, fault)| fault.began);
+        let was_restart = |&place: &usize| self.restarts.contains(&faults[place].0);
+        self.restarts = (0..faults.len()).filter(was_restart).collect();
+        self.faults = faults.into_iter().map(|(_, fault)| fault).collect();
     }
 
     pub fn of(&self, kind: Kind) -> impl Iterator<Item = &Event> {

@@ -72,7 +72,7 @@ impl Meter {
 }
 
 /// What the worker of an overdue grab was doing at one moment.
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Sighting {
     pub client: u16,
     pub asked: Time,

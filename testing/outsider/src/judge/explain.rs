@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::record::{Event, Kind, MS, Record, SECOND, Span, Time, seconds};
+use crate::record::{Event, Kind, MS, PROBE, Record, SECOND, Span, Time, seconds};
 use crate::witness::Sighting;
 
 fn within(
@@ -30,7 +30,8 @@ fn tally<'a>(sightings: impl Iterator<Item = &'a Sighting>) -> String {
 
 pub fn slow_grab(record: &Record, slow: &Event) -> String {
     let Event { client, asked, answered, value, .. } = *slow;
-    let usage = record.evidence.usage.get(&(client, asked)).map_or("", String::as_str);
+    let usage = record.evidence.usage.iter().find(|usage| (usage.0, usage.1) == (client, asked));
+    let usage = usage.map_or("", |(.., text)| text);
     let withheld = |core| within(&record.evidence.withheld, core, asked, answered).sum::<Time>();
     let withheld = sightings(record, slow).map(|seen| withheld(seen.core)).max().unwrap_or(0) / MS;
     let (at, seen) = (record.at(asked), tally(sightings(record, slow)));
@@ -59,6 +60,7 @@ pub fn print(record: &Record, hung: &[Event]) {
     };
     let (cores, proxies) = (&record.evidence.withheld, &record.evidence.proxy_stalls);
     println!("cores withheld: {}; proxies stalled: {}", lengths(cores), lengths(proxies));
+    print_first_idleness(record);
     let mut rates = vec![];
     for run in record.of(Kind::Run) {
         let place = ((run.asked - record.run.from) / (5 * SECOND)) as usize;
@@ -67,4 +69,22 @@ pub fn print(record: &Record, hung: &[Event]) {
     }
     let rates: Vec<_> = rates.iter().map(|rate| format!("{rate:.0}")).collect();
     println!("M pages/s, by 5 s: {}", rates.join(" "));
+}
+
+/// How quickly the others really stop when the probe first asks, and how their pages then reach it.
+fn print_first_idleness(record: &Record) {
+    let calls =
+        || record.events.iter().filter(|e| matches!(e.kind, Kind::Run | Kind::Busy | Kind::Empty));
+    let Some(from) = calls().filter(|e| e.client == PROBE).map(|e| e.asked).min() else { return };
+    let (mut pages, mut others) = ([0; 16], from);
+    for call in calls().filter(|call| (from..from + 4 * SECOND).contains(&call.answered)) {
+        if call.client != PROBE {
+            others = others.max(call.answered);
+        } else if call.kind == Kind::Run {
+            pages[((call.answered - from) / (SECOND / 4)) as usize] += call.value;
+        }
+    }
+    let [from, others] = [from, others].map(|time| record.at(time));
+    let pages = pages.map(|count| count.div_ceil(1000).to_string()).join(" ");
+    println!("probe from {from}, others until {others}; its k pages, by 0.25 s: {pages}");
 }

@@ -128,19 +128,25 @@ impl<'a> Leases<'a> {
             let is_use = call.kind != Kind::Confirmed;
             let own = self.told.get(&(call.client, call.lease));
             let mut is_wrong = is_use && own.is_some_and(|told| told.answered < call.asked);
+            let mut lost = call.lease;
             let forfeits = self.forfeits.get(&(call.client, call.server()));
             for (&lease, _) in forfeits.into_iter().flatten().filter(|f| *f.1 < call.asked) {
                 let told = self.told.get(&(call.client, lease));
-                is_wrong |= told.is_none_or(|told| told.asked > call.answered);
-                is_wrong |= is_use && lease == call.lease;
+                if told.is_none_or(|told| told.asked > call.answered)
+                    || is_use && lease == call.lease
+                {
+                    (is_wrong, lost) = (true, lease);
+                }
             }
             if is_wrong {
                 let Event { client, kind, page, lease, .. } = *call;
-                let (at, told) = (self.record.at(call.asked), own.map(|e| self.record.at(e.asked)));
+                let told = self.told.get(&(client, lost)).map_or(NEVER, |told| told.asked);
+                let died = self.deaths.get(&client).copied().unwrap_or(NEVER);
+                let [at, told, died] = [call.asked, told, died].map(|time| self.record.at(time));
                 verdict.flag("untold", || {
                     format!(
                         "client {client}: {kind:?} of page {page} at {at} \
-                         under lease {lease}, told {told:?}"
+                         under lease {lease}; told of {lost} {told}, killed {died}"
                     )
                 });
             }
