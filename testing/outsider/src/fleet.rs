@@ -71,6 +71,7 @@ impl<'a> Fleet<'a> {
         };
         fleet.order_all(Order::Churn)?;
         fleet.nodes = (0..SERVERS).map(|server| fleet.node(server)).collect::<Result<_>>()?;
+        share.meet(&[])?;
         thread::scope(|scope| {
             let fleet = &fleet;
             let formats: Vec<_> =

@@ -43,6 +43,8 @@ pub enum Act {
     Famine,
     /// Overlapping faults drawn from the seed, then an empty pool (about 42 s)
     Storm,
+    /// No fault, and so no excuse: everyone hoards, and then only the probe asks (22 s)
+    Lull,
     /// A little of each, for the test suite (32 s)
     Brief,
 }
@@ -116,6 +118,7 @@ impl Act {
                 steps.extend([(Tell(Idle), 16.0), (Tell(Churn), 2.0)]);
                 steps
             }
+            Act::Lull => [(Tell(Hoard), 5.0), (Tell(Idle), 4.0), (Tell(Churn), 2.0)].repeat(2),
             Act::Brief => vec![
                 (Strike(KillNode, 2.5), 3.0),
                 (Strike(Pause, 6.0), 0.0),
