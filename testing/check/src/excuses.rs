@@ -116,13 +116,18 @@ impl Excuses {
         owed
     }
 
-    /// The share of `window` in which some page had an excuse: any, or only a stall.
-    pub(crate) fn share_of(&self, window: Span, only_stalls: bool) -> f64 {
-        let excuses = self.all.iter().filter(|excuse| excuse.is_stall || !only_stalls);
-        let spans = Span::union(excuses.map(|excuse| excuse.span), 0.0);
-        let seconds = spans.iter().map(|span| span.intersection(window).seconds().max(0.0));
-        seconds.fold(0.0, |sum, part| sum + part) / window.seconds()
+    /// The times in which some page had an excuse: any, or only a stall. They may overlap.
+    pub(crate) fn spans(&self, only_stalls: bool) -> impl Iterator<Item = Span> {
+        let excuses = self.all.iter().filter(move |excuse| excuse.is_stall || !only_stalls);
+        excuses.map(|excuse| excuse.span)
     }
+}
+
+/// The share of `window` that `spans` cover.
+pub(crate) fn share_of(window: Span, spans: impl Iterator<Item = Span>) -> f64 {
+    let spans = Span::union(spans, 0.0);
+    let seconds = spans.iter().map(|span| span.intersection(window).seconds().max(0.0));
+    seconds.fold(0.0, |sum, part| sum + part) / window.seconds()
 }
 
 /// Recovery needs a running client and a reachable server, and may start over without them.

@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::excuses::Excuses;
+use crate::excuses::{Excuses, share_of};
 use crate::leases::Leases;
 use crate::terms::{HANG, IDLE, LEASE, RECLAIM, RETURN};
 use crate::{ClientId, Event, Fault, FaultKind, History, Seen, Span, Verdict, Violation};
@@ -55,11 +55,13 @@ pub(crate) fn check(
     }
     if let Some(measured) = history.measured {
         let share = |only_stalls| {
-            let shares = checker.excuses.values().map(|on| on.share_of(measured, only_stalls));
+            let shares = checker.excuses.values().map(|on| share_of(measured, on.spans(only_stalls)));
             shares.fold(0.0, |sum, share| sum + share) / checker.excuses.len().max(1) as f64
         };
         verdict.excused.time_share = share(false);
         verdict.excused.stall_time_share = share(true);
+        let anywhere = checker.excuses.values().flat_map(|on| on.spans(false));
+        verdict.excused.time_share_any_server = share_of(measured, anywhere);
     }
 }
 

@@ -102,6 +102,10 @@ pub struct Excused {
     pub time_share: f64,
     /// The same, counting only stalls that nobody injected.
     pub stall_time_share: f64,
+    /// The share of the measured time in which some page of any server had an excuse. For the rest
+    /// of the time, every page was held to every deadline.
+    #[serde(default)]
+    pub time_share_any_server: f64,
 }
 
 impl Default for Verdict {

@@ -427,6 +427,11 @@ fn the_verdict_says_how_much_was_excused() {
         .with(|history| history.measured = Some(Span::new(0.0, 20.0)));
     let excused = check(&faulty.0).excused;
     assert_eq!((excused.late_pages, excused.time_share, excused.stall_time_share), (1, 0.3, 0.1));
+
+    // An outage of another server leaves the average as it is, but no time is counted twice.
+    let both = faulty.during(1.0, 2.0, Seen::Unheld(1)).fault(3.0, 6.0, FaultKind::Outage(1));
+    let excused = check(&both.0).excused;
+    assert_eq!((excused.time_share, excused.time_share_any_server), (0.3, 0.4));
 }
 
 #[test]

@@ -173,6 +173,8 @@ impl Report {
                 (excused.late_reclaims, "late reclaims"),
             ];
             list(f, "", &counts.map(|(count, what)| format!("{count} {what}")))?;
+            let strict = percent(1.0 - excused.time_share_any_server);
+            row(f, "no excuse", format_args!("for any page of any server, {strict} of the time"))?;
         }
         let kinds = |wanted: fn(Option<u64>) -> bool| {
             verdict.violations.iter().filter(move |(_, count)| wanted(**count))

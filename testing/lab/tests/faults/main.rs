@@ -13,6 +13,7 @@ mod corrupt_state;
 mod crash_loop;
 mod exhaustion;
 mod half_the_fleet;
+mod few_excuses;
 mod hostile_peers;
 mod late_writer;
 mod long_outage;
