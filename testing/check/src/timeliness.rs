@@ -55,7 +55,8 @@ pub(crate) fn check(
     }
     if let Some(measured) = history.measured {
         let share = |only_stalls| {
-            let shares = checker.excuses.values().map(|on| share_of(measured, on.spans(only_stalls)));
+            let shares =
+                checker.excuses.values().map(|on| share_of(measured, on.spans(only_stalls)));
             shares.fold(0.0, |sum, share| sum + share) / checker.excuses.len().max(1) as f64
         };
         verdict.excused.time_share = share(false);
