@@ -96,11 +96,9 @@ branches! {
     ClaimUndone,
     /// A sweep proved that no page is free.
     ProvedEmpty,
-    /// A short batch could not be given by itself, so a batch is taken to merge it with.
-    Merging,
     /// A short batch was merged with one from the ring.
     Merged,
-    /// A merge got no batch from the ring.
+    /// A merge got no batch from the ring, or no room for one.
     NothingToMerge,
     /// An idle reserve was given back.
     ReserveTrimmed,

@@ -12,6 +12,8 @@
 //! While the ring is deep, each transaction of a series needs only two round trips. Step 1 goes
 //! along with the previous commit, and step 4 goes along with the next claim or renewal.
 
+use std::borrow::Cow;
+
 use keelring_verbs::WorkList;
 
 use super::seat::Seat;
@@ -28,7 +30,7 @@ pub(super) struct Commit {
 }
 
 impl Commit {
-    /// The commit that takes the pages of the TAKING slots and those `found`, and gives `gave`.
+    /// The commit that takes the claimed pages and those `found`, and gives `gave`.
     pub fn new(
         layout: &Layout,
         ledger: &mut Ledger,
@@ -36,8 +38,7 @@ impl Commit {
         found: &[u32],
         gave: &[u32],
     ) -> Commit {
-        let took = claims.taking.iter().map(|(_, ids)| &ids[..]).chain([found]);
-        let took: Vec<_> = took.collect();
+        let took: Vec<_> = claims.taken().chain([found]).collect();
         let draft = ledger.draft(layout, &Vec::from_iter(claims.moves()), &took, gave);
         Commit { draft, taken: took.iter().map(|ids| ids.len()).sum(), given: gave.len() }
     }
@@ -55,20 +56,13 @@ impl Seat {
     ) -> Result<bool, Fault> {
         let geometry = &conn.layout.geometry;
         let short = |leaving: &[u32]| !leaving.is_empty() && geometry.is_short(leaving.len());
-        // Short batches in deep lanes would fill the ring. So we first take a batch, and merge it
-        // with our pages. The result is either batches that are at least half full, or a single
-        // batch that replaces a shorter batch.
+        // Short batches in deep lanes would fill the ring.
+        let mut has_merged = false;
         if short(&self.leaving) && !conn.has_shallow_lane() {
-            conn.took(Branch::Merging);
-            if self
-                .claim_and_commit(conn, WantedSlots { takes: 1, ..WantedSlots::default() })
-                .await?
-            {
-                conn.took(Branch::Merged);
-            } else {
-                conn.took(Branch::NothingToMerge);
+            has_merged = self.merge(conn).await?;
+            if takes == 0 && skipped_batches.is_empty() {
+                return Ok(has_merged);
             }
-            self.leaving.append(&mut self.arrived);
             self.finish(conn).await?;
         }
         let gives = batch_lens(self.leaving.len(), geometry.batch as usize);
@@ -84,36 +78,69 @@ impl Seat {
             short: short(&self.leaving),
             ..WantedSlots::default()
         };
-        self.claim_and_commit(conn, request).await
+        self.claim_by_ticket(conn, request).await?;
+        Ok(self.transaction.has_claims() && self.commit(conn, &[]).await? || has_merged)
     }
 
-    async fn claim_and_commit(
+    /// Gives a short batch together with the pages of a batch from the ring. The result is either two
+    /// batches that are at least half full, or a single batch that replaces a shorter batch.
+    ///
+    /// One commit empties the old slot and fills the new slots, so the ring's pages never enter our
+    /// ledger. A crash leaves them in the old slot before that commit, and in the new slots after it.
+    async fn merge(&mut self, conn: &Connection) -> Result<bool, Fault> {
+        let request =
+            |takes| WantedSlots { takes, gives: 1, short: true, ..WantedSlots::default() };
+        self.claim_by_ticket(conn, request(1)).await?;
+        let claims = &self.transaction.claims;
+        if claims.filling.is_empty() {
+            self.withdraw(conn, None);
+            return Ok(false);
+        }
+        let pages = self.leaving.len() + claims.taken().map(<[u32]>::len).sum::<usize>();
+        let slots = pages.div_ceil(conn.layout.geometry.batch as usize);
+        if slots > 1 {
+            self.claim_by_ticket(conn, request(0)).await?;
+        }
+        // Without a batch or without room for it, our pages go alone.
+        if self.transaction.claims.filling.len() < slots {
+            self.transaction.let_go_of_batches(conn).await?;
+        }
+        let claims = &mut self.transaction.claims;
+        claims.is_merge = true;
+        conn.took(if claims.taking.is_empty() { Branch::NothingToMerge } else { Branch::Merged });
+        self.commit(conn, &[]).await
+    }
+
+    /// Steps 1 and 2, unless the seat may risk no commit now.
+    async fn claim_by_ticket(
         &mut self,
         conn: &Connection,
         request: WantedSlots<'_>,
-    ) -> Result<bool, Fault> {
+    ) -> Result<(), Fault> {
         if !self.may_commit(conn).await? {
-            return Ok(false);
+            return Ok(());
         }
         let request = WantedSlots { until: self.lease.writable_until(), ..request };
         let claims =
             self.transaction.claim(conn, self.lease.owner_tag(), request, &mut self.corrupt);
         let outcome = self.lease.keep_during(conn, claims).await?;
-        self.unless_lost(conn, outcome).await?;
-        Ok(self.transaction.has_claims() && self.commit(conn, &[]).await?)
+        self.unless_lost(conn, outcome).await
     }
 
     /// Step 3: commits the claims, and puts `found` in the ledger as if it had been taken. If no
     /// ledger space is free, it withdraws the claims and says so.
     pub async fn commit(&mut self, conn: &Connection, found: &[u32]) -> Result<bool, Fault> {
         let (layout, mut work) = (&conn.layout, WorkList::new());
-        let filling = &self.transaction.claims.filling;
-        let lens = batch_lens(self.leaving.len(), layout.geometry.batch as usize);
+        let (claims, merged) = (&self.transaction.claims, self.transaction.claims.merged());
+        let filling = &claims.filling;
+        let lens = batch_lens(merged.len() + self.leaving.len(), layout.geometry.batch as usize);
         let lens = lens.take(filling.len());
-        let gave = &self.leaving[..lens.clone().sum()];
-        let commit = Commit::new(layout, &mut self.ledger, &self.transaction.claims, found, gave);
-        work.reserve((commit.draft.len() + 4 * gave.len()) * 33 / 32 + 256);
-        let mut rest = gave;
+        let gave = &self.leaving[..lens.clone().sum::<usize>() - merged.len()];
+        let commit = Commit::new(layout, &mut self.ledger, claims, found, gave);
+        let pages =
+            if merged.is_empty() { Cow::Borrowed(gave) } else { [&merged, gave].concat().into() };
+        work.reserve((commit.draft.len() + 4 * pages.len()) * 33 / 32 + 256);
+        let mut rest = &pages[..];
         for (slot_ref, len) in filling.iter().zip(lens) {
             work.label("give.commit");
             let ids = rest.split_off(..len).expect("the lengths add up to `leaving`");

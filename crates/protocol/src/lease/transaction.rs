@@ -38,7 +38,7 @@ impl Transaction {
         request: WantedSlots<'_>,
         corrupt: &mut Vec<SlotRef>,
     ) -> Result<(), Fault> {
-        assert!(!self.has_claims() && !self.is_staged(), "the last transaction is still open");
+        assert!(!self.is_staged(), "the last transaction is still open");
         self.claims.acquire(conn, owner_tag, request, (&mut self.tickets, &mut self.due)).await?;
         self.let_go_of_unreadable(conn, corrupt).await
     }
@@ -58,6 +58,12 @@ impl Transaction {
             self.claims.unreadable.pop();
         }
         Ok(())
+    }
+
+    /// Undoes the claims of the takes, and keeps those of the gives.
+    pub async fn let_go_of_batches(&mut self, conn: &Connection) -> Result<(), Fault> {
+        self.due.extend(self.claims.taking.drain(..).map(|(at, _)| at.undo(&conn.layout)));
+        self.finish(conn).await
     }
 
     pub fn has_claims(&self) -> bool {
@@ -89,9 +95,7 @@ impl Transaction {
         let claims = std::mem::take(&mut self.claims);
         self.finishes = claims.moves().map(|slot_ref| slot_ref.finish(layout)).collect();
         self.due.extend(&self.finishes);
-        for (_, ids) in &claims.taking {
-            arrived.extend_from_slice(ids);
-        }
+        claims.taken().for_each(|ids| arrived.extend_from_slice(ids));
         staged
     }
 
@@ -119,7 +123,7 @@ impl Transaction {
         mut quarantined: Option<(&mut Quarantine, Instant)>,
     ) {
         let layout = &conn.layout;
-        let Claims { taking, filling, unreadable, in_doubt } = std::mem::take(&mut self.claims);
+        let Claims { taking, filling, unreadable, in_doubt, .. } = std::mem::take(&mut self.claims);
         let takes = taking.into_iter().map(|(slot_ref, _)| slot_ref).chain(unreadable);
         self.due.extend(takes.map(|slot_ref| slot_ref.undo(layout)));
 

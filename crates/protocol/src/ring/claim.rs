@@ -42,6 +42,8 @@ pub(crate) struct Claims {
     pub unreadable: Vec<SlotRef>,
     /// Claims that were posted and not answered.
     pub in_doubt: Vec<SlotRef>,
+    /// Whether the pages of the TAKING slots go to the FILLING slots, and not to the ledger.
+    pub is_merge: bool,
 }
 
 /// A CAS that would claim a slot.
@@ -148,8 +150,8 @@ impl Claims {
         request: WantedSlots<'_>,
         (at_hand, due): (&mut Tickets, &mut Vec<CasOp>),
     ) -> Result<(), Fault> {
-        assert!(self.moves().next().is_none(), "the claims of one commit are made together");
-        assert!(request.gives <= MOVES_MAX, "one commit gives {} batches", request.gives);
+        let filled = self.filling.len();
+        assert!(filled + request.gives <= MOVES_MAX, "one commit gives too many batches");
         if request.gives > 0 && at_hand.found_no_room {
             pass_occupied_slots(conn).await?;
         }
@@ -222,11 +224,11 @@ impl Claims {
             };
             lacking = (
                 again(true, self.taking.is_empty() && !has_reached_givers, request.takes),
-                again(false, self.filling.is_empty(), request.gives),
+                again(false, self.filling.len() == filled, request.gives),
             );
         }
-        at_hand.found_no_room = request.gives > 0 && self.filling.is_empty();
-        assert!(self.filling.len() <= request.gives, "more slots were claimed than can be filled");
+        at_hand.found_no_room = request.gives > 0 && self.filling.len() == filled;
+        assert!(self.filling.len() <= filled + request.gives, "more slots than can be filled");
         debug_assert!(self.moves().all(|claim| claim.word.owner_tag() == Some(owner_tag)));
         Ok(())
     }
@@ -272,6 +274,16 @@ impl Claims {
             }
         }
         Ok(())
+    }
+
+    /// The batches that a commit would add to the ledger.
+    pub fn taken(&self) -> impl Iterator<Item = &[u32]> {
+        self.taking.iter().filter(|_| !self.is_merge).map(|(_, ids)| &ids[..])
+    }
+
+    /// The pages that a commit would move from slot to slot.
+    pub fn merged(&self) -> Vec<u32> {
+        self.taking.iter().filter(|_| self.is_merge).flat_map(|(_, ids)| ids).copied().collect()
     }
 
     /// The claims that a commit would cover.

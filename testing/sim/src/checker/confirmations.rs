@@ -4,6 +4,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use keelring_protocol::admin::Holder;
+
 use super::{Checker, Verdict};
 use crate::base::executor::{Time, ms};
 use crate::checker::client_view::ClientView;
@@ -44,27 +46,8 @@ impl Checker {
         Ok(())
     }
 
-    /// Hears that a process begins or ends the merge of a short batch with one from the ring.
-    pub fn merges(&mut self, who: &Process, begins: bool) -> Verdict {
-        let (now, merges) = (who.env.now(), self.merging.entry(who.id()).or_default());
-        if begins {
-            // A merge whose session breaks reports no end.
-            merges.retain(|&(began, _)| now <= began + UNDER_WAY);
-            merges.push((now, who.env.scenario.geometry.batch));
-        } else if !merges.is_empty() {
-            merges.remove(0);
-        }
-        Ok(())
-    }
-
     /// Hears that a process has claimed a page from the ring.
-    pub(super) fn claimed(&mut self, who: &Rc<Process>, page: usize) -> Verdict {
-        // A merge is the only way in which a few pages can be given to a deep ring.
-        let mut merges = self.merging.get_mut(&who.id()).into_iter().flatten();
-        if let Some((_, left)) = merges.find(|(_, left)| *left > 0) {
-            *left -= 1;
-            return Ok(());
-        }
+    pub(super) fn claimed(&mut self, who: &Rc<Process>, page: usize) {
         let (now, is_bound) = (who.env.now(), self.is_timely());
         let troubled_until = who.troubled_until().max(who.env.node.troubled_until());
         let is_broken = |it: &&Confirmation| {
@@ -73,13 +56,19 @@ impl Checker {
                 && now < it.began + ABSTENTION
                 && (!is_under_way || it.pages.contains(&page))
         };
-        match self.confirmations.iter().find(is_broken).filter(|_| is_bound) {
-            Some(it) => {
-                let whose = if it.pages.contains(&page) { "its confirmed page" } else { "page" };
-                let after = format!("{:.3?} after it began a confirmed return", now - it.began);
-                Err(("late_return", format!("{who} took {whose} {page} from the ring, {after}")))
-            }
-            None => Ok(()),
+        let broken = self.confirmations.iter().find(is_broken).filter(|_| is_bound);
+        self.pages[page].untimely_claim = broken.map(|it| {
+            let whose = if it.pages.contains(&page) { "its confirmed page" } else { "page" };
+            let after = format!("{:.3?} after it began a confirmed return", now - it.began);
+            format!("{who} took {whose} {page} from the ring, {after}")
+        });
+    }
+
+    /// Hears where a page is now. A claim was a take unless its page goes straight back to the ring.
+    pub(super) fn judge_claim(&mut self, page: usize, holder: Option<Holder>) -> Verdict {
+        match self.pages[page].untimely_claim.take_if(|_| holder != Some(Holder::Moving)) {
+            Some(what) if matches!(holder, Some(Holder::Seat(_))) => Err(("late_return", what)),
+            _ => Ok(()),
         }
     }
 }

@@ -96,6 +96,8 @@ struct Page {
     hands: Vec<Hand>,
     /// Where the last audit found it.
     holder: Option<Holder>,
+    /// Who has claimed it in spite of a confirmed return, and when. It must not reach a ledger.
+    untimely_claim: Option<String>,
     /// Whether it has come out of a part, and has not been in the ring since.
     is_freed: bool,
     /// When a write last landed on it from a writer that no longer held it.
@@ -129,9 +131,6 @@ pub(crate) struct Checker {
     choked_at: Time,
     /// The confirmed returns that may still keep their clients from the ring.
     confirmations: Vec<confirmations::Confirmation>,
-    /// For each process that is merging a short batch, when each of its merges began, and how many
-    /// more pages that merge may claim. A process has a merge for each seat that it is reclaiming.
-    merging: BTreeMap<ClientId, Vec<(Time, u32)>>,
     /// When faults struck reclaimers at work.
     setbacks: Vec<Time>,
     /// The last renewal of each seat that a client holds.

@@ -49,8 +49,9 @@ impl Checker {
             let is_claim =
                 self.pages[id].holder == Some(Holder::Ring) && holder != Some(Holder::Ring);
             if let Some(mover) = mover.filter(|_| is_claim) {
-                self.claimed(mover, id)?;
+                self.claimed(mover, id);
             }
+            self.judge_claim(id, holder)?;
             self.pages[id].moved(env, holder, mover);
         }
         self.check_hands(env)
