@@ -29,7 +29,7 @@ A new session takes over its predecessor's completion channel and pinned buffer.
 
 A device cannot say that its node is behind, but every session has a TCP stream to the node. The node now says so there when it cannot accept, cannot make a queue pair, or needs over 150 ms for that.
 Failure detectors then count time at a sixteenth, as they do over TCP. They do not stop counting, because a client that is kept out cannot be told from a dead client.
-So a client that is kept out for more than about a minute, while a detector keeps an old session, still loses its lease.
+So a client that is kept out for more than about a minute, while a detector keeps an old session, still lost its lease, until [decision 230](230-a-node-that-admits-nobody-ends-its-sessions.md).
 
 ## The checks
 

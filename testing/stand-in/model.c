@@ -41,6 +41,7 @@ __attribute__((constructor)) static void read_environment(void)
         .round_trip_ns = number("STAND_IN_ROUND_TRIP_US", 3, 0, 1e6) * NS_PER_US,
         .atomic_ns = NS_PER_S / number("STAND_IN_ATOMICS_PER_S", 2e6, 1, 1e9),
         .firmware_ns = number("STAND_IN_FIRMWARE_US", 500, 0, 1e6) * NS_PER_US,
+        .queue_pairs = number("STAND_IN_QUEUE_PAIRS", QUEUE_PAIRS_MAX - 1, 0, QUEUE_PAIRS_MAX - 1),
         .loss = number("STAND_IN_LOSS", 0, 0, 1),
         .overtaking = number("STAND_IN_OVERTAKING", 0.125, 0, 1),
         .is_infiniband = strcmp(link, "roce"),

@@ -26,9 +26,9 @@ static struct responder *allocate_responder(struct device *device, uint32_t doma
     struct responder *responder = NULL;
     pthread_mutex_lock(&device->lock);
     uint32_t number = 1;
-    while (number < QUEUE_PAIRS_MAX && shared->responders[number].is_allocated)
+    while (number <= model.queue_pairs && shared->responders[number].is_allocated)
         number++;
-    if (number < QUEUE_PAIRS_MAX) {
+    if (number <= model.queue_pairs) {
         responder = &shared->responders[number];
         *responder = (struct responder){.is_allocated = true, .domain = domain};
         if (number >= shared->responders_used)

@@ -41,6 +41,7 @@ struct model {
     uint64_t round_trip_ns;
     uint64_t atomic_ns;
     uint64_t firmware_ns;
+    uint32_t queue_pairs;
     double loss;
     double overtaking;
     bool is_infiniband;

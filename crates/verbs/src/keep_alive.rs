@@ -102,6 +102,11 @@ impl<S> SessionTable<S> {
         self.sessions.get(&id)
     }
 
+    /// Every session in the table.
+    pub fn iter(&self) -> impl Iterator<Item = &S> {
+        self.sessions.values()
+    }
+
     /// Forgets the sessions that `keep` rejects. None of their verbs may execute any more, since a
     /// successor will not wait for them.
     pub fn retain(&mut self, mut keep: impl FnMut(&mut S) -> bool) {

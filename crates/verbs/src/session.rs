@@ -22,6 +22,10 @@ pub const SILENCE_MAX: Duration = Duration::from_secs(1);
 /// device is still working.
 pub const VOUCHED: Duration = Duration::from_millis(250);
 
+/// A node that has lacked the files or queue pairs for a new session for this long ends all the
+/// sessions that it has. The clients that have waited longest then get in first.
+pub const SHORTAGE_MAX: Duration = Duration::from_secs(10);
+
 /// A result that is still to come. Transports live on one thread.
 pub type Pending<'a, T> = Pin<Box<dyn Future<Output = T> + 'a>>;
 

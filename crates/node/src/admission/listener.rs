@@ -5,15 +5,16 @@
 //! enter. Until that packet comes, the connection waits in a table in which a flood displaces its
 //! own connections first. Together the two tables hold at most a quarter of the node's files.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::HashSet;
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use keelring_verbs::handshake::{Hello, Opening, Proof, Purpose};
 use keelring_verbs::{Keyring, NodeReport, SILENCE_MAX};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::AsyncWriteExt;
@@ -24,6 +25,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::admission::credentials::Credentials;
 use crate::admission::pending::{HandshakeTable, Network};
+use crate::admission::shortage::Shortage;
 use crate::{Credential, Error, Region, retry_while};
 
 /// A whole fleet may connect at once. The kernel cuts this down to `net.core.somaxconn`.
@@ -42,7 +44,7 @@ pub struct Listener {
     credentials: Credentials,
     proven: mpsc::UnboundedReceiver<(TcpStream, SocketAddr, Proof)>,
     acceptor: AbortHandle,
-    has_refused: Rc<Cell<bool>>,
+    shortage: Rc<Shortage>,
 }
 
 /// A client that has proved a key, and is waiting for [`keelring_verbs::handshake::answer`].
@@ -83,15 +85,15 @@ impl Listener {
             known: RefCell::default(),
             proven: sender,
         });
-        let has_refused = Rc::new(Cell::new(false));
-        let acceptor = spawn_local(handshakes.accept(listener, has_refused.clone())).abort_handle();
+        let shortage = Rc::<Shortage>::default();
+        let acceptor = spawn_local(handshakes.accept(listener, shortage.clone())).abort_handle();
         let credentials = Credentials::new(keyring.clone());
-        Ok(Self { address, keyring, credentials, proven, acceptor, has_refused })
+        Ok(Self { address, keyring, credentials, proven, acceptor, shortage })
     }
 
-    /// A flag that is set each time that no connection can be accepted, as when files have run out.
-    pub fn refusals(&self) -> Rc<Cell<bool>> {
-        self.has_refused.clone()
+    /// Hears each time that a waiting connection cannot be accepted, as when files have run out.
+    pub(crate) fn shortage(&self) -> Rc<Shortage> {
+        self.shortage.clone()
     }
 
     /// The address on which the listener listens.
@@ -148,13 +150,15 @@ struct Handshakes {
 }
 
 impl Handshakes {
-    async fn accept(self: Rc<Self>, listener: TcpListener, has_refused: Rc<Cell<bool>>) {
+    async fn accept(self: Rc<Self>, listener: TcpListener, shortage: Rc<Shortage>) {
         for serial in 0.. {
             let (stream, peer) = match listener.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) => {
-                    log::warn!("cannot accept a connection: {error}");
-                    has_refused.set(true);
+                    if has_queue(&listener) {
+                        log::warn!("cannot accept a connection: {error}");
+                        shortage.note(Instant::now());
+                    }
                     sleep(Duration::from_millis(100)).await;
                     continue;
                 }
@@ -212,6 +216,11 @@ impl Handshakes {
         self.anonymous.borrow_mut().remove(source, serial);
         self.tagged.borrow_mut().remove(source, serial);
     }
+}
+
+/// Whether a connection may be waiting. Without a free file, `accept` fails even if none is.
+fn has_queue(listener: &TcpListener) -> bool {
+    poll(&mut [PollFd::new(listener, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
 }
 
 /// TCP's own probes free the sockets of vanished machines when the keep-alive is off.

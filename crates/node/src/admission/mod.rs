@@ -3,3 +3,4 @@
 pub mod credentials;
 pub mod listener;
 mod pending;
+pub mod shortage;

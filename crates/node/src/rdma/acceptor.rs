@@ -31,6 +31,7 @@ use super::admission::KeptOut;
 use super::connector::Connector;
 use super::responder::Responder;
 use super::revoker::Revoker;
+use crate::admission::shortage::Shortage;
 use crate::{Admitted, Credential, Error, Listener};
 
 /// How often the node looks for sessions to end.
@@ -43,6 +44,7 @@ pub(super) struct RdmaAcceptor {
     /// No session that has not been ended falls due before this time.
     clear_until: Cell<u64>,
     kept_out: KeptOut,
+    shortage: Rc<Shortage>,
     connector: Connector,
     revoker: Revoker,
     server_hello: ServerHello,
@@ -68,6 +70,7 @@ impl RdmaAcceptor {
             sessions: RefCell::new(SessionTable::new(keep_alive)),
             clear_until: Cell::new(0),
             kept_out: KeptOut::default(),
+            shortage: Rc::default(),
             connector: Connector::new(&responder.nic)?,
             revoker: Revoker::start()?,
             responder,
@@ -78,7 +81,7 @@ impl RdmaAcceptor {
 
     /// Serves until the device fails, and says how it failed.
     pub async fn serve(self, mut listener: Listener) -> String {
-        let (acceptor, refusals) = (Rc::new(self), listener.refusals());
+        let acceptor = Rc::new(Self { shortage: listener.shortage(), ..self });
         let accept = async {
             loop {
                 let client = listener.next(&acceptor.responder.region).await;
@@ -88,7 +91,8 @@ impl RdmaAcceptor {
         tokio::select! {
             never = accept => never,
             never = acceptor.do_rounds() => match never {},
-            never = acceptor.say_when_behind(&refusals) => match never {},
+            never = acceptor.say_when_behind() => match never {},
+            never = acceptor.end_sessions_in_shortages() => match never {},
             outcome = acceptor.until_reset() => match outcome {
                 Ok(()) => format!("{} has been reset", acceptor.responder.nic.name()),
                 Err(error) => format!("cannot watch the device: {error}"),
@@ -116,14 +120,25 @@ impl RdmaAcceptor {
         }
     }
 
-    async fn say_when_behind(&self, refusals: &Cell<bool>) -> Infallible {
+    async fn say_when_behind(&self) -> Infallible {
         loop {
             sleep(BEHIND_PERIOD).await;
-            if self.kept_out.take() | refusals.take() {
-                self.sessions.borrow_mut().retain(|session| {
+            if self.kept_out.take() | self.shortage.take_news() {
+                for session in self.sessions.borrow().iter() {
                     _ = session.answers.send(Message::new(MessageKind::Behind, 0, 0));
-                    true
-                });
+                }
+            }
+        }
+    }
+
+    /// The sessions that are still waiting for their first queue pairs keep their places.
+    async fn end_sessions_in_shortages(&self) -> Infallible {
+        loop {
+            self.shortage.has_lasted().await;
+            for session in self.sessions.borrow().iter() {
+                if session.pairs.borrow().values().any(Option::is_some) {
+                    self.end(session);
+                }
             }
         }
     }
@@ -262,7 +277,11 @@ impl RdmaAcceptor {
             let source = Errno::MFILE.into();
             Some(Err(ibverbs::Error::Call { action: "give one session more queue pairs", source }))
         } else {
-            self.connector.connect(request.endpoint, is_wanted, &self.kept_out).await
+            let on_shortage = || {
+                self.shortage.note(Instant::now());
+                self.revoker.hurry();
+            };
+            self.connector.connect(request.endpoint, is_wanted, &self.kept_out, on_shortage).await
         };
         let answer = match outcome {
             None => return,

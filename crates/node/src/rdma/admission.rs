@@ -18,10 +18,6 @@ const STEP_MAX: Duration = Duration::from_millis(150);
 pub(super) struct KeptOut(Cell<bool>);
 
 impl KeptOut {
-    pub fn note(&self) {
-        self.0.set(true);
-    }
-
     pub fn take(&self) -> bool {
         self.0.take()
     }
@@ -32,7 +28,7 @@ impl KeptOut {
         loop {
             match timeout(STEP_MAX, &mut step).await {
                 Ok(outcome) => return outcome,
-                Err(_) => self.note(),
+                Err(_) => self.0.set(true),
             }
         }
     }

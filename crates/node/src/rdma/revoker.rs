@@ -20,6 +20,9 @@ const THREADS: usize = 4;
 /// Far longer than any network holds a packet.
 const QUARANTINE: Duration = Duration::from_secs(30);
 
+/// What is left of the quarantine while a client is waiting for a queue pair.
+const QUARANTINE_IN_SHORTAGE: Duration = Duration::from_secs(3);
+
 /// Clients that reconnect in a loop must not use up the device's queue pairs.
 const QUARANTINED_MAX: usize = 8192;
 
@@ -55,6 +58,7 @@ struct Backlog {
     watchers: BTreeMap<Due, oneshot::Sender<()>>,
     quarantined: VecDeque<(Instant, QueuePair)>,
     failure: Option<Error>,
+    is_in_shortage: bool,
     is_stopping: bool,
 }
 
@@ -120,6 +124,12 @@ impl Revoker {
         self.shared.has_work.notify_one();
     }
 
+    /// Destroys the queue pairs that have had a short quarantine.
+    pub fn hurry(&self) {
+        self.shared.lock().is_in_shortage = true;
+        self.shared.has_work.notify_one();
+    }
+
     /// Whether every queue pair that is due by `time` has been revoked.
     pub fn is_clear(&self, time: u64) -> bool {
         self.shared.lock().is_clear(time)
@@ -164,16 +174,18 @@ impl RevokerCore {
             let mut state = self.lock();
             let oldest_age = state.quarantined.front().map(|(since, _)| since.elapsed());
             let is_hurried = state.is_stopping || state.quarantined.len() > QUARANTINED_MAX;
+            let quarantine = if state.is_in_shortage { QUARANTINE_IN_SHORTAGE } else { QUARANTINE };
             if let Some((key, pair)) = state.take_next() {
                 drop(state);
                 self.revoke_now(key, pair);
-            } else if oldest_age.is_some_and(|age| is_hurried || age >= QUARANTINE) {
+            } else if oldest_age.is_some_and(|age| is_hurried || age >= quarantine) {
                 let released = state.quarantined.pop_front();
                 drop(state);
                 drop(released);
             } else if state.is_stopping {
                 return;
             } else {
+                state.is_in_shortage = false;
                 drop(
                     self.has_work.wait_timeout(state, QUARANTINE - oldest_age.unwrap_or_default()),
                 );

@@ -1,18 +1,20 @@
 //! Turns TCP connections that have proved the key into sessions and channels, and hands each to a
 //! worker.
 
-use std::cell::Cell;
 use std::io;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::{Either, select};
 use keelring_verbs::handshake::{self, Hello, Purpose, Verdict};
 use keelring_verbs::keep_alive::{SessionDeadline, SessionTable, now};
 use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, ServerHello};
 use rustix::process::{Resource, getrlimit};
 use tokio::task::spawn_local;
 
+use crate::admission::shortage::Shortage;
 use crate::tcp::barrier::{AdmittedSession, ExecutionBarrier};
 use crate::tcp::channel::ChannelSocket;
 use crate::tcp::connection::SessionSocket;
@@ -71,13 +73,18 @@ impl Acceptor {
     }
 
     pub(crate) async fn serve(&mut self) {
-        spawn_local(keep_checking_in(
-            self.machine.clone(),
-            self.workers_each(),
-            self.listener.refusals(),
-        ));
+        let shortage = self.listener.shortage();
+        spawn_local(keep_checking_in(self.machine.clone(), self.workers_each(), shortage.clone()));
         loop {
-            let client = self.listener.next(&self.machine.region).await;
+            let next = self.listener.next(&self.machine.region);
+            let client = match select(pin!(next), pin!(shortage.has_lasted())).await {
+                Either::Left((client, _)) => client,
+                Either::Right(_) => {
+                    // Each connection closes at its next request, which frees its file.
+                    self.session_table.iter().for_each(|session| session.session_deadline.cut());
+                    continue;
+                }
+            };
             if let Err(error) = self.admit(client).await {
                 log::debug!("lost a client while sending the server hello: {error}");
             }
@@ -149,10 +156,10 @@ impl Acceptor {
 
 /// Shows the lag monitor how far behind the listener is. This task queues with the handshakes.
 /// A listener that cannot accept is behind too.
-async fn keep_checking_in(machine: Arc<EmulatedServer>, thread: usize, refusals: Rc<Cell<bool>>) {
+async fn keep_checking_in(machine: Arc<EmulatedServer>, thread: usize, shortage: Rc<Shortage>) {
     loop {
         let time = now();
-        if refusals.take() {
+        if shortage.take_news() {
             machine.lag.fall_behind(time);
         }
         let due = machine.lag.check_in(thread, time);

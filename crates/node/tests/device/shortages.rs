@@ -12,7 +12,7 @@ use keelring_conformance::channels::{open, put, transfer};
 use keelring_conformance::{load, run, store};
 use keelring_verbs::channel::{Class, Direction};
 use keelring_verbs::memory::DeclaredRange;
-use keelring_verbs::{Fabric, Session};
+use keelring_verbs::{Fabric, SHORTAGE_MAX, Session};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
 use tokio::time::{sleep, timeout};
 
@@ -98,6 +98,38 @@ fn a_node_that_is_out_of_files_tells_its_old_sessions_that_it_is_behind() {
             until("the node has caught up", async || !is_behind().await).await;
         });
     }
+}
+
+/// A failure detector has the only queue pair. It must lose that to the client that is waiting, although
+/// the detector asks again at once.
+#[test]
+fn a_node_that_stays_out_of_queue_pairs_lets_its_clients_take_turns() {
+    let node = NodeProcess::with(&[("NODE_KEEP_ALIVE", "true"), ("STAND_IN_QUEUE_PAIRS", "1")]);
+    run(async {
+        let (detector, newcomer) = (node.fabric(), node.fabric());
+        let (old, began) = (detector.connect().await.unwrap(), Instant::now());
+        let watch = async {
+            let mut was_behind = false;
+            while load(&*old, 0).await.is_ok() {
+                old.ack(old.token());
+                was_behind |= old.is_node_behind();
+                sleep(PAUSE).await;
+            }
+            assert!(was_behind && began.elapsed() >= SHORTAGE_MAX);
+            detector.connect().await
+        };
+        tokio::select! {
+            outcome = watch => panic!("the detector came first: {:?}", outcome.err()),
+            session = newcomer.connect() => drop(session.unwrap()),
+            () = sleep(2 * SHORTAGE_MAX) => panic!("the client is still kept out"),
+        }
+    });
+}
+
+#[test]
+fn a_node_that_has_no_queue_pair_to_free_refuses_at_once() {
+    let node = NodeProcess::with(&[("NODE_KEEP_ALIVE", "true"), ("STAND_IN_QUEUE_PAIRS", "0")]);
+    run(async { assert!(timeout(SHORTAGE_MAX, node.fabric().connect()).await.unwrap().is_err()) });
 }
 
 #[test]

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use keelring_verbs::{KEEP_ALIVE, VOUCHED};
+use keelring_verbs::{KEEP_ALIVE, SHORTAGE_MAX, VOUCHED};
 
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -178,6 +178,9 @@ const _: () = assert!(sum(&[WRITE_AGE_MAX]) < sum(&[LEASE]));
 const _: () = assert!(sum(&[RENEWAL, RENEWAL, RENEWAL_GAP_MIN, PAUSE]) < sum(&[KEEP_ALIVE]));
 // On RDMA, a reclaimer's verbs rest on a ping that the node answered after revoking that session.
 const _: () = assert!(sum(&[PROMPT_REPLY, with_drift(KEEP_ALIVE), VOUCHED]) < sum(&[LEASE]));
+// A client that was paused and is then kept out survives two rounds of a node's shortage.
+const KEPT_OUT: u128 = 2 * SHORTAGE_MAX.as_millis() / ADMISSION_SLOWDOWN as u128;
+const _: () = assert!(sum(&[RENEWAL, PAUSE]) + KEPT_OUT < sum(&[LEASE]));
 // The wait for more returning clients covers the next scan.
 const _: () = assert!(sum(&[SCAN_PERIOD]) < sum(&[ADMISSION_GAP_MAX]));
 // A client that is a tick away can come back within a session that counts in full.

@@ -25,8 +25,9 @@ use crate::{
 };
 
 /// For how many periods of [`SILENCE_MAX`] a client waits in the queue of a node that answers its
-/// pings. Giving up early would only send the client to the back of that queue.
-const QUEUE_PERIODS_MAX: u32 = 10;
+/// pings. Giving up early would only send the client to the back of that queue. A node that
+/// is short of queue pairs needs several rounds of [`SHORTAGE_MAX`](crate::SHORTAGE_MAX) for its queue.
+const QUEUE_PERIODS_MAX: u32 = 60;
 
 /// The way to one memory node over RDMA. It must be used inside a [`tokio::task::LocalSet`]. It
 /// has one thread while it is calling the driver, and one while it is pinning the user's buffers.

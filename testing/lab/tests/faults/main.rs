@@ -15,6 +15,7 @@ mod exhaustion;
 mod few_excuses;
 mod half_the_fleet;
 mod hostile_peers;
+mod kept_out;
 mod late_writer;
 mod long_outage;
 mod nearly_empty;

@@ -81,6 +81,11 @@ impl Scenario {
         }
     }
 
+    /// Whether the node's process must be running while its sessions are served.
+    pub fn has_running_node(&self) -> bool {
+        self.keep_alive || !self.rdma
+    }
+
     /// The least true time that a quarantine can take, on a fast clock.
     pub fn quarantine_min(&self) -> Duration {
         self.geometry.quarantine.mul_f64(0.99)

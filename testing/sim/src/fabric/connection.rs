@@ -137,7 +137,7 @@ impl Session for Handle {
 
     fn is_node_behind(&self) -> bool {
         let world = &self.0.ends.world;
-        !world.scenario.rdma && world.now() < world.node.deaf.until()
+        world.scenario.has_running_node() && world.now() < world.node.deaf.until()
     }
 
     fn token(&self) -> KeepAliveToken {

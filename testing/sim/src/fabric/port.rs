@@ -34,9 +34,9 @@ impl Fabric for Port {
                 let has_shaken_hands = shakes_hands(process).await;
                 let is_deaf =
                     (world.node.away.until()..world.node.deaf.until()).contains(&world.now());
-                if is_deaf && world.scenario.rdma {
-                    // The device goes on serving others' sessions, and cannot say that the node is
-                    // behind. So to this process a deaf node is a cut.
+                if is_deaf && !world.scenario.has_running_node() {
+                    // The device of a stopped node goes on serving others' sessions, and cannot say
+                    // that the node is behind. So to this process a deaf node is a cut.
                     process.cut_off(world.node.deaf.until());
                 }
                 if !has_shaken_hands {

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::base::timing::RENEWAL;
-use keelring_verbs::SILENCE_MAX;
+use keelring_verbs::{SHORTAGE_MAX, SILENCE_MAX};
 
 use crate::actors::fleet;
 use crate::base::executor::{extend, ms};
@@ -87,7 +87,7 @@ fn land(world: &Rc<World>, injection: Injection, victim: &Rc<Process>) {
             }
         }
         Kind::ServerPause => world.node.away.begin(now, span),
-        Kind::ServerDeaf => world.node.deaf.begin(now, span),
+        Kind::ServerDeaf => admit_nobody(world, span),
         Kind::ServerRestart => world.node.restart(now, span),
         Kind::ServerBlank => restart_blank(world, span),
         Kind::ServerRollback => roll_back(world, span),
@@ -113,6 +113,22 @@ fn land(world: &Rc<World>, injection: Injection, victim: &Rc<Process>) {
             world.node.restart(now, ms(0));
             slow_admission(world, world.rng.up_to(ms(400)), span);
         }
+    }
+}
+
+/// A node that knows that it keeps clients out ends all its sessions after a while, as the real one does.
+fn admit_nobody(world: &Rc<World>, span: Duration) {
+    world.node.deaf.begin(world.now(), span);
+    let (world, left) =
+        (world.clone(), SHORTAGE_MAX.saturating_sub(world.node.deaf.age(world.now())));
+    if left < span && world.scenario.has_running_node() {
+        world.clone().spawn(async move {
+            world.sleep(left).await;
+            for process in world.processes.borrow().iter() {
+                let connections = process.connections.borrow();
+                connections.iter().filter_map(|at| at.upgrade()).for_each(|at| at.supersede());
+            }
+        });
     }
 }
 
