@@ -16,7 +16,7 @@ pub struct Args {
     #[command(flatten)]
     servers: ChosenServers,
     /// Put the pages of corrupt batches and corrupt ledgers back in the ring. Stop all clients
-    /// first
+    /// first. Also free the slots that frozen clients have left claimed, which can take half a minute
     #[arg(long)]
     repair: bool,
     /// Print one JSON object
@@ -31,6 +31,8 @@ struct ServerAudit {
     /// Why the server is not sound, and what to do.
     problem: Option<String>,
     repaired: u64,
+    /// The slots and ledger segments that frozen clients had left claimed.
+    claims_freed: usize,
     #[serde(flatten)]
     audit: Option<Audit>,
 }
@@ -58,7 +60,7 @@ pub fn run(args: Args) -> Result<()> {
 impl ServerAudit {
     fn examine(&mut self, pool: &Pool, repair: bool) -> keelring::Result<&Audit> {
         if repair {
-            admin::free_stray_claims(pool, self.server)?;
+            self.claims_freed = admin::free_stray_claims(pool, self.server)?;
         }
         let mut audit = admin::audit(pool, self.server)?;
         if repair && !audit.is_sound() {
@@ -70,6 +72,9 @@ impl ServerAudit {
 
     fn print(&self) {
         let server = self.server;
+        if self.claims_freed > 0 {
+            say(format!("server {server}: freed {} stray claims", self.claims_freed));
+        }
         if self.repaired > 0 {
             say(format!("server {server}: put {} pages back", grouped(self.repaired)));
         }

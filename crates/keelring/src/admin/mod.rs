@@ -122,7 +122,8 @@ pub fn end_group(pool: &Pool, server: usize, name: &str) -> Result<bool> {
 }
 
 /// Frees the slots and ledger segments that a frozen client claimed after its seat had been freed,
-/// and says how many. That happens only without the keep-alive. Clients may be running.
+/// and says how many. That happens only without the keep-alive. Clients may be running. If such a
+/// seat has a new client, the call takes a quarantine.
 pub fn free_stray_claims(pool: &Pool, server: usize) -> Result<usize> {
     on_session(pool, server, protocol::free_stray_claims)
 }

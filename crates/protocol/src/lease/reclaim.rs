@@ -7,7 +7,7 @@ use keelring_verbs::WorkList;
 
 use super::seat::Seat;
 use super::word::Lease;
-use crate::base::timing::{RECLAIMER_LEASE, WRITE_AGE_MAX, with_drift};
+use crate::base::timing::{RECLAIMER_LEASE, TICK, WRITE_AGE_MAX, with_drift};
 use crate::connection::CasOp;
 use crate::layout::{ClientInfo, Layout, LeaseWord, OwnerTag, SeatState};
 use crate::ledger::{Recovered, Segment, segments_by_seat};
@@ -158,17 +158,31 @@ pub(super) async fn end_quarantine(
     Ok(())
 }
 
-/// Frees the slots and segments that carry the owner tag of a free seat, and says how many those
-/// were. It is safe while clients run. The end of any quarantine does the same.
+/// Frees the slots and segments that frozen clients claimed after their seats' quarantines, and says how
+/// many those were. It is safe while clients run. If such a seat has a new client, it takes a quarantine.
 ///
 /// # Errors
 ///
 /// Fails if the session does.
 pub async fn free_stray_claims(conn: &Connection) -> Result<usize, Fault> {
-    let (slot_refs, segments) = tagged(conn, |_| true).await?;
+    let (mut slot_refs, segments) = tagged(conn, |_| true).await?;
     let lease_words = conn.read_lease_words("clean").await?;
     let is_over = |owner_tag| is_stray(owner_tag, &lease_words);
-    conn.cas_all(&removals(&conn.layout, &slot_refs, &segments, is_over)).await
+    let freed = conn.cas_all(&removals(&conn.layout, &slot_refs, &segments, is_over)).await?;
+
+    // A closed generation's claim will never be committed. But that generation may be the present
+    // client's own, with a WRITE still in the network, so we wait until no such WRITE can be left.
+    let is_closed = |tag: OwnerTag| {
+        let word = lease_words.get(usize::from(tag.seat));
+        word.is_some_and(|at| at.state == SeatState::Live && at.has_closed(tag.generation))
+    };
+    slot_refs.retain(|at| at.word.is_filling() && at.word.owner_tag().is_some_and(is_closed));
+    let quiet_at = conn.now() + with_drift(WRITE_AGE_MAX + conn.layout.geometry.quarantine);
+    while !slot_refs.is_empty() && conn.now() < quiet_at {
+        conn.sleep(TICK).await;
+        conn.read_counters().await?;
+    }
+    Ok(freed + conn.cas_all(&removals(&conn.layout, &slot_refs, &[], is_closed)).await?)
 }
 
 /// Whether an owner tag is from a claim that landed after its seat's quarantine. The claimer could

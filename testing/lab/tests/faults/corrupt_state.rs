@@ -7,7 +7,7 @@ use keelring::admin::{self, Format};
 use keelring::{Error, Unusable};
 use keelring_lab::Cluster;
 use keelring_lab::workload::PoolSpec;
-use keelring_protocol::layout::{SeatState, SlotState};
+use keelring_protocol::layout::{OwnerTag, SeatState, Slot, SlotState};
 
 use crate::commands::{cluster, eventually, fails, succeeds};
 use crate::fixture::*;
@@ -82,6 +82,35 @@ fn a_dead_clients_ledger_is_corrupt() {
     assert!(ids(&gather(&client, PAGES - booked)).is_disjoint(&held));
     client.close().unwrap();
     is_repaired(&cluster, "seats with a damaged ledger: 1", booked);
+}
+
+/// Two givers froze until after their quarantines, claimed a slot each, and died. One of their seats
+/// is free, and the other has a new client. The repair must free both slots while that client runs.
+#[test]
+fn very_late_claims_are_freed_whoever_has_their_seats() {
+    let spec = PoolSpec { keep_alive: false, ..spec(1) };
+    let cluster = cluster(&spec);
+    let geometry = spec.geometry().with_quarantine(Duration::from_secs(4));
+    admin::format(cluster.pool(), 0, &Format { geometry, shuffle: Some(1), force: true }).unwrap();
+    let (remote_state, heir) = (RemoteState::of(&cluster), bystander(cluster.pool()));
+    let pages = gather(&heir, PAGES);
+    let mut seats = (0..).zip(remote_state.lease_words());
+    let (seat, word) = seats.find(|(_, word)| word.state == SeatState::Live).unwrap();
+    let free_seat = (seat + 1) % geometry.seats as u16;
+    for (slot, seat) in [(0, seat), (1, free_seat)] {
+        let state =
+            SlotState::Filling(OwnerTag { seat, generation: word.generation.wrapping_sub(9) });
+        let is_empty = |it: &Slot| it.state == SlotState::Empty;
+        let claim = Slot { state, ..eventually(|| Some(remote_state.slot(slot)).filter(is_empty)) };
+        remote_state.write(remote_state.layout.slot(slot), &claim.word().to_le_bytes());
+    }
+
+    let said = succeeds(&cluster.pool_file(), "audit --repair");
+    assert!(said.contains("freed 2 stray claims"), "{said}");
+    assert_eq!(remote_state.claims(), []);
+    drop(pages);
+    heir.close().unwrap();
+    assert_sound(&cluster);
 }
 
 fn is_repaired(cluster: &Cluster, flaw: &str, missing: usize) {
