@@ -16,7 +16,7 @@ Each defect of the system below has a script in the suite `coincidences`, and a 
 | `storms` 101111886 | A giver passed three occupied slots in each attempt, and backed off for 56 ms in between. | After a failed attempt, it READs ahead and moves the tail past the run. | `run_of_full_slots` |
 | `storms` 102349967, 108424644 | A client that had used its share of the quarantine gave nothing. | [It only pauses](102-broken-commits-pause-a-client.md). | `link_heals_after_many_broken_commits` |
 
-The eighth, `parcels` 100191997, concerns the end of a group, and is not covered here.
+The eighth, `parcels` 100191997, concerns the end of a group. [Decision 110](110-a-group-is-its-record.md) has its fix, and `far-ender-goes-first` is its planted bug.
 
 For the giver, a shorter back-off also cures the seed. But the time would still grow with the length of the run, which can be half of a lane. Drawing twice as many tickets in each
 round trip would leave holes. Both were rejected on paper. A READ passes 2,048 slots in two round trips, and a giver that finds room never makes it.

@@ -13,13 +13,13 @@
 | A hopeless large grab kept 1,700 pages for 6 s, beside a thread that grabbed one page every 20 ms. | Any popped page restarted the clock. | Half of the reserve must be used. |
 | A caller that asked twice a second, among 100 others, got nothing for 6 s. | It lost its place on the wait list after 225 ms. | The client learns the gap, up to 2 s. The longest of 12 waits was 2.5 s. |
 | Reuse could overrun a limit (seen only in a test of the planner). | A suspect server's reserve did not count. | It does. |
-| A waiter that was skipped still left the list, so the count stayed too low (found by reading). | A waiter could not tell that it was skipped. | The list names its last skipper. This has no test of its own yet. |
+| A waiter that was skipped still left the list, so the count stayed too low (found by reading). | A waiter could not tell that it was skipped. | The list names its last skipper. |
 
 The simulator starts its flush with all pages handed in, so it cannot show the first defect. The others have tests in `policy/planner/retry.rs`.
 
 **A finder took the batch that a waiter had drawn.** Between a waiter's ticket and its claim, its batch looks skipped, and any sweeper took it out of turn.
 With 300 hungry clients, and 256 pages returned for each in 2.5 s, 4 of 12 newcomers got nothing for 6 s. Our first guess was the list's count, but with that mended, 3 of 12 still starved.
-A finder now goes out of turn only after 112 ms, and all 12 are served within 1.4 s. No test in the tree shows this yet.
+A finder now goes out of turn only after 112 ms, and all 12 are served within 1.4 s. [A script](232-a-script-for-each-late-fix.md) shows this.
 We also let a waiter skip its sweep when its turn had come. Five of 80 seeds of `crowds` failed in that build, and we dropped it.
 
 **An outage left each waiter on the list twice.** With patient finders, seed 21 of `crowds` had a page in the ring for 1.3 s. Its list had 173 places for at most 100 clients, because a place was forgotten with its session.

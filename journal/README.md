@@ -102,6 +102,9 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 241 | [A Spark task waits for its upload, and that is most of the gap](241-a-task-waits-for-its-upload.md) | the target is missed |
 | 203 | [An independent attack on transfers, the store, leases and RDMA](203-second-look-at-transfers.md) | stands |
 | 206 | [What the simulator found once the new refill policy had shifted its schedules](206-what-the-new-schedules-found.md) | stands |
+| 230 | [A node that admits nobody ends its sessions](230-a-node-that-admits-nobody-ends-its-sessions.md) | stands |
+| 231 | [A merge is one commit](231-a-merge-is-one-commit.md) | stands |
+| 232 | [A script for each late fix, and stray claims under a new client](232-a-script-for-each-late-fix.md) | stands |
 | 130 | [One word for the free channels, and no destructor on an I/O thread](130-one-word-for-the-free-channels.md) | stands |
 | 131 | [No deadline destroys shared progress, and a full link is not a dead one](131-no-deadline-destroys-shared-progress.md) | stands |
 | 132 | [Probe before calling a server silent](132-probe-before-calling-a-server-silent.md) | stands |

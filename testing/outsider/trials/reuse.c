@@ -5,6 +5,8 @@
 //         DELAY_MS after that call began, or as soon as the call ends. Only then does another client
 //         begin to ask. Every page of that return must reach another client within 1 s, or the exit
 //         status is 3. All of the victim's other pages must be back by the deadline of promise 2.
+//     reuse large FREE BUSY DELAY_MS
+//         The same as `confirm`, but the victim holds LARGE of those pages, and returns them with its last.
 //     reuse newcomer FREE BUSY
 //         A client with nothing to return must be served within 1 s.
 #include "trial.h"
@@ -14,7 +16,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
-enum { THREADS = 4, RUN = 64, VICTIM = 1, PROBE = 100, LAST_RETURN = 101, LATE = 3 };
+enum { THREADS = 4, RUN = 64, LARGE = TOTAL / 4 * 3, VICTIM = 1, PROBE = 100, LAST_RETURN = 101, LATE = 3 };
 
 // The record, which all the processes share. A page's entry is its holder, or minus its last holder,
 // or minus LAST_RETURN.
@@ -27,7 +29,7 @@ static struct {
 } *record;
 static keelring_client *client;
 static int self;
-static keelring_page last_runs[THREADS * RUN];
+static keelring_page last_runs[THREADS * RUN + LARGE];
 static _Atomic size_t last_count;
 
 static size_t id(keelring_page page) { return page.server * PAGES + page.index; }
@@ -59,16 +61,22 @@ static void be_busy(const char *way, double delay) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     while (!record->started) usleep(1000);
     client = connect_to("pool.toml");
+    static keelring_page kept[LARGE];
+    size_t kept_count = self == VICTIM && !strcmp(way, "large") ? LARGE : 0;
+    if (gather(client, kept, kept_count, 20) != kept_count) exit(2);
+    note(kept, kept_count, self);
     pthread_t threads[THREADS];
     for (int n = 0; n < THREADS; n++) pthread_create(&threads[n], NULL, churn, NULL);
     for (int n = 0; n < THREADS; n++) pthread_join(threads[n], NULL);
     if (self != VICTIM) exit(keelring_close(client));
     record->victim.size = sizeof record->victim;
     must(keelring_get_stats(client, &record->victim));
+    memcpy(last_runs + last_count, kept, kept_count * sizeof *kept);
+    last_count += kept_count;
     note(last_runs, last_count, -LAST_RETURN);
     record->last_count = last_count;
     double began = now();
-    if (!strcmp(way, "confirm")) must(keelring_return_confirmed(client, 2000000, last_runs, last_count));
+    if (!strcmp(way, "confirm") || kept_count > 0) must(keelring_return_confirmed(client, 2000000, last_runs, last_count));
     else must(keelring_return_pages(last_runs, last_count));
     if (!strcmp(way, "flush")) must(keelring_flush(client, 2000000));
     while (now() < began + delay) usleep(1000);

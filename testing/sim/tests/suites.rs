@@ -82,6 +82,13 @@ fn coincidences_that_take_millions_of_seeds_break_no_promise() {
 }
 
 #[test]
+fn corners_that_only_lucky_seeds_reach_break_no_promise() {
+    let report = passes("corners");
+    assert!(report.faults.contains_key("stray_claim"), "no claim outlived its seat");
+    assert!(report.faults.contains_key("merge_after_confirmed_return"), "no return was merged");
+}
+
+#[test]
 fn distances_from_microseconds_to_200_ms_break_no_promise() {
     passes("distances");
 }

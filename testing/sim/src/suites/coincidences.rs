@@ -69,7 +69,7 @@ fn pause_until(world: &World, victim: &Rc<Process>, until: Time) {
 }
 
 /// Starts a client, and waits until it has made its first renewal.
-async fn start_idler(world: &Rc<World>) -> Rc<Client> {
+pub(super) async fn start_idler(world: &Rc<World>) -> Rc<Client> {
     let client = Client::start(world, Policy::PLAIN);
     while client.opened_at.get().is_none() {
         world.sleep(us(100)).await;
@@ -173,13 +173,13 @@ async fn link_heals_after_many_broken_commits(world: &Rc<World>) {
     world.sleep(ms(8_000)).await;
 }
 
-fn has_filling_slot(world: &World) -> bool {
+pub(super) fn has_filling_slot(world: &World) -> bool {
     let layout = &world.node.layout;
     (0..layout.slots()).any(|slot| Slot::from_word(world.node.word(layout.slot(slot))).is_filling())
 }
 
 /// A giver freezes until its seat is free again, claims a slot, and dies. An operator can free that slot.
-async fn stray_claim(world: &Rc<World>) {
+pub(super) async fn stray_claim(world: &Rc<World>) {
     let giver = Client::start(world, Policy::PLAIN);
     giver.give_back(&giver.grab(1, REFUSAL_LIMIT).await.unwrap_or_default());
     let pause = Injection { kind: Kind::Pause, span: ms(12_000) };

@@ -1,6 +1,7 @@
 //! The kinds of run. Each makes a whole run from one number, its seed.
 
 mod coincidences;
+mod corners;
 mod crash_points;
 mod crowds;
 mod fleets;
@@ -36,6 +37,8 @@ pub enum Suite {
     CrashPoints,
     /// Scripts for what random faults bring about only once in millions of runs.
     Coincidences,
+    /// Short scripts for rare paths: a node that admits nobody, repairs, merges and the wait list.
+    Corners,
     /// Storms in which workers lose their processors between the reads of a grab.
     Preemptions,
     /// Long or large runs: crash loops, flapping links, dead fleets and long outages.
@@ -87,10 +90,11 @@ pub enum Suite {
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 26] = [
+    pub const ALL: [(&str, Suite); 27] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("coincidences", Suite::Coincidences),
+        ("corners", Suite::Corners),
         ("preemptions", Suite::Preemptions),
         ("ordeals", Suite::Ordeals),
         ("crowds", Suite::Crowds),
@@ -122,6 +126,7 @@ impl Suite {
             Suite::Storms => 4_000,
             Suite::CrashPoints => crash_points::OF_PAGES.count(),
             Suite::Coincidences => 4 * coincidences::COUNT,
+            Suite::Corners => 32 * corners::COUNT,
             Suite::Preemptions => 1_000,
             Suite::Ordeals => ordeals::COUNT,
             Suite::Crowds => 12,
@@ -154,6 +159,7 @@ impl Suite {
             Suite::Storms => storms::run(seed, traced),
             Suite::CrashPoints => crash_points::OF_PAGES.run(seed, traced),
             Suite::Coincidences => coincidences::run(seed, traced),
+            Suite::Corners => corners::run(seed, traced),
             Suite::Preemptions => pools::run_with_preemptions(seed, traced),
             Suite::Ordeals => ordeals::run(seed, traced),
             Suite::Transfers => storms::run_with_stalled_workers(seed, traced),

@@ -60,7 +60,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
 }
 
 /// Keeps asking for one page, which must come within `limit`.
-async fn ask(client: &Client, limit: Duration) {
+pub(super) async fn ask(client: &Client, limit: Duration) {
     let (world, until) = (client.world(), client.world().now() + limit);
     while client.grab(1, ms(5)).await.is_err() {
         if world.now() > until {
@@ -168,7 +168,7 @@ async fn expired_finding(world: &Rc<World>) {
     }
 }
 
-fn skip_every_batch(world: &World) {
+pub(super) fn skip_every_batch(world: &World) {
     let node = &world.node;
     for lane in 0..world.scenario.geometry.lanes {
         node.set_word(node.layout.head(lane), node.word(node.layout.tail(lane)));
@@ -186,7 +186,7 @@ async fn stray_scan_start(world: &Rc<World>) {
 }
 
 /// Lets a waiter leave the list every 20 ms, for two seconds, so that nobody may skip the front.
-async fn move_list_on(world: &World, after_each: impl Fn()) {
+pub(super) async fn move_list_on(world: &World, after_each: impl Fn()) {
     let (node, left) = (&world.node, world.node.layout.wait_list() + 8);
     for _ in 0..100 {
         world.sleep(ms(20)).await;
