@@ -26,3 +26,8 @@ The trial of confirmed returns has eight more kills, after a return of 147,456 p
 The holder word has the generation with which the client joined, so a repair could free every older claim at once. We dropped that on paper, because generations wrap and are never ordered.
 Instead the repair waits for a quarantine, and then frees the claims of closed generations that have not changed. It waits only if it has found one.
 The planted bugs are `stray-claim-needs-a-free-seat` and `repair-without-a-quarantine`, and `very_late_claims_are_freed_whoever_has_their_seats` runs the command on real processes.
+
+## A pause that passed for distance
+
+Seeds 1875 of `storms` and 1172 of `parcels` then found a late return. A pause had lengthened two of a near client's last four round trips, so that client told the wait list that it was distant, and then stopped.
+The other waiters held back for over 300 ms. Distance is now the shortest of those four round trips.

@@ -32,6 +32,12 @@ impl RoundTrips {
         self.last.into_iter().max().unwrap_or_default()
     }
 
+    /// The shortest of the recent round trips. A pause lengthens all those that are under way, but
+    /// only distance lengthens every one.
+    pub fn shortest(self) -> Duration {
+        self.last.into_iter().min().unwrap_or_default()
+    }
+
     /// A round trip that is typical now. One slow reply does not change it.
     pub fn usual(mut self) -> Duration {
         self.last.sort_unstable();

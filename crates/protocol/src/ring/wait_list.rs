@@ -91,7 +91,7 @@ fn beyond(later: u32, earlier: u32) -> u32 {
 
 /// This client's round trip, if near clients would take a turn at that pace for a waiter's death.
 pub(super) fn distance(conn: &Connection) -> Option<Duration> {
-    Some(conn.round_trips.get().usual()).filter(|&trip| trip * TRANSACTION_TRIPS > BACKOFF_MAX)
+    Some(conn.round_trips.get().shortest()).filter(|&trip| trip * TRANSACTION_TRIPS > BACKOFF_MAX)
 }
 
 /// Tells the other clients that a distant waiter is running. Gives what it adds to the third word.
