@@ -43,8 +43,11 @@ const MISSED: std::ops::Range<u64> = LAST.end..LAST.end + 60;
 /// The seeds in which a joiner dies half-way.
 const HALF_JOINED: std::ops::Range<u64> = MISSED.end..MISSED.end + 4;
 
-/// The last seeds. They run three scripts about an uneven keep time, and one about many removals.
-pub(super) const UNEVEN: std::ops::Range<u64> = HALF_JOINED.end..HALF_JOINED.end + 24;
+/// These seeds run three scripts about an uneven keep time, and one about many removals.
+const UNEVEN: std::ops::Range<u64> = HALF_JOINED.end..HALF_JOINED.end + 24;
+
+/// The last seeds, in which a member meets a twin while its own group's only server is down.
+pub(super) const STRANDED: std::ops::Range<u64> = UNEVEN.end..UNEVEN.end + 4;
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -57,6 +60,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if MISSED.contains(&seed) => COUNT + 2 + u64::from(seed.is_multiple_of(6)),
         _ if HALF_JOINED.contains(&seed) => COUNT + 4,
         _ if UNEVEN.contains(&seed) => COUNT + 5 + seed % 4,
+        _ if STRANDED.contains(&seed) => COUNT + 9 + seed % 2,
         _ => seed % COUNT,
     };
     let (servers, pages, batch, seats, parcel_slots) = match script {
@@ -99,6 +103,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             19 => pause_a_joiner_that_misses_a_server(pool).await,
             20 => merge_with_a_longer_twin(pool).await,
             21 => outlast_the_retired_formats(pool).await,
+            22 | 23 => meet_a_twin_while_stranded(pool, script == 23).await,
             _ => replace_a_server_often(pool).await,
         }
     })
@@ -299,6 +304,33 @@ async fn meet_a_twin(pool: &[Rc<World>]) {
     members.remove(1 - stays);
     world.sleep(3 * LEASE).await;
     runners[stays].expect(&members[0], parcels).await;
+}
+
+/// A member's group is only on server 1, which then goes down. A second member makes a twin on server 0,
+/// and leaves. The first member must keep that twin until the two can become one. If the first group
+/// turns out to be closed, the twin is the job's next run, and must end with its keep time.
+async fn meet_a_twin_while_stranded(pool: &[Rc<World>], is_closed: bool) {
+    let (world, runners) = (&pool[0], join_all([(); 2].map(|()| Runner::start(pool, ms(0)))).await);
+    let [first, second] = &runners[..] else { unreachable!() };
+    start_wardens(pool);
+    first.suffer(0, Kind::CutBoth, ms(5_000));
+    world.sleep(ms(2_000)).await;
+    let member = first.join("job", LEASE).await;
+    let mut parcels = vec![first.seal(&member, 1, 1).await];
+    if is_closed {
+        let process = pool[1].new_operator();
+        let conn = fabric::server(&pool[1], &process).open().await.expect("it answers");
+        assert_eq!(end_group(&conn, "job").await, Ok(true));
+        process.kill();
+    }
+    pool[1].node.restart(world.now(), 4 * LEASE);
+    world.sleep(ms(100)).await;
+    parcels.push(second.seal(&*second.join("job", LEASE).await, 0, 1).await);
+    world.sleep(4 * LEASE + ms(2_000)).await;
+    match is_closed {
+        true => expect_all_back(pool, LEASE + RECLAIM).await,
+        false => first.expect(&member, parcels).await,
+    }
 }
 
 /// A creator is paused between its claim of an entry and the WRITE of the name. Another creates the

@@ -274,10 +274,12 @@ impl Groups {
         // Members that reached no common server have each made a group of this name. Two such groups
         // become one when they meet, unless either has ended.
         let is_stranded = own.is_empty() && !record.is_empty();
+        // A member whose own entries are silent may not link, but keeps a twin alive until it can.
+        let is_cut_off = record.tokens().any(|at| survey.fate(at) == Fate::Unknown);
         let will_do = |other: &Namesake| {
             other.record.is_empty()
                 || other.record.is_linked_to(&record)
-                || !is_stranded
+                || (!is_stranded || is_cut_off)
                     && !survey.has_ended(&other.record)
                     && !other.record.contradicts(&record)
         };
@@ -334,9 +336,7 @@ impl Groups {
         let is_vouched = on_each(older, link).await?;
         if !is_vouched && !own.is_empty() {
             return Ok(false);
-        } else if !is_vouched
-            && member.record.get().tokens().any(|at| survey.fate(at) == Fate::Unknown)
-        {
+        } else if !is_vouched && is_cut_off {
             return Ok(true);
         }
         on_each(new, link).await.map(|_| false)

@@ -118,7 +118,11 @@ impl Member {
 
     /// Notes that the group has ended on a server, and gives the error that says so.
     pub(super) fn ended(&self, server: usize) -> ParcelError {
-        self.ended_on.set(self.ended_on.get().or(Some(server)));
+        if self.ended_on.get().is_none() {
+            self.ended_on.set(Some(server));
+            // An entry that is not linked may belong to the next group of this name.
+            self.places.iter().for_each(|place| place.update(|at| at.filter(|at| at.is_linked)));
+        }
         ParcelError::GroupEnded { server }
     }
 
