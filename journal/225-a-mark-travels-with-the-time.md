@@ -1,6 +1,6 @@
 # A mark travels with the time, and an operator erases what the settings forget
 
-**Status:** adopted, in `parcels/{member,ahead,removals}.rs`. One limit is under [Open](#open).
+**Status:** adopted, in `parcels/{member,ahead,removals}.rs`. Two findings are under [Open](#open).
 
 [The attack on groups](200-an-attack-on-groups-and-operations.md) left two holes open on paper. Scripts in the suite `groups` (seeds 260 to 283) now reach both.
 
@@ -20,8 +20,8 @@ In each, an entry had a time that its group lacked elsewhere, and no mark said s
 | Option | Scripts | Seeds with a late or partly lost group |
 |---|---|---|
 | Before | fail | 0 of 15,000 |
-| Every join that misses a server marks, after its renewal. | pass | 8 of 15,000 |
-| The CAS that gives an entry a longer time also marks it. | pass | 1 of 15,000 |
+| Every join that misses a server marks, after its renewal (d500c61). | pass | 8 of 15,000 |
+| The CAS that gives an entry a longer time also marks it (73cde85). | pass | 1 of 15,000 |
 | **The same, unless an unmarked entry of the group has that time already.** | pass | 0 of 30,000 |
 
 I expected the first option to win, because its joiner trusts nobody. But a mark has a price. A watcher passes on the time that the marked entry has left, and that time stands still while nobody watches
@@ -44,7 +44,14 @@ The settings remember 16 formats of each number that were removed in good order.
 A member that sleeps through all those removals still has the token, and would write it back. So once the list is full, a member drops an old token that none of its entries names. My first version did that only
 if every server had answered. Seed 275 woke the member while one session was still opening, and the token came back.
 
+## A twin that ran out beside a running member
+
+Seed 226001578 of `parcels` lost a parcel, before these changes too. A member's group was only on a server that went down for 15 s. A second member made a twin on another server, sealed a parcel, and stopped.
+The first member reached that twin, but ignored it, because its own group might have been closed and the twin might be the job's next run. So the twin ran out.
+Such a member now renews the twin without linking it, and stops if its own group turns out to have ended. Seeds 284 to 287 of `groups` script both outcomes.
+
 ## Open
 
-A joiner that dies between its renewals still leaves a mark. If nobody watches the marked server for a while, the group's other entries get their time that much later, and are then kept that much too long.
-No parcel is lost by that. Any mark has had this effect since marks exist.
+- **A mark can keep a group too long.** A joiner that dies between its renewals leaves a mark. If nobody watches the marked server for a while, the group's other entries get their time that much later. No parcel is lost by that.
+- **Two checks disagree about an entry that runs out behind a mark.** The script `miss_a_server` demands `PartlyLost`, as the documents do. The checker of `parcels` allows that error only after a server has lost its memory.
+  Seeds 226008232 and 226019144 failed for that reason, which is two in 50,000. The first failed before these changes too. Neither check has been changed.
