@@ -1,6 +1,6 @@
 # Folders, typed ids, and what would not shrink
 
-**Status:** stands. `crates/` had grown from 46,473 lines to 56,494 in one round. Five crates kept 13 to 31 files side by side,
+**Status:** stands. `crates/` had grown from 46,473 lines to 56,494 in one round. Five crates kept 10 to 30 files side by side,
 123 parameters and fields of the protocol were a bare `server: usize`, and over fifty names each belonged to two or more types.
 
 ## The folders
@@ -14,9 +14,9 @@ A test forbids two folders to depend on each other. That rule overturned four pa
 | Events in `base/` | One event named a seat's state, and the layout uses `base/`. | The event carries the sentence for the log. |
 | The lab's `report/` holds its records | Agents make records, and a report samples agents. | `record/` is below `agent/`, and `report/` is above. |
 
-Only the third circle was in our way. We found the other three by reading the imports before we moved anything.
+We found these circles by reading the imports before we moved anything.
 
-All public methods of `Client` are now in `client.rs`. That file has 690 lines, and over half of them are documentation.
+All public methods of `Client` are now in `client.rs`. That file has 690 lines, and nearly half of them are documentation.
 A folder `client/` would have had shorter files, but it would have formed a circle with `data/` (compared on paper only).
 
 ## The ids
@@ -56,6 +56,6 @@ We expected dead code and repeats, and that guess was wrong.
 - A search for repeated runs of five lines found 12 exact pairs in 402 files. Most were in the generated C header or in tests.
 - Deleting what was left saved 214 lines: `Debug` for private types, forwarding methods, and parts of the node that were public for no caller.
 - The folders, the ids, the record and the longer names added 256 lines.
-- The conformance suite and the fault interceptors moved to `testing/`. That took about 1,000 lines out of a published crate, but deleted none.
+- The conformance suite and the fault interceptors moved to `testing/`. That took 919 lines out of a published crate, but deleted none.
 
 The growth is features and their tests, so only dropping a feature would undo it.
