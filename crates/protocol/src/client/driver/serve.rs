@@ -9,7 +9,7 @@ use super::Driver;
 use super::search::{Search, Takes};
 use crate::base::timing::TICK;
 use crate::client::cache::{Availability, Plan, Refiller};
-use crate::client::parcels::Queue;
+use crate::client::parcels::PartQueue;
 use crate::client::policy::Backoff;
 use crate::client::transfer::DataPath;
 use crate::lease::Seat;
@@ -19,7 +19,7 @@ use crate::{Branch, Connection, Fault, Instant, RingView, ServerId};
 pub(super) struct Service<'a> {
     driver: &'a Driver,
     refiller: &'a Refiller,
-    parcel_queue: &'a Queue,
+    parcel_queue: &'a PartQueue,
     server: ServerId,
     conn: &'a Connection,
     seat: &'a mut Seat,

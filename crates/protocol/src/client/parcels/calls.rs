@@ -16,7 +16,7 @@ use super::entries::read_each;
 use super::groups::{Groups, Listing};
 use super::manifest::{LEVELS_MAX, Remote, read_parts};
 use super::member::Member;
-use super::queue::{Placed, Queue, Work};
+use super::queue::{PartMove, PartQueue, Placed};
 use super::sessions::{READS_MAX, Sessions};
 use super::{Failure, ParcelError, ParcelRef};
 use crate::client::cache::{Handle, Refiller, Refusal};
@@ -36,7 +36,7 @@ pub struct Parcels {
     refiller: Rc<Refiller>,
     runtime: Rc<dyn Runtime>,
     sessions: Rc<Sessions>,
-    queues: [Queue; SERVERS_MAX],
+    queues: [PartQueue; SERVERS_MAX],
     pub(crate) groups: Groups,
 }
 
@@ -173,7 +173,7 @@ impl Parcels {
 
 /// The calls of the drivers.
 impl Parcels {
-    pub(crate) fn queue(&self, server: ServerId) -> &Queue {
+    pub(crate) fn queue(&self, server: ServerId) -> &PartQueue {
         &self.queues[server]
     }
 }
@@ -258,7 +258,7 @@ impl Parcels {
         let server = lease.server();
         let group = self.groups.entry(member, server, until - self.runtime.now()).await;
         let group = group.inspect_err(|_| self.refiller.take_back(lease, &part.pages))?;
-        let work = (server, Work::Seal { lease, group, part });
+        let work = (server, PartMove::Seal { lease, group, part });
         self.queues[server].run(&self.sessions, work, until).await.map_err(|why| match why {
             Failure::Parcel(ParcelError::GroupEnded { .. }) => member.ended(server).into(),
             other => other,
@@ -294,7 +294,7 @@ impl Parcels {
         let free = async |&placed: &Placed| {
             let server = usize::from(placed.1.server);
             self.queues[server]
-                .run(&self.sessions, (server, Work::Free(placed)), until)
+                .run(&self.sessions, (server, PartMove::Free(placed)), until)
                 .await
                 .map(drop)
         };

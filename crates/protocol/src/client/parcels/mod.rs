@@ -49,7 +49,7 @@ pub use groups::{ListedParcel, Listing};
 pub use manifest::{Manifest, Outcomes, RangeRead, Reads, Remote, Span};
 pub use member::Member;
 pub(crate) use orphans::free_orphans;
-pub(crate) use queue::Queue;
+pub(crate) use queue::PartQueue;
 pub use reference::{BadReference, ParcelRef};
 pub(crate) use removals::erase_tokens;
 pub(crate) use watcher::{GroupWatcher, Role};

@@ -26,7 +26,7 @@ const RETRY: Duration = Duration::from_millis(1);
 pub(super) type Placed = (u64, Link);
 
 /// What a caller wants done with one part.
-pub(super) enum Work {
+pub(super) enum PartMove {
     /// The part's pages are held under `lease`. They end up sealed, returned, or lost with that lease.
     Seal {
         lease: LeaseId,
@@ -36,8 +36,8 @@ pub(super) enum Work {
     Free(Placed),
 }
 
-struct Request {
-    work: Work,
+struct PartRequest {
+    work: PartMove,
     /// The slot that a seal has claimed, and the number of the commit that would fill that slot.
     claim: Cell<Option<(SlotRef, u64)>>,
     /// If an attempt ends without an outcome, nothing has changed, and the work may succeed later.
@@ -48,10 +48,10 @@ struct Request {
     is_abandoned: Cell<bool>,
 }
 
-impl Request {
+impl PartRequest {
     /// Returns the pages of a seal that will never be committed.
     fn return_pages(&self, refiller: &Refiller) {
-        if let Work::Seal { lease, part, .. } = &self.work {
+        if let PartMove::Seal { lease, part, .. } = &self.work {
             refiller.take_back(*lease, &part.pages);
         }
     }
@@ -68,34 +68,34 @@ impl Request {
     /// The group to seal into, or `None` for a free.
     fn group(&self) -> Option<EntryId> {
         match self.work {
-            Work::Seal { group, .. } => Some(group),
-            Work::Free(_) => None,
+            PartMove::Seal { group, .. } => Some(group),
+            PartMove::Free(_) => None,
         }
     }
 }
 
 /// One server's requests.
 #[derive(Default)]
-pub(crate) struct Queue {
-    waiting: RefCell<Vec<Rc<Request>>>,
+pub(crate) struct PartQueue {
+    waiting: RefCell<Vec<Rc<PartRequest>>>,
     /// The requests that the driver has begun. They stay here while a session is broken.
-    begun: RefCell<Vec<Rc<Request>>>,
+    begun: RefCell<Vec<Rc<PartRequest>>>,
     work: Notify,
     /// Each seal whose root is yet to go to this server has a clone.
     awaited_roots: Rc<()>,
 }
 
 /// The calls of the callers' tasks.
-impl Queue {
+impl PartQueue {
     /// Has the server's driver do some work, in as many attempts as that takes.
     pub(super) async fn run(
         &self,
         Sessions { refiller, runtime, .. }: &Sessions,
-        (server, work): (usize, Work),
+        (server, work): (usize, PartMove),
         until: Instant,
     ) -> Result<Placed, Failure> {
         let (claim, outcome, done, is_abandoned) = Default::default();
-        let request = Rc::new(Request { work, claim, outcome, done, is_abandoned });
+        let request = Rc::new(PartRequest { work, claim, outcome, done, is_abandoned });
         let push = || {
             self.waiting.borrow_mut().push(request.clone());
             self.work.notify();
@@ -137,7 +137,7 @@ impl Queue {
 }
 
 /// The calls of the driver.
-impl Queue {
+impl PartQueue {
     /// Waits until there may be requests.
     pub fn work(&self) -> impl Future<Output = ()> + Unpin {
         self.work.notified()
@@ -182,8 +182,8 @@ impl Queue {
     pub fn lose_lease(&self) {
         for request in self.begun.take().into_iter().chain(self.waiting.take()) {
             match request.work {
-                Work::Seal { lease, .. } => request.refuse(Refusal::LeaseLost(lease)),
-                Work::Free(_) => request.end(None),
+                PartMove::Seal { lease, .. } => request.refuse(Refusal::LeaseLost(lease)),
+                PartMove::Free(_) => request.end(None),
             }
         }
     }
@@ -198,13 +198,13 @@ impl Queue {
             }
             match request.work {
                 // A closing client may have given these pages back already, in an earlier session.
-                Work::Seal { .. } if refiller.cache().is_closing() => {
+                PartMove::Seal { .. } if refiller.cache().is_closing() => {
                     request.refuse(Refusal::Closed)
                 }
-                Work::Seal { lease, .. } if !refiller.cache().holds(lease) => {
+                PartMove::Seal { lease, .. } if !refiller.cache().holds(lease) => {
                     request.refuse(Refusal::LeaseLost(lease));
                 }
-                Work::Free(at) if at.0 != conn.layout.format_id => request.end(Some(Ok(at))),
+                PartMove::Free(at) if at.0 != conn.layout.format_id => request.end(Some(Ok(at))),
                 _ => begun.push(request.clone()),
             }
             false
@@ -216,7 +216,7 @@ impl Queue {
         for request in self.begun.take() {
             let filled = request.claim.take().filter(|(_, commit)| *commit == seat.commits());
             match (&request.work, filled, request.outcome.get()) {
-                (Work::Seal { part, .. }, Some((SlotRef { slot, word }, _)), _) => {
+                (PartMove::Seal { part, .. }, Some((SlotRef { slot, word }, _)), _) => {
                     refiller.sealed(ServerId::new(conn.server), part.pages.len());
                     let link = Link { server: conn.server as u8, slot, stamp: word.stamp.0 };
                     request.outcome.set(Some(Ok((conn.layout.format_id, link))));
@@ -233,14 +233,14 @@ async fn seal(
     conn: &Connection,
     seat: &mut Seat,
     group: EntryId,
-    begun: &[Rc<Request>],
+    begun: &[Rc<PartRequest>],
 ) -> Result<(), Fault> {
     let mut parts = Vec::new();
     match moves::claim_for_parts(seat, conn, group, begun.len()).await? {
         Err(error) => begun.iter().for_each(|at| at.outcome.set(Some(Err(error.into())))),
         Ok(claims) => {
             for (request, claim) in begun.iter().zip(claims) {
-                let Work::Seal { part, .. } = &request.work else { continue };
+                let PartMove::Seal { part, .. } = &request.work else { continue };
                 request.claim.set(Some((claim, seat.commits() + 1)));
                 parts.push((claim, part));
             }
@@ -249,10 +249,10 @@ async fn seal(
     if parts.is_empty() { Ok(()) } else { moves::seal(seat, conn, group, &parts).await }
 }
 
-async fn free(conn: &Connection, seat: &mut Seat, begun: &[Rc<Request>]) -> Result<(), Fault> {
+async fn free(conn: &Connection, seat: &mut Seat, begun: &[Rc<PartRequest>]) -> Result<(), Fault> {
     let parts = Vec::from_iter(begun.iter().filter_map(|request| match request.work {
-        Work::Free(placed) => Some(placed),
-        Work::Seal { .. } => None,
+        PartMove::Free(placed) => Some(placed),
+        PartMove::Seal { .. } => None,
     }));
     let slots =
         Vec::from_iter(parts.iter().map(|(_, at)| SlotRef { slot: at.slot, word: at.sealed() }));
