@@ -4,7 +4,7 @@
 
 ## The problem
 
-At f122ccd the README and `docs/` had 40,300 words, and a glossary of about 100 terms. A program that a reader wrote from those pages did not compile, because the Rust
+At f122ccd the README and `docs/` had 40,300 words, and a glossary of 93 terms. A program that a reader wrote from those pages did not compile, because the Rust
 examples were fragments that no test built. Measured figures were spread over eight pages, and most did not name their commit. We found two that had no log at all: a p99 of 3.1 to 3.5 us on 32 machines, and the times of Dask on several machines.
 
 ## How to test the Rust examples
@@ -26,7 +26,7 @@ The README's example is compiled but not run by that test. Its grab has the defa
 
 ## What was cut
 
-We removed repetitions, measurements, and details that only somebody who changes the code needs. Those details are in the code's comments and in this journal.
-The glossary keeps only the terms that several pages use. Every flag, key, error and limit has kept its place.
+We removed repetitions, measurements, and details that only somebody who changes the code needs. `git show f122ccd:docs/protocol.md` has the longer account of the protocol.
+The glossary keeps only the 27 terms that several pages use. The tables of flags, keys and errors remain.
 
 The p99 without a log is gone. The times of Dask moved to [decision 88](88-the-dask-driver-keeps-the-references.md#on-several-machines).
