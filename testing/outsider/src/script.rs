@@ -43,7 +43,7 @@ pub enum Act {
     Famine,
     /// Overlapping faults drawn from the seed, then an empty pool (about 42 s)
     Storm,
-    /// No fault, and so no excuse: everyone hoards, and then only the probe asks (22 s)
+    /// Everyone hoards, and then only the probe asks; the second time, behind paused clients (21 s)
     Lull,
     /// A little of each, for the test suite (32 s)
     Brief,
@@ -118,7 +118,12 @@ impl Act {
                 steps.extend([(Tell(Idle), 16.0), (Tell(Churn), 2.0)]);
                 steps
             }
-            Act::Lull => [(Tell(Hoard), 5.0), (Tell(Idle), 4.0), (Tell(Churn), 2.0)].repeat(2),
+            Act::Lull => {
+                let lull = [(Tell(Idle), 4.0), (Tell(Churn), 2.0)];
+                // What is returned after the pause has begun cannot be with a paused client.
+                let stall = [(Tell(Hoard), 4.0), (Strike(Pause, 6.0), 0.3)];
+                [&[(Tell(Hoard), 5.0)], &lull[..], &stall, &lull].concat()
+            }
             Act::Brief => vec![
                 (Strike(KillNode, 2.5), 3.0),
                 (Strike(Pause, 6.0), 0.0),
