@@ -30,4 +30,4 @@ The planted bugs are `stray-claim-needs-a-free-seat` and `repair-without-a-quara
 ## A pause that passed for distance
 
 Seeds 1875 of `storms` and 1172 of `parcels` then found a late return. A pause had lengthened two of a near client's last four round trips, so that client told the wait list that it was distant, and then stopped.
-The other waiters held back for over 300 ms. Distance is now the shortest of those four round trips.
+The other waiters held back for over 300 ms. The shortest of those four cured only the first seed, because five round trips can be under way in one pause. Distance is now the shortest of three that did not overlap.
