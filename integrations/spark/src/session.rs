@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -23,6 +23,9 @@ const PROBE_LEN_MIN: usize = 1 << 20;
 
 /// One output that is too large must not keep the smaller ones out of the pool.
 const PROBE_LEN_MAX: usize = 16 << 20;
+
+/// How long a seal goes on, after its task has stopped waiting for it.
+const SEAL_DEADLINE: Duration = Duration::from_secs(24 * 3600);
 
 /// Open parcels may take about this much memory, which is enough for 64 GiB of map output.
 const OPEN_BYTES_MAX: u64 = 128 << 20;
@@ -113,7 +116,13 @@ impl Session {
     ///
     /// A crash before the seal leaves pages that the lease brings back. A crash after it leaves a
     /// parcel that Spark never hears of, and [`sweep`](Self::sweep) finds that parcel by its key.
-    pub fn put(&self, shuffle: i64, task: i64, path: &str, index: &[u8]) -> Result<ParcelRef> {
+    pub fn put(
+        self: &Arc<Self>,
+        shuffle: i64,
+        task: i64,
+        path: &str,
+        index: &[u8],
+    ) -> Result<ParcelRef> {
         self.client()?;
         let group = self.group()?;
         ensure!(self.is_present(), "no server of the pool answers");
@@ -123,19 +132,37 @@ impl Session {
         let store = || {
             let mut writer = self.writer(&group);
             data.chunks(PIECE_LEN).chain([index]).try_for_each(|piece| writer.append(piece))?;
-            writer.seal([shuffle, task].map(i64::to_be_bytes).as_flattened())
+            self.seal(writer, [shuffle, task].map(i64::to_be_bytes).concat())
         };
         // One call is told of each lease that was lost, however long ago, and can then begin again.
         // If the parcel's server has stayed silent, one of the others gets the parcel.
         let mut outcome = past_losses(store);
         let has_other = self.answered_within(Duration::ZERO) != 0;
-        if has_other && matches!(outcome, Err(Error::Busy(Busy::Unreachable(_)))) {
+        if has_other && matches!(outcome, Err(Error::Busy(Busy::Unreachable(_) | Busy::TimedOut))) {
             outcome = past_losses(store);
         }
         if outcome.as_ref().is_err_and(|error| error.is_full() || matches!(error, Error::Busy(_))) {
             self.refused_len.store(data.len(), Relaxed);
         }
         self.noting_the_end(outcome)
+    }
+
+    /// Waits for the seal only for the write timeout, but lets the seal go on, and frees a late parcel.
+    /// A seal that was cut off would leave parts which no sweep can find, until this process ends.
+    fn seal(
+        self: &Arc<Self>,
+        mut writer: ParcelWriter,
+        key: Vec<u8>,
+    ) -> keelring::Result<ParcelRef> {
+        // The channel has no buffer, so the outcome either reaches the task or stays with the thread.
+        let ((sender, outcome), session) = (mpsc::sync_channel(0), Arc::downgrade(self));
+        writer.set_deadline(SEAL_DEADLINE);
+        std::thread::spawn(move || {
+            if let Err(mpsc::SendError(Ok(parcel))) = sender.send(writer.seal(&key)) {
+                session.upgrade().map(|session| session.free(&[parcel]));
+            }
+        });
+        outcome.recv_timeout(self.settings.write_timeout).unwrap_or(Err(Busy::TimedOut.into()))
     }
 
     /// Reads the ranges into one buffer, end to end. That takes one round trip if the parcels are open.

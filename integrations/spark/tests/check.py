@@ -359,6 +359,33 @@ def room():
             say("a shuffle that was dropped and run again keeps its new outputs")
 
 
+def stall():
+    """The nodes stop for longer than the write timeout, while other tasks than the first still seal."""
+
+    def signal_nodes(number):
+        for server in range(4):
+            pool.processes[server].send_signal(number)
+
+    with Pool(64) as pool, ThreadPoolExecutor() as threads:
+        pool.start()
+        for server in range(4):
+            pool.kill(server)
+            pool.start_node(server, "--latency-us", 30_000)
+        ours = keelring_settings(BUILT / "keelring-spark.jar", pool.file)
+        with application("local[12]", ours | BRIEF | {"spark.keelring.writeTimeout": "3s"}) as app:
+            shuffle = Shuffle(app)
+            job = threads.submit(shuffle.run)
+            eventually(lambda: app.finished_tasks() or job.done(), "a map task has finished")
+            signal_nodes(signal.SIGSTOP)
+            time.sleep(5)
+            signal_nodes(signal.SIGCONT)
+            assert finished_maps(job.result()) == EVERY_MAP
+            in_files = app.servers().count(None)
+            del shuffle
+            drop_shuffles(app, pool)
+    say(f"a stall left {in_files} outputs in files, and their seals left no page behind")
+
+
 def settings():
     ours = keelring_settings(BUILT / "keelring-spark.jar", "absent.toml")
     with application("local[1]", ours | BRIEF) as app:
@@ -400,7 +427,7 @@ def run_apart(name):
 
 
 def main(names):
-    every = [queries, examples, servers, executors, fallback, room, settings]
+    every = [queries, examples, servers, executors, fallback, room, stall, settings]
     scenarios = {each.__name__: each for each in every}
     if names[:1] == ["--here"]:
         return scenarios[names[1]]()

@@ -73,6 +73,11 @@ impl ParcelWriter {
         Ok(())
     }
 
+    /// Sets how long each later append, and the seal, may take. See [`StoreOptions::deadline`].
+    pub fn set_deadline(&mut self, deadline: std::time::Duration) {
+        self.options = self.options.with_deadline(deadline);
+    }
+
     /// How many bytes have been appended.
     pub fn len(&self) -> u64 {
         self.pages.len() as u64 * PAGE_SIZE as u64 + self.buffer.len() as u64
