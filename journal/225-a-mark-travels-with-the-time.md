@@ -50,8 +50,16 @@ Seed 226001578 of `parcels` lost a parcel, before these changes too. A member's 
 The first member reached that twin, but ignored it, because its own group might have been closed and the twin might be the job's next run. So the twin ran out.
 Such a member now renews the twin without linking it, and stops if its own group turns out to have ended. Seeds 284 to 287 of `groups` script both outcomes.
 
+## A free that freed nothing
+
+Seeds 226030644 (before these changes) and 227017700 of `parcels` read a parcel after its free had succeeded. The freer took a server's layout from a dying session, and its READs then ran in a session with a later format.
+The part failed the old format's checksum, and so counted as gone. A read of parts that finds any missing now asks for the layout again, and starts over if the format has changed.
+A unit test covers that. There is no planted bug, because one seed in tens of thousands brings it about.
+
 ## Open
+
+The two findings below together failed 6 of 95,000 fresh seeds of `parcels`, and 1 of 55,000 before these changes. So marks may have become more frequent, which is the price of the fix.
 
 - **A mark can keep a group too long.** A joiner that dies between its renewals leaves a mark. If nobody watches the marked server for a while, the group's other entries get their time that much later. No parcel is lost by that.
 - **Two checks disagree about an entry that runs out behind a mark.** The script `miss_a_server` demands `PartlyLost`, as the documents do. The checker of `parcels` allows that error only after a server has lost its memory.
-  Seeds 226008232 and 226019144 failed for that reason, which is two in 50,000. The first failed before these changes too. Neither check has been changed.
+  Seeds 226008232 and 226019144 failed for that reason. The first failed before these changes too. Neither check has been changed.

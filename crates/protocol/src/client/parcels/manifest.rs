@@ -13,7 +13,7 @@
 //! The root is what makes a parcel exist. Once a group has ended on the root's server, no free can
 //! find the parts on other servers, and those parts may outlast a free that has succeeded.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::{Failure, ParcelError, ParcelRef};
@@ -386,6 +386,15 @@ pub(super) async fn read_parts<R: Remote>(
             None => {}
         }
     }
+    // The READs may have waited for a session with a later format, under which the parts do exist.
+    let failed = wanted.iter().zip(&found).filter(|(_, found)| found.is_err());
+    for server in BTreeSet::from_iter(failed.map(|(at, _)| usize::from(at.root.server))) {
+        if let Some(Some(used)) = layouts.get(&server)
+            && layout_of(remote, server).await?.is_none_or(|now| now.format_id != used.format_id)
+        {
+            return Box::pin(read_parts(remote, wanted)).await;
+        }
+    }
     Ok(found)
 }
 
@@ -400,10 +409,7 @@ async fn is_damaged<R: Remote>(remote: &R, link: Link, layout: &Layout) -> Resul
         (span(layout.part(link.slot), Part::LEN), span(layout.slot(link.slot), 8));
     let (mut body, mut word, sealed) = (vec![0; Part::LEN], [0; 8], link.sealed());
     remote.read_in_turn(vec![(&body_at, &mut body)], (&word_at, &mut word)).await?;
-    // After a format, another part can have the same stamp. Its checksum covers the new format.
-    let format_id = layout_of(remote, link.server.into()).await?.map(|it| it.format_id);
-    Ok(format_id == Some(layout.format_id)
-        && u64::from_le_bytes(word) == sealed.word()
+    Ok(u64::from_le_bytes(word) == sealed.word()
         && layout.decode_part(link.slot, sealed.stamp, &body).is_none())
 }
 
@@ -533,6 +539,14 @@ mod tests {
         let root = seal_across(&servers, 2);
         servers.is_layout_stale.set(true);
         assert_eq!(servers.load(root, 1).err(), Some(ParcelError::Gone.into()));
+    }
+
+    #[test]
+    fn a_part_of_a_later_format_is_found_by_a_call_that_began_under_the_earlier_format() {
+        let servers = Servers::default();
+        let root = seal_across(&servers, 2);
+        servers.is_layout_stale.set(true);
+        assert!(servers.load(root, 2).is_ok());
     }
 
     #[test]
