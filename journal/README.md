@@ -204,6 +204,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 39 | [Use the field's own words, and keep test code out of the product](39-vocabulary-and-layout.md) | stands |
 | 220 | [Folders, typed ids, and what would not shrink](220-folders-ids-and-names.md) | stands |
 | 245 | [The documents' examples are run, and their charts are drawn from logs](245-documents-that-are-checked.md) | stands |
+| 247 | [The outsider must not wait for a core](247-the-outsider-must-not-wait-for-a-core.md) | stands |
 | 252 | [Fault runs with few excuses](252-runs-with-few-excuses.md) | stands |
 | 253 | [A campaign of seeds, and one script for the release](253-a-campaign-of-seeds-and-one-release-script.md) | stands |
 
@@ -216,6 +217,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [changed-tests.md](runs/changed-tests.md) | Each fault test that was replaced, and its review by somebody else |
 | [flaky-tests.md](runs/flaky-tests.md) | Tests that failed now and then, their causes, and how often each check was repeated |
 | [footprint.md](runs/footprint.md) | A client's memory and idle cost, and a run of fifteen minutes |
+| [independent-check-at-full-shape.md](runs/independent-check-at-full-shape.md) | What judges each promise, and every run of the outsider at Tidewell's shape since it judges `starved` |
 | [independent-check-final.md](runs/independent-check-final.md) | The last independent check: every promise through the C library, and the full size |
 | [independent-check-of-the-client.md](runs/independent-check-of-the-client.md) | An independent check of parcels, transfers and an operator's changes |
 | [independent-check-through-c.md](runs/independent-check-through-c.md) | A third checker, written from the contract and the C header, on sixteen clients |

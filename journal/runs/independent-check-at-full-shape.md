@@ -1,0 +1,62 @@
+# The independent check at full shape
+
+Somebody who had read the contract, the documents and the public API, and none of the allocator's code, ran
+[the outsider](independent-check.md) at Tidewell's shape: 640 clients of 48 threads, 25.5 M pages a second and 820 faults, with seed 1.
+[Decision 247](../247-the-outsider-must-not-wait-for-a-core.md) has the causes of the failures, and the changes to the harness.
+
+    scripts/outsider tidewell                                   # a quiet 32-core machine
+    scripts/outsider --via c tidewell
+    scripts/outsider tidewell --machines A,B,C,D,E,... --me N   # the same command on each host, with its own N
+
+## What is promised, and what judges it
+
+| Promise | Judged as | At full shape |
+|---|---|---|
+| 1: a page has one holder, who reads what it wrote, and is told of a lost lease first | `double_hold`, `corrupt`, `untold` | One page in 1,024 is followed, and the census counts every id. |
+| 2: no page is lost, a reclaim takes at most 5 s, and a short pause or an outage costs no lease | `lost`, `late_reclaim`, `evicted` | yes |
+| 3: a grab gives a real page or a true refusal, by its deadline | `wrong_page`, `false_empty`, `hung` | yes |
+| 4: a returned page is grabbable within 1 s, also from an idle returner and behind stalled clients | `late_return` | yes |
+| 4: a client that keeps asking gets a page within 5 s, or within 1 s if at most one other is refused | `starved` | Yes. This judge is new. |
+| 4: a confirmed return or a flush holds whatever becomes of the returner | `late_return`, for a client that confirms one page and kills itself | One kill a run. `scripts/outsider --via c trials` kills busy returners, in a small pool. |
+| 4: a returner takes nothing from the ring for 1 s after it begins to confirm | Only by its effect, in those trials | no |
+| 5: nothing is guessed in an outage, the other servers serve, and everything is intact afterwards | `guessed`, `not_serving`, `corrupt`, `late_return` | yes |
+| 5: a restarted node catches up before it gives a lease | `trials` and `changes` | no |
+| 6: a parcel outlives its writer, and gives exact bytes or an error | `changes` | no |
+| 6: a list is complete, and a group's pages are back within 5 s | Lists, by [a checker that was not kept](independent-check-through-c.md). The 5 s is not judged. | no |
+
+The outsider does not try RDMA, slow links, drifting clocks or the latency of grabs.
+
+## The runs at full shape
+
+Each had a 32-core virtual machine to itself. Every check that is not named counted 0, and every run that finished had an exact census.
+Those runs moved 25.4 to 25.5 M pages a second before the faults, and 2.0 to 2.1 billion pages in all.
+
+| # | Product | Harness | API | Slowest reclaim, return, hunger | Result |
+|---|---|---|---|---|---|
+| 1 | d6481b6 | old, with evidence | Rust | 6.3, 1.5, 1.8 s | **`late_return` 4, `not_serving` 1** |
+| 2 | | | C | 6.4, 0.7, 1.9 s | clean |
+| 3 | | | Rust | 6.4, 1.8, 5.0 s | **`late_return` 11, `starved` 1** (a client behind the proxy) |
+| 4 | | | C | | **Aborted** after 145 s. Only the end of a backtrace was kept, so the cause is unknown. The host withheld 174 core-seconds. |
+| 5 | | | Rust | 6.4, 4.6, 1.3 s | **`late_return` 190** |
+| 6 | | | C | 6.6, 0.8, 3.8 s | clean |
+
+In those runs the four proxies stood still for 58 to 95 s in all, and for up to 1.8 s at once, while the judge saw no stall.
+
+## The other runs
+
+These shared a busy machine, and used the Rust API unless C is named. `tenth` has 64 clients. Most were starved on purpose, under `nice -n 19`, to provoke old failures.
+
+| Harness | Run | Result |
+|---|---|---|
+| old | small, brief and planted; small, scarcity, through C; tenth, scarcity, on six cores | clean; 17 of 17 forgeries found |
+| old | tenth, scarcity twice, on three, two and one cores | **Aborted**, twice because a killed node still had its port, and once at a time limit |
+| old | tenth, scarcity and famine, on six cores | **`starved` 1.** The new judge had counted the returns of clients that had just lost their leases, and no longer does. |
+| waits for killed nodes | tenth, scarcity twice and famine, on three cores | **`evicted` 54, `double_hold` 28,852, `starved` 18, `not_serving` 7, `late_return` 27, `untold` 6,351** |
+| also prompt proxies and pauses | the same | **`late_return` 1, `untold` 3,497.** A killed node took 45 s to end and start again. |
+| new | the same, on six cores and on three | clean; **`late_return` 507** |
+| new | tenth, scarcity and famine, on three cores; tenth, famine, on six; small, famine | **`late_return` 319; `late_return` 5**; clean |
+| new | lull: small twice, tenth twice on six cores, and tenth on three | clean four times; **`late_return` 35** |
+| new | tenth, storm, seeds 1 and 2, on three cores; small, scarcity, through C | clean |
+| new, with starved nodes | tenth, scarcity three times, on three cores, twice | clean |
+| new | tenth, on three cores, with kills just after every client has lost its leases | clean |
+| new | small, as seven shares on one machine | **Aborted**, because a format did not wait for the other nodes; then clean |
