@@ -22,6 +22,9 @@ pub(crate) const fn us(count: u64) -> Duration {
     Duration::from_micros(count)
 }
 
+/// The clock stands still during a poll. A task that reads it this often is waiting for it to move.
+const READINGS_MAX: u32 = 20_000_000;
+
 /// Moves `until` to `time`, if that is later.
 pub(crate) fn extend(until: &Cell<Time>, time: Time) {
     until.set(until.get().max(time));
@@ -92,6 +95,8 @@ impl<T> Slab<T> {
 #[derive(Default)]
 pub(crate) struct Executor {
     now: Cell<Time>,
+    /// How often the clock has been read since the last step began.
+    readings: Cell<u32>,
     tasks: RefCell<Slab<Task>>,
     ready: Ready,
     /// Nanoseconds, and a place in `sleepers`.
@@ -104,6 +109,8 @@ pub(crate) struct Executor {
 
 impl Executor {
     pub fn now(&self) -> Time {
+        self.readings.update(|count| count + 1);
+        assert!(self.readings.get() != READINGS_MAX, "a task spins without ever waiting");
         self.now.get()
     }
 
@@ -144,6 +151,7 @@ impl Executor {
 
     /// Polls one task, or moves the clock. Says whether there was anything to do.
     pub fn step(&self) -> bool {
+        self.readings.set(0);
         let ready = self.ready.lock().expect("one thread").pop_front();
         if let Some(index) = ready {
             self.poll(index);
