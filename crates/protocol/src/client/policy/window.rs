@@ -26,6 +26,8 @@ use crate::base::tuning::{
 pub(super) struct Load {
     /// The pages that workers ask for in a second.
     pub pages_per_s: f64,
+    /// The pages that workers will ask for while a refill is under way.
+    pub lead: usize,
     /// The largest recent grab.
     pub largest: usize,
     /// How many more pages the client's limit lets workers have.
@@ -39,6 +41,9 @@ pub(super) struct Window {
     pub size: usize,
     /// Below this, the reserves are refilled without waiting for the tick.
     pub low: usize,
+    /// Below this, a worker wakes the background thread. That costs the worker a system call, so the
+    /// thread's own timer aims at the level halfway between here and `low`.
+    pub wake_below: usize,
     /// Below this, the ring has not delivered in time, and the client reuses its own returns.
     pub reuse_below: usize,
     /// Whether the client's own returns come before the ring. The user may ask for that. It is also
@@ -73,6 +78,7 @@ impl Window {
         let mut window = Window {
             size: 0,
             low: 0,
+            wake_below: 0,
             reuse_below: 0,
             reuses_first: policy.reuse,
             batch,
@@ -102,8 +108,11 @@ impl Window {
         // A client that grabs little can afford to keep its window nearly full, ready for a step.
         let cycle = pages_in(RENEWAL.as_secs_f64() / 2.0).max(batch).min(size / 2);
         let low = (size - cycle).max(large);
-        window.size = size.min(load.allowance);
-        window.low = low.min(load.allowance.div_ceil(2));
+        let slack = if super::variant("timer") { cycle / 4 } else { 0 };
+        let lead = if super::variant("lead") { load.lead.min(size) } else { 0 };
+        window.size = (size + lead).min(load.allowance);
+        window.low = ((low + slack).min(size) + lead).min(load.allowance.div_ceil(2));
+        window.wake_below = window.low.saturating_sub(2 * slack).max(large.min(window.low));
         window.reuses_first |= is_outpaced;
         let late = (low / 2).max(large.saturating_sub(load.largest));
         window.reuse_below = if window.reuses_first { window.low } else { late.min(window.low) };

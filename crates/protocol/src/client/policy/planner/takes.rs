@@ -4,6 +4,7 @@ use super::{Outlook, Planner, Review};
 use crate::Instant;
 use crate::base::tuning::RATION;
 use crate::client::policy::source::Source;
+use crate::client::policy::variant;
 use crate::layout::MOVES_MAX;
 
 impl Planner {
@@ -12,7 +13,9 @@ impl Planner {
         let Review { now, window, wanted, demand, .. } = *review;
         let may_take = now >= demand.takes_from;
         if may_take {
-            self.hedge(review);
+            if !variant("nohedge") {
+                self.hedge(review);
+            }
             self.fill_window(review);
             self.fill_slow_reserves(review);
             self.fill_awaited_reserves(review);
@@ -43,10 +46,26 @@ impl Planner {
         }
         // Workers add up the reserves of all servers that answer, slow servers included.
         let beside_window = self.reserved().saturating_sub(in_window);
+        let per_second = self.demand.per_second();
+        if variant("timer") && in_window >= window.low && per_second > 0.0 {
+            let pages = in_window - window.low.midpoint(window.wake_below);
+            let lasts =
+                std::time::Duration::from_secs_f64(((pages + 1) as f64 / per_second).min(1.0));
+            outlook.review_at = outlook.review_at.min(now + lasts);
+        }
+        let prompt = self.sources().filter(|source| source.is_prompt);
+        let under_way = prompt.map(Source::level).sum::<usize>() - in_window;
+        let again = window.wake_below.saturating_sub(under_way);
+        let second = window.reuse_below.min(window.wake_below);
+        let second = if variant("pipe") && under_way > 0 && in_window >= again {
+            second.max(again)
+        } else {
+            second
+        };
         outlook.wake_below = match () {
             () if !may_take => window.low,
-            () if can_refill && in_window >= window.low => window.low + beside_window,
-            () if in_window >= window.reuse_below => window.reuse_below + beside_window,
+            () if can_refill && in_window >= window.low => window.wake_below + beside_window,
+            () if in_window >= second => second + beside_window,
             () => 0,
         };
     }
@@ -133,13 +152,19 @@ impl Planner {
         };
         // A transaction costs its round trips however little it moves. So a server that gets one
         // anyway comes first, until it has twice its part.
-        let need = |source: &&mut Source| {
+        let mut busy = [false; crate::SERVERS_MAX];
+        for (server, source) in self.sources.iter().enumerate() {
+            busy[server] = variant("pipe") && source.is_some_and(|at| at.work.quota > 0);
+        }
+        let need = |(server, source): &(usize, &mut Source)| {
             let (part, level) = (Self::part_of(goal, source, &window), source.level());
             let is_visited = source.work.gives || source.work.quota > 0;
-            (is_visited && level < 2 * part, part as i64 - level as i64)
+            (!busy[*server], is_visited && level < 2 * part, part as i64 - level as i64)
         };
         while pages > 0
-            && let Some(source) = self.sources_mut().filter(has_batch).max_by_key(need)
+            && let Some((_, source)) = (self.sources.iter_mut().enumerate())
+                .filter_map(|(server, at)| Some((server, at.as_mut().filter(has_batch)?)))
+                .max_by_key(need)
         {
             source.work.quota += 1;
             source.work.is_rationed = false;
