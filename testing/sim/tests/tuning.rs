@@ -97,6 +97,12 @@ fn a_large_fleet_in_a_nearly_full_pool_makes_few_round_trips() {
 }
 
 #[test]
+fn workers_seldom_wake_a_client_whose_load_is_steady() {
+    let found = measure(case("scarce").shrunk(16).scaled(4));
+    expect("the wake-ups a second", found.wake_ups_per_s, 350.0);
+}
+
+#[test]
 fn a_large_fleet_with_pages_to_spare_returns_them_to_the_rings() {
     let found = measure(brief(case("hot")));
     expect("the percentage reused", 100.0 * found.reused_per_s / found.pages_per_s, 5.0);

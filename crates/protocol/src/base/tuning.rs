@@ -25,6 +25,10 @@ pub const SHARE_OF_SPARE: f64 = 0.5;
 /// client of a large pool would take millions of pages when it connects.
 pub const EQUAL_BATCHES_MAX: usize = 8;
 
+/// The band above the level at which workers wake the client, as a share of the largest refill. The
+/// client's timer aims at the middle of that band. Grabs come at random, so a narrow band is missed.
+pub const TIMER_SHARE_OF_REFILL: f64 = 0.375;
+
 /// A window has room for so many of the client's largest recent grab.
 pub const LARGE_GRABS_AT_HAND: usize = 3;
 

@@ -33,10 +33,3 @@ pub use options::Policy;
 pub(crate) use planner::{Deferral, Demand, Planner};
 pub use source::RingView;
 pub(crate) use source::{Source, Stock, Work};
-
-/// Whether the variable `X` names this variant of the policy.
-fn variant(name: &str) -> bool {
-    static X: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default());
-    X.contains(name)
-}

@@ -6,10 +6,10 @@
 //! the budget falls to zero, and with it every window.
 //!
 //! ```text
-//!    0             reuse_below        low                            size
-//!    |------------------|--------------|-------------------------------|
-//!      take own returns   take from the   wait for the tick
-//!      too                ring at once
+//!    0          reuse_below      wake_below   low                    size
+//!    |---------------|----------------|--------|----------------------|
+//!     take own returns  a worker wakes  a timer   wait for the tick
+//!     too               the client      does
 //! ```
 
 use super::backoff::visit_period;
@@ -18,7 +18,7 @@ use super::source::Source;
 use crate::base::timing::RENEWAL;
 use crate::base::tuning::{
     BUSY_SHARE_OF_POOL, EQUAL_BATCHES_MAX, EQUAL_SHARE_OF_POOL, LARGE_GRABS_AT_HAND, OVERDUE_AFTER,
-    REFILL_BATCHES_MIN, SHARE_OF_SPARE,
+    REFILL_BATCHES_MIN, SHARE_OF_SPARE, TIMER_SHARE_OF_REFILL,
 };
 
 /// What a window is sized for.
@@ -26,8 +26,6 @@ use crate::base::tuning::{
 pub(super) struct Load {
     /// The pages that workers ask for in a second.
     pub pages_per_s: f64,
-    /// The pages that workers will ask for while a refill is under way.
-    pub lead: usize,
     /// The largest recent grab.
     pub largest: usize,
     /// How many more pages the client's limit lets workers have.
@@ -41,8 +39,8 @@ pub(super) struct Window {
     pub size: usize,
     /// Below this, the reserves are refilled without waiting for the tick.
     pub low: usize,
-    /// Below this, a worker wakes the background thread. That costs the worker a system call, so the
-    /// thread's own timer aims at the level halfway between here and `low`.
+    /// Below this, a worker wakes the background thread. That costs the worker's grab a system call,
+    /// so the thread sets a timer for the moment at which the reserves should be just above here.
     pub wake_below: usize,
     /// Below this, the ring has not delivered in time, and the client reuses its own returns.
     pub reuse_below: usize,
@@ -107,14 +105,13 @@ impl Window {
         let size = (equal + busy).max(large);
         // A client that grabs little can afford to keep its window nearly full, ready for a step.
         let cycle = pages_in(RENEWAL.as_secs_f64() / 2.0).max(batch).min(size / 2);
-        let low = (size - cycle).max(large);
-        let slack = if super::variant("timer") { cycle / 4 } else { 0 };
-        let lead = if super::variant("lead") { load.lead.min(size) } else { 0 };
-        window.size = (size + lead).min(load.allowance);
-        window.low = ((low + slack).min(size) + lead).min(load.allowance.div_ceil(2));
-        window.wake_below = window.low.saturating_sub(2 * slack).max(large.min(window.low));
+        let least = (size - cycle).max(large);
+        let low = least + ((size - least) as f64 * TIMER_SHARE_OF_REFILL) as usize;
+        window.size = size.min(load.allowance);
+        window.low = low.min(load.allowance.div_ceil(2));
+        window.wake_below = least.min(window.low);
         window.reuses_first |= is_outpaced;
-        let late = (low / 2).max(large.saturating_sub(load.largest));
+        let late = (least / 2).max(large.saturating_sub(load.largest));
         window.reuse_below = if window.reuses_first { window.low } else { late.min(window.low) };
         window
     }

@@ -100,14 +100,12 @@ pub(crate) struct Planner {
     /// The servers, by number.
     sources: Vec<Option<Source>>,
     demand: Rate,
-    /// The demand during the time of one refill.
-    latest: Rate,
     /// The largest recent grab.
     largest: Remembered,
     refused: Retry,
     tick_at: Instant,
-    /// The low watermark of the last review, which is the one that workers know.
-    low: usize,
+    /// The most pages that the client may keep of a take.
+    keeps: usize,
     /// Whether the last review found that the client [rotates](rotation).
     rotates: bool,
     /// When the reserved pages are next aged.
@@ -129,11 +127,10 @@ impl Planner {
             random: fastrand::Rng::with_seed(seed),
             sources: Vec::new(),
             demand: Rate::default(),
-            latest: Rate::default(),
             largest: Remembered::default(),
             refused: Retry::default(),
             tick_at: Instant::default(),
-            low: 0,
+            keeps: usize::MAX,
             rotates: false,
             age_at: Instant::default(),
             hoarding: None,
@@ -183,12 +180,7 @@ impl Planner {
         }
         self.find_prompt_servers();
         let (pages_per_s, largest) = (self.demand.per_second(), self.largest.pages);
-        let prompt = self.sources().filter(|source| source.is_prompt);
-        let refill_time = prompt.map(|at| at.stock.refill_time).max().unwrap_or_default();
-        let refill_time = refill_time.max(crate::base::tuning::VISIT_GAP);
-        self.latest.observe_over(refill_time / 2, now, demand.asked);
-        let lead = (self.latest.per_second() * refill_time.as_secs_f64()) as usize;
-        let load = Load { pages_per_s, lead, largest, allowance: demand.allowance };
+        let load = Load { pages_per_s, largest, allowance: demand.allowance };
         let window = Window::new(&self.policy, load, self.sources());
         let is_tick = now >= self.tick_at;
         self.rotates = self.should_rotate(&window);
@@ -206,7 +198,9 @@ impl Planner {
         self.reuse(&review, &mut outlook, reuse);
         self.plan_gives(&review, &mut outlook);
         self.plan_takes(&review, &mut outlook);
-        self.low = window.wake_below;
+        // A caller that may never come back gets no more of a dry ring than its retry needs.
+        let is_dormant = demand.waiting == 0 && self.refused.is_slow() && window.spare == 0;
+        self.keeps = if is_dormant { self.refused.pages.max(1) } else { usize::MAX };
 
         let is_over_limit = demand.waiting.max(self.refused.pages) > demand.allowance;
         if is_over_limit && demand.waiting > 0 {

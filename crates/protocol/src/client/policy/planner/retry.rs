@@ -17,13 +17,20 @@ pub(super) struct Retry {
     last: Option<(Instant, u64)>,
     /// How long after a refusal its retry is expected.
     gap: Duration,
-    /// Whether the client has stopped expecting the retry.
-    has_lapsed: bool,
+    /// Whether the caller has let more than the usual gap pass since the last refusal.
+    is_slow: bool,
+    /// When the caller last came back after such a pause.
+    paused_at: Instant,
     /// Whether the reserves had the retry's pages at the last review.
     is_at_hand: bool,
 }
 
 impl Retry {
+    /// Whether a retry is expected only because its caller has paused for as long before.
+    pub fn is_slow(&self) -> bool {
+        self.is_slow && self.pages > 0
+    }
+
     /// Hears of the refusals since the last review.
     pub fn observe(&mut self, now: Instant, demand: &Demand, reserved: usize) {
         let unserved_since = self.last.filter(|last| last.1 == demand.served).map(|last| last.0);
@@ -34,21 +41,23 @@ impl Retry {
             self.pages = 0;
         }
         if demand.refused == 0 {
-            self.has_lapsed |= now >= self.until;
+            self.is_slow |= self.last.is_some_and(|(since, _)| now >= since + RETRY_GAP);
             return;
         }
         // A caller that retries slowly would otherwise lose its place on the wait list each time.
         self.gap = match unserved_since.filter(|&since| now - since < RETRY_GAP_MAX) {
-            Some(since) if self.has_lapsed => (2 * (now - since)).min(RETRY_GAP_MAX),
-            Some(_) => self.gap,
-            None => RETRY_GAP,
+            Some(since) if self.is_slow => {
+                self.paused_at = now;
+                (2 * (now - since)).min(RETRY_GAP_MAX)
+            }
+            Some(_) if now < self.paused_at + self.gap => self.gap,
+            _ => RETRY_GAP,
         };
         self.is_at_hand = false;
         // A retry that the limit forbids must not hide a later one that it allows.
         let earlier = if self.pages > demand.allowance { 0 } else { self.pages };
         self.pages = earlier.max(demand.refused);
-        (self.until, self.last, self.has_lapsed) =
-            (now + self.gap, Some((now, demand.served)), false);
+        (self.until, self.last, self.is_slow) = (now + self.gap, Some((now, demand.served)), false);
     }
 }
 
@@ -94,6 +103,28 @@ mod tests {
             let refused = usize::from(ms % 700 == 0 && ms < 3_000);
             let outlook = case.review(ms, Demand { refused, ..Demand::default() });
             assert_eq!(outlook.has_unmet_demand, ms < 225 || (700..4_200).contains(&ms), "{ms}");
+        }
+    }
+
+    #[test]
+    fn a_pause_of_the_caller_is_forgotten_once_it_retries_quickly_again() {
+        let mut case = Case::new(0);
+        for ms in (0..4_000).step_by(50) {
+            let refused = usize::from(ms == 0 || (700..=3_000).contains(&ms));
+            let outlook = case.review(ms, Demand { refused, ..Demand::default() });
+            assert_eq!(outlook.has_unmet_demand, ms < 225 || (700..3_225).contains(&ms), "{ms}");
+        }
+    }
+
+    #[test]
+    fn a_caller_that_has_paused_gets_only_the_pages_of_its_retry() {
+        for (until_ms, kept) in [(800, 100), (1_200, 3)] {
+            let mut case = Case::new(0);
+            for ms in (0..=until_ms).step_by(50) {
+                let refused = if ms % 700 == 0 { 3 } else { 0 };
+                case.review(ms, Demand { refused, ..Demand::default() });
+            }
+            assert_eq!(case.0.took(0, Instant(1), 1, 100), kept);
         }
     }
 

@@ -32,14 +32,14 @@ impl Planner {
         let least = window.batch * self.sources().count();
         let has_slow = self.sources().any(|source| source.lends() && !source.is_prompt);
         let has_ring_first = !window.reuses_first && !has_slow;
-        has_ring_first && has_returns && per_tick > least.max(window.size - window.low)
+        has_ring_first && has_returns && per_tick > least.max(window.size - window.wake_below)
     }
 
     /// Takes `pages` toward `goal` from the servers that get a give anyway. While over half of a
     /// refill is still missing, it goes on to the server whose returns are oldest.
     pub(super) fn take_in_rotation(&mut self, review: &Review, goal: usize, mut pages: usize) {
         let Review { now, window, .. } = *review;
-        let half_refill = goal.saturating_sub(window.low) / 2;
+        let half_refill = goal.saturating_sub(window.wake_below) / 2;
         // The batches that a server's quota may grow by. The parts keep the rings even.
         let room = |source: &Source| {
             let (part, batch) = (Self::part_of(goal, source, &window), source.ring.batch());

@@ -1,10 +1,13 @@
 //! How many batches a client takes, and from which rings.
 
+use std::cmp::Reverse;
+use std::time::Duration;
+
 use super::{Outlook, Planner, Review};
 use crate::Instant;
-use crate::base::tuning::RATION;
+use crate::base::timing::RENEWAL;
+use crate::base::tuning::{RATION, VISIT_GAP};
 use crate::client::policy::source::Source;
-use crate::client::policy::variant;
 use crate::layout::MOVES_MAX;
 
 impl Planner {
@@ -13,9 +16,7 @@ impl Planner {
         let Review { now, window, wanted, demand, .. } = *review;
         let may_take = now >= demand.takes_from;
         if may_take {
-            if !variant("nohedge") {
-                self.hedge(review);
-            }
+            self.hedge(review);
             self.fill_window(review);
             self.fill_slow_reserves(review);
             self.fill_awaited_reserves(review);
@@ -44,24 +45,15 @@ impl Planner {
             let next = backoffs.filter(|&until| until > now).min();
             outlook.review_at = outlook.review_at.min(next.unwrap_or(Instant::NEVER));
         }
+        if in_window >= window.low && window.low > window.wake_below {
+            let pages = in_window + 1 - window.low.midpoint(window.wake_below);
+            let lasts_s = (pages as f64 / self.demand.per_second()).min(RENEWAL.as_secs_f64());
+            outlook.review_at =
+                outlook.review_at.min(now + Duration::from_secs_f64(lasts_s).max(VISIT_GAP));
+        }
         // Workers add up the reserves of all servers that answer, slow servers included.
         let beside_window = self.reserved().saturating_sub(in_window);
-        let per_second = self.demand.per_second();
-        if variant("timer") && in_window >= window.low && per_second > 0.0 {
-            let pages = in_window - window.low.midpoint(window.wake_below);
-            let lasts =
-                std::time::Duration::from_secs_f64(((pages + 1) as f64 / per_second).min(1.0));
-            outlook.review_at = outlook.review_at.min(now + lasts);
-        }
-        let prompt = self.sources().filter(|source| source.is_prompt);
-        let under_way = prompt.map(Source::level).sum::<usize>() - in_window;
-        let again = window.wake_below.saturating_sub(under_way);
         let second = window.reuse_below.min(window.wake_below);
-        let second = if variant("pipe") && under_way > 0 && in_window >= again {
-            second.max(again)
-        } else {
-            second
-        };
         outlook.wake_below = match () {
             () if !may_take => window.low,
             () if can_refill && in_window >= window.low => window.wake_below + beside_window,
@@ -73,7 +65,7 @@ impl Planner {
     /// Hears that a driver has tried for `tried` batches of its quota, and got so many pages. Says
     /// how many of those the client may keep.
     pub fn took(&mut self, server: usize, now: Instant, tried: usize, pages: usize) -> usize {
-        let phase = self.phase;
+        let (phase, keeps) = (self.phase, self.keeps);
         let Some(source) = self.source(server) else { return pages };
         if pages == 0 {
             source.work.quota = 0;
@@ -85,7 +77,7 @@ impl Planner {
         source.work.quota = source.work.quota.saturating_sub(tried);
         source.own_takes += tried as u64;
         source.backoff.reset();
-        let kept = if source.work.is_rationed { pages.min(RATION) } else { pages };
+        let kept = if source.work.is_rationed { pages.min(RATION) } else { pages }.min(keeps);
         // A client that has been served goes to the back of every list.
         self.sources_mut().for_each(|at| at.work.leaves = at.ring.waiting.ahead.is_some());
         kept
@@ -96,7 +88,8 @@ impl Planner {
     fn hedge(&mut self, review: &Review) {
         let Review { now, window, demand, .. } = *review;
         let prompt = || self.sources().filter(|source| source.is_prompt);
-        let is_late = self.in_window() < window.low / 2 && prompt().any(|at| at.work.quota > 0);
+        let is_late =
+            self.in_window() < window.wake_below / 2 && prompt().any(|at| at.work.quota > 0);
         let most = (self.goal(review) + window.size / 2).min(demand.allowance);
         let missing = most.saturating_sub(prompt().map(Source::level).sum());
         let is_idle =
@@ -116,8 +109,7 @@ impl Planner {
             planner.sources().filter(|at| counts(at)).map(Source::level).sum()
         };
         let in_window = level(self, |source| source.is_prompt);
-        // A worker that woke us must not have to do so again because the watermark has just fallen.
-        let is_urgent = in_window < window.low.max(self.low).max(wanted);
+        let is_urgent = in_window < window.low.max(wanted);
         let is_giving = self.sources().any(|source| source.work.gives);
         let is_visit = if self.rotates { is_giving } else { is_tick };
         if is_urgent || is_visit && !window.reuses_first {
@@ -151,20 +143,15 @@ impl Planner {
             chosen(source) && now >= source.backoff.until() && work.quota < batches.min(MOVES_MAX)
         };
         // A transaction costs its round trips however little it moves. So a server that gets one
-        // anyway comes first, until it has twice its part.
-        let mut busy = [false; crate::SERVERS_MAX];
-        for (server, source) in self.sources.iter().enumerate() {
-            busy[server] = variant("pipe") && source.is_some_and(|at| at.work.quota > 0);
-        }
-        let need = |(server, source): &(usize, &mut Source)| {
+        // anyway comes first, until it has twice its part. Of slow servers, the fastest does.
+        let need = |source: &&mut Source| {
             let (part, level) = (Self::part_of(goal, source, &window), source.level());
             let is_visited = source.work.gives || source.work.quota > 0;
-            (!busy[*server], is_visited && level < 2 * part, part as i64 - level as i64)
+            let delay = if source.is_prompt { Duration::ZERO } else { source.stock.refill_time };
+            (Reverse(delay), is_visited && level < 2 * part, part as i64 - level as i64)
         };
         while pages > 0
-            && let Some((_, source)) = (self.sources.iter_mut().enumerate())
-                .filter_map(|(server, at)| Some((server, at.as_mut().filter(has_batch)?)))
-                .max_by_key(need)
+            && let Some(source) = self.sources_mut().filter(has_batch).max_by_key(need)
         {
             source.work.quota += 1;
             source.work.is_rationed = false;

@@ -15,7 +15,10 @@ impl Planner {
     /// hungry leaves their lists.
     pub(super) fn plan_waits(&mut self, review: &Review, may_take: bool) {
         let Review { now, wanted, .. } = *review;
-        let level: usize = self.sources().filter(|at| at.lends()).map(Source::level).sum();
+        // Pages that a slow server has yet to send are no reason to stop looking at a faster one.
+        let coming =
+            self.sources().filter(|at| at.is_prompt).map(|at| at.level() - at.stock.reserved());
+        let level = self.reserved() + coming.sum::<usize>();
         let is_hungry = self.reserved() < wanted;
         // One ration at a time, however many lists the client is on.
         let mut has_ration = self.sources().any(|at| at.is_prompt && at.work.quota > 0);

@@ -151,7 +151,7 @@ impl Client {
     fn window(&self) -> Window {
         let Planner { policy, demand, largest, .. } = &self.planner;
         let (pages_per_s, allowance) = (demand.per_second(), self.demand.allowance);
-        let load = Load { pages_per_s, lead: 0, largest: largest.pages, allowance };
+        let load = Load { pages_per_s, largest: largest.pages, allowance };
         Window::new(policy, load, self.planner.sources())
     }
 

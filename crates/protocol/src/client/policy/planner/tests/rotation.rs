@@ -25,7 +25,7 @@ fn work_for(client: &mut Client, span: Duration) -> Outlook {
 
 /// The quotas of a client whose reserves have just fallen below the low watermark.
 fn refill(client: &mut Client) -> [usize; 4] {
-    client.reserve(client.window().low - 1);
+    client.reserve(client.window().wake_below - 1);
     client.review_afresh();
     client.quotas()
 }
@@ -53,7 +53,7 @@ fn a_rotating_client_lets_its_tick_pass_and_gives_before_a_renewal_is_due() {
     client.reserve(client.window().size - 2 * BATCH);
     let outlook = work_for(&mut client, RENEWAL);
     assert_eq!((client.work(|work| work.gives), client.takes()), ([false; 4], 0));
-    assert_eq!(outlook.review_at - client.now, ROTATION - RENEWAL / 2);
+    assert!(outlook.review_at - client.now <= ROTATION - RENEWAL / 2);
 
     client.returns(0, 1);
     client.returns(1, 1);
@@ -63,6 +63,8 @@ fn a_rotating_client_lets_its_tick_pass_and_gives_before_a_renewal_is_due() {
     assert_eq!(client.quotas(), [0, 0, 0, 2], "the give's round trips fill the window");
 
     (0..4).for_each(|server| client.returns(server, 1));
+    // These reserves last for longer than the returns may wait.
+    client.reserve(2 * client.window().size);
     let outlook = work_for(&mut client, Duration::ZERO);
     assert_eq!(outlook.review_at - client.now, ROTATION, "no tick comes in between");
 }
@@ -71,7 +73,7 @@ fn a_rotating_client_lets_its_tick_pass_and_gives_before_a_renewal_is_due() {
 fn a_refill_goes_to_the_one_server_whose_returns_are_oldest() {
     let mut client = busy(Policy::default(), PEAK);
     client.source(2).work.is_rationed = true;
-    client.reserve(client.window().low - 1);
+    client.reserve(client.window().wake_below - 1);
     client.review();
     assert_eq!(client.quotas(), [0, 0, VISIT_BATCHES, 0]);
     assert!(!client.source(2).work.is_rationed);

@@ -7,9 +7,9 @@ use crate::layout::MOVES_MAX;
 #[test]
 fn a_window_is_filled_at_the_tick_or_when_it_runs_low() {
     let mut client = Client::new(STOCKED);
-    let Window { size, low, .. } = client.window();
+    let Window { size, low, wake_below, .. } = client.window();
     client.reserve(low);
-    assert_eq!(client.review().wake_below, low);
+    assert_eq!(client.review().wake_below, wake_below);
     assert_eq!(client.takes(), 0);
     client.after(RENEWAL).review();
     assert_eq!(client.takes(), 1);
@@ -19,18 +19,8 @@ fn a_window_is_filled_at_the_tick_or_when_it_runs_low() {
     client.reserve(low - 1);
     for _ in 0..2 {
         client.review();
-        assert_eq!(client.takes(), 2, "batches that are on their way count");
+        assert_eq!(client.takes(), 1, "batches that are on their way count");
     }
-}
-
-#[test]
-fn a_worker_that_reaches_the_watermark_it_was_given_gets_a_refill() {
-    let mut client = Client::with(Policy::default(), STOCKED, PEAK);
-    client.reserve(client.window().size);
-    let low = client.review().wake_below;
-    client.reserve(low - 1);
-    client.after(ms(100)).review();
-    assert!(client.window().low < low - 1 && client.takes() > 0);
 }
 
 #[test]
@@ -74,7 +64,7 @@ fn takes_follow_the_spare_pages_and_leave_a_dry_ring_to_the_hungry() {
 #[test]
 fn a_server_that_is_visited_anyway_is_taken_from_until_it_has_twice_its_part() {
     let mut client = Client::new(STOCKED);
-    client.reserve(client.window().low - 1);
+    client.reserve(client.window().wake_below - 1);
     client.returns(1, 1);
     client.stock(1).is_flushing = true;
     client.review();
@@ -125,10 +115,10 @@ fn a_slow_server_is_a_flow_of_its_own_beside_the_window() {
 #[test]
 fn a_slow_reserve_raises_the_level_at_which_workers_wake_the_client() {
     let mut client = Client::new(STOCKED);
-    let Window { size, low, .. } = client.window();
+    let Window { size, wake_below, .. } = client.window();
     client.stock(0).pushed = size as u64;
     (client.stock(3).pushed, client.stock(3).refill_time) = (5_000, ms(500));
-    assert_eq!(client.review().wake_below, low + 5_000);
+    assert_eq!(client.review().wake_below, wake_below + 5_000);
 }
 
 #[test]
@@ -139,6 +129,21 @@ fn a_waiting_grab_takes_a_slow_servers_last_pages_if_no_other_has_any() {
     client.stock(3).refill_time = ms(500);
     client.review();
     assert_eq!(client.quotas(), [0, 0, 0, 2]);
+    assert!(client.source(0).work.polls, "a prompt server may have pages sooner");
+    client.see(2, |ring| ring.depth = 10);
+    client.stock(2).refill_time = ms(200);
+    client.review_afresh();
+    assert_eq!(client.quotas()[2], 2, "the faster of two slow servers");
+}
+
+#[test]
+fn a_timer_brings_the_review_before_a_worker_has_to() {
+    let mut client = Client::with(Policy::default(), STOCKED, PEAK);
+    let Window { size, low, wake_below, .. } = client.window();
+    client.reserve(size);
+    let lasts = client.review().review_at - client.now;
+    let left = size - (lasts.as_secs_f64() * PEAK as f64) as usize;
+    assert!(wake_below + BATCH / 2 < left && left < low - BATCH / 2, "{left}");
 }
 
 #[test]
@@ -238,7 +243,7 @@ fn only_new_work_wakes_a_driver() {
 #[test]
 fn a_late_refill_is_hedged_once_at_the_fastest_other_server() {
     let mut client = Client::new(STOCKED);
-    let Window { size, low, .. } = client.window();
+    let Window { size, wake_below: low, .. } = client.window();
     for (server, millis) in [1, 9, 8, 9].into_iter().enumerate() {
         client.stock(server).refill_time = ms(millis);
     }

@@ -60,10 +60,10 @@ fn a_busy_client_keeps_its_reserve_time_unless_the_others_are_busy_too() {
 
 #[test]
 fn the_low_level_leaves_half_a_tick_of_grabs_but_a_batch_at_least_and_half_at_most() {
-    let above_low = |client: Client| client.window().size - client.window().low;
+    let above_low = |client: Client| client.window().size - client.window().wake_below;
     assert_eq!(above_low(Client::new(STOCKED)), BATCH);
     assert!((2_200..2_300).contains(&above_low(busy(STOCKED, 10_000))));
-    let Window { size, low, reuse_below, .. } = busy(STOCKED, 100_000_000).window();
+    let Window { size, wake_below: low, reuse_below, .. } = busy(STOCKED, 100_000_000).window();
     assert!(low >= size / 2 && reuse_below == low / 2);
 }
 
