@@ -63,10 +63,8 @@ fn a_rotating_client_lets_its_tick_pass_and_gives_before_a_renewal_is_due() {
     assert_eq!(client.quotas(), [0, 0, 0, 2], "the give's round trips fill the window");
 
     (0..4).for_each(|server| client.returns(server, 1));
-    // These reserves last for longer than the returns may wait.
-    client.reserve(2 * client.window().size);
-    let outlook = work_for(&mut client, Duration::ZERO);
-    assert_eq!(outlook.review_at - client.now, ROTATION, "no tick comes in between");
+    work_for(&mut client, Duration::ZERO);
+    assert_eq!(client.planner.tick_at - client.now, ROTATION, "no tick comes in between");
 }
 
 #[test]
