@@ -18,3 +18,11 @@ Another memory allocator was not tried, because the same program measures the cl
 Four steps of `scripts/test` already built the four kinds of file. A fifth step that built them all again would have repeated the longest builds.
 So each of those steps now runs one part of `scripts/release`, and a file enters `dist/` only after its tests. Two trials are new.
 The command is installed from the crates' archives, and a new project runs the README's example against it. The wheel is run in an environment that has nothing else.
+
+## What the first seeds found
+
+Three of the first 50,000 seeds (`reboots` 2000942, and `operators` 2000881 and 2001529, at e2d3d41) had a client claim a batch 25 to 30 ms after it began a confirmed return.
+The return called off further draws, but a ticket that was already drawn was still claimed. The checker hid that in all other runs, because it allowed any claim for 20 ms.
+
+A longer allowance would have kept the defect. Now no claim is posted once the takes are called off. The ticket is kept briefly for a new grab, and otherwise leaves a skipped batch, as a crash would.
+The checker has no allowance in time any more: a claim must have been posted before the call began. The planted bug is `drawn-ticket-outlives-confirming`.

@@ -17,7 +17,7 @@ const TRIPS_MAX: usize = TICKET_TRIPS_MAX + 1 + EXTRA_TRIES as usize;
 pub(crate) struct WantedSlots<'a> {
     /// How many FULL slots to find by ticket.
     pub takes: usize,
-    /// Says whether the takes have been called off. No more tickets are then drawn for them.
+    /// Says whether the takes have been called off. No draw or claim is then posted for them.
     pub is_called_off: Option<&'a dyn Fn() -> bool>,
     /// Who is waiting for the ring's batches.
     pub waiting: Waiting,
@@ -175,6 +175,11 @@ impl Claims {
                 break;
             }
             if request.is_called_off.is_some_and(|is_called_off| is_called_off()) {
+                // A ticket that is not used in time leaves a skipped batch, as a crash here would.
+                let takes = attempts.extract_if(.., |attempt| attempt.is_take());
+                for pending in takes.filter_map(|attempt| attempt.pending) {
+                    at_hand.keep_pending(pending, conn.now());
+                }
                 lacking.0 = 0;
             }
             let mut work = WorkList::new();

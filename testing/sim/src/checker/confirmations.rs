@@ -17,10 +17,6 @@ const ABSTENTION: Duration = ms(995);
 /// A second on a clock that runs slow.
 const ABSTENTION_MAX: Duration = ms(1_005);
 
-/// A take that was under way when the call began may still claim a batch for this long, which is a
-/// few round trips. That batch must have none of the pages that the call confirms.
-const UNDER_WAY: Duration = ms(20);
-
 /// A confirmed return, after which no worker of its client has started a grab.
 pub(super) struct Confirmation {
     by: Rc<Process>,
@@ -46,15 +42,20 @@ impl Checker {
         Ok(())
     }
 
-    /// Hears that a process has claimed a page from the ring.
-    pub(super) fn claimed(&mut self, who: &Rc<Process>, page: usize) {
+    /// Hears that a CAS which was posted at this time has claimed a batch. An audit follows at once.
+    pub fn claim_won(&mut self, posted_at: Time) -> Verdict {
+        self.claim_posted_at = Some(posted_at);
+        Ok(())
+    }
+
+    /// Hears that a process has claimed a page from the ring. A claim that was posted before the call
+    /// began cannot be recalled, but it must get none of the pages that the call confirms.
+    pub(super) fn claimed(&mut self, who: &Rc<Process>, page: usize, posted_at: Time) {
         let (now, is_bound) = (who.env.now(), self.is_timely());
-        let troubled_until = who.troubled_until().max(who.env.node.troubled_until());
         let is_broken = |it: &&Confirmation| {
-            let is_under_way = now <= it.began.max(troubled_until) + UNDER_WAY;
             Rc::ptr_eq(&it.by, who)
                 && now < it.began + ABSTENTION
-                && (!is_under_way || it.pages.contains(&page))
+                && (posted_at > it.began || it.pages.contains(&page))
         };
         let broken = self.confirmations.iter().find(is_broken).filter(|_| is_bound);
         self.pages[page].untimely_claim = broken.map(|it| {

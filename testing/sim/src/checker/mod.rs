@@ -131,6 +131,8 @@ pub(crate) struct Checker {
     choked_at: Time,
     /// The confirmed returns that may still keep their clients from the ring.
     confirmations: Vec<confirmations::Confirmation>,
+    /// When the last claim that has won since the last audit was posted.
+    claim_posted_at: Option<Time>,
     /// When faults struck reclaimers at work.
     setbacks: Vec<Time>,
     /// The last renewal of each seat that a client holds.

@@ -16,6 +16,7 @@ use crate::machines::process::Process;
 impl Checker {
     /// Hears that the node has taken a step, for `mover` if that still waits for the replies.
     pub fn stepped(&mut self, env: &Rc<Environment>, mover: Option<&Rc<Process>>) -> Verdict {
+        let posted_at = self.claim_posted_at.take().unwrap_or(env.now());
         if !env.node.changed.take() {
             return Ok(());
         }
@@ -49,7 +50,7 @@ impl Checker {
             let is_claim =
                 self.pages[id].holder == Some(Holder::Ring) && holder != Some(Holder::Ring);
             if let Some(mover) = mover.filter(|_| is_claim) {
-                self.claimed(mover, id);
+                self.claimed(mover, id, posted_at);
             }
             self.judge_claim(id, holder)?;
             self.pages[id].moved(env, holder, mover);

@@ -337,6 +337,12 @@ impl Sent {
             let by = &ends.process;
             world.checker(|checker| checker.lease_word_changed(by, *at, seat, change));
         }
+        if let (Op::Cas { expect, .. }, Some(SlotState::Taking(_))) =
+            (self.verb.op, world.node.slot_state(self.verb))
+            && word(reply) == expect
+        {
+            world.checker(|checker| checker.claim_won(*at));
+        }
         if let (Op::Write { .. }, Some(page)) = (self.verb.op, world.node.page(self.verb.address)) {
             world.checker(|checker| checker.written(&ends.process, *at, page));
         }
