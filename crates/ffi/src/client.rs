@@ -8,6 +8,7 @@ use std::time::Duration;
 use keelring::Pool;
 
 use crate::args::{self, Versioned};
+use crate::hints::Hints;
 use crate::status::{Result, Status, call};
 use crate::table::{Table, Tables};
 use crate::{handle, message};
@@ -19,6 +20,7 @@ pub struct Client {
     pub(crate) inner: keelring::Client,
     /// The tables of the servers in the pool file, closer at hand for the fast grab.
     pub(crate) first_tables: [Option<&'static Table>; Pool::SERVERS_MAX],
+    pub(crate) hints: Hints,
     tables: Arc<Tables>,
 }
 
@@ -115,7 +117,8 @@ pub unsafe extern "C" fn keelring_connect(
         chosen.on_refill = Some(Arc::new(move |lease, pages| prepared.prepare(lease, pages)));
         message::prepare();
         let (inner, first_tables) = (keelring::Client::connect(&pool, chosen)?, tables.taken());
-        client.write(Box::into_raw(Box::new(Client { inner, first_tables, tables })));
+        let hints = Hints::default();
+        client.write(Box::into_raw(Box::new(Client { inner, first_tables, hints, tables })));
         Ok(())
     })
 }

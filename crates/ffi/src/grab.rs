@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keelring::Page;
 
-use crate::handle::Handle;
+use crate::handle::{Handle, table_for};
 use crate::status::{Result, Status, call};
 use crate::{Client, args};
 
@@ -64,35 +64,62 @@ pub unsafe extern "C" fn keelring_grab_up_to(
     })
 }
 
-/// A thread that has just woken waits for each page of memory that it touches, code included. So the
-/// warm grab is one straight run of code, which reads no static and asks for its table early.
+/// A thread that has just woken waits for each line of memory that it touches, code included. So the
+/// warm grab is one short run of code, which reads no static and asks for its data early.
 ///
 /// # Safety
 ///
 /// The header's rules for pointers.
 #[inline(always)]
 unsafe fn grab_one(client: *const Client, deadline_us: Option<u64>, out: *mut Handle) -> Result {
-    let (client, out) = (args::not_null(client, "client")?, args::not_null(out, "page")?);
-    // SAFETY: the caller's promise.
-    let Client { inner: client, first_tables, .. } = unsafe { client.as_ref() };
-    first_tables[client.likely_server()].inspect(|table| table.prefetch());
-    let handle = match client.try_grab() {
-        Some(page) => {
-            let table = first_tables[page.server()];
-            Handle::issue(page, table)?
+    // SAFETY: the caller's promise, throughout.
+    unsafe {
+        let mut page = None;
+        if let Some(Client { inner, first_tables, hints, .. }) = client.as_ref()
+            && !out.is_null()
+        {
+            hints.own().prefetch();
+            if let Some(grabbed) = inner.try_grab() {
+                if let Some(table) = first_tables[grabbed.server()]
+                    && let Some(run) = table.take_at_hand()
+                {
+                    out.write(Handle::in_slot(table, grabbed, run));
+                    return Ok(());
+                }
+                page = Some(grabbed);
+            }
         }
-        None => grab_slowly(client, deadline_us)?,
-    };
-    // SAFETY: the caller's promise.
-    unsafe { out.write(handle) };
-    Ok(())
+        finish_grab(client, deadline_us, out, page)
+    }
 }
 
+/// Does what a warm grab has left undone, and notes where the next grab will look. At least every
+/// sixteenth grab comes here, for a new word of the table.
+///
+/// # Safety
+///
+/// The header's rules for pointers.
 #[cold]
 #[inline(never)]
-fn grab_slowly(client: &keelring::Client, deadline_us: Option<u64>) -> Result<Handle> {
-    let within = |deadline_us| client.grab_within(Duration::from_micros(deadline_us));
-    Handle::issue(deadline_us.map_or_else(|| client.grab(), within)?, None)
+unsafe fn finish_grab(
+    client: *const Client,
+    deadline_us: Option<u64>,
+    out: *mut Handle,
+    page: Option<Page>,
+) -> Result {
+    let (client, out) = (args::not_null(client, "client")?, args::not_null(out, "page")?);
+    // SAFETY: the caller's promise.
+    let Client { inner: client, first_tables, hints, .. } = unsafe { client.as_ref() };
+    let page = match (page, deadline_us) {
+        (Some(page), _) => page,
+        (None, Some(deadline_us)) => client.grab_within(Duration::from_micros(deadline_us))?,
+        (None, None) => client.grab()?,
+    };
+    let table = first_tables[page.server()].unwrap_or_else(|| table_for(page.lease()));
+    hints.own().note(client.likely_addresses(), table.addresses());
+    // SAFETY: the caller's promise.
+    unsafe { out.write(Handle::issue(page, table)?) };
+    Ok(())
 }
 
 /// Grabs at least `least` pages, and at most as many as `out` has room for. A page is smaller than

@@ -6,7 +6,7 @@ use keelring::{Client, LeaseId, Page};
 
 use crate::status::Status::{KEELRING_BAD_HANDLE, KEELRING_IN_USE, KEELRING_SYSTEM};
 use crate::status::{Failure, Result};
-use crate::table::{Refusal, SERIAL_BIT, SLOTS, Slots, State, Table};
+use crate::table::{Refusal, Run, SERIAL_BIT, SLOTS, Slots, State, Table};
 
 /// A batch asks for this many words at once, so that their cache misses overlap.
 const PREFETCHED: usize = 64;
@@ -32,16 +32,17 @@ pub struct Handle {
 }
 
 impl Handle {
-    /// Records a page as held, in its lease's table if the caller knows that. On failure the page is
-    /// returned.
-    #[inline(always)]
-    pub(crate) fn issue(page: Page, table: Option<&'static Table>) -> Result<Handle> {
-        let table = table.unwrap_or_else(|| {
-            std::hint::cold_path();
-            table_for(page.lease())
-        });
+    /// Records a page as held, in its lease's table. On failure the page is returned.
+    #[inline]
+    pub(crate) fn issue(page: Page, table: &Table) -> Result<Handle> {
         let Some(run) = table.take(1) else { return Err(no_memory()) };
-        Ok(Handle::new(table, page.into_raw(), run.entry, run.generation))
+        Ok(Handle::in_slot(table, page, run))
+    }
+
+    /// The handle of a page that has got the first slot of `run`.
+    #[inline(always)]
+    pub(crate) fn in_slot(table: &Table, page: Page, run: Run) -> Handle {
+        Handle::new(table, page.into_raw(), run.entry, run.generation)
     }
 
     /// Records `count` pages as held and writes their handles to `out`, or returns them all.
@@ -182,7 +183,7 @@ impl Handle {
 }
 
 #[inline]
-fn table_for(lease: LeaseId) -> &'static Table {
+pub(crate) fn table_for(lease: LeaseId) -> &'static Table {
     Table::of(lease).expect("a table is prepared before the first page of its lease is grabbed")
 }
 

@@ -14,6 +14,7 @@ mod args;
 mod client;
 mod grab;
 mod handle;
+mod hints;
 mod message;
 mod parcels;
 mod queue;

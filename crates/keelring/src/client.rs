@@ -173,11 +173,10 @@ impl Client {
         self.cache.try_grab_with(|| self.cycles.cycles()).map(Page)
     }
 
-    /// The server whose page the calling thread is likely to get next, for the C library.
+    /// The addresses that the calling thread's next grab is likely to read, for the C library.
     #[doc(hidden)]
-    #[inline(always)]
-    pub fn likely_server(&self) -> usize {
-        self.cache.likely_server().get()
+    pub fn likely_addresses(&self) -> [usize; 5] {
+        self.cache.likely_addresses()
     }
 
     #[cold]

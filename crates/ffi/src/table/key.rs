@@ -39,12 +39,6 @@ impl Key {
         self.inverse.store(factor.wrapping_pow((1 << 31) - 1), Relaxed);
     }
 
-    /// Begins to load the key.
-    #[inline(always)]
-    pub(super) fn prefetch(&self) {
-        std::hint::black_box(self.factor.load(Relaxed));
-    }
-
     #[inline]
     pub fn serial(&self, fields: Fields, generation: u32) -> u32 {
         let scrambled = generation.wrapping_mul(self.factor.load(Relaxed));

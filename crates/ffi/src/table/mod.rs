@@ -19,14 +19,14 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use keelring::LeaseId;
 
-use cursor::{Cursor, Cursors, Run, UsedUp};
+pub(crate) use cursor::Run;
+use cursor::{Cursor, Cursors, UsedUp};
 use free_list::FreeList;
 use key::Key;
 pub(crate) use key::SERIAL_BIT;
 use memory::{BLOCK_LEN, FIRST_BLOCK, Memory};
 use pins::Pins;
 pub(crate) use registry::Tables;
-use word::prefetch_for_write;
 pub(crate) use word::{Refusal, SLOTS, Slots, State};
 
 /// `tests/word.rs` compiles `word` against a model checker's version of this.
@@ -72,11 +72,15 @@ struct Upkeep {
 }
 
 impl Table {
-    /// Asks for the cache lines that the calling thread's next `take` and its handle will need.
+    /// The addresses that the calling thread's next `take` and its handle will read.
+    pub fn addresses(&self) -> [usize; 2] {
+        [std::ptr::from_ref(self.cursors.own()).addr(), std::ptr::from_ref(&self.key).addr()]
+    }
+
+    /// Takes a slot, if the calling thread's cursor has one left.
     #[inline(always)]
-    pub fn prefetch(&self) {
-        prefetch_for_write(self.cursors.own());
-        self.key.prefetch();
+    pub fn take_at_hand(&self) -> Option<Run> {
+        self.cursors.own().take(1).ok()
     }
 
     /// Takes from one to `most` slots, unless there is no memory for them.

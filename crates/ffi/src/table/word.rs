@@ -58,7 +58,7 @@ pub(crate) struct Slots<'a> {
 /// Asks for a cache line in order to change it. If another core changed the line last, a load and
 /// then a CAS would fetch it twice: first to share it, and then to own it.
 #[inline(always)]
-pub(super) fn prefetch_for_write<T>(_place: &T) {
+fn prefetch_for_write<T>(_place: &T) {
     // SAFETY: a prefetch changes nothing. An x86-64 that lacks this one treats it as a no-op.
     #[cfg(target_arch = "x86_64")]
     unsafe {

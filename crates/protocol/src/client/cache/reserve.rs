@@ -76,6 +76,13 @@ impl Reserve {
         self.rings[level].get().expect("a ring exists before an index is pushed to it")
     }
 
+    /// Where the next pop is likely to find its ring, and its first cell.
+    pub fn next_addresses(&self) -> [usize; 2] {
+        let ring = &self.rings[self.level.load(Relaxed) as usize];
+        let cell = ring.get().map(|ring| std::ptr::from_ref(cell(ring, self.head.load(Relaxed))));
+        [std::ptr::from_ref(ring).addr(), cell.map_or(0, <*const _>::addr)]
+    }
+
     /// Pops the oldest indices into `out`, unless `admit` objects by giving `None`.
     ///
     /// `admit` runs after the indices were pushed and before they are claimed. So if the producer

@@ -21,6 +21,8 @@ use super::sync::{
 const LEVELS: usize = 19;
 /// The chunks in the first level. Returns reach the other levels only in bursts.
 const FIRST_CHUNKS: usize = FIRST_WORDS * WORD_CHUNKS;
+/// The cells in a cache line.
+const LINE_LEN: usize = 8;
 /// A cell stores its handle inverted. No page has the highest index, so zero is free to mean this.
 const VACANT: u64 = 0;
 
@@ -73,6 +75,16 @@ impl Default for ReturnSet {
 }
 
 impl Level {
+    /// The cells of a chunk that begins are seldom in the processor's cache, and each CAS would wait
+    /// for its own cache line. Plain loads wait for all of those lines together.
+    fn fetch_chunk_and_put(&self, page: Handle, at: usize) -> Option<bool> {
+        if at.is_multiple_of(CHUNK_LEN) {
+            let lines = self.cells.get(at..at + CHUNK_LEN)?.iter().step_by(LINE_LEN).skip(1);
+            lines.for_each(|cell| _ = std::hint::black_box(cell.load(Relaxed)));
+        }
+        self.put(page, at)
+    }
+
     /// Fills a cell if this level has it and it is vacant, and says whether that made its chunk dirty.
     #[inline(always)]
     fn put(&self, page: Handle, at: usize) -> Option<bool> {
@@ -116,7 +128,9 @@ impl ReturnSet {
             let (level, chunk) = locate(position / CHUNK_LEN);
             // The position can be in a level that this thread cannot see yet. Others have room.
             let at = chunk * CHUNK_LEN + position % CHUNK_LEN;
-            if self.levels[level].get().and_then(|level| level.put(page, at)).is_some() {
+            if let Some(level) = self.levels[level].get()
+                && level.fetch_chunk_and_put(page, at).is_some()
+            {
                 cursor.store(position + 1, Relaxed);
                 return self.announce();
             }

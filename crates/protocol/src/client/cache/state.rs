@@ -100,6 +100,14 @@ impl<P: Platform + ?Sized> Cache<P> {
         ServerId::new(usize::from(self.choice().load(Relaxed)) % SERVERS_MAX)
     }
 
+    /// The addresses that the calling thread's next grab is likely to read, to be prefetched.
+    pub fn likely_addresses(&self) -> [usize; 5] {
+        let server = &self.servers[self.likely_server()];
+        let [ring, cell] = server.reserve.next_addresses();
+        let [choice, server] = [self.choice().as_ptr().addr(), std::ptr::from_ref(server).addr()];
+        [self.unreported.as_ptr().addr(), choice, server, ring, cell]
+    }
+
     /// The server whose reserve the calling thread tries first.
     #[inline]
     pub(super) fn choice(&self) -> &AtomicU8 {
