@@ -95,12 +95,9 @@ impl Handle {
             && let Some(word) = table.early_word(self.entry)
         {
             word.prefetch_for_write();
-            let slot = || Slots {
-                word,
-                generation: self.generation(table),
-                mask: 1 << (self.entry % SLOTS),
+            let claim = || {
+                self.is_plausible() && word.try_vacate(self.generation(table), self.entry % SLOTS)
             };
-            let claim = || self.is_plausible() && slot().claim(State::Vacant).is_ok();
             // SAFETY: `issue` gave up this page, and only one call can vacate its slot.
             if unsafe { keelring::parts::return_if(self.raw(), claim) } {
                 return Ok(());

@@ -37,7 +37,7 @@ fn a_write_ends_before_the_next_holder_begins() {
         // A batch return that is refused for another of its handles.
         |slot, _| _ = slot.claim(State::Seized).map(|()| slot.settle(State::Held)),
         |slot, memory| {
-            if slot.claim(State::Vacant).is_ok() {
+            if slot.word.try_vacate(1, 0) || slot.claim(State::Vacant).is_ok() {
                 memory.set("the next holder's");
             }
         },

@@ -96,6 +96,17 @@ impl Word {
         prefetch_for_write(self);
     }
 
+    /// Vacates one slot, if it is held in this generation. This is [`Slots::claim`] in the fewest
+    /// instructions, and it may fail for no reason but a race.
+    #[inline(always)]
+    pub fn try_vacate(&self, generation: u32, slot: u32) -> bool {
+        let word = self.0.load(Relaxed);
+        // Pairs with `release`: a transfer is over before its page is returned.
+        (word >> 32) as u32 == generation
+            && word as u32 >> slot & State::Pinned as u32 == State::Held as u32
+            && self.0.compare_exchange(word, word ^ 1 << slot, Acquire, Relaxed).is_ok()
+    }
+
     /// Vacates every slot, whatever its state. A listed word stays as it is.
     pub fn clear(&self) {
         let clear = |word: u64| (word & LISTED == 0 && word as u32 != 0).then_some(0);

@@ -85,15 +85,22 @@ impl Level {
         self.put(page, at)
     }
 
-    /// Fills a cell if this level has it and it is vacant, and says whether that made its chunk dirty.
+    /// Fills a cell if this level has it and it is vacant, and says whether its chunk is dirty.
+    /// If not, the caller must [`mark`](Self::mark) it.
     #[inline(always)]
     fn put(&self, page: Handle, at: usize) -> Option<bool> {
-        let (cell, chunk) = (self.cells.get(at)?, at / CHUNK_LEN);
-        let (dirty, bit) = (self.dirty.get(chunk / WORD_CHUNKS)?, 1 << (chunk % WORD_CHUNKS));
-        cell.compare_exchange(VACANT, !page.0, SeqCst, Relaxed).ok()?;
+        self.cells.get(at)?.compare_exchange(VACANT, !page.0, SeqCst, Relaxed).ok()?;
+        let chunk = at / CHUNK_LEN;
         // Pairs with the fence in `drain`: either that drain sees the cell, or we see that it has
         // cleared the bit. A stall just here delays only our own page, whose return has not ended.
-        Some(dirty.load(SeqCst) & bit == 0 && dirty.fetch_or(bit, SeqCst) & bit == 0)
+        let dirty = self.dirty.get(chunk / WORD_CHUNKS).map_or(0, |dirty| dirty.load(SeqCst));
+        Some(dirty >> (chunk % WORD_CHUNKS) & 1 == 1)
+    }
+
+    /// Marks a cell's chunk as dirty.
+    fn mark(&self, at: usize) {
+        let chunk = at / CHUNK_LEN;
+        self.dirty[chunk / WORD_CHUNKS].fetch_or(1 << (chunk % WORD_CHUNKS), SeqCst);
     }
 }
 
@@ -104,15 +111,17 @@ impl ReturnSet {
         let cursor = &self.cursors[thread_hint % CURSORS];
         let position = cursor.load(Relaxed);
         if !position.is_multiple_of(CHUNK_LEN)
-            && let Some(is_first) = self.levels[0].get().and_then(|level| level.put(page, position))
+            && let Some(level) = self.levels[0].get()
+            && let Some(is_dirty) = level.put(page, position)
         {
             cursor.store(position + 1, Relaxed);
-            return if is_first { self.announce() } else { Pushed::Done };
+            return if is_dirty { Pushed::Done } else { self.announce(level, position, false) };
         }
         self.push_elsewhere(page, cursor, position)
     }
 
     /// Looks for a vacant cell in the rest of the cursor's chunk, and then in further chunks.
+    #[cold]
     #[inline(never)]
     fn push_elsewhere(&self, page: Handle, cursor: &AtomicUsize, mut position: usize) -> Pushed {
         let mut has_wrapped = false;
@@ -129,17 +138,22 @@ impl ReturnSet {
             // The position can be in a level that this thread cannot see yet. Others have room.
             let at = chunk * CHUNK_LEN + position % CHUNK_LEN;
             if let Some(level) = self.levels[level].get()
-                && level.fetch_chunk_and_put(page, at).is_some()
+                && let Some(is_dirty) = level.fetch_chunk_and_put(page, at)
             {
                 cursor.store(position + 1, Relaxed);
-                return self.announce();
+                return self.announce(level, at, is_dirty);
             }
             position += 1;
         }
     }
 
+    /// Ends a push that has begun a chunk, or has found its chunk clean.
+    #[cold]
     #[inline(never)]
-    fn announce(&self) -> Pushed {
+    fn announce(&self, level: &Level, at: usize, is_dirty: bool) -> Pushed {
+        if !is_dirty {
+            level.mark(at);
+        }
         // Pairs with the fence in `wake_after`: either we see the request, or it sees our chunk.
         let is_wanted = self.chunks_begun.load(Relaxed) >= self.wake_at.load(SeqCst)
             && self.wake_at.swap(usize::MAX, Relaxed) != usize::MAX;
