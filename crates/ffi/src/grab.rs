@@ -6,6 +6,7 @@ use std::time::Duration;
 use keelring::Page;
 
 use crate::handle::{Handle, table_for};
+use crate::hints::prefetch;
 use crate::status::{Result, Status, call};
 use crate::{Client, args};
 
@@ -78,6 +79,7 @@ unsafe fn grab_one(client: *const Client, deadline_us: Option<u64>, out: *mut Ha
         if let Some(Client { inner, first_tables, hints, .. }) = client.as_ref()
             && !out.is_null()
         {
+            prefetch(out.addr());
             hints.own().prefetch();
             if let Some(grabbed) = inner.try_grab() {
                 if let Some(table) = first_tables[grabbed.server()]

@@ -27,8 +27,9 @@ impl Hints {
     }
 }
 
+/// Begins to load a cache line.
 #[inline(always)]
-fn prefetch(_address: usize) {
+pub(crate) fn prefetch(_address: usize) {
     // SAFETY: a prefetch changes nothing, and faults at no address.
     unsafe {
         #[cfg(target_arch = "x86_64")]
