@@ -66,14 +66,17 @@ impl SegmentCache {
         self.ready.split_off(self.ready.len() - count)
     }
 
-    /// Claims the segments that the next record is likely to need.
+    /// Makes sure of the segments that the next record is likely to need. A claim costs a round
+    /// trip, so it provides for two records.
     pub async fn replenish(
         &mut self,
         conn: &Connection,
         owner: OwnerTag,
         until: Instant,
     ) -> Result<(), Fault> {
-        self.claim(conn, owner, until, SPARE_MIN.max(self.recent_need.round() as usize)).await
+        let need = self.recent_need.round() as usize;
+        let total = if self.ready.len() < need { 2 * need } else { need };
+        self.claim(conn, owner, until, SPARE_MIN.max(total)).await
     }
 
     /// Hands over the segments that the next records are unlikely to need, to be freed.
