@@ -75,6 +75,16 @@ impl Default for ReturnSet {
 }
 
 impl Level {
+    /// The cells of a chunk that begins are seldom in the processor's cache, and each CAS would wait
+    /// for its own cache line. Plain loads wait for all of those lines together.
+    fn fetch_chunk_and_put(&self, page: Handle, at: usize) -> Option<bool> {
+        if at.is_multiple_of(CHUNK_LEN) {
+            let lines = self.cells.get(at..at + CHUNK_LEN)?.iter().step_by(LINE_LEN).skip(1);
+            lines.for_each(|cell| _ = std::hint::black_box(cell.load(Relaxed)));
+        }
+        self.put(page, at)
+    }
+
     /// Fills a cell if this level has it and it is vacant, and says whether its chunk is dirty.
     /// If not, the caller must [`mark`](Self::mark) it.
     #[inline(always)]
@@ -127,14 +137,8 @@ impl ReturnSet {
             let (level, chunk) = locate(position / CHUNK_LEN);
             // The position can be in a level that this thread cannot see yet. Others have room.
             let at = chunk * CHUNK_LEN + position % CHUNK_LEN;
-            let level = self.levels[level].get();
-            if let Some(cells) = level.and_then(|level| level.cells.get(at..at + CHUNK_LEN))
-                && at.is_multiple_of(CHUNK_LEN)
-            {
-                fetch(cells);
-            }
-            if let Some(level) = level
-                && let Some(is_dirty) = level.put(page, at)
+            if let Some(level) = self.levels[level].get()
+                && let Some(is_dirty) = level.fetch_chunk_and_put(page, at)
             {
                 cursor.store(position + 1, Relaxed);
                 return self.announce(level, at, is_dirty);
@@ -178,12 +182,10 @@ impl ReturnSet {
     /// Removes at least the pages whose pushes have ended. Only one thread may drain.
     pub fn drain(&self, mut receive: impl FnMut(Handle)) {
         for (dirty, cells) in self.words().filter(|(dirty, _)| dirty.load(Relaxed) != 0) {
-            let bits = dirty.swap(0, Relaxed);
+            let mut bits = dirty.swap(0, Relaxed);
             fence(SeqCst);
-            let chunks = cells.chunks(CHUNK_LEN).enumerate().filter(|(at, _)| bits >> at & 1 == 1);
-            chunks.clone().for_each(|(_, chunk)| fetch(chunk));
-            for (_, chunk) in chunks {
-                for cell in chunk {
+            while bits != 0 {
+                for cell in &cells[bits.trailing_zeros() as usize * CHUNK_LEN..][..CHUNK_LEN] {
                     // Pairs with the CAS in `put`: we see what the worker did before its return.
                     let value = cell.load(Acquire);
                     if value != VACANT {
@@ -191,6 +193,7 @@ impl ReturnSet {
                         receive(Handle(!value));
                     }
                 }
+                bits &= bits - 1;
             }
         }
         // Starting again from the first chunk keeps the cells in use few, and so in the CPU's cache.
@@ -213,14 +216,6 @@ impl ReturnSet {
             .flat_map(|level| level.dirty.iter().zip(level.cells.chunks(WORD_CHUNKS * CHUNK_LEN)))
             .take(self.chunks.load(Relaxed).div_ceil(WORD_CHUNKS))
     }
-}
-
-/// Loads the cache lines of a chunk after the first. Those are seldom in this processor's cache, and
-/// a loop that did more at each cell would wait for them one by one.
-#[inline]
-fn fetch(chunk: &[AtomicU64]) {
-    let lines = chunk.iter().step_by(LINE_LEN).skip(1);
-    lines.for_each(|cell| _ = std::hint::black_box(cell.load(Relaxed)));
 }
 
 /// A chunk's level, and its number within that level.
