@@ -12,7 +12,7 @@ use pyo3::types::{PyBytes, PyTuple};
 use crate::buffer::{Target, check_range, read_new};
 use crate::convert::{file_object, report, seconds, store_options};
 use crate::error::Failure;
-use crate::handle::{Dependents, Handle, SharedClient};
+use crate::handle::{Dependents, Handle, KeptPool, SharedClient};
 use crate::pages::Pages;
 use crate::parcel::{Group, ParcelRef};
 use crate::reader::RawReader;
@@ -29,6 +29,24 @@ pub struct Client {
     timeout: Duration,
 }
 
+impl Client {
+    pub fn connect(
+        py: Python<'_>,
+        pool_file: PathBuf,
+        name: Option<String>,
+        timeout: f64,
+        pool: KeptPool,
+    ) -> PyResult<Self> {
+        let timeout = seconds("timeout", timeout)?;
+        let mut options = Options::default().with_deadline(timeout).with_transfer_deadline(timeout);
+        options.name = name.unwrap_or(options.name);
+        let connect = || keelring::Client::connect(&Pool::load(pool_file)?, options);
+        let client = Arc::new(py.detach(connect).map_err(Failure::from)?);
+        let client = Arc::new(Handle::keeping("client", client, pool.clone()));
+        Ok(Client { client, dependents: Dependents::new(pool), timeout })
+    }
+}
+
 #[pymethods]
 impl Client {
     #[new]
@@ -39,13 +57,7 @@ impl Client {
         name: Option<String>,
         timeout: f64,
     ) -> PyResult<Self> {
-        let timeout = seconds("timeout", timeout)?;
-        let mut options = Options::default().with_deadline(timeout).with_transfer_deadline(timeout);
-        options.name = name.unwrap_or(options.name);
-        let connect = || keelring::Client::connect(&Pool::load(pool_file)?, options);
-        let client = Arc::new(py.detach(connect).map_err(Failure::from)?);
-        let client = Arc::new(Handle::new("client", client));
-        Ok(Client { client, dependents: Dependents::default(), timeout })
+        Client::connect(py, pool_file, name, timeout, None)
     }
 
     /// Borrows `count` pages of 4 KiB, or none.

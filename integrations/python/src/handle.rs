@@ -16,17 +16,26 @@ use crate::error::{ClosedError, ForkedError, Result};
 /// A client. Its pages and groups each hold a clone, so that the garbage collector cannot close their client.
 pub type SharedClient = Arc<Handle<Arc<keelring::Client>>>;
 
+/// The `LocalPool` that a client came from, if any. The garbage collector must not stop a pool in use.
+pub type KeptPool = Option<Arc<dyn Send + Sync>>;
+
 pub struct Handle<T: Send + Sync> {
     /// What a message calls the value.
     noun: &'static str,
     /// The process that made the value.
     process: u32,
     value: RwLock<Option<T>>,
+    _pool: KeptPool,
 }
 
 impl<T: Send + Sync> Handle<T> {
     pub fn new(noun: &'static str, value: T) -> Handle<T> {
-        Handle { noun, process: std::process::id(), value: RwLock::new(Some(value)) }
+        Handle::keeping(noun, value, None)
+    }
+
+    /// A handle whose value needs a pool, even while that value is being dropped.
+    pub fn keeping(noun: &'static str, value: T, pool: KeptPool) -> Handle<T> {
+        Handle { noun, process: std::process::id(), value: RwLock::new(Some(value)), _pool: pool }
     }
 
     /// Runs a call that may share the value with other threads.
@@ -122,8 +131,11 @@ impl<T: Send + Sync> Drop for Handle<T> {
 }
 
 /// Handles whose values keep a client open, and which must therefore be closed before it.
-#[derive(Clone, Default)]
-pub struct Dependents(Arc<Mutex<Vec<Weak<dyn Dependent>>>>);
+#[derive(Clone)]
+pub struct Dependents {
+    list: Arc<Mutex<Vec<Weak<dyn Dependent>>>>,
+    pool: KeptPool,
+}
 
 trait Dependent: Send + Sync {
     fn drop_value(&self);
@@ -136,11 +148,15 @@ impl<T: Send + Sync> Dependent for Handle<T> {
 }
 
 impl Dependents {
+    pub fn new(pool: KeptPool) -> Dependents {
+        Dependents { list: Arc::default(), pool }
+    }
+
     /// Makes a handle that [`close_all`](Self::close_all) will close. Call this within a call on
     /// the client or on another dependent, so that closing cannot miss the new handle.
     pub fn add<T: Send + Sync + 'static>(&self, noun: &'static str, value: T) -> Arc<Handle<T>> {
-        let handle = Arc::new(Handle::new(noun, value));
-        let mut list = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let handle = Arc::new(Handle::keeping(noun, value, self.pool.clone()));
+        let mut list = self.list.lock().unwrap_or_else(PoisonError::into_inner);
         if list.len() == list.capacity() {
             list.retain(|dependent| dependent.strong_count() > 0);
         }
@@ -150,7 +166,7 @@ impl Dependents {
 
     /// Closes them all, including any that a call in progress adds meanwhile.
     pub fn close_all(&self) {
-        let next = || self.0.lock().unwrap_or_else(PoisonError::into_inner).pop();
+        let next = || self.list.lock().unwrap_or_else(PoisonError::into_inner).pop();
         std::iter::from_fn(next).filter_map(|weak| weak.upgrade()).for_each(|it| it.drop_value());
     }
 }

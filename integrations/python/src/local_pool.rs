@@ -3,13 +3,14 @@
 use std::ffi::CString;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use keelring::admin::{self, Format, Geometry};
 use keelring::{Error, Invalid, Options, PAGE_SIZE, Pool, Warden};
 use keelring_node::{Config, Node, Room};
 use pyo3::exceptions::PyRuntimeWarning;
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyTuple};
+use pyo3::types::PyTuple;
 use tempfile::TempDir;
 
 use crate::client::Client;
@@ -26,7 +27,7 @@ pub struct LocalPool {
     /// The bytes of all its pages.
     #[pyo3(get)]
     size: u64,
-    running: Handle<Running>,
+    running: Arc<Handle<Running>>,
 }
 
 struct Running {
@@ -115,20 +116,15 @@ impl LocalPool {
         Ok(LocalPool {
             pool_file: running.pool_file(),
             size,
-            running: Handle::new("pool", running),
+            running: Arc::new(Handle::new("pool", running)),
         })
     }
 
-    /// Connects a client. The options are those of `Client`.
-    #[pyo3(signature = (**options))]
-    fn connect<'py>(
-        this: &Bound<'py, Self>,
-        options: Option<&Bound<'py, PyDict>>,
-    ) -> PyResult<Bound<'py, Client>> {
-        let (py, pool) = (this.py(), this.get());
-        pool.running.call(py, |_| Ok(()))?;
-        let client = py.get_type::<Client>().call((&pool.pool_file,), options)?;
-        Ok(client.cast_into()?)
+    /// Connects a client, which keeps the pool running unless the pool is closed.
+    #[pyo3(signature = (*, name = None, timeout = 30.0))]
+    fn connect(&self, py: Python<'_>, name: Option<String>, timeout: f64) -> PyResult<Client> {
+        self.running.call(py, |_| Ok(()))?;
+        Client::connect(py, self.pool_file.clone(), name, timeout, Some(self.running.clone()))
     }
 
     /// Accounts for every page of each server by its id.

@@ -49,6 +49,28 @@ with pytest.warns(RuntimeWarning, match="choose a smaller pool"):
     subprocess.run(["unshare", "-Urm", "sh", "-c", shell, sys.executable, script], check=True)
 
 
+@pytest.mark.parametrize("kind", ["pages", "stream", "parcel"])
+def test_a_local_pool_runs_for_as_long_as_anything_uses_it(kind):
+    pool, data = keelring.LocalPool(POOL_SIZE), os.urandom(2**21)
+    pool_file, client = pool.pool_file, pool.connect()
+    del pool
+    assert pool_file.exists()
+    if kind == "pages":
+        source = client.grab(len(data) // keelring.PAGE_SIZE)
+        source.write(data)
+    elif kind == "stream":
+        with client.stream() as stream:
+            stream.write(data)
+            source = stream.reader()
+        del stream
+    else:
+        source = client.open_parcel(client.join_group("job", keep=600).put(data))
+    del client
+    assert pool_file.exists() and source.read() == data
+    del source
+    assert not pool_file.exists()
+
+
 def test_errors_keep_their_type_when_pickled(client):
     with client.grab(1), pytest.raises(keelring.PoolFullError) as raised:
         client.grab(POOL_SIZE // keelring.PAGE_SIZE)

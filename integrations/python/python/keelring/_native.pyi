@@ -202,7 +202,7 @@ class LocalPool:
         """The file that other processes of this machine connect with."""
 
     def connect(self, *, name: str | None = None, timeout: float = 30.0) -> Client:
-        """Connects a client."""
+        """Connects a client, which keeps the pool running unless the pool is closed."""
 
     def audit(self) -> list[dict[str, Any]]:
         """Accounts for every page of each server by its id."""
