@@ -18,12 +18,12 @@ If a pool ran until it was closed, each repeated cell of a notebook would leak a
 
 | Tried | Outcome |
 |---|---|
-| Four Python processes of three threads used pages, streams, writers, seals, files and batched reads for 60 s. Three nodes were restarted or paused for up to 9 s, and clients were stopped for 6 s. | In 49,000 operations under 11 faults, every read gave the right bytes or an error. No living parcel was called gone to its writer, and no freed parcel was read. Every page came back. |
+| Four Python processes of three threads used pages, streams, writers, seals, files and batched reads for 60 s. Three nodes were restarted or paused for up to 9 s, and clients were stopped for 6 s. | In 53,000 operations under 11 faults, every read gave the right bytes or an error. No living parcel was called gone to its writer, and no freed parcel was read. Every page came back. |
 | The same, while servers also lost their memory | No wrong byte in 58,000 operations under 14 faults. Every page came back. |
 | A C client closed under four threads that stored parcels, 100 times, while another client checked its own pages | Each thread got `KEELRING_CLOSED` within 50 ms, and no late write landed. |
 | Deadlines and waits of up to 2^64 - 1 microseconds, in C | No overflow. |
 | Python exits while daemon threads are in calls; seeks near 2^64; grabs of 0 and 2^63 pages | A clean exit, and an answer or an error. |
-| About 60 pairs of key types in Dask's partitioning: strings that differ after a NUL, decimals of five scales, Arrow's NaN, narrow floats, time zones and units | As many rows as pandas gives, or a refusal. |
+| Over 60 pairs of key types in Dask's partitioning: strings that differ after a NUL, decimals of five scales, Arrow's NaN, narrow floats, time zones and units | As many rows as pandas gives, or a refusal. |
 
 ## Left alone
 
