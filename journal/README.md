@@ -77,6 +77,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 91 | [Bulk returns take turns, and a surge doubles the refill](91-bulk-returns-take-turns.md) | superseded by 175 |
 | 92 | [A waiting transfer wakes ten times a second](92-a-waiting-transfer-wakes-seldom.md) | stands |
 | 175 | [A client keeps its window full](175-one-window.md) | stands |
+| 235 | [A busy client visits its servers in rotation](235-a-busy-client-visits-its-servers-in-rotation.md) | stands; the aim is missed |
 | 176 | [Hungry clients take turns on a wait list](176-hungry-clients-take-turns.md) | stands |
 | 207 | [An attack on the refill policy](207-an-attack-on-the-refill-policy.md) | two defects are open |
 | 76 | [Heap headroom for the background thread](76-heap-headroom-for-the-background-thread.md) | stands |
@@ -165,6 +166,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 75 | [Two bits for a handle](75-two-bits-for-a-handle.md) | stands |
 | 166 | [A warm grab touches few pages of memory](166-a-warm-grab-touches-five-pages.md) | stands; the target is missed through C |
 | 167 | [A scattered return is one cache miss, so it must be short](167-a-return-is-one-cache-miss.md) | stands; the aim is missed |
+| 236 | [A cold grab through C waits for its cache misses together](236-a-cold-grab-waits-for-its-misses-together.md) | stands; the aims are missed |
 | 87 | [Every Python object owns its value through one guarded handle](87-one-guarded-handle-for-python.md) | stands |
 | 88 | [Dask's driver keeps the references to a shuffle's parcels](88-the-dask-driver-keeps-the-references.md) | stands |
 

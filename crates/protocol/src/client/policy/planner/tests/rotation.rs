@@ -44,6 +44,9 @@ fn only_a_client_with_returns_that_must_refill_between_ticks_rotates() {
     let mut client = busy(policy, PEAK);
     client.stock(0).refill_time = RENEWAL;
     assert!(!rotates(client));
+    let mut client = busy(policy, PEAK);
+    client.stock(0).is_answering = false;
+    assert!(rotates(client), "a silent server has no reserve to add to");
 }
 
 #[test]
