@@ -272,3 +272,25 @@ fn a_stream_on_one_server_is_not_bound_to_a_server_that_has_stored_nothing() {
     assert_eq!(client.stats().servers[1].held, (24 * 2 * CHUNK_LEN / PAGE_SIZE) as u64);
     relay.hold(0..0);
 }
+
+#[test]
+fn a_stream_outlasts_a_writer_that_panics_while_it_is_drained() {
+    struct Panicking;
+
+    impl Write for Panicking {
+        fn write(&mut self, _: &[u8]) -> std::io::Result<usize> {
+            panic!("the user's writer fails");
+        }
+
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+
+    let (_fixture, client) = pool(1);
+    let stream = stream_of(&client, b"rows");
+    let drain = std::panic::AssertUnwindSafe(|| stream.drain_local(&mut Panicking));
+    assert!(std::panic::catch_unwind(drain).is_err());
+    stream.append(b" and more").unwrap();
+    assert_eq!(contents(&stream).unwrap(), b"rows and more");
+}

@@ -94,7 +94,7 @@ impl Background {
 
     /// Reviews the levels whenever a timer calls for that, until the client is closing.
     pub async fn run_timers(self) {
-        self.refiller.run(|until| self.runtime.sleep_until(until)).await;
+        self.refiller.run(&*self.runtime).await;
     }
 
     /// Calls `start` at once for each server of the pool. The future, which never ends, does the

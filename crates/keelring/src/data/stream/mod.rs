@@ -38,6 +38,7 @@ use std::{fmt, io};
 use contents::{Contents, Target};
 pub use reader::Reader;
 
+use crate::os::lock::lock;
 use crate::{Client, PAGE_SIZE, Result, StoreOptions};
 
 /// The most bytes in one chunk. A stream that is being written keeps up to three chunks in local
@@ -120,7 +121,7 @@ impl Stream {
     fn contents(&self) -> Result<MutexGuard<'_, Contents>> {
         // In a forked child, the lock may belong to a thread of the parent.
         self.0.target.client.shared()?;
-        Ok(self.0.contents.lock().expect("nobody panics under this lock"))
+        Ok(lock(&self.0.contents))
     }
 }
 

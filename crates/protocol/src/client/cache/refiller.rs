@@ -2,7 +2,6 @@
 //! levels, and tells each server's driver what to take and give.
 
 use std::cell::{Cell, RefCell};
-use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
@@ -20,7 +19,7 @@ use crate::base::notify::Notify;
 use crate::base::timing::VALIDITY_WINDOW;
 use crate::base::tuning;
 use crate::client::policy::{Demand, Planner, Policy, RingView, Source, Stock, Work};
-use crate::{Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet};
+use crate::{Instant, LeaseId, Runtime, SERVERS_MAX, ServerId, ServerSet};
 
 /// Hears of pages that pass between the cache and the drivers. It runs on the background thread.
 pub trait PageListener {
@@ -106,7 +105,7 @@ impl ServerSide {
 
 /// The calls of the client's runtime.
 impl Refiller {
-    /// A refiller for a cache that has none. `phase` is that of the client's [`Runtime`](crate::Runtime).
+    /// A refiller for a cache that has none. `phase` is that of the client's [`Runtime`].
     pub fn new(
         cache: Arc<Cache<dyn Platform>>,
         listener: Rc<dyn PageListener>,
@@ -164,11 +163,16 @@ impl Refiller {
     }
 
     /// Reviews the levels whenever a timer calls for that, until the client is closing.
-    pub async fn run<F: Future<Output = ()>>(&self, sleep_until: impl Fn(Instant) -> F) {
+    pub async fn run(&self, runtime: &dyn Runtime) {
         while !self.cache.is_closing() {
-            select(self.timer.notified(), pin!(sleep_until(self.review_at.get()))).await;
+            select(self.timer.notified(), runtime.sleep_until(self.review_at.get())).await;
             if self.cache.platform().now() >= self.review_at.get() {
                 self.review();
+            }
+            // A stream of returns makes each review overdue before the last has ended. Nothing above
+            // waits then, and the drivers must still renew their leases.
+            if self.cache.platform().now() > self.review_at.get() {
+                runtime.yield_now().await;
             }
         }
     }

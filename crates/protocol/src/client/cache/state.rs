@@ -144,7 +144,7 @@ impl<P: Platform + ?Sized> Cache<P> {
 
     /// Hears that a grab has begun. That ends the pause in refills which follows a flush.
     pub(super) fn note_grab(&self, pages: usize) {
-        self.shortage.waiters.note_size(pages);
+        self.shortage.waiters.note_size(pages.min(u32::MAX as usize));
         if self.takes_from.load(Relaxed) != 0 && self.takes_from.swap(0, SeqCst) != 0 {
             // Nothing was fetched during the pause, so this grab must wait and not fail at once.
             self.shortage.end();

@@ -1,13 +1,16 @@
 //! What a grab is told, on clocks that move only when a test says so.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Availability, Cache, Grab, PageListener, Platform, Refiller, Refusal, Step};
+use futures_util::FutureExt;
+use keelring_verbs::Pending;
+
+use super::{Availability, Cache, Grab, Handle, PageListener, Platform, Refiller, Refusal, Step};
 use crate::base::tuning::OVERDUE_AFTER;
-use crate::{Instant, LeaseId, Policy, ServerId};
+use crate::{Event, Instant, LeaseId, Policy, Runtime, ServerId};
 
 const SERVER: ServerId = ServerId::new(0);
 const NOW: Instant = Instant(1 << 40);
@@ -231,4 +234,74 @@ fn the_pool_is_not_empty_after_a_failed_grab_has_put_its_pages_back() {
     // A sweep that was under way meanwhile has not seen the page either.
     refiller.set_availability(SERVER, finding);
     assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Contention)));
+}
+
+/// A machine on which a worker returns a page during each review that reuses one.
+struct Returning {
+    cache: Arc<Cache<Preempting>>,
+    held: RefCell<Vec<Handle>>,
+}
+
+impl PageListener for Returning {
+    fn reusing(&self, _: ServerId, _: &[u32]) {
+        self.cache.platform().elapsed.update(|elapsed| elapsed + Duration::from_micros(1));
+        self.held.borrow_mut().pop().into_iter().for_each(|page| self.cache.give_back(page));
+    }
+}
+
+impl Runtime for Returning {
+    fn now(&self) -> Instant {
+        self.cache.platform().now()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> Pending<'_, ()> {
+        if self.now() >= deadline { Box::pin(async {}) } else { self.yield_now() }
+    }
+
+    fn yield_now(&self) -> Pending<'_, ()> {
+        Box::pin(std::future::pending())
+    }
+
+    fn random(&self, _: u64) -> u64 {
+        0
+    }
+
+    fn phase(&self) -> u64 {
+        0
+    }
+
+    fn report(&self, _: Event) {}
+}
+
+#[test]
+fn a_stream_of_returns_does_not_keep_the_thread_from_its_drivers() {
+    #[expect(clippy::arc_with_non_send_sync, reason = "the shipped cache is shared by an Arc")]
+    let cache = Arc::new(Cache::new(Preempting::default(), Arc::default()));
+    let machine = Rc::new(Returning { cache: cache.clone(), held: RefCell::default() });
+    let refiller = Refiller::new(cache.clone(), machine.clone(), Policy::default(), 0, 0);
+    refiller.add_server(SERVER);
+    refiller.renewed(SERVER, NOW);
+    refiller.refill(SERVER, &mut (0..100).collect(), &mut Vec::new());
+    let all = Grab::new(&*cache, 100, 100, Duration::ZERO).poll(&mut *machine.held.borrow_mut());
+    assert_eq!(all, Step::Done(Ok(100)));
+    // While this grab waits, the background thread wants to hear of every return.
+    let mut large = Grab::new(&*cache, 1_000, 1_000, Duration::MAX);
+    assert!(matches!(large.poll(&mut Vec::new()), Step::Wait(_)));
+    machine.reusing(SERVER, &[]);
+    let ring = crate::RingView::new(crate::layout::Geometry::new(1 << 20), 1_000);
+    refiller.plan(SERVER, ring, &mut Vec::new());
+    assert_eq!(machine.held.borrow().len(), 98);
+
+    assert_eq!(refiller.run(&*machine).now_or_never(), None);
+    assert_eq!(machine.held.borrow().len(), 97, "the task must yield after one review");
+}
+
+#[test]
+fn a_grab_of_any_size_is_refused_while_the_size_of_the_pool_is_unknown() {
+    let refiller = at_an_empty_ring();
+    refiller.add_server(ServerId::new(1));
+    let mut huge = Grab::new(refiller.cache(), usize::MAX, usize::MAX, Duration::ZERO);
+    assert!(matches!(huge.poll(&mut Vec::new()), Step::Done(Err(_))));
+    let ring = crate::RingView::new(crate::layout::Geometry::new(1 << 20), 1_000);
+    assert!(refiller.plan(SERVER, ring, &mut Vec::new()).0.takes > 0);
 }
