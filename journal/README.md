@@ -102,6 +102,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 240 | [An attack on the adapters for Spark, Dask and DataFusion](240-an-attack-on-the-engines.md) | five defects are fixed |
 | 241 | [A Spark task waits for its upload, and that is most of the gap](241-a-task-waits-for-its-upload.md) | the target is missed |
 | 203 | [An independent attack on transfers, the store, leases and RDMA](203-second-look-at-transfers.md) | stands |
+| 260 | [An attack on the cache, the timers and transfers](260-an-attack-on-the-cache-and-transfers.md) | three fixed |
 | 206 | [What the simulator found once the new refill policy had shifted its schedules](206-what-the-new-schedules-found.md) | stands |
 | 230 | [A node that admits nobody ends its sessions](230-a-node-that-admits-nobody-ends-its-sessions.md) | stands |
 | 231 | [A merge is one commit](231-a-merge-is-one-commit.md) | stands |
