@@ -208,6 +208,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 39 | [Use the field's own words, and keep test code out of the product](39-vocabulary-and-layout.md) | stands |
 | 220 | [Folders, typed ids, and what would not shrink](220-folders-ids-and-names.md) | stands |
 | 245 | [The documents' examples are run, and their charts are drawn from logs](245-documents-that-are-checked.md) | stands |
+| 246 | [A newcomer reads the documents](246-a-newcomer-reads-the-documents.md) | stands |
 | 247 | [The outsider must not wait for a core](247-the-outsider-must-not-wait-for-a-core.md) | stands |
 | 252 | [Fault runs with few excuses](252-runs-with-few-excuses.md) | stands |
 | 253 | [A campaign of seeds, and one script for the release](253-a-campaign-of-seeds-and-one-release-script.md) | stands |
