@@ -13,7 +13,7 @@ use crate::client::parcels::read_entries;
 use crate::connection::decode_header;
 use crate::layout::{
     FORMAT_WORD, FormatWord, Geometry, GroupWord, HEADER_LEN, Header, LeaseWord, RECORD_LEN,
-    SETTINGS_WORD, SeatState, Slot, SlotState, Stamp,
+    SETTINGS_WORD, SeatState, Slot, SlotState, Stamp, format_hash,
 };
 use crate::settings::{self, Revision, Settings};
 use crate::{Connection, Fault, Server, Unusable};
@@ -109,11 +109,10 @@ impl RegionSurvey {
         has_caught_up: bool,
     ) -> Result<Header, Fault> {
         let old = self.header.as_ref().ok();
-        let first = FormatWord::IDS.start;
         let header = Header {
             pool: server.pool.clone(),
             server: server.index,
-            format_id: first + server.runtime.random(FormatWord::IDS.end - first),
+            format_id: self.new_format_id(server, settings),
             revision: old.map_or(0, |old| old.revision.saturating_add(1)).max(revision.0),
             geometry: format.geometry,
         };
@@ -147,6 +146,20 @@ impl RegionSurvey {
 
         // Format 3.
         claim.publish().await.map(|()| header)
+    }
+
+    /// A random id that a group's token tells apart from the server's last format and its retired formats.
+    /// Otherwise an entry that was lost would pass for a closed entry, and its whole group would end.
+    fn new_format_id(&self, server: &Server, settings: &Settings) -> u64 {
+        let number = server.index as usize;
+        let latest = settings.latest_format(number).and_then(|it| Header::decode(&it.header).ok());
+        let last = latest.iter().chain(&self.header).map(|header| header.format_id);
+        let earlier = last.chain(settings.retired_formats(number).iter().copied());
+        let taken = Vec::from_iter(earlier.map(format_hash));
+        let ids = FormatWord::IDS;
+        let drawn = ids.start + server.runtime.random(ids.end - ids.start);
+        let mut candidates = (drawn..ids.end).chain(ids);
+        candidates.find(|id| !taken.contains(&format_hash(*id))).expect("few hashes are taken")
     }
 
     /// How long a formatter waits between its claim and its first WRITE. Within a lease, every

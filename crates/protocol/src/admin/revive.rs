@@ -108,7 +108,11 @@ impl Operator<'_> {
         // leaves a node that the first client catches up.
         let known = self.read().await;
         if known.vouches_for(server, address) {
-            settings::catch_up(&node.open().await?, &known.settings).await?;
+            // A later run of the node may have missed a removal that these settings lack too.
+            let conn = node.open().await?;
+            if conn.session.server_hello().incarnation == hello.incarnation {
+                settings::catch_up(&conn, &known.settings).await?;
+            }
         }
         self.spread(known.settings).await;
         Ok(Revival::Formatted)

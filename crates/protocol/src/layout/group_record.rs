@@ -36,8 +36,8 @@ impl Token {
     }
 }
 
-/// Never zero, so that a formatted word holds no token.
-fn format_hash(format_id: u64) -> u64 {
+/// All that a token knows of its format. It is never zero, so that a formatted word holds no token.
+pub(crate) fn format_hash(format_id: u64) -> u64 {
     u64::from(checksum([format_id], &[])) % 0xffff + 1
 }
 

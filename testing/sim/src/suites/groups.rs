@@ -14,7 +14,8 @@ use keelring_protocol::client::parcels::{
 };
 use keelring_protocol::layout::GroupWord;
 use keelring_protocol::layout::{GroupState, PAGE_SIZE};
-use keelring_protocol::{Policy, Runtime, ServerId};
+use keelring_protocol::{Event, Instant, Policy, Runtime, Server, ServerId};
+use keelring_verbs::Pending;
 
 use super::operations;
 use crate::actors::client::Client;
@@ -46,8 +47,11 @@ const HALF_JOINED: std::ops::Range<u64> = MISSED.end..MISSED.end + 4;
 /// These seeds run three scripts about an uneven keep time, and one about many removals.
 const UNEVEN: std::ops::Range<u64> = HALF_JOINED.end..HALF_JOINED.end + 24;
 
-/// The last seeds, in which a member meets a twin while its own group's only server is down.
-pub(super) const STRANDED: std::ops::Range<u64> = UNEVEN.end..UNEVEN.end + 4;
+/// The seeds in which a member meets a twin while its own group's only server is down.
+const STRANDED: std::ops::Range<u64> = UNEVEN.end..UNEVEN.end + 4;
+
+/// The last seeds, in which a new format draws an id with the hash of a lost format.
+pub(super) const LOOKALIKE: std::ops::Range<u64> = STRANDED.end..STRANDED.end + 2;
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -61,11 +65,12 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if HALF_JOINED.contains(&seed) => COUNT + 4,
         _ if UNEVEN.contains(&seed) => COUNT + 5 + seed % 4,
         _ if STRANDED.contains(&seed) => COUNT + 9 + seed % 2,
+        _ if LOOKALIKE.contains(&seed) => COUNT + 11,
         _ => seed % COUNT,
     };
     let (servers, pages, batch, seats, parcel_slots) = match script {
         4 | 5 => (1, 4_096, 16, 64, 256),
-        7 | 14 | 16 => (2, 64, 2, 16, 24),
+        7 | 14 | 16 | 24 => (2, 64, 2, 16, 24),
         21 => (3, 64, 2, 16, 24),
         9 => (2, 2_048, 4, 256, 4_096),
         _ => (2, 16, 2, 16, 24),
@@ -104,6 +109,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             20 => merge_with_a_longer_twin(pool).await,
             21 => outlast_the_retired_formats(pool).await,
             22 | 23 => meet_a_twin_while_stranded(pool, script == 23).await,
+            24 => draw_a_lookalike_format(pool).await,
             _ => replace_a_server_often(pool).await,
         }
     })
@@ -287,6 +293,64 @@ async fn lose_a_server(pool: &[Rc<World>]) {
         if listing.loss.is_none() || !has(later) || !has(parcels[1 - lost]) {
             world.fail("parcel_gone", format!("server {lost} was lost, and a list is {listing:?}"));
         }
+    }
+}
+
+/// A runtime whose every random number is the same.
+struct FixedDraw(Rc<dyn Runtime>, u64);
+
+impl Runtime for FixedDraw {
+    fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> Pending<'_, ()> {
+        self.0.sleep_until(deadline)
+    }
+
+    fn yield_now(&self) -> Pending<'_, ()> {
+        self.0.yield_now()
+    }
+
+    fn random(&self, bound: u64) -> u64 {
+        self.1 % bound
+    }
+
+    fn phase(&self) -> u64 {
+        self.0.phase()
+    }
+
+    fn report(&self, event: Event) {
+        self.0.report(event);
+    }
+}
+
+/// A server loses its memory while a group has no member. Its formatter draws an id that has the same hash
+/// in a token as the lost format, as one in 65,535 does. The group must keep its parcel on the other server.
+async fn draw_a_lookalike_format(pool: &[Rc<World>]) {
+    let shape = admin::Format { force: false, ..lifecycle::shape(&pool[1]) };
+    let replace = async |draw| {
+        restart_blank(&pool[1], ms(100));
+        let format = async move |it: &Operator| {
+            let dial = |number, address: &str| {
+                let node = (it.dial)(number, address);
+                Server { runtime: Rc::new(FixedDraw(node.runtime, draw)), ..node }
+            };
+            Operator { dial: &dial, ..*it }.format(1, &shape, &[].into()).await
+        };
+        operator::until_done(pool, format).await;
+    };
+    replace(0).await;
+    let writer = Runner::start(pool, ms(0)).await;
+    let parcels = writer.seal_on_both(&*writer.join("job", HOUR).await).await;
+    writer.client().close();
+    pool[0].sleep(ms(1_000)).await;
+    replace(137_131).await;
+    let reader = Runner::start(pool, ms(0)).await;
+    let member = reader.join("job", HOUR).await;
+    let listing = reader.client().parcels.list(&member).await.expect("both servers answer");
+    if listing.loss.is_none() || !listing.parcels.iter().map(|at| at.reference).eq([parcels[0]]) {
+        pool[0].fail("parcel_gone", format!("server 1 was lost, and a list is {listing:?}"));
     }
 }
 

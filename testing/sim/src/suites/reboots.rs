@@ -5,19 +5,21 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use keelring_protocol::Policy;
 use keelring_protocol::admin::{Format, Operator, Revival};
 use keelring_protocol::base::timing::MISPLACED_LEASES;
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord};
+use keelring_protocol::{Policy, Server};
+use keelring_verbs::{ConnectError, Fabric, Pending, Session};
 
 use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::fleet;
 use crate::actors::operator::{self, address, troubled, until_done};
-use crate::base::executor::{ms, us};
+use crate::base::executor::{Signal, ms, us};
 use crate::base::orders::NOTICE;
 use crate::base::rng::Rng;
 use crate::base::scenario::Scenario;
+use crate::machines::direct::{Direct, at_once};
 use crate::run::faults::restart_blank;
 use crate::run::lifecycle::{self, expect};
 use crate::world::World;
@@ -25,6 +27,9 @@ use crate::world::injection::{Injection, Kind};
 
 /// Several times what a warden waits.
 const LONG: Duration = ms(60_000);
+
+/// The last seeds, in which a warden is held up after its format.
+pub(super) const HELD_UP: std::ops::Range<u64> = 300..304;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
@@ -36,7 +41,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         wake_period: ms(500),
         held_max: 2,
         // The checker knows one region for each server.
-        checked: seed % 10 < 4,
+        checked: seed % 10 < 4 && !HELD_UP.contains(&seed),
         ..Scenario::calm(seed, 12, rng.pick(&[1, 3]), 1, 16)
     };
     World::run_pool(vec![scenario; rng.within(2..=3)], traced, async move |pool| {
@@ -48,6 +53,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         }
         let world = &pool[0].rng.pick(pool);
         match seed % 10 {
+            _ if HELD_UP.contains(&seed) => remove_behind_a_warden(pool, world).await,
             0..4 => reboot(pool, world).await,
             4 => replace_the_region(pool, world).await,
             5 => mistake_the_path(pool, world).await,
@@ -128,6 +134,54 @@ async fn reboot(pool: &[Rc<World>], world: &Rc<World>) {
     let has_rejoined = || sleeper.is_served.get() && sleeper.lease() != old_lease;
     expect(world, "the sleeper has a new lease", 2 * LONG, has_rejoined).await;
     lifecycle::conclude_pool(pool).await;
+}
+
+/// A way to a node on which a connection waits for `resume` once the region is formatted.
+struct HeldUp {
+    fabric: Box<dyn Fabric>,
+    world: Rc<World>,
+    resume: Rc<Signal>,
+}
+
+impl Fabric for HeldUp {
+    fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
+        Box::pin(async {
+            if format_word(&self.world) != FormatWord::BLANK {
+                self.resume.wait().await;
+            }
+            self.fabric.connect().await
+        })
+    }
+}
+
+/// A warden formats a server, hears that it is still a member, and is then held up. The server goes
+/// down, is removed by force, and comes back. The warden must not vouch for that run of the node.
+async fn remove_behind_a_warden(pool: &[Rc<World>], world: &Rc<World>) {
+    power_cycle(world);
+    world.sleep(LONG).await;
+    let (server, resume) = (world.index, Rc::<Signal>::default());
+    let (address, first) = (address(world), Cell::new(Some((world.clone(), resume.clone()))));
+    let warden = operator::start(pool, async move |it: &Operator| {
+        let dial = |number, address: &str| match ((it.dial)(number, address), first.take()) {
+            (node, Some((world, resume))) => {
+                Server { fabric: Box::new(HeldUp { fabric: node.fabric, world, resume }), ..node }
+            }
+            (node, None) => node,
+        };
+        Operator { dial: &dial, ..*it }.revive(server, &address).await
+    });
+    world.sleep(NOTICE).await;
+    world.node.restart(world.now(), LONG);
+    until_done(pool, async move |it: &Operator| it.drain(server).await).await;
+    until_done(pool, async move |it: &Operator| it.remove(server, true).await).await;
+    world.executor.sleep_until(world.node.away.until()).await;
+    assert!(!warden.has_ended(), "the warden is held up");
+    resume.raise();
+    assert_eq!(warden.outcome().await, Ok(Revival::Formatted));
+    let conn = at_once(Direct(world.env.clone()).server().open()).expect("it is formatted");
+    if conn.has_caught_up() {
+        world.fail("guessed", "a node that has missed its removal counts as caught up".into());
+    }
 }
 
 /// Fails if anybody changes the region for a long time.
