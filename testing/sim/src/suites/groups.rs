@@ -50,8 +50,8 @@ const UNEVEN: std::ops::Range<u64> = HALF_JOINED.end..HALF_JOINED.end + 24;
 /// The seeds in which a member meets a twin while its own group's only server is down.
 const STRANDED: std::ops::Range<u64> = UNEVEN.end..UNEVEN.end + 4;
 
-/// The last seeds, in which a new format draws an id with the hash of a lost format.
-pub(super) const LOOKALIKE: std::ops::Range<u64> = STRANDED.end..STRANDED.end + 2;
+/// The last seeds, which run two scripts about a loss that a list must not hide.
+pub(super) const HIDDEN: std::ops::Range<u64> = STRANDED.end..STRANDED.end + 4;
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -65,12 +65,12 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if HALF_JOINED.contains(&seed) => COUNT + 4,
         _ if UNEVEN.contains(&seed) => COUNT + 5 + seed % 4,
         _ if STRANDED.contains(&seed) => COUNT + 9 + seed % 2,
-        _ if LOOKALIKE.contains(&seed) => COUNT + 11,
+        _ if HIDDEN.contains(&seed) => COUNT + 11 + seed % 2,
         _ => seed % COUNT,
     };
     let (servers, pages, batch, seats, parcel_slots) = match script {
         4 | 5 => (1, 4_096, 16, 64, 256),
-        7 | 14 | 16 | 24 => (2, 64, 2, 16, 24),
+        7 | 14 | 16 | 24 | 25 => (2, 64, 2, 16, 24),
         21 => (3, 64, 2, 16, 24),
         9 => (2, 2_048, 4, 256, 4_096),
         _ => (2, 16, 2, 16, 24),
@@ -110,6 +110,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             21 => outlast_the_retired_formats(pool).await,
             22 | 23 => meet_a_twin_while_stranded(pool, script == 23).await,
             24 => draw_a_lookalike_format(pool).await,
+            25 => damage_a_root(pool).await,
             _ => replace_a_server_often(pool).await,
         }
     })
@@ -293,6 +294,21 @@ async fn lose_a_server(pool: &[Rc<World>]) {
         if listing.loss.is_none() || !has(later) || !has(parcels[1 - lost]) {
             world.fail("parcel_gone", format!("server {lost} was lost, and a list is {listing:?}"));
         }
+    }
+}
+
+/// Faulty memory changes one of a group's two roots.
+async fn damage_a_root(pool: &[Rc<World>]) {
+    let (node, runner) = (&pool[1].node, Runner::start(pool, ms(0)).await);
+    let member = runner.join("job", HOUR).await;
+    let parcels = runner.seal_on_both(&member).await;
+    for address in node.layout.table().map(|slot| node.layout.part(slot)) {
+        node.set_word(address, !node.word(address));
+    }
+    let listing = runner.client().parcels.list(&member).await.expect("both servers answer");
+    let listed = listing.parcels.iter().map(|at| at.reference);
+    if listing.loss != Some(ParcelError::Corrupt { server: 1 }) || !listed.eq([parcels[0]]) {
+        pool[0].fail("parcel_gone", format!("a root is damaged, and a list is {listing:?}"));
     }
 }
 

@@ -204,13 +204,13 @@ impl Group {
     ///
     /// A partial list is never given. So this fails if a server is silent until the deadline, if the group has ended on
     /// one, and with [`ParcelError::PartlyLost`](crate::ParcelError::PartlyLost) once a server has lost
-    /// its share of the group.
+    /// its share of the group. While a part is damaged, it fails with [`ParcelError::Corrupt`](crate::ParcelError::Corrupt).
     pub fn list(&self) -> Result<Vec<ListedParcel>> {
         let listing = self.listing()?;
         listing.loss.map_or(Ok(listing.parcels), |loss| Err(loss.into()))
     }
 
-    /// Lists as [`list`](Self::list) does, but leaves out the parcels that were lost with a server.
+    /// Lists as [`list`](Self::list) does, but leaves out the parcels that were lost with a server, or whose roots are damaged.
     ///
     /// # Errors
     ///

@@ -44,7 +44,7 @@ pub struct ListedParcel {
 pub struct Listing {
     /// In the order of their keys.
     pub parcels: Vec<ListedParcel>,
-    /// Says so if the group has lost a server, and may therefore have had more.
+    /// Says so if the group has lost a server or has a damaged part, and may therefore have had more.
     pub loss: Option<ParcelError>,
 }
 
@@ -128,13 +128,15 @@ impl Groups {
             list.ok_or(ParcelError::PartlyLost { server })?
                 .ok_or(Failure::from(ParcelError::GroupEnded { server }))
         });
-        let mut parcels = Vec::new();
-        for list in join_all(lists).await {
-            parcels.append(&mut list?);
-        }
-        parcels.sort_unstable();
         let loss = server_with(Fate::Lost).map(|server| ParcelError::PartlyLost { server });
-        Ok(Listing { parcels, loss })
+        let mut all = Listing { parcels: Vec::new(), loss };
+        for list in join_all(lists).await {
+            let Listing { parcels, loss } = list?;
+            all.parcels.extend(parcels);
+            all.loss = all.loss.or(loss);
+        }
+        all.parcels.sort_unstable();
+        Ok(all)
     }
 
     /// A crash between two servers leaves a group that has ended on some. It gets no new member, and
@@ -385,18 +387,24 @@ impl Groups {
 }
 
 /// The parcels whose roots a group has on one server, or `None` if it has ended there.
-async fn list_roots(conn: &Connection, id: EntryId) -> Result<Option<Vec<ListedParcel>>, Fault> {
-    let (mut slots, mut listed) = (conn.read_table("parcel.read").await?, Vec::new());
+async fn list_roots(conn: &Connection, id: EntryId) -> Result<Option<Listing>, Fault> {
+    let mut slots = conn.read_table("parcel.read").await?;
+    let (mut parcels, mut unreadable) = (Vec::new(), Vec::new());
     slots.retain(|at| at.word.state == SlotState::Full && at.word.stamp.group() == id.entry);
     for slots in slots.chunks(READS_MAX) {
         for (at, part) in slots.iter().zip(conn.read_parts("parcel.read", slots).await?) {
+            unreadable.extend(part.is_none().then_some(*at));
             if let Some(Part { nonce, len, key: Some(key), .. }) = part {
                 let root =
                     Link { server: conn.server as u8, slot: at.slot, stamp: at.word.stamp.0 };
-                listed.push(ListedParcel { key, reference: ParcelRef { root, nonce, len } });
+                parcels.push(ListedParcel { key, reference: ParcelRef { root, nonce, len } });
             }
         }
     }
+    // A part that fails its checksum while its slot stays sealed is damaged, and may be a root.
+    let again = conn.reread_slots("parcel.read", &unreadable).await?;
+    let is_damaged = again.iter().zip(&unreadable).any(|(now, before)| now == before);
+    let loss = is_damaged.then_some(ParcelError::Corrupt { server: conn.server });
     // Had the group ended meanwhile, these might be the parcels of the entry's next group.
-    Ok(still_in(conn, GroupState::Live, &[id]).await?.pop().map(|_| listed))
+    Ok(still_in(conn, GroupState::Live, &[id]).await?.pop().map(|_| Listing { parcels, loss }))
 }
