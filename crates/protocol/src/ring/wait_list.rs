@@ -35,6 +35,11 @@ impl Waiting {
         self.others > 0 && now < self.distant_until
     }
 
+    /// A number that changes whenever a client skips those ahead of it.
+    pub(crate) fn skipper(&self) -> u32 {
+        ListWords::new([0, self.departures, 0]).skipper
+    }
+
     /// How many waiters are served before this client.
     pub(crate) fn before_us(&self) -> usize {
         self.ahead.unwrap_or(self.others)

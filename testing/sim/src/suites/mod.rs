@@ -149,7 +149,7 @@ impl Suite {
             Suite::Links => 8 * links::COUNT,
             Suite::Hiccups => 16 * hiccups::COUNT,
             Suite::Grabs => 50 * grabs::COUNT,
-            Suite::Turns => turns::DISTANT.end,
+            Suite::Turns => turns::PASSERS_BY.end,
         }
     }
 

@@ -25,7 +25,10 @@ const COUNT: u64 = 6;
 const FURTHER: std::ops::Range<u64> = 20 * COUNT..20 * COUNT + 12;
 
 /// The seeds after those. Each puts a waiter at some distance.
-pub(super) const DISTANT: std::ops::Range<u64> = FURTHER.end..FURTHER.end + 24;
+const DISTANT: std::ops::Range<u64> = FURTHER.end..FURTHER.end + 24;
+
+/// The last of the usual seeds. In each, other clients come and go behind waiters that have stopped.
+pub(super) const PASSERS_BY: std::ops::Range<u64> = DISTANT.end..DISTANT.end + 4;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
@@ -35,6 +38,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         ..Scenario::calm(seed, pages, batch, rng.pick(&[1, 2]), 16)
     };
     match seed % COUNT {
+        _ if PASSERS_BY.contains(&seed) => ordeal(pool(64, 8), traced, behind_stopped_waiters),
         _ if DISTANT.contains(&seed) || seed > DISTANT.end && rng.percent(10) => {
             let mut scenario = pool(16_384, 64);
             (scenario.geometry.lanes, scenario.geometry.segment_len) = (rng.pick(&[1, 8]), 8_192);
@@ -185,14 +189,30 @@ async fn stray_scan_start(world: &Rc<World>) {
     ask(&Client::start(world, Policy::PLAIN), ms(1_000)).await;
 }
 
-/// Lets a waiter leave the list every 20 ms, for two seconds, so that nobody may skip the front.
+/// Every 20 ms, for two seconds, lets the second waiter skip the first, so that nobody else may skip.
 pub(super) async fn move_list_on(world: &World, after_each: impl Fn()) {
     let (node, left) = (&world.node, world.node.layout.wait_list() + 8);
     for _ in 0..100 {
         world.sleep(ms(20)).await;
-        node.set_word(left, node.word(left) + 1);
+        let number = u64::from(node.word(left) as u32) + 1;
+        node.set_word(left, number << 32 | number);
         after_each();
     }
+}
+
+/// A thousand waiters have stopped, and the ring has batches for a few of them. Other clients keep joining
+/// the list and leaving it without a page. A waiter must skip those that have stopped all the same.
+async fn behind_stopped_waiters(world: &Rc<World>) {
+    let (node, list) = (&world.node, world.node.layout.wait_list());
+    node.set_word(list, 1_000);
+    let client = Client::start(world, Policy::PLAIN);
+    let come_and_go = async {
+        for word in [list, list + 8].into_iter().cycle().take(100) {
+            world.sleep(ms(20)).await;
+            node.set_word(word, node.word(word) + 1);
+        }
+    };
+    join(ask(&client, ms(1_000)), come_and_go).await;
 }
 
 /// The counters show one batch, which is for the front of a long list that keeps moving. The heads

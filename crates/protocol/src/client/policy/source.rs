@@ -147,8 +147,8 @@ pub(crate) struct Source {
     pub(super) is_prompt: bool,
     pub(super) backoff: Backoff,
     /// Since when the ring has had batches for the clients ahead on its wait list, and none of
-    /// those clients has left the list.
-    pub(super) stalled_since: Option<Instant>,
+    /// those clients has been served. The number is the ring's count of taken batches at that time.
+    pub(super) stalled_since: Option<(Instant, u64)>,
     /// The batches that this client has taken, and the rate at which the other clients take.
     pub(super) own_takes: u64,
     pub(super) others: Rate,

@@ -71,8 +71,12 @@ impl Source {
             self.backoff.reset();
         }
         let is_blocked = ring.waiting.ahead.is_some() && ring.depth > 0 && !ring.is_our_turn();
+        // A client that leaves without a batch may have been behind us, so it shows nothing of those
+        // ahead. A few such clients would otherwise put off a skip for as long as they keep coming.
+        let was_skipped = ring.waiting.skipper() != self.ring.waiting.skipper();
+        let goes_on = |&(_, taken): &_| !(was_skipped || has_moved && ring.taken != taken);
         self.stalled_since =
-            is_blocked.then(|| self.stalled_since.filter(|_| !has_moved).unwrap_or(now));
+            is_blocked.then(|| self.stalled_since.filter(goes_on).unwrap_or((now, ring.taken)));
         self.work.leaves &= ring.waiting.ahead.is_some();
     }
 
@@ -80,7 +84,8 @@ impl Source {
     /// A client that is further back waits longer, so that the rest of the list keeps its order.
     pub fn skips_at(&self) -> Instant {
         let place = VISIT_GAP * self.ring.waiting.ahead.unwrap_or(0) as u32;
-        let skips_at = |since| self.ring.waiting.turn_ends_at(since) + place.min(2 * BACKOFF_MAX);
+        let skips_at =
+            |(since, _)| self.ring.waiting.turn_ends_at(since) + place.min(2 * BACKOFF_MAX);
         self.stalled_since.map_or(Instant::NEVER, skips_at)
     }
 }

@@ -149,7 +149,13 @@ fn waiters_that_let_their_turn_pass_are_skipped_by_the_next_in_line_first() {
     client.after(ms(10)).see(0, |_| {});
     assert_eq!(client.source(0).skips_at(), at);
     client.see(0, |ring| ring.waiting.departures += 1);
-    assert_eq!(client.source(0).skips_at(), at + ms(10), "somebody is still running");
+    assert_eq!(client.source(0).skips_at(), at, "somebody has only given up");
+    client.see(0, |ring| ring.taken += 1);
+    assert_eq!(client.source(0).skips_at(), at, "a ticket may have found nothing");
+    client.see(0, |ring| ring.waiting.departures += 1);
+    assert_eq!(client.source(0).skips_at(), at + ms(10), "somebody has been served");
+    client.after(ms(10)).see(0, |ring| ring.waiting.departures += 1 << 32);
+    assert_eq!(client.source(0).skips_at(), at + ms(20), "somebody else has skipped");
 
     assert_eq!(skips_at(listed(0, 700, 1)), Instant::NEVER, "nobody's turn has come");
     assert_eq!(skips_at(listed(2, 700, 1)), Instant::NEVER, "our turn has come");
