@@ -191,6 +191,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 200 | [An attack on groups, parcels and operations](200-an-attack-on-groups-and-operations.md) | seven fixed, and two more by 225; the rest is listed as open |
 | 261 | [An attack on the bindings](261-an-attack-on-the-bindings.md) | one fixed |
 | 262 | [A second attack on groups and operations](262-a-second-attack-on-groups.md) | three defects are fixed |
+| 263 | [A second attack on the refill policy](263-a-second-attack-on-the-refill-policy.md) | one fixed, one open |
 | 225 | [A mark travels with the time, and an operator erases what the settings forget](225-a-mark-travels-with-the-time.md) | stands |
 
 ## Benchmarks
