@@ -29,7 +29,7 @@ The outsider does not try RDMA, slow links, drifting clocks or the latency of gr
 ## The runs at full shape
 
 Each had a 32-core virtual machine to itself. Every check that is not named counted 0, and every run that finished had an exact census.
-Those runs moved 25.4 to 25.5 M pages a second before the faults, and 2.0 to 2.1 billion pages in all.
+Those runs moved 25.4 to 25.5 M pages a second before the faults, and 1.9 to 2.1 billion pages in all.
 
 | # | Product | Harness | API | Slowest reclaim, return, hunger | Result |
 |---|---|---|---|---|---|
@@ -39,8 +39,18 @@ Those runs moved 25.4 to 25.5 M pages a second before the faults, and 2.0 to 2.1
 | 4 | | | C | | **Aborted** after 145 s. Only the end of a backtrace was kept, so the cause is unknown. The host withheld 174 core-seconds. |
 | 5 | | | Rust | 6.4, 4.6, 1.3 s | **`late_return` 190** |
 | 6 | | | C | 6.6, 0.8, 3.8 s | clean |
+| 7 | 160b6cd | new | Rust | 6.2, 1.8 s, - | **`late_return` 149** |
+| 8 | | | C | 6.1, 1.8, 1.3 s | **`late_return` 19, `not_serving` 1** |
+| 9 | | | Rust | 6.1, 4.7 s, - | **`late_return` 128** |
+| 10 | | | C | 6.2, 1.8, 1.5 s | **`late_return` 105** |
+| 11 | | | Rust | 6.9, 1.5 s, - | **`late_return` 97** |
+| 12 | | | C | 6.4, 2.8, 1.8 s | **`late_return` 44** |
 
-In those runs the four proxies stood still for 58 to 95 s in all, and for up to 1.8 s at once, while the judge saw no stall.
+In runs 1 to 6 the four proxies stood still for 58 to 95 s in all, and for up to 1.8 s at once, while the judge saw no stall. In runs 7 to 12 that was at most 1.8 s in all.
+
+In runs 7 to 12, every late page that was printed had been returned singly, 2.1 to 2.4 s after the fleet was told to stop grabbing. The last grab of another client had ended within 0.2 s of that order.
+The probe was still receiving tens or hundreds of thousands of older pages in each quarter of a second, until 2.5 s after the order.
+In run 8, 36,024 runs of grabs got nothing and 13,691 got some, while one node was paused and everybody hoarded. Run 1 had 36,567 and 12,563.
 
 ## The other runs
 
@@ -59,4 +69,5 @@ These shared a busy machine, and used the Rust API unless C is named. `tenth` ha
 | new | tenth, storm, seeds 1 and 2, on three cores; small, scarcity, through C | clean |
 | new, with starved nodes | tenth, scarcity three times, on three cores, twice | clean |
 | new | tenth, on three cores, with kills just after every client has lost its leases | clean |
+| new, at 160b6cd | tenth: famine on six cores; scarcity and famine on three, twice; lull on three | clean; **`late_return` 86** and 56; **`late_return` 9** |
 | new | small, as seven shares on one machine | **Aborted**, because a format did not wait for the other nodes; then clean |
