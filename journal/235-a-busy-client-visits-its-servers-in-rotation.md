@@ -26,6 +26,8 @@ Each server needs one visit in each period, for the renewal and for the returns.
 | Let the node poll after a reply, so that the client need not wake it | | On paper. It moves the cost to the node, and gains nothing on a real network. |
 
 A client without returns does not rotate, so a burst is refilled as before. Nor does a client beside a slow server: the first version did, and the reserves reached 4.1% of the pool in the model's case `slow`.
+The second version rotated whenever the slow server was suspect. Over three seeds that case then missed 0.05 to 0.17%, against 0.03 to 0.04% now.
+The first version missed least, 0.002 to 0.018%, so it deserves another trial if the slow server's reserve is ever counted in the window.
 
 Four smaller changes came with it. We measured them only together.
 

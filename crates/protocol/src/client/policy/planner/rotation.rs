@@ -25,12 +25,12 @@ impl Planner {
     }
 
     /// A client rotates if a refill lasts for less than a tick, and it has returns to give. Beside a
-    /// slow server it does not, since its fuller window would add to that server's own reserve.
+    /// slow or suspect server it does not, since its fuller window would add to that server's reserve.
     pub(super) fn should_rotate(&self, window: &Window) -> bool {
         let per_tick = (self.demand.per_second() * RENEWAL.as_secs_f64()) as usize;
         let has_returns = self.sources().any(|source| source.stock.outbox > 0);
         let least = window.batch * self.sources().count();
-        let has_slow = self.sources().any(|source| source.lends() && !source.is_prompt);
+        let has_slow = self.sources().any(|source| !source.is_prompt);
         let has_ring_first = !window.reuses_first && !has_slow;
         has_ring_first && has_returns && per_tick > least.max(window.size - window.wake_below)
     }
@@ -46,7 +46,7 @@ impl Planner {
             let visit = part.div_ceil(batch).clamp(VISIT_BATCHES, MOVES_MAX);
             let open = visit.min(source.ring.spare_batches()).saturating_sub(source.work.quota);
             let wanted = (3 * part).saturating_sub(source.level()).div_ceil(batch);
-            if source.is_prompt && now >= source.backoff.until() { open.min(wanted) } else { 0 }
+            if now >= source.backoff.until() { open.min(wanted) } else { 0 }
         };
         let turn = |Source { stock, work, .. }: &Source| {
             (!work.gives, if stock.outbox > 0 { stock.outbox_since } else { now })

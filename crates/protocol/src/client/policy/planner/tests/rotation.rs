@@ -46,7 +46,7 @@ fn only_a_client_with_returns_that_must_refill_between_ticks_rotates() {
     assert!(!rotates(client));
     let mut client = busy(policy, PEAK);
     client.stock(0).is_answering = false;
-    assert!(rotates(client), "a silent server has no reserve to add to");
+    assert!(!rotates(client), "a slow server is suspect for much of the time");
 }
 
 #[test]
@@ -86,12 +86,9 @@ fn a_refill_goes_to_the_one_server_whose_returns_are_oldest() {
 }
 
 #[test]
-fn a_refill_passes_over_a_server_that_is_slow_or_shallow_or_has_just_failed() {
-    let changes: [fn(&mut Client); 3] = [
-        |client| client.stock(2).is_answering = false,
-        |client| client.see(2, |ring| ring.depth = STOCKED / 10),
-        |client| _ = client.fail(2),
-    ];
+fn a_refill_passes_over_a_server_that_is_shallow_or_has_just_failed() {
+    let changes: [fn(&mut Client); 2] =
+        [|client| client.see(2, |ring| ring.depth = STOCKED / 10), |client| _ = client.fail(2)];
     for change in changes {
         let mut client = busy(Policy::default(), PEAK);
         change(&mut client);
