@@ -192,7 +192,9 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 261 | [An attack on the bindings](261-an-attack-on-the-bindings.md) | one fixed |
 | 262 | [A second attack on groups and operations](262-a-second-attack-on-groups.md) | three defects are fixed |
 | 263 | [A second attack on the refill policy](263-a-second-attack-on-the-refill-policy.md) | one fixed, one open |
-| 225 | [A mark travels with the time, and an operator erases what the settings forget](225-a-mark-travels-with-the-time.md) | stands |
+| 225 | [A mark travels with the time, and an operator erases what the settings forget](225-a-mark-travels-with-the-time.md) | stands; 226 answers its open findings |
+| 226 | [Late marks, and three rules of the checker](226-late-marks.md) | stands; one conflict is open |
+| 227 | [A running client frees the parts of its failed seal](227-a-client-frees-its-failed-seal.md) | stands |
 
 ## Benchmarks
 

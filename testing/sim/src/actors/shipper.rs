@@ -72,7 +72,8 @@ impl Shipper {
     pub async fn join(&self, job: usize) -> Option<Joined> {
         let attendance = self.world().parcels.borrow_mut().joining(&self.0[0].process, job);
         let keep = self.world().parcels.borrow().keep(job);
-        let outcome = self.0[0].parcels.join(&format!("job {job}"), keep).await;
+        let name = self.world().parcels.borrow().name(job);
+        let outcome = self.0[0].parcels.join(&name, keep).await;
         trace!(self.world(), self.0[0].process, "joins job {job}: {:?}", outcome.as_ref().err());
         let member = outcome.ok()?;
         self.world().parcels.borrow_mut().joined(&attendance);
@@ -184,7 +185,9 @@ impl Shipper {
         let began = self.world().now();
         match self.0[0].parcels.list(member).await {
             Ok(Listing { parcels, loss }) => self.log(|log, pool| {
-                loss.map_or(Ok(()), |_| log.partly_lost(pool, attendance))?;
+                if let Some(ParcelError::PartlyLost { server }) = loss {
+                    log.partly_lost(pool, attendance, server)?;
+                }
                 log.listed(pool, attendance, began, &parcels)
             }),
             Err(failure) => self.note(attendance, failure),

@@ -1,6 +1,6 @@
 //! Promise 6, from what clients were told. A parcel may span servers, so a pool has one such log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -30,6 +30,7 @@ pub(crate) struct Attendance {
 
 /// One name of a group.
 struct Job {
+    name: String,
     keep: Duration,
     /// Those that are joining or have joined, and which of the two.
     members: Vec<(Weak<Attendance>, bool)>,
@@ -42,6 +43,11 @@ struct Job {
     left_at: Time,
     /// The last time at which the group may have ended on some server without being closed.
     doubted_at: Option<Time>,
+    /// The servers on which no member has been able to renew the group, for a whole keep time.
+    lapsed_on: BTreeSet<usize>,
+    /// Until when a marked entry stood on a server that nobody watched. Only that entry knows of the
+    /// last renewal, so the keep time runs nowhere until then.
+    untimed_until: Time,
     /// When somebody first began to close it.
     closed_at: Option<Time>,
 }
@@ -95,6 +101,8 @@ pub(crate) struct ParcelLog {
     pub sealed: Vec<Sealed>,
     /// The job that each page of each server was last offered to.
     offered: BTreeMap<(usize, u32), usize>,
+    /// When the doubts were last noted.
+    noted_at: Time,
 }
 
 impl ParcelLog {
@@ -103,12 +111,15 @@ impl ParcelLog {
         let (now, members) = (env.now(), Vec::new());
         let attended_at = vec![now; env.servers];
         self.jobs.push(Job {
+            name: format!("job {}", self.jobs.len()),
             keep,
             members,
             attended_at,
             visitors: Vec::new(),
             left_at: now,
             doubted_at: None,
+            lapsed_on: BTreeSet::new(),
+            untimed_until: now,
             closed_at: None,
         });
         self.jobs.len() - 1
@@ -118,6 +129,17 @@ impl ParcelLog {
     pub fn open_jobs(&self) -> Vec<usize> {
         let is_open = |job: &Job| job.closed_at.is_none() && job.doubted_at.is_none();
         (0..self.jobs.len()).filter(|&job| is_open(&self.jobs[job])).collect()
+    }
+
+    /// Whether any process that has not ended is a member of a group, or is joining one.
+    pub fn has_members(&self) -> bool {
+        let members = self.jobs.iter().flat_map(|job| &job.members);
+        let mut members = members.filter_map(|(member, _)| member.upgrade());
+        members.any(|at| at.process.facets().iter().any(Process::is_listed))
+    }
+
+    pub fn name(&self, job: usize) -> String {
+        self.jobs[job].name.clone()
     }
 
     pub fn keep(&self, job: usize) -> Duration {
@@ -241,8 +263,20 @@ impl ParcelLog {
     }
 
     /// Hears that a member was told that its group has lost a server, perhaps before the member joined.
-    pub fn partly_lost(&self, pool: &[Rc<CheckedServer>], member: &Attendance) -> Verdict {
-        match is_judged(pool) && pool.iter().all(|world| world.ask(|at| at.amnesia_at.is_none())) {
+    /// That very server must have lost its memory. A group that has had a mark may also outlive its entry
+    /// there, but only if its time there may have run out, or a close may have ended the entry.
+    pub fn partly_lost(
+        &mut self,
+        pool: &[Rc<CheckedServer>],
+        member: &Attendance,
+        server: usize,
+    ) -> Verdict {
+        self.note_doubts(pool);
+        let job = &self.jobs[member.job];
+        let may_have_ended = job.lapsed_on.contains(&server) || job.closed_at.is_some();
+        let is_true = pool[server].ask(|at| at.amnesia_at.is_some())
+            || may_have_ended && pool.iter().any(|world| world.node.was_marked(&job.name));
+        match is_judged(pool) && !is_true {
             true => Err(("parcel_gone", format!("job {} lost a server that is whole", member.job))),
             false => Ok(()),
         }
@@ -285,7 +319,7 @@ impl ParcelLog {
             let Some(watched_since) = world.ask(|checker| checker.watched_since(world)) else {
                 continue;
             };
-            let since = job.left_at.max(watched_since);
+            let since = job.left_at.max(watched_since).max(job.untimed_until);
             let due = since + job.keep + RECLAIM + world.ask(|checker| checker.setback_time(since));
             if world.now() > due && world.ask(|checker| checker.is_sealed(page)) {
                 let left_at = job.left_at.as_secs_f64();
@@ -302,9 +336,11 @@ impl ParcelLog {
     }
 
     /// Finds the groups that have had no able member for their keep time. A fault of the server is
-    /// no excuse, unless the server has lost its memory.
+    /// no excuse, unless the server has lost its memory. But no member can renew during that fault, so
+    /// the time for which the members were unable beforehand still counts afterwards.
     fn note_doubts(&mut self, pool: &[Rc<CheckedServer>]) {
         let now = pool[0].now();
+        let elapsed = now - std::mem::replace(&mut self.noted_at, now);
         for job in &mut self.jobs {
             job.members.retain(|(member, _)| member.strong_count() > 0);
             let members =
@@ -322,9 +358,17 @@ impl ParcelLog {
                     *has_joined && is_fit && !job.is_doubted_since(member.began)
                 };
                 if members.iter().any(is_able) {
-                    job.attended_at[world.index] = now;
+                    let at = &mut job.attended_at[world.index];
+                    let is_reachable = world.node.troubled_until() + RECOVERY <= now;
+                    *at = if is_reachable { now } else { now.min(*at + elapsed) };
                 }
                 let has_lapsed = now + 2 * GLANCE >= job.attended_at[world.index] + job.keep;
+                job.lapsed_on.extend(has_lapsed.then_some(world.index));
+                if world.node.is_marked(&job.name) {
+                    let watched_since = world.ask(|checker| checker.watched_since(world));
+                    job.untimed_until =
+                        job.untimed_until.max(watched_since.unwrap_or(now).min(now));
+                }
                 let doubt = has_lapsed.then_some(now).max(world.ask(|checker| checker.amnesia_at));
                 job.doubted_at = job.doubted_at.max(doubt);
             }

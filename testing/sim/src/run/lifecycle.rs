@@ -112,7 +112,11 @@ pub(crate) async fn conclude_pool(pool: &[Rc<World>]) {
 /// deadline.
 async fn outlast_groups(world: &Rc<World>) {
     start_warden(world);
-    let is_over = || snapshot(world).is_some_and(|at| at.groups.is_empty());
+    // A worker that is still in a call may yet extend its group to this server.
+    let is_over = || {
+        !world.parcels.borrow().has_members()
+            && snapshot(world).is_some_and(|at| at.groups.is_empty())
+    };
     expect(world, "every group has ended", 2 * limit(world), is_over).await;
     let recovered = || world.ask(|checker| checker.is_recovered() || !checker.is_timely());
     expect(world, "the groups' pages are back", limit(world), recovered).await;

@@ -50,8 +50,14 @@ const UNEVEN: std::ops::Range<u64> = HALF_JOINED.end..HALF_JOINED.end + 24;
 /// The seeds in which a member meets a twin while its own group's only server is down.
 const STRANDED: std::ops::Range<u64> = UNEVEN.end..UNEVEN.end + 4;
 
-/// The last seeds, which run two scripts about a loss that a list must not hide.
-pub(super) const HIDDEN: std::ops::Range<u64> = STRANDED.end..STRANDED.end + 4;
+/// These seeds run two scripts about a loss that a list must not hide.
+const HIDDEN: std::ops::Range<u64> = STRANDED.end..STRANDED.end + 4;
+
+/// These seeds run five scripts about a renewal that comes late, or is passed on late.
+const LATE: std::ops::Range<u64> = HIDDEN.end..HIDDEN.end + 48;
+
+/// The last seeds, in which a seal fails under a running client.
+pub(super) const FAILED_SEALS: std::ops::Range<u64> = LATE.end..LATE.end + 96;
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -66,12 +72,14 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if UNEVEN.contains(&seed) => COUNT + 5 + seed % 4,
         _ if STRANDED.contains(&seed) => COUNT + 9 + seed % 2,
         _ if HIDDEN.contains(&seed) => COUNT + 11 + seed % 2,
+        _ if LATE.contains(&seed) => COUNT + 13 + seed % 6,
+        _ if FAILED_SEALS.contains(&seed) => COUNT + 19,
         _ => seed % COUNT,
     };
     let (servers, pages, batch, seats, parcel_slots) = match script {
         4 | 5 => (1, 4_096, 16, 64, 256),
         7 | 14 | 16 | 24 | 25 => (2, 64, 2, 16, 24),
-        21 => (3, 64, 2, 16, 24),
+        21 | 27 | 31 => (3, 64, 2, 16, 24),
         9 => (2, 2_048, 4, 256, 4_096),
         _ => (2, 16, 2, 16, 24),
     };
@@ -79,6 +87,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let mut scenario =
         Scenario { checked: pages == 16, ..Scenario::calm(seed, pages, batch, 1, seats) };
     (scenario.geometry.parcel_slots, scenario.drift) = (parcel_slots, true);
+    // The keep-alive would end the sessions of a process that is paused for long.
+    scenario.keep_alive &= script != 26;
     World::run_pool(vec![scenario; servers], traced, async move |pool| {
         if pool[0].scenario.checked {
             pool.iter().for_each(lifecycle::supervise);
@@ -111,6 +121,11 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             22 | 23 => meet_a_twin_while_stranded(pool, script == 23).await,
             24 => draw_a_lookalike_format(pool).await,
             25 => damage_a_root(pool).await,
+            26 => outsleep_a_closed_group(pool).await,
+            28 | 29 => leave_a_mark_unwatched(pool, script == 29).await,
+            30 => end_under_a_joiner(pool).await,
+            27 | 31 => pass_time_to_and_fro(pool).await,
+            32 => fail_a_seal(pool, (seed - FAILED_SEALS.start) as usize).await,
             _ => replace_a_server_often(pool).await,
         }
     })
@@ -398,10 +413,7 @@ async fn meet_a_twin_while_stranded(pool: &[Rc<World>], is_closed: bool) {
     let member = first.join("job", LEASE).await;
     let mut parcels = vec![first.seal(&member, 1, 1).await];
     if is_closed {
-        let process = pool[1].new_operator();
-        let conn = fabric::server(&pool[1], &process).open().await.expect("it answers");
-        assert_eq!(end_group(&conn, "job").await, Ok(true));
-        process.kill();
+        end_on(&pool[1], "job").await;
     }
     pool[1].node.restart(world.now(), 4 * LEASE);
     world.sleep(ms(100)).await;
@@ -551,6 +563,30 @@ async fn cut_off_a_seal(pool: &[Rc<World>]) {
         world.fail("late_reclaim", format!("{pages} pages are sealed for {listed:?}"));
     }
     survivor.expect(&member, listed).await;
+}
+
+/// A sealer is cut off from one server, somewhere in a seal of three parts, for longer than the seal's
+/// deadline or its lease. The sealer and the group live on, and must soon have a whole parcel or no part.
+async fn fail_a_seal(pool: &[Rc<World>], case: usize) {
+    let (world, server, place) = (&pool[0], case % 2, case / 8);
+    let (span, deadline) = [(1_500, 500), (7_000, 500), (7_000, 30_000), (300, 0)][case / 2 % 4];
+    start_wardens(pool);
+    let sealer = Runner::start(pool, ms(0)).await;
+    let (member, pages) = (sealer.join("job", HOUR).await, sealer.grab_on_both(0).await);
+    let cut = Injection { kind: Kind::CutBoth, span: ms(span) };
+    let steps = vec!["seal.claim", "seal.commit", "seal.finish"];
+    pool[server].failpoints.arm(Failpoint::after(place * 2 + case / 2 % 2, cut).among(steps));
+    pages.iter().for_each(|page| sealer.0.0[page.server()].offer(*page));
+    let (len, until) = (2 * PAGE_SIZE as u64, sealer.client().process.now() + ms(deadline));
+    let outcome = sealer.client().parcels.seal(&member, &[], (&pages, len), until).await;
+    world.sleep(ms(span) + RECLAIM).await;
+    let listed = sealer.list(&member).await.expect("both servers answer");
+    let pages: u64 = pool.iter().map(|at| sealed_pages(at)).sum();
+    if outcome.is_ok_and(|parcel| listed != [parcel]) || pages != 2 * listed.len() as u64 {
+        world
+            .fail("lost", format!("a seal gave {outcome:?}, and left {pages} pages in {listed:?}"));
+    }
+    sealer.expect(&member, listed).await;
 }
 
 fn sealed_pages(world: &World) -> u64 {
@@ -735,6 +771,96 @@ async fn miss_a_server(pool: &[Rc<World>]) {
     second.expect(&*second.join("job", LEASE).await, vec![]).await;
 }
 
+/// Ends a group on one server only, as a closer does that dies half-way.
+async fn end_on(world: &Rc<World>, name: &str) {
+    let process = world.new_operator();
+    let conn = fabric::server(world, &process).open().await.expect("it answers");
+    assert_eq!(end_group(&conn, name).await, Ok(true));
+    process.kill();
+}
+
+/// A joiner finds no group, and is paused. A group of that name is made meanwhile, and is closed on
+/// server 1. The joiner must get a new group, and not what is left of that one.
+async fn outsleep_a_closed_group(pool: &[Rc<World>]) {
+    let (world, runners) = (&pool[0], join_all([(); 2].map(|()| Runner::start(pool, ms(0)))).await);
+    let [sleeper, first] = &runners[..] else { unreachable!() };
+    start_wardens(pool);
+    let pause = Injection { kind: Kind::Pause, span: ms(3_500) };
+    let meanwhile = async {
+        world.failpoints.spring(Failpoint::at_step("group.claim", 0, pause)).await;
+        first.join("job", HOUR).await;
+        world.sleep(ms(3_000)).await;
+        end_on(&pool[1], "job").await;
+    };
+    let ((), member) = join(meanwhile, sleeper.join("job", HOUR)).await;
+    sleeper.expect(&member, vec![]).await;
+}
+
+/// A group ends between a joiner's survey and its renewal. The joiner must get a new group.
+async fn end_under_a_joiner(pool: &[Rc<World>]) {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    runner.join("job", HOUR).await;
+    let pause = Injection { kind: Kind::Stall, span: ms(100) };
+    let ending = async {
+        world.failpoints.spring(Failpoint::at_step("group.renew", 0, pause)).await;
+        end_on(world, "job").await;
+    };
+    let ((), member) = join(ending, runner.join("job", HOUR)).await;
+    runner.expect(&member, vec![]).await;
+}
+
+/// Two entries are marked while the server of the third stays away. One of the two is watched only
+/// later, so each in turn seems to have more time than the other. The group must end all the same.
+async fn pass_time_to_and_fro(pool: &[Rc<World>]) {
+    let (world, runner, keep) = (&pool[0], Runner::start(pool, ms(0)).await, ms(20_000));
+    runner.join("job", LEASE).await;
+    pool[2].inject(Injection { kind: Kind::ServerPause, span: HOUR }, &runner.0.0[2].process);
+    runner.join("job", keep).await;
+    runner.suffer(0, Kind::Crash, ms(0));
+    fleet::start_warden(world);
+    world.sleep(ms(2_500) + world.rng.up_to(ms(2_500))).await;
+    fleet::start_warden(&pool[1]);
+    expect_all_back(&pool[..2], keep + RECLAIM).await;
+}
+
+/// A job that was left for `idle` is joined again while server 1 is down, and the joiner dies. Only
+/// server 1 has a watcher then. Gives the job, which has one parcel on both servers.
+async fn rejoin_and_miss_a_server(pool: &[Rc<World>], keep: Duration, idle: Duration) -> usize {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    let job = world.parcels.borrow_mut().new_job(world, keep);
+    let (pages, group) = (runner.grab_on_both(0).await, runner.0.join(job).await);
+    let sealed = runner.0.seal_pages(&group.expect("there is room"), (pages, vec![]), None).await;
+    sealed.expect("nothing is in its way");
+    fleet::start_warden(&pool[1]);
+    world.sleep(idle).await;
+    pool[1].node.restart(world.now(), ms(1_000));
+    world.sleep(ms(100)).await;
+    runner.0.join(job).await.expect("server 0 answers");
+    runner.suffer(0, Kind::Crash, ms(0));
+    job
+}
+
+/// Nobody watches the marked entry for a while, so nobody can tell when its joiner left. A watcher that
+/// comes in time must give server 1 the whole keep time. Otherwise a list must report the loss.
+async fn leave_a_mark_unwatched(pool: &[Rc<World>], is_in_time: bool) {
+    let (world, keep) = (&pool[0], ms(20_000));
+    let job = rejoin_and_miss_a_server(pool, keep, ms(6_000)).await;
+    world.sleep(if is_in_time { ms(10_000) } else { keep }).await;
+    fleet::start_warden(world);
+    if is_in_time {
+        world.sleep(keep - ms(1_000)).await;
+        if sealed_pages(&pool[1]) != 1 {
+            world.fail("parcel_gone", "a group's time has not reached server 1".into());
+        }
+        return expect_all_back(pool, ms(1_000) + RECLAIM).await;
+    }
+    let (reader, name) = (Runner::start(pool, ms(0)).await, world.parcels.borrow().name(job));
+    reader.0.list(&reader.0.join(job).await.expect("both servers answer")).await;
+    if reader.list(&*reader.join(&name, keep).await).await.is_some() {
+        world.fail("parcel_gone", "a group has lost a part, and its list does not say so".into());
+    }
+}
+
 /// One server number is removed in good order and added again, several times, while a group has no
 /// member. The group has lost nothing.
 async fn replace_a_server_often(pool: &[Rc<World>]) {
@@ -795,10 +921,7 @@ async fn end_by_name(pool: &[Rc<World>]) {
     let (member, other) = (runner.join("job", HOUR).await, runner.join("job 2", HOUR).await);
     let (_, kept) = (runner.seal_on_both(&member).await, runner.seal_on_both(&other).await);
     for at in pool {
-        let process = at.new_operator();
-        let conn = fabric::server(at, &process).open().await.expect("it answers");
-        assert_eq!(end_group(&conn, "job").await, Ok(true));
-        process.kill();
+        end_on(at, "job").await;
         world.sleep(world.rng.up_to(ms(3_000))).await;
     }
     let outcome = runner.client().parcels.list(&member).await;

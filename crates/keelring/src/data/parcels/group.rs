@@ -158,9 +158,9 @@ impl Group {
     /// # Errors
     ///
     /// Bad input, and a loss of lease that is known already, leave `pages` as they were. The pages
-    /// are returned after any other error. Only if a lease was lost or the deadline passed in the
-    /// middle of the seal, may some stay with the group until it ends. The whole parcel may then
-    /// exist all the same.
+    /// are returned after any other error. If a lease was lost or the deadline passed in the
+    /// middle of the seal, the client frees them in the background, once their servers answer.
+    /// The whole parcel may then exist instead.
     ///
     /// - [`Invalid`]: the key is too long, `len` does not end in the last page, or a page is
     ///   another client's.

@@ -139,7 +139,11 @@ impl Driver {
         }
         conn.own_seat.set(seat.as_ref().map(Seat::index));
         let holding = pin!(self.hold(conn, seat, resumes, &catch_up));
-        let watching = pin!(watch.run(conn, Role::Client(&self.membership.parcels.groups)));
+        let watching = pin!(async {
+            let parcels = &self.membership.parcels;
+            let watching = watch.run(conn, Role::Client(&parcels.groups));
+            try_join(watching, parcels.roll_back(conn)).await.map(|(never, _)| never)
+        });
         let following = pin!(async {
             // A client that resumes its seat catches the node up only for the sake of later clients.
             let on_delay = |why: &Fault| {

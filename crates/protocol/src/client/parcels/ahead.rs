@@ -11,12 +11,13 @@ use std::time::Duration;
 use futures_util::future::join_all;
 
 use super::directory::{look_up, read_records};
-use super::entries::{Entry, read_names, update};
+use super::entries::{Entry, read_names, still_in, update};
 use super::removals::{drop_retired, is_current};
 use super::survey::{Fate, Found, Survey, on_each};
 use super::watcher::Role;
+use crate::base::timing::PAUSE;
 use crate::layout::{GroupRecord, GroupState, GroupWord};
-use crate::{Connection, Fault, SERVERS_MAX, settings};
+use crate::{Connection, Fault, Instant, SERVERS_MAX, settings};
 
 /// Follows a member's renewal, for `time`, of a marked group's live entries. The marks spread to all of those
 /// if another entry may lack the time, or has run out. Otherwise they go, once the entries `are_linked`.
@@ -35,13 +36,15 @@ pub(super) async fn update_marks(
     on_each(entries, async |conn, at| change(conn, at.entry, to).await).await.map(drop)
 }
 
-/// Passes the time of some marked entries on to the other entries of their groups. A mark goes only
-/// when all of those have the time, so a crash leaves the work to the next watcher.
+/// Passes the time of some marked entries on to the other entries of their groups. Each entry comes with
+/// the instant at which its watcher expects it to run out. A mark goes only when all the other entries
+/// have the time, so a crash leaves the work to the next watcher.
 pub(super) async fn pass_time_on(
     conn: &Connection,
     role: Role<'_>,
-    entries: Vec<Entry>,
+    seen: Vec<(Entry, Instant)>,
 ) -> Result<(), Fault> {
+    let entries = Vec::from_iter(seen.iter().map(|(entry, _)| *entry));
     let mut marked = read_records(conn, &entries).await?;
     marked.retain(|at| at.entry.word.is_ahead);
     let others = (0..SERVERS_MAX).filter(|&server| server != conn.server);
@@ -51,7 +54,7 @@ pub(super) async fn pass_time_on(
         let settings = settings::load(conn).await?.settings;
         let entries: Vec<_> = marked.iter().map(|at| at.entry).collect();
         for (at, name) in marked.iter().zip(read_names(conn, &entries).await?) {
-            let (Some(name), time) = (name, at.entry.word.time_left()) else { continue };
+            let Some(name) = name else { continue };
             let found = peers.iter().map(|peer| find(peer, &name, &at.record));
             let found: Vec<_> = join_all(found).await.into_iter().flatten().collect();
             let mut missing = at.record;
@@ -61,17 +64,28 @@ pub(super) async fn pass_time_on(
                 missing.0[other.conn.server].take_if(|token| *token == other.token());
             }
             drop_retired(&settings, &peers, &mut missing);
+            let read_at = conn.now();
+            let fresh = still_in(conn, GroupState::Live, &[at.entry.id()]).await?.pop();
+            let Some(Entry { number, word: ours, .. }) = fresh else { continue };
+            // A word lags behind its watcher's count, and we may stall. Time that has gone by is not
+            // passed on, or each passing would put the group's end off.
+            let is_same = |it: &Entry| (it.number, it.word.heartbeat) == (number, ours.heartbeat);
+            let ends_at = seen.iter().find(|(it, _)| is_same(it)).map(|(_, ends_at)| *ends_at);
+            let time = || ends_at.unwrap_or(read_at + ours.time_left()) - conn.now();
             // While an entry is missing, the mark stays and these steps are repeated. They then spare
             // an entry that has only been aged sooner, or two entries would renew each other for ever.
             let slack =
                 if missing.is_empty() { Duration::ZERO } else { conn.layout.geometry.lease };
-            let raised = |word: GroupWord| match word.time_left() + slack < time {
-                true => word.becoming(GroupState::Live, time).marked(true),
+            let raised = |word: GroupWord| match word.time_left() + slack < time() {
+                true => word.becoming(GroupState::Live, time()).marked(true),
                 false => word,
             };
             let raises = found.iter().map(|it| change(&it.conn, it.namesake.entry, raised));
             if join_all(raises).await.iter().all(|it| *it == Ok(true)) && missing.is_empty() {
-                let unmarked = |word: GroupWord| word.unmarked(time);
+                // After a stall, a mark may be that of a later join.
+                let stall = || conn.now() - (read_at + PAUSE);
+                let unmarked =
+                    |word: GroupWord| word.unmarked(ours.time_left().saturating_sub(stall()));
                 join_all(found.iter().map(|it| change(&it.conn, it.namesake.entry, unmarked)))
                     .await;
                 change(conn, at.entry, unmarked).await?;

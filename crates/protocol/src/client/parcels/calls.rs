@@ -16,7 +16,8 @@ use super::entries::read_each;
 use super::groups::{Groups, Listing};
 use super::manifest::{LEVELS_MAX, Remote, read_parts};
 use super::member::Member;
-use super::queue::{PartMove, PartQueue, Placed};
+use super::queue::{PartMove, PartQueue, PartRequest, Placed};
+use super::rollback::{Doubt, Leftovers};
 use super::sessions::{READS_MAX, Sessions};
 use super::{Failure, ParcelError, ParcelRef};
 use crate::client::cache::{Handle, Refiller, Refusal};
@@ -35,8 +36,9 @@ pub struct Parcels {
     id: ClientId,
     refiller: Rc<Refiller>,
     runtime: Rc<dyn Runtime>,
-    sessions: Rc<Sessions>,
-    queues: [PartQueue; SERVERS_MAX],
+    pub(super) sessions: Rc<Sessions>,
+    pub(super) queues: [PartQueue; SERVERS_MAX],
+    pub(super) leftovers: [Leftovers; SERVERS_MAX],
     pub(crate) groups: Groups,
 }
 
@@ -51,8 +53,8 @@ impl Parcels {
     ) -> Parcels {
         let sessions =
             Rc::new(Sessions { refiller: refiller.clone(), runtime: runtime.clone(), known: pool });
-        let (groups, queues) = (Groups::new(sessions.clone()), Default::default());
-        Parcels { id, refiller, runtime, sessions, queues, groups }
+        let (groups, (queues, leftovers)) = (Groups::new(sessions.clone()), Default::default());
+        Parcels { id, refiller, runtime, sessions, queues, leftovers, groups }
     }
 
     /// Joins a group, or creates it, on every server that answers. The others follow when they do.
@@ -71,7 +73,7 @@ impl Parcels {
     /// # Errors
     ///
     /// The pages are then on their way back to the ring. If a server fell silent, a lease was lost
-    /// or the deadline passed, some may stay with the group, and the whole parcel may exist after all.
+    /// or the deadline passed, they come back once their servers answer, unless the whole parcel exists after all.
     pub async fn seal(
         &self,
         member: &Member,
@@ -108,20 +110,23 @@ impl Parcels {
                     self.refiller.take_back(lease, &part.pages);
                     return Err(failure);
                 }
-                let outcome = self.seal_part(member, lease, part, until).await;
+                let outcome = self.seal_part(member, (lease, part), &sealed, until).await;
                 outcome.inspect_err(|&failure| failed.set(Some(failure)))
             });
             let outcomes: Vec<_> = seals.buffered(WINDOW).collect().await;
             sealed.extend(outcomes.iter().flatten());
             let links: Vec<Link> = match outcomes.into_iter().collect::<Result<Vec<_>, _>>() {
                 Ok(parts) => parts.into_iter().map(|(_, link)| link).collect(),
-                // A root whose commit is in doubt must not turn up without its parts.
+                // A root whose commit is in doubt must not turn up without its parts. They are
+                // in the care of the background now.
                 Err(failure) if leases.len() == 1 && !matches!(failure, Failure::Parcel(_)) => {
                     return Err(failure);
                 }
                 Err(failure) => {
                     self.runtime.report(crate::Event::Took(Branch::SealRolledBack));
-                    _ = self.free_parts(sealed, until).await;
+                    if self.free_parts(sealed.clone(), until).await.is_err() {
+                        self.free_later(&sealed, (nonce, len));
+                    }
                     return Err(failure);
                 }
             };
@@ -247,21 +252,33 @@ impl Parcels {
         }
     }
 
-    /// Gives the part's format and link. Otherwise its pages are returned, or are in doubt.
+    /// Gives the part's format and link. Otherwise its pages are returned, or the background finds out
+    /// what has become of them. If the part is a root, that also decides about the parts `below`.
     async fn seal_part(
         &self,
         member: &Member,
-        lease: LeaseId,
-        part: Part,
+        (lease, part): (LeaseId, Part),
+        below: &[Placed],
         until: Instant,
     ) -> Result<Placed, Failure> {
-        let server = lease.server();
+        let (server, parcel) = (lease.server(), (part.nonce, part.len));
+        let below = part.key.is_some().then_some(below);
         let group = self.groups.entry(member, server, until - self.runtime.now()).await;
-        let group = group.inspect_err(|_| self.refiller.take_back(lease, &part.pages))?;
-        let work = (server, PartMove::Seal { lease, group, part });
-        self.queues[server].run(&self.sessions, work, until).await.map_err(|why| match why {
+        let group = group.inspect_err(|failure| {
+            self.refiller.take_back(lease, &part.pages);
+            if !matches!(failure, Failure::Parcel(_)) {
+                self.free_later(below.unwrap_or_default(), parcel);
+            }
+        })?;
+        let request = PartRequest::new(PartMove::Seal { lease, group, part });
+        let outcome = self.queues[server].run(&self.sessions, (server, &request), until).await;
+        outcome.map_err(|why| match why {
             Failure::Parcel(ParcelError::GroupEnded { .. }) => member.ended(server).into(),
-            other => other,
+            Failure::Parcel(_) => why,
+            _ => {
+                self.resolve_later(server, Doubt { request, parcel, below: below.map(Vec::from) });
+                why
+            }
         })
     }
 
@@ -288,13 +305,17 @@ impl Parcels {
         Ok(())
     }
 
-    async fn free_parts(&self, mut parts: Vec<Placed>, until: Instant) -> Result<(), Failure> {
+    pub(super) async fn free_parts(
+        &self,
+        mut parts: Vec<Placed>,
+        until: Instant,
+    ) -> Result<(), Failure> {
         // Each server has its own window, so a silent server keeps no other from freeing its parts.
         parts.sort_unstable_by_key(|(_, link)| *link);
         let free = async |&placed: &Placed| {
             let server = usize::from(placed.1.server);
             self.queues[server]
-                .run(&self.sessions, (server, PartMove::Free(placed)), until)
+                .run(&self.sessions, (server, &PartRequest::new(PartMove::Free(placed))), until)
                 .await
                 .map(drop)
         };

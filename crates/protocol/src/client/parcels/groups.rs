@@ -305,6 +305,11 @@ impl Groups {
                 None => full.push(conn.server),
             }
         }
+        // A group that was made after the survey may have been closed since, on another server. A mark
+        // on its remnant would bring that group back, so its entries need a survey of their own.
+        if new.iter().any(|at| !at.namesake.record.is_empty() && !survey.has_found(at)) {
+            return Ok(false);
+        }
         // Of two namesakes that contradict each other, we take the first.
         new.retain(|at| {
             let fits = !at.namesake.record.contradicts(&record);

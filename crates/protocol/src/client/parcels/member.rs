@@ -102,6 +102,9 @@ impl Member {
             }
             entry = read_each(conn, &[id]).await?[0];
         }
+        if place.is_linked && !entry.word.is(id, GroupState::Live) {
+            self.ended(conn.server);
+        }
         Ok(entry.word.is_ahead)
     }
 

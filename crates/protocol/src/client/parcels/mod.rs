@@ -18,6 +18,7 @@
 //! | `ending`    | giving back the pages of a group that has ended |
 //! | `watcher`   | finding the groups whose time is up |
 //! | `orphans`   | giving back the parts of seals that were cut off |
+//! | `rollback`  | freeing the parts that a running client's failed seals have left |
 //! | `moves`     | sealing parts, which is a give, and freeing them, which is a take |
 //! | `queue`     | the seals and frees that wait for a driver |
 //! | `sessions`  | the drivers' sessions, which the calls share |
@@ -37,6 +38,7 @@ mod orphans;
 mod queue;
 mod reference;
 mod removals;
+mod rollback;
 mod sessions;
 mod survey;
 mod watcher;

@@ -36,10 +36,10 @@ pub(super) enum PartMove {
     Free(Placed),
 }
 
-struct PartRequest {
+pub(super) struct PartRequest {
     work: PartMove,
     /// The slot that a seal has claimed, and the number of the commit that would fill that slot.
-    claim: Cell<Option<(SlotRef, u64)>>,
+    claim: Cell<Option<(Placed, u64)>>,
     /// If an attempt ends without an outcome, nothing has changed, and the work may succeed later.
     outcome: Cell<Option<Result<Placed, Failure>>>,
     /// Wakes the caller.
@@ -49,6 +49,16 @@ struct PartRequest {
 }
 
 impl PartRequest {
+    pub fn new(work: PartMove) -> Rc<PartRequest> {
+        let (claim, outcome, done, is_abandoned) = Default::default();
+        Rc::new(PartRequest { work, claim, outcome, done, is_abandoned })
+    }
+
+    /// Where the part of a seal that the driver has ended may be. Without a place, no commit has won.
+    pub fn place(&self) -> Option<Placed> {
+        self.outcome.get().and_then(Result::ok).or(self.claim.get().map(|(placed, _)| placed))
+    }
+
     /// Returns the pages of a seal that will never be committed.
     fn return_pages(&self, refiller: &Refiller) {
         if let PartMove::Seal { lease, part, .. } = &self.work {
@@ -91,11 +101,9 @@ impl PartQueue {
     pub(super) async fn run(
         &self,
         Sessions { refiller, runtime, .. }: &Sessions,
-        (server, work): (usize, PartMove),
+        (server, request): (usize, &Rc<PartRequest>),
         until: Instant,
     ) -> Result<Placed, Failure> {
-        let (claim, outcome, done, is_abandoned) = Default::default();
-        let request = Rc::new(PartRequest { work, claim, outcome, done, is_abandoned });
         let push = || {
             self.waiting.borrow_mut().push(request.clone());
             self.work.notify();
@@ -125,9 +133,14 @@ impl PartQueue {
         request.is_abandoned.set(true);
         let mut waiting = self.waiting.borrow_mut();
         waiting
-            .extract_if(.., |at| Rc::ptr_eq(at, &request))
+            .extract_if(.., |at| Rc::ptr_eq(at, request))
             .for_each(|at| at.return_pages(refiller));
         Err(failure)
+    }
+
+    /// Whether the driver has begun a request, and has yet to end it.
+    pub(super) fn has_begun(&self, request: &Rc<PartRequest>) -> bool {
+        self.begun.borrow().iter().any(|at| Rc::ptr_eq(at, request))
     }
 
     /// Keeps the driver in its seat on a draining server for as long as the result exists.
@@ -216,10 +229,9 @@ impl PartQueue {
         for request in self.begun.take() {
             let filled = request.claim.take().filter(|(_, commit)| *commit == seat.commits());
             match (&request.work, filled, request.outcome.get()) {
-                (PartMove::Seal { part, .. }, Some((SlotRef { slot, word }, _)), _) => {
+                (PartMove::Seal { part, .. }, Some((placed, _)), _) => {
                     refiller.sealed(ServerId::new(conn.server), part.pages.len());
-                    let link = Link { server: conn.server as u8, slot, stamp: word.stamp.0 };
-                    request.outcome.set(Some(Ok((conn.layout.format_id, link))));
+                    request.outcome.set(Some(Ok(placed)));
                 }
                 (_, _, None) if !request.is_abandoned.get() => {}
                 _ => request.return_pages(refiller),
@@ -241,7 +253,9 @@ async fn seal(
         Ok(claims) => {
             for (request, claim) in begun.iter().zip(claims) {
                 let PartMove::Seal { part, .. } = &request.work else { continue };
-                request.claim.set(Some((claim, seat.commits() + 1)));
+                let link =
+                    Link { server: conn.server as u8, slot: claim.slot, stamp: claim.word.stamp.0 };
+                request.claim.set(Some(((conn.layout.format_id, link), seat.commits() + 1)));
                 parts.push((claim, part));
             }
         }

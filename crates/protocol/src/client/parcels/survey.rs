@@ -82,6 +82,12 @@ impl Survey {
         }
     }
 
+    /// Whether the lookups met this entry.
+    pub fn has_found(&self, entry: &Found) -> bool {
+        let place = |at: &Found| (at.conn.server, at.token());
+        self.found.iter().any(|at| place(at) == place(entry))
+    }
+
     /// Whether this entry's group has an entry that is ahead.
     pub fn is_behind(&self, (server, token): (usize, Token)) -> bool {
         let mut ahead = self.found.iter().filter(|at| at.namesake.entry.word.is_ahead);

@@ -109,8 +109,10 @@ impl GroupWatcher {
                 jobs.push(Box::pin(give_back(conn, ended)));
             }
             let ahead = self.observations.iter().filter(|(_, (word, _))| word.is_ahead);
-            let ahead =
-                Vec::from_iter(ahead.map(|(&number, &(word, _))| Entry { number, word, count: 0 }));
+            let ahead = Vec::from_iter(ahead.map(|(&number, &(word, silence))| {
+                let left = word.time_left().saturating_sub(silence / 101 * 100);
+                (Entry { number, word, count: 0 }, conn.now() + left)
+            }));
             if !ahead.is_empty() && !is_passing.replace(true) {
                 jobs.push(Box::pin(
                     pass_time_on(conn, role, ahead).inspect(|_| is_passing.set(false)),
