@@ -216,6 +216,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 247 | [The outsider must not wait for a core](247-the-outsider-must-not-wait-for-a-core.md) | stands |
 | 252 | [Fault runs with few excuses](252-runs-with-few-excuses.md) | stands |
 | 253 | [A campaign of seeds, and one script for the release](253-a-campaign-of-seeds-and-one-release-script.md) | stands |
+| 254 | [What two million seeds found in returns, lossy links and crowds](254-what-two-million-seeds-found.md) | stands |
 
 ## Run logs
 

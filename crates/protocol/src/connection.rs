@@ -1,16 +1,18 @@
 //! One session with a formatted server.
 
 use std::cell::{Cell, Ref, RefCell};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::select;
 use keelring_verbs::{
     Bytes, Fabric, Replies, Session, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList,
 };
 
 use crate::base::notify::Notify;
 use crate::base::round_trips::RoundTrips;
-use crate::base::timing::{RENEWAL, TICK};
+use crate::base::timing::{PROBE_PERIOD, RENEWAL, TICK};
 use crate::layout::{
     ClientInfo, FORMAT_WORD, FormatWord, HEADER_LEN, Header, HolderWord, Layout, LeaseWord,
     SettingsWord,
@@ -36,10 +38,11 @@ impl Server {
     /// Opens a session, if the server is formatted as this member of this pool.
     pub async fn open(&self) -> Result<Connection, Fault> {
         let session = self.fabric.connect().await?;
-        let (header, format_word) = read_header(&*session).await?;
+        let (header, format_word) =
+            with_probes(&*session, &*self.runtime, read_header(&*session)).await?;
         self.recognise(&header, format_word)?;
         let conn = Connection::new(session, self.runtime.clone(), &header)?;
-        conn.read_counters().await?;
+        conn.with_probes(conn.read_counters()).await?;
         Ok(conn)
     }
 
@@ -54,6 +57,29 @@ impl Server {
         }
         format_word.admits(header.format_id)
     }
+}
+
+/// A work list that only asks for a reply.
+pub(crate) fn probe() -> WorkList {
+    let mut work = WorkList::labelled("probe");
+    work.read_word(FORMAT_WORD);
+    work
+}
+
+/// Posts probes for as long as `call` waits. A packet that arrives behind a lost packet has that
+/// repeated at once. A new session has no other traffic, and may end before a timer repeats anything.
+async fn with_probes<T>(
+    session: &dyn Session,
+    runtime: &dyn Runtime,
+    call: impl Future<Output = T>,
+) -> T {
+    let probing = async {
+        loop {
+            runtime.sleep_until(runtime.now() + PROBE_PERIOD).await;
+            drop(session.post(probe()));
+        }
+    };
+    select(pin!(call), pin!(probing)).await.factor_first().0
 }
 
 /// Reads a region's header and format word.
@@ -181,6 +207,11 @@ impl Connection {
         let replies = self.post(work).await?;
         self.see(&replies, read)?;
         Ok(replies)
+    }
+
+    /// Runs a step on the way back to a seat, during which the lease runs out. See [`with_probes`].
+    pub(crate) async fn with_probes<T>(&self, call: impl Future<Output = T>) -> T {
+        with_probes(&*self.session, &*self.runtime, call).await
     }
 
     /// Refreshes the lanes' counters.

@@ -105,7 +105,8 @@ impl Sweeper {
         let starts = (0..)
             .zip(shared)
             .map(|(lane, start)| start.advance(&conn.layout, self.settled_below(lane)));
-        conn.cas_all(&starts.flatten().collect::<Vec<_>>()).await?;
+        let heads = (0..conn.layout.geometry.lanes).map(|lane| self.pass_settled(conn, lane));
+        conn.cas_all(&starts.chain(heads).flatten().collect::<Vec<_>>()).await?;
         self.conclude(conn, lanes, notes).await
     }
 
@@ -129,6 +130,17 @@ impl Sweeper {
     fn settled_below(&self, lane: u32) -> u64 {
         let unsettled = self.unsettled_slots.iter().filter(|(at, _)| *at == lane);
         unsettled.map(|&(_, ticket)| ticket).fold(self.scan_from[lane as usize], u64::min)
+    }
+
+    /// The CAS that moves a head past the settled slots ahead of it. Takers would spend a round trip
+    /// on each, and no pool is called empty before then. If the CAS loses, a taker has moved the head.
+    fn pass_settled(&self, conn: &Connection, lane: u32) -> Option<CasOp> {
+        let seen = conn.lanes()[lane as usize];
+        let is_ahead = |&&(at, ticket): &&(u32, u64)| at == lane && ticket >= seen.head;
+        let unsettled = self.unsettled_slots.iter().filter(is_ahead).map(|&(_, ticket)| ticket);
+        let to = unsettled.fold(self.scan_from[lane as usize].min(seen.tail), u64::min);
+        let (address, from) = (conn.layout.head(lane), seen.head);
+        (to > from).then_some(CasOp { step: "sweep", address, from, to })
     }
 
     /// The tickets to inspect, cut so that one READ fetches each stretch.

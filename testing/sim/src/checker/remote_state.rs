@@ -68,6 +68,8 @@ impl Checker {
         self.pages.resize_with(env.scenario.geometry.pages as usize, Page::default);
         for page in &mut self.pages {
             (page.holder, page.ownership, page.since) = (None, Ownership::Orphaned, env.now());
+            // Where the new memory has the page says nothing about a claim in the old memory.
+            page.untimely_claim = None;
         }
     }
 

@@ -53,6 +53,8 @@ pub(super) struct Pipeline {
     outstanding: RefCell<VecDeque<Rc<Posted>>>,
     pub held_until: Cell<Time>,
     last_arrival: Cell<Time>,
+    /// How many work lists have been sent.
+    lists: Cell<u64>,
     last_answer: Cell<Time>,
     heard_at: Cell<Time>,
     stirred: Signal,
@@ -134,7 +136,10 @@ impl Pipeline {
             leaves_at = leaves_at.max(process.env.network.transmit(process.env.now(), 0));
         }
         extend(&self.last_arrival, leaves_at + flight + process.delay_at(leaves_at) / 2);
-        if is_on_session && process.env.network.loss.get() > 0 {
+        let (network, number) = (&process.env.network, self.lists.replace(self.lists.get() + 1));
+        if is_on_session && network.lost_list.get() == Some(number) {
+            posted.lost_until.set(self.last_arrival.get() + ms(10_000));
+        } else if is_on_session && (network.loss.get() > 0 || network.lost_list.get().is_some()) {
             self.risk_loss(ends, posted);
         }
         let arrives_at = self.last_arrival.get();

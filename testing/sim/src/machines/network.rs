@@ -15,6 +15,8 @@ pub(crate) struct Network {
     pub bytes_per_s: Cell<Option<u64>>,
     /// The percentage of packets that are lost, each way.
     pub loss: Cell<u64>,
+    /// Each session loses its list with this number, and every repeat that only a timer sends.
+    pub lost_list: Cell<Option<u64>>,
     /// The node's time for one channel's handshake, which it spends even if the client has left.
     pub handshake: Cell<Duration>,
     link_free_at: Cell<Time>,

@@ -26,6 +26,9 @@ use crate::world::injection::{Injection, Kind};
 /// The seeds after which the scripts repeat, with other details.
 pub(super) const COUNT: u64 = 12;
 
+/// The seeds after 32 rounds of those scripts. They run further scripts.
+pub(super) const FURTHER: std::ops::Range<u64> = 32 * COUNT..32 * COUNT + 16;
+
 /// A failpoint that only waits for its step.
 const NOTHING: Injection = Injection { kind: Kind::Pause, span: ms(0) };
 
@@ -40,6 +43,17 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let unguarded = |scenario| Scenario { keep_alive: false, ..scenario };
     let distant = Scenario { latency: ms(10), jitter: ms(0), ..pool(0, 4) };
     let two = vec![Scenario { checked: false, ..pool(0, 4) }; 2];
+    if FURTHER.contains(&seed) {
+        return match seed % 4 {
+            0 => ordeal(pool(0, 4), traced, rollback_during_a_merge),
+            1 => ordeal(pool(0, 64), traced, finder_behind_dead_waiters),
+            2 => ordeal(pool(0, 4), traced, stale_tickets),
+            _ => {
+                let script = async move |world: &_| lost_list(world, seed / 4 % 4).await;
+                ordeal(Scenario { rdma: true, ..pool(1, 4) }, traced, script)
+            }
+        };
+    }
     match seed % COUNT {
         0 => ordeal(Scenario { rdma: round % 2 == 1, ..pool(1, 4) }, traced, kept_out),
         1 => ordeal(pool(1, 4), traced, lone_warden_in_a_crash_loop),
@@ -129,6 +143,37 @@ async fn merge(world: &Rc<World>, place: usize) {
     world.failpoints.arm(Failpoint::at_step("give.draw", place % 32, crash));
     client.give_back_anywhere(&pages[..1]);
     world.sleep(ms(12_000)).await;
+}
+
+/// A merge after a confirmed return has claimed a batch, when the node goes back to a copy in which the
+/// client held that batch's pages. The client has taken nothing, and the checker must not say otherwise.
+async fn rollback_during_a_merge(world: &Rc<World>) {
+    let client = Client::start(world, Policy::PLAIN);
+    let (pages, copy) = (grab_all(&client).await, world.node.memory.borrow().clone());
+    client.give_back(&pages[8..]);
+    world.sleep(ms(2_000)).await;
+    let roll_back = async {
+        world.failpoints.spring(Failpoint::at_step("give.commit", 0, NOTHING)).await;
+        assert_eq!(times_taken(world, Branch::Merged), 1, "the return is a merge");
+        world.node.restart(world.now(), ms(10));
+        faults::restore(world, copy);
+    };
+    client.give_back(&pages[..1]);
+    join(roll_back, client.flush()).await;
+}
+
+/// A client's session breaks, and each new session loses one of its first lists. The lease must last.
+async fn lost_list(world: &Rc<World>, number: u64) {
+    let holder = start_holder(world).await;
+    world.sleep(ms(2_000)).await;
+    world.network.lost_list.set(Some(number));
+    inject(world, Kind::Reset, 0, &holder.process);
+    world.sleep(ms(8_000)).await;
+    world.network.lost_list.set(None);
+    world.sleep(ms(2_000)).await;
+    if holder.cache.counters().leases_lost.get() > 0 {
+        world.fail("evicted", format!("the loss of list {number} has cost a lease"));
+    }
 }
 
 /// A take's first ticket names an empty slot. A confirmed return has begun by then, so the take must end.
@@ -234,6 +279,31 @@ async fn finder_behind_a_waiter(world: &Rc<World>) {
         }
     };
     join(join(ask(&client, ms(1_000)), watch), move_list_on(world, || {})).await;
+}
+
+/// A giver has left a stale ticket, so each sweep finds one batch. More waiters have died than there are
+/// batches. They may delay a finder once, and not once for each batch.
+async fn finder_behind_dead_waiters(world: &Rc<World>) {
+    let tail = world.node.layout.tail(0);
+    world.node.set_word(tail, world.node.word(tail) + 1);
+    world.node.set_word(world.node.layout.wait_list(), 50);
+    let (client, pages) = (start_idler(world).await, world.scenario.geometry.pages as usize);
+    if let Err(refusal) = client.grab_anywhere(pages..=pages, ms(1_000)).await {
+        world.fail("late_return", format!("{refusal:?}, although every page is in the ring"));
+    }
+}
+
+/// A client has every page, but the counters show a whole lap of batches. It must soon be told the truth.
+async fn stale_tickets(world: &Rc<World>) {
+    let (client, node) = (Client::start(world, Policy::PLAIN), &world.node);
+    grab_all(&client).await;
+    world.sleep(ms(1_000)).await;
+    node.set_word(node.layout.head(0), 0);
+    world.sleep(ms(1_000)).await;
+    let answer = client.grab(1, ms(100)).await;
+    if answer != Err(Refusal::Empty) {
+        world.fail("stuck", format!("a client that has every page is told {answer:?}"));
+    }
 }
 
 fn slots(world: &World) -> Vec<u64> {

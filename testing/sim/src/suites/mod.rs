@@ -126,7 +126,7 @@ impl Suite {
             Suite::Storms => 4_000,
             Suite::CrashPoints => crash_points::OF_PAGES.count(),
             Suite::Coincidences => 4 * coincidences::COUNT,
-            Suite::Corners => 32 * corners::COUNT,
+            Suite::Corners => corners::FURTHER.end,
             Suite::Preemptions => 1_000,
             Suite::Ordeals => ordeals::COUNT,
             Suite::Crowds => 12,

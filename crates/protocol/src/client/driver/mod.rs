@@ -128,7 +128,7 @@ impl Driver {
         if seat.as_ref().is_some_and(|seat| seat.format_id() != conn.layout.format_id) {
             self.lose(seat);
         }
-        watch.groups.begin(conn, &self.membership.pool).await?;
+        conn.with_probes(watch.groups.begin(conn, &self.membership.pool)).await?;
         // A failure detector without a seat reads every lease word, so we try to join first.
         let resumes = seat.is_some();
         let (mut copy_read, catch_up) = (None, CatchUp::new(conn));
@@ -216,7 +216,7 @@ impl Driver {
         let Some(seat) = kept else { return Ok(()) };
         if resumes {
             let may_have_left = seat.may_have_left();
-            match seat.resume(conn).await {
+            match conn.with_probes(seat.resume(conn)).await {
                 // Our own CAS has ended the lease, or else the seat was reclaimed with nothing in it.
                 Err(Fault::Fenced) if may_have_left => return Ok(()),
                 outcome => outcome?,

@@ -11,13 +11,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use futures_util::future::select;
-use keelring_verbs::{KeepAliveToken, Silence, WorkList};
+use keelring_verbs::{KeepAliveToken, Silence};
 
 use crate::base::notify::Notify;
 use crate::base::timing::{PROBE_AFTER, PROBE_PERIOD, SILENT_AFTER};
 use crate::client::cache::Refiller;
 use crate::client::transfer::{DataPath, Liveness};
-use crate::layout::FORMAT_WORD;
+use crate::connection::probe;
 use crate::{Connection, Fault, Runtime, ServerId};
 
 #[derive(Default)]
@@ -136,10 +136,4 @@ impl Drop for Prober {
     fn drop(&mut self) {
         self.give_up();
     }
-}
-
-fn probe() -> WorkList {
-    let mut work = WorkList::labelled("probe");
-    work.read_word(FORMAT_WORD);
-    work
 }

@@ -33,6 +33,8 @@ pub(super) struct Search {
     is_untried_stale: bool,
     /// When the sweep found those batches.
     found_at: Instant,
+    /// The wait list's [`departures`](Waiting::departures) at that time.
+    departures: u64,
 }
 
 impl Search {
@@ -65,6 +67,7 @@ impl Search {
                 Finding::SkippedBatches(skipped) => {
                     self.is_untried_stale = false;
                     (self.untried, self.found_at) = (skipped, conn.now());
+                    self.departures = seat.wait_list.view(conn).departures;
                 }
                 Finding::Unsure => {}
                 Finding::Empty => availability = Availability::Empty(began),
@@ -95,6 +98,13 @@ impl Search {
     pub fn has_found_unclaimed(&self, now: Instant, waiting: Waiting) -> bool {
         let is_old = now >= waiting.turn_ends_at(self.found_at);
         is_old && !self.untried.is_empty() && !self.has_expired(now, waiting)
+    }
+
+    /// Whether the waiters ahead of us have let that turn pass, and so must have stopped. A finder that
+    /// only took its batch would go to the back of the list, and wait a turn for each further batch.
+    pub fn has_outwaited(&self, now: Instant, waiting: Waiting) -> bool {
+        let has_stood_still = waiting.ahead > Some(0) && waiting.departures == self.departures;
+        has_stood_still && self.has_found_unclaimed(now, waiting)
     }
 
     /// Hears that a transaction got none of the batches that it tried for.

@@ -183,8 +183,9 @@ impl<'a> Service<'a> {
 
     /// Finds the batches of a plan, and tells the workers if there are none.
     async fn find(&mut self, plan: &Plan) -> Result<Takes, Fault> {
-        if plan.polls {
-            self.seat.wait_list.poll(self.conn, plan.skips_ahead).await?;
+        let skips = self.search.has_outwaited(self.conn.now(), self.seat.wait_list.view(self.conn));
+        if plan.polls || skips {
+            self.seat.wait_list.poll(self.conn, plan.skips_ahead || skips).await?;
         }
         let (takes, mut availability) = self.search.find(self.conn, self.seat, plan).await?;
         // The sweep leaves our own seat out, so our own returns must not be on their way.
