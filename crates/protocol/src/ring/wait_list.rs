@@ -121,7 +121,8 @@ impl WaitList {
         if let Some((before, seen_at)) = self.trips.replace((trips, conn.now()))
             && trips != before
         {
-            let trip = Duration::from_millis(trips.wrapping_sub(before)).min(RENEWAL);
+            // A waiter that has stopped must lose its turn within the second of promise 4.
+            let trip = Duration::from_millis(trips.wrapping_sub(before)).min(RENEWAL / 2);
             let next_poll = seen_at + 2 * BACKOFF_MAX + trip * TRANSACTION_TRIPS;
             self.distant_until = self.distant_until.max(next_poll);
         }
