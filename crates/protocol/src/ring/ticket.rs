@@ -139,8 +139,8 @@ impl TicketRequest {
             return None;
         }
         work.label("take.draw");
-        if ours.is_some() {
-            announce_distance(conn, work);
+        if waiting.ahead.is_some() {
+            announce_distance(conn, work, true);
         }
         let address = conn.layout.head(lane as u32);
         // Givers that find no room can run the tail many laps ahead. The last lap before the tail

@@ -6,7 +6,8 @@
 //! every client ahead of the skipper, so those that are still running take their places again.
 //!
 //! A distant waiter adds its round trip to a third word at each step. Near clients could
-//! otherwise not tell that waiter from one that has stopped.
+//! otherwise not tell that waiter from one that has stopped. When it draws a ticket, it adds the same
+//! to that word's upper half, so that sweeps leave the ticket's batch alone for a round trip.
 
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ pub struct Waiting {
     pub departures: u64,
     /// Until when a distant waiter must be taken to be running.
     pub distant_until: Instant,
+    /// When a distant waiter will have claimed the batch whose ticket it has drawn.
+    pub claimed_by: Instant,
 }
 
 impl Waiting {
@@ -59,6 +62,7 @@ pub(crate) struct WaitList {
     /// The sum of the distant waiters' round trips in milliseconds, and when we saw that sum.
     trips: Option<(u64, Instant)>,
     distant_until: Instant,
+    claimed_by: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -100,10 +104,12 @@ pub(super) fn distance(conn: &Connection) -> Option<Duration> {
 }
 
 /// Tells the other clients that a distant waiter is running. Gives what it adds to the third word.
-pub(super) fn announce_distance(conn: &Connection, work: &mut WorkList) -> u64 {
+pub(super) fn announce_distance(conn: &Connection, work: &mut WorkList, draws: bool) -> u64 {
     let Some(trip) = distance(conn) else { return 0 };
-    work.faa(conn.layout.wait_list() + 16, trip.as_millis() as u64);
-    trip.as_millis() as u64
+    let millis = trip.as_millis() as u64;
+    let sum = millis + if draws { millis << 32 } else { 0 };
+    work.faa(conn.layout.wait_list() + 16, sum);
+    sum
 }
 
 impl WaitList {
@@ -122,11 +128,17 @@ impl WaitList {
             && trips != before
         {
             // A waiter that has stopped must lose its turn within the second of promise 4.
-            let trip = Duration::from_millis(trips.wrapping_sub(before)).min(RENEWAL / 2);
-            let next_poll = seen_at + 2 * BACKOFF_MAX + trip * TRANSACTION_TRIPS;
+            let span = |millis: u32| Duration::from_millis(millis.into()).min(RENEWAL / 2);
+            let added = trips.wrapping_sub(before);
+            let next_poll = seen_at + 2 * BACKOFF_MAX + span(added as u32) * TRANSACTION_TRIPS;
             self.distant_until = self.distant_until.max(next_poll);
+            if let drawn @ 1.. = (added >> 32) as u32 {
+                let drawn_by = conn.now().min(seen_at + 2 * BACKOFF_MAX);
+                self.claimed_by = self.claimed_by.max(drawn_by + span(drawn) + BACKOFF_MAX / 4);
+            }
         }
-        Waiting { others, ahead, departures, distant_until: self.distant_until }
+        let (distant_until, claimed_by) = (self.distant_until, self.claimed_by);
+        Waiting { others, ahead, departures, distant_until, claimed_by }
     }
 
     /// Joins the list, or takes our place again if we were skipped, or else drops the clients ahead
@@ -138,7 +150,7 @@ impl WaitList {
         // A client may leave before it has seen that it was skipped, which puts `left` too far.
         let behind = beyond(list.left, list.joined);
         let draw = self.place.is_none().then(|| work.faa(address, u64::from(behind) + 1));
-        let own = announce_distance(conn, &mut work);
+        let own = announce_distance(conn, &mut work, false);
         match &mut self.place {
             Some(place) if list.has_skipped(*place) => {
                 place.skipper = list.skipper;

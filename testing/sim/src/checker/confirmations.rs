@@ -29,8 +29,9 @@ impl Checker {
     pub fn confirms(&mut self, client: &Rc<ClientView>, pages: &[usize]) -> Verdict {
         let (by, began) = (client.process.clone(), client.env().now());
         self.confirmations.retain(|it| began < it.began + ABSTENTION);
-        let (since, until) = client.abstention.get();
-        client.abstention.set((if began < until { since } else { began }, began + ABSTENTION_MAX));
+        let mut abstentions = client.abstentions.borrow_mut();
+        let since = abstentions.pop_if(|last| began < last.1).map_or(began, |last| last.0);
+        abstentions.push((since, began + ABSTENTION_MAX));
         self.confirmations.push(Confirmation { by, began, pages: pages.to_vec() });
         Ok(())
     }
@@ -38,7 +39,9 @@ impl Checker {
     /// Hears that a worker starts a grab.
     pub fn starts_grab(&mut self, client: &Rc<ClientView>) -> Verdict {
         self.confirmations.retain(|it| !Rc::ptr_eq(&it.by, &client.process));
-        client.abstention.update(|(since, until)| (since, until.min(client.env().now())));
+        if let Some((_, until)) = client.abstentions.borrow_mut().last_mut() {
+            *until = client.env().now().min(*until);
+        }
         Ok(())
     }
 

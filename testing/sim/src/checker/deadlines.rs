@@ -123,9 +123,9 @@ impl Checker {
     pub fn refused(&mut self, client: &ClientView, refusal: Refusal, began: Time) -> Verdict {
         let (who, env) = (&client.process, client.env());
         // A grab cannot be served while its own client may take nothing from the ring.
-        let (abstained_since, abstained_until) = client.abstention.get();
-        let is_cut_short = abstained_since < began + REFUSAL_LIMIT;
-        let began = if is_cut_short { began.max(abstained_until) } else { began };
+        let abstentions = client.abstentions.borrow();
+        let cut_short = abstentions.iter().rfind(|&&(since, _)| since < began + REFUSAL_LIMIT);
+        let began = cut_short.map_or(began, |&(_, until)| began.max(until));
         match refusal {
             _ if may_think_it_withdrawn(client) => Ok(()),
             Refusal::Busy if who.is_evicted() => Ok(()),

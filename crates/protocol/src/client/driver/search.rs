@@ -1,6 +1,7 @@
 //! Finding batches to take: by ticket while the counters show any, and otherwise by a sweep.
 
-use crate::base::tuning::TICKET_KEPT_FOR;
+use crate::base::timing::RENEWAL;
+use crate::base::tuning::{BACKOFF_MAX, TICKET_KEPT_FOR};
 use crate::client::cache::{Availability, Plan};
 use crate::lease::Seat;
 use crate::ring::{Finding, SlotRef, Sweeper, Waiting};
@@ -47,7 +48,7 @@ impl Search {
         plan: &Plan,
     ) -> Result<(Takes, Availability), Fault> {
         let (began, waiting) = (conn.now(), seat.wait_list.view(conn));
-        if self.has_expired(began, waiting) {
+        if self.has_expired(began) {
             self.untried.clear();
         }
         let distrusts_counters = std::mem::take(&mut self.were_tickets_stale);
@@ -76,28 +77,27 @@ impl Search {
         } else if seat.batches_in_sight(conn) == 0 {
             conn.took(Branch::SweepSkipped);
         }
-        let count = plan.takes.min(self.found(conn.now(), waiting));
+        let count = plan.takes.min(self.found(conn.now(), seat.wait_list.view(conn)));
         let by_ticket = if count == 0 && seat.batches_in_sight(conn) > 0 { plan.takes } else { 0 };
         Ok((Takes { by_ticket, skipped: self.untried.drain(..count).collect() }, availability))
     }
 
     /// Whether the last sweep's batches are no longer in sight. An idle client would otherwise take
     /// a dry ring for stocked, and keep its reserve for ever.
-    fn has_expired(&self, now: Instant, waiting: Waiting) -> bool {
-        now >= waiting.turn_ends_at(self.found_at) + TICKET_KEPT_FOR
+    fn has_expired(&self, now: Instant) -> bool {
+        now >= self.found_at + TICKET_KEPT_FOR
     }
 
     /// How many batches of the last sweep are worth a try. A batch behind a head may belong to a
     /// distant waiter that has drawn its ticket and is about to claim it.
     pub fn found(&self, now: Instant, waiting: Waiting) -> usize {
-        let are_free = !waiting.has_distant(now) || self.has_found_unclaimed(now, waiting);
-        if are_free && !self.has_expired(now, waiting) { self.untried.len() } else { 0 }
+        let are_free = now >= waiting.claimed_by.min(self.found_at + RENEWAL / 2);
+        if are_free && !self.has_expired(now) { self.untried.len() } else { 0 }
     }
 
-    /// Whether some of those batches have lain there for as long as a waiter's turn lasts.
+    /// Whether some of those batches have lain there for as long as a near waiter's turn lasts.
     pub fn has_found_unclaimed(&self, now: Instant, waiting: Waiting) -> bool {
-        let is_old = now >= waiting.turn_ends_at(self.found_at);
-        is_old && !self.untried.is_empty() && !self.has_expired(now, waiting)
+        now >= self.found_at + 2 * BACKOFF_MAX && self.found(now, waiting) > 0
     }
 
     /// Whether the waiters ahead of us have let that turn pass, and so must have stopped. A finder that

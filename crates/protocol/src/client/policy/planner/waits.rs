@@ -70,7 +70,8 @@ impl Source {
         if has_moved && ring.waiting.ahead.is_some() {
             self.backoff.reset();
         }
-        let is_blocked = ring.waiting.ahead.is_some() && ring.depth > 0 && !ring.is_our_turn();
+        // A client that is not hungry yet keeps the time too, or its first grab would wait it out.
+        let is_blocked = ring.depth > 0 && !ring.is_our_turn();
         // A client that leaves without a batch may have been behind us, so it shows nothing of those
         // ahead. A few such clients would otherwise put off a skip for as long as they keep coming.
         let was_skipped = ring.waiting.skipper() != self.ring.waiting.skipper();

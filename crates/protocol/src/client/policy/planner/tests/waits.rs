@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::base::tuning::BACKOFF_MAX;
+use crate::base::tuning::VISIT_GAP;
 
 /// A hungry client that is on the first ring's list, while the other rings are empty.
 fn listed(depth: usize, others: usize, ahead: usize) -> Client {
@@ -160,7 +161,7 @@ fn waiters_that_let_their_turn_pass_are_skipped_by_the_next_in_line_first() {
     assert_eq!(skips_at(listed(0, 700, 1)), Instant::NEVER, "nobody's turn has come");
     assert_eq!(skips_at(listed(2, 700, 1)), Instant::NEVER, "our turn has come");
     client.see_list(0, 1, 700, None);
-    assert_eq!(skips_at(client), Instant::NEVER, "we are not on the list");
+    assert_eq!(skips_at(client), at + ms(10) - VISIT_GAP, "the time runs before we join");
 
     let mut client = listed(1, 700, 639);
     client.planner.polled(0, now + ms(230));
