@@ -120,14 +120,14 @@ impl TicketRequest {
         waiting: Waiting,
     ) -> Option<TicketRequest> {
         let lanes = conn.lanes();
-        let yields = waiting.before_us() > 0 && waiting.has_distant(conn.now());
+        let is_distant_front = waiting.ahead == Some(0) && distance(conn).is_some();
+        let yields = !is_distant_front && waiting.must_yield(conn.now());
         let first = lanes.iter().position(|lane| lane.depth() > 0);
         let depth = |&lane: &usize| {
             let own = own.filter(|own| own.lane as usize == lane).map_or(u64::MAX, |at| at.number);
             let kept = u64::from(first == Some(lane) && yields);
             (lanes[lane].depth() - kept).min(own.saturating_sub(lanes[lane].head))
         };
-        let is_distant_front = waiting.ahead == Some(0) && distance(conn).is_some();
         let ours = first.filter(|lane| is_distant_front && (1..DEEP_LANE).contains(&depth(lane)));
         let count = if ours.is_some() { count.min(1) } else { count };
         let pair = [conn.pick(lanes.len()), conn.pick(lanes.len())];

@@ -33,9 +33,10 @@ pub struct Waiting {
 }
 
 impl Waiting {
-    /// Whether one of the other waiters is distant, and is running.
-    pub(crate) fn has_distant(&self, now: Instant) -> bool {
-        self.others > 0 && now < self.distant_until
+    /// Whether a distant waiter is running, and may come before this client. The list counts
+    /// departures from any place, so a waiter that is drawing may be first although we seem to be.
+    pub(crate) fn must_yield(&self, now: Instant) -> bool {
+        self.before_us() > 0 && now < self.distant_until || self.others > 0 && now < self.claimed_by
     }
 
     /// A number that changes whenever a client skips those ahead of it.

@@ -1,6 +1,5 @@
 //! Finding batches to take: by ticket while the counters show any, and otherwise by a sweep.
 
-use crate::base::timing::RENEWAL;
 use crate::base::tuning::{BACKOFF_MAX, TICKET_KEPT_FOR};
 use crate::client::cache::{Availability, Plan};
 use crate::lease::Seat;
@@ -91,7 +90,7 @@ impl Search {
     /// How many batches of the last sweep are worth a try. A batch behind a head may belong to a
     /// distant waiter that has drawn its ticket and is about to claim it.
     pub fn found(&self, now: Instant, waiting: Waiting) -> usize {
-        let are_free = now >= waiting.claimed_by.min(self.found_at + RENEWAL / 2);
+        let are_free = now >= waiting.claimed_by;
         if are_free && !self.has_expired(now) { self.untried.len() } else { 0 }
     }
 
