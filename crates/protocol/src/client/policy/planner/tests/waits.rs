@@ -161,7 +161,7 @@ fn waiters_that_let_their_turn_pass_are_skipped_by_the_next_in_line_first() {
     assert_eq!(skips_at(listed(0, 700, 1)), Instant::NEVER, "nobody's turn has come");
     assert_eq!(skips_at(listed(2, 700, 1)), Instant::NEVER, "our turn has come");
     client.see_list(0, 1, 700, None);
-    assert_eq!(skips_at(client) + VISIT_GAP, at + ms(10), "the time runs before we join");
+    assert_eq!(skips_at(client) + VISIT_GAP, at + ms(20), "the time runs before we join");
 
     let mut client = listed(1, 700, 639);
     client.planner.polled(0, now + ms(230));
