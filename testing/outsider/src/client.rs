@@ -167,9 +167,9 @@ impl<'a> Worker<'a> {
         self.held.spare_capacity_mut()[..count].fill_with(MaybeUninit::zeroed);
         let mut usage = self.meter.read();
         let (before, began) = (self.held.len(), now());
-        let mut answered = began;
+        let (mut answered, mut resumed) = (began, began);
         while let wanted @ 1.. = before + count - self.held.len() {
-            let asked = answered;
+            let asked = answered.max(resumed);
             self.post.asked.store(asked, Relaxed);
             let answer = match style {
                 0 => client.grab_up_to(wanted, DEADLINE, &mut self.held).map(drop),
@@ -182,7 +182,7 @@ impl<'a> Worker<'a> {
                 self.note_slow(asked, answered, usage, style, answer.is_ok());
                 // Writing that down is no part of the next grab.
                 usage = self.meter.read();
-                answered = now();
+                resumed = now();
             }
             let kind = match answer {
                 Ok(()) => continue,

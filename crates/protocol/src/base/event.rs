@@ -96,6 +96,8 @@ branches! {
     ClaimUndone,
     /// A sweep proved that no page is free.
     ProvedEmpty,
+    /// A short batch cannot be given by itself, so a merge begins. One of the next two follows.
+    Merging,
     /// A short batch was merged with one from the ring.
     Merged,
     /// A merge got no batch from the ring, or no room for one.

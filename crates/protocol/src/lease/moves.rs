@@ -90,9 +90,11 @@ impl Seat {
     async fn merge(&mut self, conn: &Connection) -> Result<bool, Fault> {
         let request =
             |takes| WantedSlots { takes, gives: 1, short: true, ..WantedSlots::default() };
+        conn.took(Branch::Merging);
         self.claim_by_ticket(conn, request(1)).await?;
         let claims = &self.transaction.claims;
         if claims.filling.is_empty() {
+            conn.took(Branch::NothingToMerge);
             self.withdraw(conn, None);
             return Ok(false);
         }

@@ -24,6 +24,13 @@ pub(super) struct Confirmation {
     pages: Vec<usize>,
 }
 
+/// The merges that a process has under way, and how many more pages they may claim.
+#[derive(Default)]
+pub(super) struct Merges {
+    count: u32,
+    pages: u32,
+}
+
 impl Checker {
     /// Hears that a confirmed return begins, which covers these pages of this server.
     pub fn confirms(&mut self, client: &Rc<ClientView>, pages: &[usize]) -> Verdict {
@@ -45,6 +52,17 @@ impl Checker {
         Ok(())
     }
 
+    /// Hears that a process begins or ends a merge, which may claim one batch.
+    pub fn merges(&mut self, who: &Process, begins: bool) -> Verdict {
+        let batch = who.env.scenario.geometry.batch;
+        let Merges { count, pages } = self.merges.entry(who.id()).or_default();
+        (*count, *pages) = match begins {
+            true => (*count + 1, *pages + batch),
+            false => (*count - 1, (*pages).min((*count - 1) * batch)),
+        };
+        Ok(())
+    }
+
     /// Hears that a CAS which was posted at this time has claimed a batch. An audit follows at once.
     pub fn claim_won(&mut self, posted_at: Time) -> Verdict {
         self.claim_posted_at = Some(posted_at);
@@ -53,7 +71,8 @@ impl Checker {
 
     /// Hears that a process has claimed a page from the ring. A claim that was posted before the call
     /// began cannot be recalled, but it must get none of the pages that the call confirms.
-    pub(super) fn claimed(&mut self, who: &Rc<Process>, page: usize, posted_at: Time) {
+    /// Any other claim is a violation at once, unless it is a merge's: its client could die next.
+    pub(super) fn claimed(&mut self, who: &Rc<Process>, page: usize, posted_at: Time) -> Verdict {
         let (now, is_bound) = (who.env.now(), self.is_timely());
         let is_broken = |it: &&Confirmation| {
             Rc::ptr_eq(&it.by, who)
@@ -61,14 +80,20 @@ impl Checker {
                 && (posted_at > it.began || it.pages.contains(&page))
         };
         let broken = self.confirmations.iter().find(is_broken).filter(|_| is_bound);
-        self.pages[page].untimely_claim = broken.map(|it| {
+        let what = broken.map(|it| {
             let whose = if it.pages.contains(&page) { "its confirmed page" } else { "page" };
             let after = format!("{:.3?} after it began a confirmed return", now - it.began);
             format!("{who} took {whose} {page} from the ring, {after}")
         });
+        if let Some(what) = &what {
+            let left = &mut self.merges.entry(who.id()).or_default().pages;
+            *left = left.checked_sub(1).ok_or_else(|| ("late_return", what.clone()))?;
+        }
+        self.pages[page].untimely_claim = what;
+        Ok(())
     }
 
-    /// Hears where a page is now. A claim was a take unless its page goes straight back to the ring.
+    /// Hears where a page is now. A merge was a take unless its page goes straight back to the ring.
     pub(super) fn judge_claim(&mut self, page: usize, holder: Option<Holder>) -> Verdict {
         match self.pages[page].untimely_claim.take_if(|_| holder != Some(Holder::Moving)) {
             Some(what) if matches!(holder, Some(Holder::Seat(_))) => Err(("late_return", what)),

@@ -96,7 +96,7 @@ struct Page {
     hands: Vec<Hand>,
     /// Where the last audit found it.
     holder: Option<Holder>,
-    /// Who has claimed it in spite of a confirmed return, and when. It must not reach a ledger.
+    /// Whose merge has claimed it in spite of a confirmed return, and when. It must not reach a ledger.
     untimely_claim: Option<String>,
     /// Whether it has come out of a part, and has not been in the ring since.
     is_freed: bool,
@@ -131,6 +131,8 @@ pub(crate) struct Checker {
     choked_at: Time,
     /// The confirmed returns that may still keep their clients from the ring.
     confirmations: Vec<confirmations::Confirmation>,
+    /// Each process's merges. A process has a merge for each seat that it is reclaiming.
+    merges: BTreeMap<ClientId, confirmations::Merges>,
     /// When the last claim that has won since the last audit was posted.
     claim_posted_at: Option<Time>,
     /// When faults struck reclaimers at work.

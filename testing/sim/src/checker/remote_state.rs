@@ -50,7 +50,7 @@ impl Checker {
             let is_claim =
                 self.pages[id].holder == Some(Holder::Ring) && holder != Some(Holder::Ring);
             if let Some(mover) = mover.filter(|_| is_claim) {
-                self.claimed(mover, id, posted_at);
+                self.claimed(mover, id, posted_at)?;
             }
             self.judge_claim(id, holder)?;
             self.pages[id].moved(env, holder, mover);

@@ -95,6 +95,9 @@ impl Host for CheckedServer {
     fn reported(&self, process: &Process, event: &Event) {
         match event {
             Event::Took(Branch::Poisoned) => self.checker(|checker| checker.poisoning(process)),
+            Event::Took(branch @ (Branch::Merging | Branch::Merged | Branch::NothingToMerge)) => {
+                self.checker(|checker| checker.merges(process, *branch == Branch::Merging));
+            }
             Event::CorruptBatch { .. } | Event::CorruptLedger { .. } => {
                 self.checker(|checker| checker.reported(process, event));
             }

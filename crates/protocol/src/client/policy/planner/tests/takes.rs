@@ -16,10 +16,12 @@ fn a_window_is_filled_at_the_tick_or_when_it_runs_low() {
     client.reserve(size - BATCH / 4);
     client.after(RENEWAL).review_afresh();
     assert_eq!(client.takes(), 0, "the tick rounds to the nearest batch");
-    client.reserve(low - 1);
-    for _ in 0..2 {
+    for (level, takes) in [(low, 1), (wake_below, 2)] {
+        client.reserve(level - 1);
+        client.review_afresh();
+        assert_eq!(client.takes(), takes);
         client.review();
-        assert_eq!(client.takes(), 1, "batches that are on their way count");
+        assert_eq!(client.takes(), takes, "batches that are on their way count");
     }
 }
 
