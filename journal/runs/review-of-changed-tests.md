@@ -204,3 +204,55 @@ and that a flush follows each refusal of a larger grab which does not wait. Then
 The refusals are explicit, and promise 4 concerns a single page. This case was found by reading, and was not reproduced. The new unit test does not cover it.
 
 Up to dc5e9a5, 2b1c366 is the only change to code after 47bbfea. A later change to a fault test or a checker has not been reviewed.
+
+## The changes after f122ccd, read by a fifth reviewer
+
+This reviewer wrote none of the changes, and read the whole difference of the tests, checkers, workloads and planted bugs. A verdict rests on reading, unless it names a run.
+
+### Looser than necessary, and now tighter
+
+The reviewer wrote these three repairs (9961945), and nobody else has read them. Each only adds a demand, or restores one.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| The simulator judged a claim after a confirmed return only when its page reached a ledger. | In part. The old rule let a merge keep the batch that it had claimed. | **Too loose.** Any number of ordinary claims passed if they were undone, or if their client died first. That death is the very harm that the pause prevents. Both rules now apply: a claim fails at once unless it is a merge's one batch, and a merge's batch must not reach a ledger. The planted bug `called-off-take-claims-first` is caught, and **survived** when the immediate rule was disarmed. Every suite passed at its usual seeds, and so did 34,000 fresh seeds of four suites. |
+| After a slow grab, the outsider restarts its clock once it has written the grab down. | Yes. That writing was charged to the next grab. | The new time was also recorded as the slow grab's own end, which shortened the holds that it began. The two times are now separate. `scripts/outsider --acts brief --plant` passed, and found every forgery. |
+| The policy's test of a low window expects one batch in place of two. | No, but its level `low` has a new meaning. | The old level, now `wake_below`, was no longer tried. The test now tries both. |
+
+### A change that excuses a defect
+
+**The checker of parcels does not time a group while one of its marked entries is unwatched** (db827aa). The old test was **not** wrong. Its two seeds showed pages that came back later than promise 6 allowed, on a server that was watched throughout.
+[Decision 226](../226-late-marks.md#open) gives a good reason to keep those parcels, but the checker and the limits were then changed to fit. This is an open finding, and not a corrected test.
+
+The rule is also wider than that finding. It postpones every server's deadline for as long as the mark is unwatched, although the delay arises only once a watcher passes the time on.
+The rule postponed nothing in the usual 2,000 seeds of `parcels`, so the reviewer had no run with which to test a narrower rule. The script `leave_a_mark_unwatched` covers part of the gap.
+
+### Looser, for a reason
+
+| Change | Was the old test wrong? | What passes now |
+|---|---|---|
+| A claim is judged by when it was posted, in place of an allowance of 20 ms. | Yes, both ways. The allowance hid a real defect, and a posted verb cannot be recalled. | A claim that was posted before the call may land at any time, but must get no confirmed page. A claim that is posted at the call's own instant counts as earlier, as it did before. |
+| A claim is forgotten when the server's memory is replaced. | Yes. A restored copy says nothing about that claim. | After the repair above, this concerns only merges. |
+| The simulator remembers every pause after a confirmed return, and not only the last. | Yes. A later flush erased the pause that had covered a grab. | Only refusals that the old rule excused without that later flush. |
+| An outage stops a group's keep time, and no longer restarts it. | Yes. A member cannot renew during an outage. | In the usual seeds of `parcels`, live parcels are now judged for **66.3%** of their time, and were for 68.4%. Both rules pass those seeds. A renewal that wins within a second of a server's fault restarts nothing; watching the group's word would be exact. |
+| `PartlyLost` may name a server on which a marked group has lapsed or is being closed. | Yes. The promise lets those parcels go, and forbids a list that hides the loss. | Any mark in the job's past will do, on any server. The rule is stricter about lost memory, which must now be the named server's. |
+| The outsider's proxies and script run in real time, and its nodes start at nice -20. | Yes. A starved proxy was a cut that the judge did not know of. | No limit or excuse grew, and the threads that detect stalls kept their ordinary priority. But this check no longer shows that a node raises its own priority, or that a node starts on full cores. Its runs are not comparable with earlier runs. |
+| A simulated node that admits nobody says so on RDMA too, and ends its sessions after 10 s. | The real node changed in the same way, and has tests of its own. | An excuse is gone. The model never admits only some clients. `warden-waits-for-itself` moved to a script in `corners`, which catches it. |
+| The Dask check kills a job's process group when the job ends. | No, but a wait had no bound. | A worker that outlived its job can no longer hold pages when they are counted. The same timer kills a healthy pool after 600 s, which can fail a long run but cannot pass one. |
+
+### As strict as before, or stricter
+
+| Change | Verdict |
+|---|---|
+| The outsider's `hung` subtracts only the waits for a core in the grab's own run. | Stricter. The waits of earlier grabs in that run still count as an excuse. |
+| The outsider stops every thread for a pause, waits for a killed node, and spends an id on a failed farewell. | Sound. The record has the true times of the faults. |
+| The outsider judges `starved`, and can run on several machines. | Both are new. A client that asks less often than every 0.5 s is never judged for `starved`. Between machines, the error of the clocks is printed and not allowed for. |
+| `move_list_on` makes skips in place of bare departures, and two tests of the wait list expect other times. | Sound. The old helper relied on the defect. Limits and seeds are the same, and a new script has the bare departures. |
+| The tests of the rotation lose the case of a suspect server. | Sound. A client no longer rotates beside such a server, and a test and a rule say so. |
+| The final drain waits until no worker is a member. | Sound. It demands more within the same limit. |
+| `no-pause-after-confirming` has a second edit, and `draining-shuts-readers-out` is another bug. | Each old bug now meets a second guard. Both new bugs are caught, and `scripts/rules.toml` still removes the planner's guard alone. The old form of the second is tried nowhere. |
+| Other planted bugs and rules were ported, and none of the planted bugs was removed. | The ports keep their effects. `old-findings-count`, `take-is-not-called-off`, `merge-in-two-commits` and `drawn-ticket-outlives-confirming` were run, and are caught. The first and the last depend on a seed of a random suite. |
+| The loom model of a handle's word tries `try_vacate` before `claim`. | Sound. The old path remains reachable, when the writer lets go between the two calls. |
+| `groups`, `reboots`, `turns` and `corners` have more seeds. | The usual seeds keep their scripts. In `turns`, a new draw changes every fresh seed, so an old failing seed needs its old commit. |
+| Spark's check, the trials of reuse, the release script, the figure of excused time, the simulator's guard against spinning, and the time limit of `scripts/mutants`. | They only add demands. Spark's removed setting equals the new default. A planted bug that hangs fails the script. |
+| Moved files and typed ids. | Mechanical. No existing workload changed. |
