@@ -256,3 +256,15 @@ The rule postponed nothing in the usual 2,000 seeds of `parcels`, so the reviewe
 | `groups`, `reboots`, `turns` and `corners` have more seeds. | The usual seeds keep their scripts. In `turns`, a new draw changes every fresh seed, so an old failing seed needs its old commit. |
 | Spark's check, the trials of reuse, the release script, the figure of excused time, the simulator's guard against spinning, and the time limit of `scripts/mutants`. | They only add demands. Spark's removed setting equals the new default. A planted bug that hangs fails the script. |
 | Moved files and typed ids. | Mechanical. No existing workload changed. |
+
+### The last changes, read as drafts
+
+These were read before they were merged, and were not run. No later change has been reviewed.
+
+| Change | Verdict |
+|---|---|
+| Two tests of a refill at the tick make their client ask first, and the test of a surplus reviews 1 ms earlier. | Sound. An idle client no longer takes at its tick, and pages now age by the clock. Every old assertion remains, and new tests cover both rules. |
+| The test of lots for a sweep no longer lets all of 600 waiters sweep. | Sound. That was the behaviour that changed. The old demand remains for a short list, and the range for a crowd is narrower. |
+| `waiters-out-of-turn` moves to `turns`, and `links`, `operators` and `turns` get new scripts. | The planted bug is the same, and the usual seeds keep their scripts. Not all of the new scripts were read. |
+
+With the tighter rule for confirmed returns, 52,500 more fresh seeds of six suites passed.
