@@ -155,13 +155,27 @@ pub(crate) struct Source {
     /// The values of `stock.pushed` at the last two agings. Pages before the older value have lain
     /// in the reserve for a whole period.
     pub(super) ages: [u64; 2],
+    /// Its value at the last review.
+    pub(super) pushed_at_review: u64,
 }
 
 impl Source {
     pub(super) fn new(ring: RingView) -> Source {
-        let (stock, work, is_prompt, backoff, stalled_since, own_takes, others, ages) =
+        let (stock, work, is_prompt, backoff, stalled_since, own_takes, others) =
             Default::default();
-        Source { ring, stock, work, is_prompt, backoff, stalled_since, own_takes, others, ages }
+        let (ages, pushed_at_review) = Default::default();
+        Source {
+            ring,
+            stock,
+            work,
+            is_prompt,
+            backoff,
+            stalled_since,
+            own_takes,
+            others,
+            ages,
+            pushed_at_review,
+        }
     }
 
     /// Whether the client can count on this server for pages, sooner or later.

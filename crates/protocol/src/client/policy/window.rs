@@ -30,6 +30,8 @@ pub(super) struct Load {
     pub largest: usize,
     /// How many more pages the client's limit lets workers have.
     pub allowance: usize,
+    /// Whether workers have asked for nothing for as long as a page may lie unused.
+    pub is_idle: bool,
 }
 
 /// Levels for the reserves of all prompt servers together, in pages.
@@ -83,7 +85,11 @@ impl Window {
             spare,
             clients,
         };
-        if policy.reserve.is_zero() {
+        // Pages come by the batch, so an idle client keeps none unless there is a batch for everybody.
+        // What it remembers of its demand is no reason, since a whole fleet may remember the same.
+        // The last batches would then pass from one idle reserve to the next, and reach no worker.
+        let has_batch_for_all = spare >= clients * batch;
+        if policy.reserve.is_zero() || load.is_idle && !has_batch_for_all {
             return window;
         }
         let budget = |share: f64| (pool * share).min(spare as f64 * SHARE_OF_SPARE);
@@ -96,8 +102,7 @@ impl Window {
         // The rings do not show what a fleet reuses, so a share by demand would then be too large.
         let horizon = if is_outpaced { policy.reserve.min(OVERDUE_AFTER) } else { policy.reserve };
         let busy = pages_in(horizon.as_secs_f64().min(busy_budget / fleet_per_s.max(1.0)));
-        // Pages come by the batch, so an idle client keeps none unless there is a batch for everybody.
-        let equal = if spare >= clients * batch { equal_budget as usize / clients } else { 0 };
+        let equal = if has_batch_for_all { equal_budget as usize / clients } else { 0 };
         let equal = equal.min(EQUAL_BATCHES_MAX * batch * servers);
         // Large grabs come at random, so several can fall within the time of one refill.
         let large = (LARGE_GRABS_AT_HAND * load.largest).min(equal_budget as usize);

@@ -18,7 +18,7 @@ use super::source::{RingView, Source};
 use super::window::{Load, Window};
 use crate::Instant;
 use crate::base::timing::RENEWAL;
-use crate::base::tuning::{LARGEST_MEMORY, OVERDUE_AFTER};
+use crate::base::tuning::{LARGEST_MEMORY, OVERDUE_AFTER, UNUSED_AGE};
 
 /// What the workers have asked for.
 #[derive(Clone, Copy, Debug, Default)]
@@ -100,6 +100,8 @@ pub(crate) struct Planner {
     /// The servers, by number.
     sources: Vec<Option<Source>>,
     demand: Rate,
+    /// The pages that workers had ever asked for when a review last found them asking, and that time.
+    asked: (u64, Instant),
     /// The largest recent grab.
     largest: Remembered,
     refused: Retry,
@@ -110,6 +112,7 @@ pub(crate) struct Planner {
     rotates: bool,
     /// When the reserved pages are next aged.
     age_at: Instant,
+    reviewed_at: Instant,
     /// Since when the reserves have had too few pages for any waiting grab while other clients
     /// waited, and the count of popped pages at which half of those pages are gone.
     hoarding: Option<(Instant, u64)>,
@@ -127,12 +130,14 @@ impl Planner {
             random: fastrand::Rng::with_seed(seed),
             sources: Vec::new(),
             demand: Rate::default(),
+            asked: Default::default(),
             largest: Remembered::default(),
             refused: Retry::default(),
             tick_at: Instant::default(),
             keeps: usize::MAX,
             rotates: false,
             age_at: Instant::default(),
+            reviewed_at: Instant::default(),
             hoarding: None,
             hoarded_for: 0,
             deferral: Deferral::default(),
@@ -179,9 +184,10 @@ impl Planner {
             self.largest = Remembered { pages: demand.largest, until: now + LARGEST_MEMORY };
         }
         self.find_prompt_servers();
-        let (pages_per_s, largest) = (self.demand.per_second(), self.largest.pages);
-        let load = Load { pages_per_s, largest, allowance: demand.allowance };
-        let window = Window::new(&self.policy, load, self.sources());
+        if demand.asked != self.asked.0 || demand.waiting > 0 {
+            self.asked = (demand.asked, now);
+        }
+        let window = self.window(now, demand.allowance);
         let is_tick = now >= self.tick_at;
         self.rotates = self.should_rotate(&window);
         self.tick_at =
@@ -210,6 +216,12 @@ impl Planner {
         outlook.has_unmet_demand = demand.waiting > 0 || now < self.refused.until;
         outlook.deferral = self.deferral;
         outlook
+    }
+
+    fn window(&self, now: Instant, allowance: usize) -> Window {
+        let (pages_per_s, largest) = (self.demand.per_second(), self.largest.pages);
+        let is_idle = now >= self.asked.1 + UNUSED_AGE;
+        Window::new(&self.policy, Load { pages_per_s, largest, allowance, is_idle }, self.sources())
     }
 
     /// A server is prompt unless it is suspect, or its refills take much longer than another's.

@@ -9,9 +9,16 @@ impl Planner {
     pub(super) fn plan_trims(&mut self, review: &Review, outlook: &mut Outlook) {
         let Review { now, window, wanted, demand, .. } = *review;
         if now >= self.age_at {
-            // After a whole period without a review, all pages from before it are old.
             self.age_at = (now + UNUSED_AGE / 2).next_tick(UNUSED_AGE, self.phase);
             self.sources_mut().for_each(|at| at.ages = [at.ages[1], at.stock.pushed]);
+        }
+        // After a whole period without a review, all pages from before it are old.
+        let has_slept = now >= std::mem::replace(&mut self.reviewed_at, now) + UNUSED_AGE;
+        for source in self.sources_mut() {
+            let before = std::mem::replace(&mut source.pushed_at_review, source.stock.pushed);
+            if has_slept {
+                source.ages = source.ages.map(|age| age.max(before));
+            }
         }
         let reserved: usize = self.sources().map(|source| source.stock.reserved()).sum();
         // A refill rounds up to a batch, and the size of the window wavers with its estimates.

@@ -16,7 +16,7 @@ use std::time::Duration;
 use super::{Demand, Outlook, Planner};
 use crate::Instant;
 use crate::base::timing::RENEWAL;
-use crate::client::policy::window::{Load, Window};
+use crate::client::policy::window::Window;
 use crate::client::policy::{Policy, RingView, Source, Stock, Work};
 use crate::layout::Geometry;
 
@@ -149,10 +149,7 @@ impl Client {
     }
 
     fn window(&self) -> Window {
-        let Planner { policy, demand, largest, .. } = &self.planner;
-        let (pages_per_s, allowance) = (demand.per_second(), self.demand.allowance);
-        let load = Load { pages_per_s, largest: largest.pages, allowance };
-        Window::new(policy, load, self.planner.sources())
+        self.planner.window(self.now, self.demand.allowance)
     }
 
     /// One field of each server's work.

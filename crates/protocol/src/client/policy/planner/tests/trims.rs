@@ -15,7 +15,8 @@ fn a_surplus_goes_back_once_it_has_lain_unused() {
     let size = client.window().size;
     client.reserve(2 * size);
     assert_eq!(client.review().review_at, client.now + UNUSED_AGE);
-    client.after(UNUSED_AGE).review();
+    client.after(UNUSED_AGE - ms(1)).review();
+    assert_eq!(client.trims(), [0; 4]);
     client.after(ms(1)).review();
     assert_eq!(client.trims(), [0; 4]);
     client.after(UNUSED_AGE).review();
@@ -133,4 +134,16 @@ fn pages_do_not_age_twice_in_quick_succession() {
     client.after(2 * UNUSED_AGE - ms(1)).review();
     client.after(ms(1)).review();
     assert_eq!(client.trims(), [0; 4]);
+}
+
+#[test]
+fn pages_age_by_the_clock_while_the_client_sleeps() {
+    let mut client = Client::new(STOCKED);
+    client.reserve(400);
+    client.after(ms(1)).review();
+    client.after(RENEWAL - ms(1)).review();
+    assert_eq!(client.trims(), [0; 4]);
+    client.after(ms(1)).see(0, |ring| ring.depth = DRY);
+    client.review();
+    assert_eq!(client.trims(), [100, 0, 0, 0], "the tick that shows a dry ring gives them back");
 }

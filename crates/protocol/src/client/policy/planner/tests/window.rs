@@ -155,3 +155,34 @@ fn a_client_that_is_not_hungry_takes_no_more_than_its_window() {
     client.review();
     assert_eq!(client.takes(), client.window().size.div_ceil(BATCH));
 }
+
+/// A client that was busy with grabs of 64 pages until just now, at rings of so many batches.
+fn lately_busy(depth: usize) -> Client {
+    let mut client = Client::with(Policy::default(), depth, PEAK);
+    client.demand.largest = 64;
+    client.review_afresh();
+    client
+}
+
+#[test]
+fn a_client_that_has_gone_idle_leaves_the_last_batches_to_those_that_ask() {
+    // Each client of the fleet has returned one page, so the rings seem to have batches to spare.
+    let mut client = lately_busy(CLIENTS / 4);
+    assert!(client.takes() > 0);
+    for _ in 0..20 {
+        client.after(RENEWAL / 2).review_afresh();
+        assert_eq!((client.window().size, client.takes()), (0, 0));
+    }
+}
+
+#[test]
+fn a_window_for_recent_demand_stays_while_workers_ask_or_the_rings_have_a_batch_for_all() {
+    let changes: [fn(&mut Demand); 2] = [|demand| demand.asked += 1, |demand| demand.waiting = 1];
+    for change in changes {
+        let mut client = lately_busy(CLIENTS / 4);
+        change(&mut client.demand);
+        client.after(RENEWAL).review();
+        assert!(client.after(RENEWAL / 4).window().size >= 3 * 64);
+    }
+    assert!(lately_busy(SCARCE).after(RENEWAL).window().size >= 3 * 64);
+}
