@@ -38,6 +38,7 @@ We rejected two other remedies on paper. Counting a stalled proxy as a cut would
 ## What is open
 
 - **The check is not clean.** A first fix for idle clients, in 160b6cd, did not end `late_return`: all six full runs of that commit had it. Their reserves were not recorded, so the same cause is an inference.
+  [Decision 248](248-idle-clients-leave-the-last-batches.md) has the cause that a smaller run showed, and its remedy.
 - Two runs that were starved for 20 s and more had `untold`, each in one printed client. A worker that hears of a loss, and is killed before it gets a core to write that down, would look so.
   Five runs that tried to provoke it were clean, so that is a guess. The judge now prints when the client was told and when it was killed.
 - Full runs 1 and 8 had `not_serving` for the whole fleet, in an outage while all hoarded on full cores. Full run 4 aborted. Neither cause is shown.
