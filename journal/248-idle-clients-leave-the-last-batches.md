@@ -16,7 +16,7 @@ We had every planner of 65 clients log its state and its takes, and provoked the
    The rings count batches, so a fleet in which each client returns a single page seems to have many to spare.
 2. **It kept those pages for 0.45 to 0.9 s.** It saw the dry ring only at its next tick, and its pages aged by one step for each review, however long it had slept.
 3. **The next idle client then took them.** In the failing run, a batch of 244 pages went to an idle client 0.5 s after it had been returned. Another idle client took it
-   1.3 s later, 1.9 s after its own last grab. The asker got it 0.6 s after that.
+   1.3 s later, 1.9 s after its own last grab. The asker got it 0.5 s after that. We followed that batch by its size and server.
 
 Our first suspect was the retry that a client expects of a slow caller. In the logs of those idle spells no client expected one.
 
@@ -33,12 +33,12 @@ A shorter memory of large grabs would leave the decaying rate, which has the sam
 
 ## The runs
 
-All had the logging built in, and shared a busy machine. The new build also had five other changes to sweeps and the wait list.
+All had the logging built in, and shared a busy machine. The new build also had other changes to sweeps and the wait list.
 
 | Run of `tenth` | Before | After |
 |---|---|---|
 | `lull` on two cores: `late_return` | 0, **7**, **11**, **18**, 0 | 0, 0, 0 |
-| The same: clients with reserved pages, 0.5 to 0.75 s after the last hoarding, as a rule | 23 to 45 | 5 to 7 |
+| The same: clients with reserved pages, 0.5 to 0.75 s after the last hoarding | 23 to 45 | 5 to 7 |
 RUNS
 
 In two of the old runs the machine stalled for 10 s at once, and one of those had `evicted` 8 and `starved` 8. We did not examine that. An old run on one core did not end in 100 s.
