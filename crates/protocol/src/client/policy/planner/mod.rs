@@ -220,8 +220,12 @@ impl Planner {
 
     fn window(&self, now: Instant, allowance: usize) -> Window {
         let (pages_per_s, largest) = (self.demand.per_second(), self.largest.pages);
-        let is_idle = now >= self.asked.1 + UNUSED_AGE;
-        Window::new(&self.policy, Load { pages_per_s, largest, allowance, is_idle }, self.sources())
+        let load = Load { pages_per_s, largest, allowance, is_idle: self.is_idle(now) };
+        Window::new(&self.policy, load, self.sources())
+    }
+
+    fn is_idle(&self, now: Instant) -> bool {
+        now >= self.asked.1 + UNUSED_AGE
     }
 
     /// A server is prompt unless it is suspect, or its refills take much longer than another's.

@@ -104,14 +104,16 @@ impl Planner {
     }
 
     fn fill_window(&mut self, review: &Review) {
-        let Review { is_tick, window, wanted, .. } = *review;
+        let Review { now, is_tick, window, wanted, .. } = *review;
         let level = |planner: &Self, counts: fn(&Source) -> bool| -> usize {
             planner.sources().filter(|at| counts(at)).map(Source::level).sum()
         };
         let in_window = level(self, |source| source.is_prompt);
         let is_urgent = in_window < window.low.max(wanted);
         let is_giving = self.sources().any(|source| source.work.gives);
-        let is_visit = if self.rotates { is_giving } else { is_tick };
+        // At its tick, an idle client last read the counters a whole period ago. A take could get the
+        // last batch of a ring that has run dry since, and no worker here would use that batch.
+        let is_visit = if self.rotates { is_giving } else { is_tick && !self.is_idle(now) };
         if is_urgent || is_visit && !window.reuses_first {
             let goal = self.goal(review);
             let missing =

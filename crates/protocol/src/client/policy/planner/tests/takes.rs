@@ -11,11 +11,18 @@ fn a_window_is_filled_at_the_tick_or_when_it_runs_low() {
     client.reserve(low);
     assert_eq!(client.review().wake_below, wake_below);
     assert_eq!(client.takes(), 0);
+    client.reserve(low + 10);
+    client.demand.asked += 1;
+    client.after(ms(1)).review();
+    assert_eq!(client.takes(), 0);
+    client.demand.asked += 1;
     client.after(RENEWAL).review();
     assert_eq!(client.takes(), 1);
     client.reserve(size - BATCH / 4);
+    client.demand.asked += 1;
     client.after(RENEWAL).review_afresh();
     assert_eq!(client.takes(), 0, "the tick rounds to the nearest batch");
+    let Window { low, wake_below, .. } = client.window();
     for (level, takes) in [(low, 1), (wake_below, 2)] {
         client.reserve(level - 1);
         client.review_afresh();
@@ -28,7 +35,8 @@ fn a_window_is_filled_at_the_tick_or_when_it_runs_low() {
 #[test]
 fn a_client_that_prefers_its_own_returns_takes_nothing_at_the_tick() {
     let mut client = Client::with(Policy::default().with_reuse(true), STOCKED, 0);
-    client.reserve(client.window().low);
+    client.reserve(client.window().low + 10);
+    client.demand.asked += 1;
     client.after(RENEWAL).review();
     assert_eq!(client.takes(), 0);
 }
@@ -258,5 +266,16 @@ fn a_late_refill_is_hedged_once_at_the_fastest_other_server() {
     for _ in 0..2 {
         client.review();
         assert_eq!(client.quotas(), [asked, 0, 4, 0]);
+    }
+}
+
+#[test]
+fn an_idle_client_does_not_top_its_window_up_from_the_counters_of_the_last_tick() {
+    for (asks, takes) in [(0, 0), (1, 1)] {
+        let mut client = Client::new(STOCKED);
+        client.reserve(client.window().low + 10);
+        client.demand.asked += asks;
+        client.after(RENEWAL).review();
+        assert_eq!(client.takes(), takes);
     }
 }
