@@ -17,6 +17,8 @@ We had every planner of 65 clients log its state and its takes, and provoked the
 2. **It kept those pages for 0.45 to 0.9 s.** It saw the dry ring only at its next tick, and its pages aged by one step for each review, however long it had slept.
 3. **The next idle client then took them.** In the failing run, a batch of 244 pages went to an idle client 0.5 s after it had been returned. Another idle client took it
    1.3 s later, 1.9 s after its own last grab. The asker got it 0.5 s after that. We followed that batch by its size and server.
+4. **An idle client topped its window up from counters that were a tick old.** We found this when a run failed after the first two changes below.
+   A server had come back, and the asker had drained its ring. Two idle clients still saw 650 batches there, took one each, and kept them for 0.45 s.
 
 Our first suspect was the retry that a client expects of a slow caller. In the logs of those idle spells no client expected one.
 
@@ -24,22 +26,26 @@ Our first suspect was the retry that a client expects of a slow caller. In the l
 
 - A client whose workers have asked for nothing for 225 ms has no window, unless the rings have a spare batch for every client. The equal share already had that condition.
 - Pages that were in the reserve before a sleep of 225 ms count as unused at once. The tick that shows a dry ring now gives them back.
+- An idle client no longer tops its window up at its tick. It still refills a window that is low.
 
 The price is that a client which grabs less often than every 225 ms has cold grabs in the last quarter of a per cent of Tidewell's pool.
-Three tests of the planner guard the two rules, and `scripts/rules.toml` lists their parts. No script of the simulator shows the failure yet.
+Four tests of the planner guard these rules, and `scripts/rules.toml` lists their parts. No script of the simulator shows the failure yet.
 
 We rejected two other remedies on paper. Giving pages back without any aging makes a lone client take and give without a pause at the edge of a dry ring.
 A shorter memory of large grabs would leave the decaying rate, which has the same effect.
 
 ## The runs
 
-All had the logging built in, and shared a busy machine. The new build also had other changes to sweeps and the wait list.
+These shared a busy machine. The first two builds had the logging, and the last two also had other changes to sweeps and the wait list.
+Each entry is one run's count of `late_return`. The runs are few, so the logs are better evidence than these counts.
 
-| Run of `tenth` | Before | After |
-|---|---|---|
-| `lull` on two cores: `late_return` | 0, **7**, **11**, **18**, 0 | 0, 0, 0 |
-| The same: clients with reserved pages, 0.5 to 0.75 s after the last hoarding | 23 to 45 | 5 to 7 |
-RUNS
+| Run of `tenth` | Before | Two changes | All three |
+|---|---|---|---|
+| `lull`, on two cores | 0, **7**, **11**, **18**, 0 | 0, 0, 0 | 0 |
+| `famine`, on three cores before and on two after | 0 | **2**, and **`late_reclaim` 17** | 0 |
+| `scarcity,famine`, on three cores | 0 | 0 | 0 |
+
+In `lull`, half a second after the hoarding had ended, 23 to 45 clients still had reserved pages before, and 5 to 7 with two changes.
 
 In two of the old runs the machine stalled for 10 s at once, and one of those had `evicted` 8 and `starved` 8. We did not examine that. An old run on one core did not end in 100 s.
 
@@ -48,5 +54,7 @@ In two of the old runs the machine stalled for 10 s at once, and one of those ha
 - A client that does expect a slow caller's retry keeps that retry's pages for up to 2 s, although others wait. That is the price of serving such a caller.
 - Stopped waiters hold back a batch each until they are skipped. The asker's own takes restart that wait, and on full cores nearly every client announces itself as distant,
   which lengthens the wait from 0.11 to 0.56 s. In one old run five paused waiters held five batches back for 1.4 s.
-- An idle client plans its take from counters that are up to a tick old. Just after a flood of pages has been drained, it can still take one of the last batches, for about half a second.
+- One late page of the failed `famine` run is unexplained. It was returned 0.14 s after seven clients were paused, no running client had it in a reserve or an outbox,
+  and it came back among the reclaimed pages. That run's proxies stood still for 12.8 s in all.
+- While the rings have a batch for everybody, idle clients fill their windows. They give those pages back at the tick after the rings run dry, up to 0.45 s later.
 - The background threads' cost in a dry pool is unchanged.
