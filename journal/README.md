@@ -228,6 +228,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [changed-tests.md](runs/changed-tests.md) | Each fault test that was replaced, and its review by somebody else |
 | [flaky-tests.md](runs/flaky-tests.md) | Tests that failed now and then, their causes, and how often each check was repeated |
 | [footprint.md](runs/footprint.md) | A client's memory and idle cost, and a run of fifteen minutes |
+| [in-turn-with-a41b433.md](runs/in-turn-with-a41b433.md) | The peak, cold grabs, returns, transfers and a dry pool, beside a41b433 on a quiet machine |
 | [independent-check-at-full-shape.md](runs/independent-check-at-full-shape.md) | What judges each promise, and every run of the outsider at Tidewell's shape since it judges `starved` |
 | [independent-check-final.md](runs/independent-check-final.md) | The last independent check: every promise through the C library, and the full size |
 | [independent-check-of-the-client.md](runs/independent-check-of-the-client.md) | An independent check of parcels, transfers and an operator's changes |
