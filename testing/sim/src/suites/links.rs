@@ -6,11 +6,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all, select};
-use keelring_protocol::base::timing::LEASE;
+use keelring_protocol::base::timing::{LEASE, SILENT_AFTER, VALIDITY_WINDOW};
 use keelring_protocol::client::cache::Handle;
 use keelring_protocol::client::transfer::{Awaited, ChannelPool, JobError, Pipeline};
 use keelring_protocol::layout::PAGE_SIZE;
-use keelring_protocol::{Policy, ServerId};
+use keelring_protocol::{Policy, Runtime, ServerId};
 use keelring_verbs::channel::{Class, Direction};
 
 use crate::Outcome;
@@ -23,16 +23,21 @@ use crate::checker::REFUSAL_LIMIT;
 use crate::machines::link::Queue;
 use crate::run::{faults, lifecycle};
 use crate::world::World;
+use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
 
 /// The seeds after which the scripts repeat, with other details.
-pub(super) const COUNT: u64 = 10;
+const COUNT: u64 = 10;
+
+/// The seeds after eight rounds of those scripts. In each, a transfer waits for a late renewal.
+pub(super) const LATE_RENEWALS: std::ops::Range<u64> = 8 * COUNT..8 * COUNT + 8;
 
 /// The default deadline of a transfer.
 pub(super) const AMPLE: Duration = ms(30_000);
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
-    let (rng, script) = (Rng::new(seed), seed % COUNT);
+    let rng = Rng::new(seed);
+    let script = if LATE_RENEWALS.contains(&seed) { COUNT } else { seed % COUNT };
     let scenario = Scenario {
         drift: rng.percent(50),
         channels: if script == 6 { 1 } else { 4 },
@@ -54,7 +59,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             6 => patient_and_plain(world).await,
             7 => lossy_link(world, 1, Duration::ZERO).await,
             8 => lossy_link(world, 5, ms(100) + world.rng.up_to(ms(50))).await,
-            _ => stuck_channel(world).await,
+            9 => stuck_channel(world).await,
+            _ => late_renewal(world).await,
         }
     })
 }
@@ -192,10 +198,7 @@ async fn full_link(world: &Rc<World>) {
     let watch = async {
         while !is_done.get() {
             world.sleep(ms(20)).await;
-            let is_valid = |at: &Holder| {
-                at.0.cache
-                    .is_valid(ServerId::new(0), keelring_protocol::Runtime::now(&*at.0.process))
-            };
+            let is_valid = |at: &Holder| at.0.cache.is_valid(ServerId::new(0), at.0.process.now());
             // The first lists know nothing of the link yet.
             let holds = world.now() < began + ms(3_000) || fleet.iter().all(is_valid);
             require(world, holds, "a renewal is stuck behind page data".into());
@@ -252,6 +255,29 @@ async fn one_stalled_connection(world: &Rc<World>) {
             require(world, outcome.is_ok(), format!("{outcome:?} after one {kind:?}"));
         }
     }
+}
+
+/// The session is held up from one renewal until well after the validity window has closed, and every
+/// probe on it waits too. The server answers on channels, so a read must wait for the next renewal.
+async fn late_renewal(world: &Rc<World>) {
+    let holder = &Holder::fleet(world, 1).await[0];
+    let (process, cache) = (&holder.0.process, &holder.0.cache);
+    if world.rng.percent(50) {
+        holder.read(AMPLE).await.expect("the server is healthy");
+    }
+    world.sleep(ms(1_000)).await;
+    let nothing = Injection { kind: Kind::Pause, span: ms(0) };
+    world.failpoints.spring(Failpoint::at_step("renew", 0, nothing).only_for(process)).await;
+    let until = world.now() + VALIDITY_WINDOW + SILENT_AFTER + ms(100);
+    world.sleep(ms(10)).await;
+    let link = process.connections.borrow().last().and_then(|link| link.upgrade());
+    link.expect("it has a session").hold(Queue::Control, until);
+    while cache.is_valid(ServerId::new(0), process.now()) {
+        assert!(world.now() + SILENT_AFTER < until, "the window closes in time for a silence");
+        world.sleep(ms(1)).await;
+    }
+    let outcome = holder.read(AMPLE).await;
+    require(world, outcome.is_ok(), format!("{outcome:?} while only the session was late"));
 }
 
 /// A patient transfer outlasts an outage. A plain one that waits for its channel need not.

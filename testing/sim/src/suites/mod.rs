@@ -141,15 +141,15 @@ impl Suite {
             Suite::Groups => groups::FAILED_SEALS.end,
             Suite::Handovers => parcels::HANDOVERS.count(),
             Suite::Removals => 500,
-            Suite::Operators => operators::SCRIPTED.end,
+            Suite::Operators => operators::SECOND_ADDS.end,
             Suite::Reboots => reboots::HELD_UP.end,
             Suite::Stores => 50 * stores::COUNT,
             Suite::LastPages => 200,
             Suite::Transfers => 1_500,
-            Suite::Links => 8 * links::COUNT,
+            Suite::Links => links::LATE_RENEWALS.end,
             Suite::Hiccups => 16 * hiccups::COUNT,
             Suite::Grabs => 50 * grabs::COUNT,
-            Suite::Turns => turns::PASSERS_BY.end,
+            Suite::Turns => turns::LATECOMERS.end,
         }
     }
 

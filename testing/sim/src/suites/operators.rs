@@ -14,7 +14,7 @@ use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::fleet;
 use crate::actors::operator::{self, address, insist, persist, troubled};
-use crate::base::executor::{Time, ms, us};
+use crate::base::executor::{Signal, Time, ms, us};
 use crate::base::orders::NOTICE;
 use crate::base::rng::Rng;
 use crate::base::scenario::Scenario;
@@ -29,7 +29,10 @@ use crate::world::injection::{Injection, Kind};
 const PATIENCE: Duration = ms(20_000);
 
 /// The last seeds that the tests run. They follow a script, for what random faults seldom do.
-pub(super) const SCRIPTED: std::ops::Range<u64> = 1_500..1_540;
+const SCRIPTED: std::ops::Range<u64> = 1_500..SECOND_ADDS.end;
+
+/// Those among them in which one addition of a node overtakes another.
+pub(super) const SECOND_ADDS: std::ops::Range<u64> = 1_540..1_548;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
@@ -50,6 +53,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     };
     World::run_pool(vec![scenario; servers], traced, async move |pool| {
         match seed % 10 {
+            _ if SECOND_ADDS.contains(&seed) => add_a_server_that_has_become_a_member(pool).await,
             _ if (1_520..SCRIPTED.end).contains(&seed) => format_under_a_holder(pool).await,
             _ if SCRIPTED.contains(&seed) => add_a_server_that_misses_the_news(pool).await,
             0..4 => format_together(pool, false).await,
@@ -166,6 +170,42 @@ async fn add_a_server_that_misses_the_news(pool: &[Rc<World>]) {
     }
     world.lends_since.set(Some(world.now()));
     expect_seats(world, &[fleet::start_client(world)]).await;
+}
+
+/// A forced addition finds that a node is no member, and freezes as it dials that node. Meanwhile
+/// another operator adds the node, and a client begins to use it. That client's lease must last.
+async fn add_a_server_that_has_become_a_member(pool: &[Rc<World>]) {
+    let world = found_without_the_last(pool).await;
+    let (address, format) = (address(world), Format { force: true, ..lifecycle::shape(world) });
+    world.is_removed.set(false);
+    let dialled = Rc::<Signal>::default();
+    let (signal, node) = (dialled.clone(), address.clone());
+    let late = operator::start(pool, async move |it: &Operator| {
+        let dial = |server: usize, at: &str| {
+            if at == node {
+                signal.raise();
+            }
+            (it.dial)(server, at)
+        };
+        Operator { dial: &dial, ..*it }.add(&node, &format).await
+    });
+    dialled.wait().await;
+    let wakes_at = world.now() + ms(1_500);
+    world.inject(Injection { kind: Kind::Pause, span: ms(1_500) }, &late.facets[world.index]);
+
+    operator::until_done(pool, async move |it: &Operator| it.add(&address, &format).await).await;
+    world.lends_since.set(Some(world.now()));
+    let client = Client::start_on(pool, Policy::PLAIN).remove(world.index);
+    expect_seats(world, std::slice::from_ref(&client)).await;
+    assert!(world.now() < wakes_at && !late.has_ended(), "the late addition is still frozen");
+    let (lease, outcome) = (client.lease(), late.outcome().await);
+    world.sleep(NOTICE).await;
+    if client.lease() != lease {
+        world.fail("evicted", "a second addition has ended a lease".into());
+    }
+    if let Err(error) = outcome {
+        world.fail("stuck", format!("a second addition fails: {error:?}"));
+    }
 }
 
 /// Several operators add one server. Some clients' files list that server too early.

@@ -27,8 +27,11 @@ const FURTHER: std::ops::Range<u64> = 20 * COUNT..20 * COUNT + 12;
 /// The seeds after those. Each puts a waiter at some distance.
 const DISTANT: std::ops::Range<u64> = FURTHER.end..FURTHER.end + 24;
 
-/// The last of the usual seeds. In each, other clients come and go behind waiters that have stopped.
-pub(super) const PASSERS_BY: std::ops::Range<u64> = DISTANT.end..DISTANT.end + 4;
+/// The seeds after those. In each, other clients come and go behind waiters that have stopped.
+const PASSERS_BY: std::ops::Range<u64> = DISTANT.end..DISTANT.end + 4;
+
+/// The last of the usual seeds. In each, a client is behind more waiters than the ring has batches.
+pub(super) const LATECOMERS: std::ops::Range<u64> = PASSERS_BY.end..PASSERS_BY.end + 4;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
@@ -38,6 +41,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         ..Scenario::calm(seed, pages, batch, rng.pick(&[1, 2]), 16)
     };
     match seed % COUNT {
+        _ if LATECOMERS.contains(&seed) => ordeal(pool(64, 8), traced, behind_running_waiters),
         _ if PASSERS_BY.contains(&seed) => ordeal(pool(64, 8), traced, behind_stopped_waiters),
         _ if DISTANT.contains(&seed) || seed > DISTANT.end && rng.percent(10) => {
             let mut scenario = pool(16_384, 64);
@@ -198,6 +202,23 @@ pub(super) async fn move_list_on(world: &World, after_each: impl Fn()) {
         node.set_word(left, number << 32 | number);
         after_each();
     }
+}
+
+/// The ring has fewer batches than the list has waiters, and the list keeps moving. A newcomer must
+/// leave those batches alone. It must get a page once the waiters ahead of it have stopped.
+async fn behind_running_waiters(world: &Rc<World>) {
+    world.node.set_word(world.node.layout.wait_list(), 1_000);
+    let (client, until) = (Client::start(world, Policy::PLAIN), world.now() + ms(400));
+    let wait = async {
+        while world.now() < until {
+            if client.grab(1, ms(5)).await.is_ok() {
+                world.fail("starved", format!("{} went ahead of the waiters", client.process));
+            }
+            world.sleep(ms(5)).await;
+        }
+    };
+    select(pin!(wait), pin!(move_list_on(world, || {}))).await;
+    ask(&client, ms(1_000)).await;
 }
 
 /// A thousand waiters have stopped, and the ring has batches for a few of them. Other clients keep joining
