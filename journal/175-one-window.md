@@ -77,7 +77,7 @@ now asks the fastest other server too (95bf649).
 We kept it, because it won three of the four plain pairs. The evidence is thin. In the run with 7%, probes of two servers were late too, and we cannot rule out that the extra requests made that worse.
 
 **The last two rows are an open weakness.** A burst begins with the equal share of the window, which lasts about 50 ms at that rate, and the window does not grow with the time of a refill as TCP's does.
-The next thing to try is a low watermark of at least the rate times the refill time.
+The next thing to try is a low watermark of at least the rate times the refill time. [That lost](211-a-timer-starts-the-refill.md).
 
 ## What it costs
 

@@ -35,6 +35,8 @@ The simulator found each of these within 1,500 seeds.
 
 ## What is still open
 
+Both of these have since been fixed, in decisions [210](210-a-distant-waiter-gets-its-turn.md) and [211](211-a-timer-starts-the-refill.md).
+
 - **A client that is 40 ms or more away can starve beside near hungry clients.** [A reviewer](207-an-attack-on-the-refill-policy.md) reproduced that on real processes. Its ticket is a CAS on a head that has moved, while the batch that is left for it wanders between lanes.
 - Seed 2327 of `parcels` finds a late return at a30cf41. The prompt server is dry, and of two slow servers the client asks only the one with the deeper ring, whose refill takes 840 ms.
 
