@@ -55,11 +55,14 @@ impl Planner {
     }
 
     /// Whether this client sweeps a ring that shows no batch. The front of the list always does.
-    /// The others draw lots while many are taking, since they would all find the same batches.
+    /// The others draw lots while many are taking or waiting, since they would all find the same
+    /// batches. Fewer win while the counters show batches, because nobody needs proof of emptiness.
     pub fn may_sweep(&mut self, source: &Source) -> bool {
+        let RingView { waiting, clients, depth, .. } = source.ring;
         let takers = source.others.per_second() * (RENEWAL / 2).as_secs_f64();
-        let contenders = (takers as usize).min(source.ring.clients);
-        source.ring.waiting.ahead == Some(0) || self.random.usize(..=contenders) <= SWEEPERS
+        let contenders = (takers as usize).max(waiting.others).min(clients);
+        let winners = if depth > 0 { SWEEPERS / 4 } else { SWEEPERS };
+        waiting.ahead == Some(0) || self.random.usize(..=contenders) <= winners
     }
 }
 

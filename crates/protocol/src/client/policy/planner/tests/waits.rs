@@ -170,16 +170,17 @@ fn waiters_that_let_their_turn_pass_are_skipped_by_the_next_in_line_first() {
 
 #[test]
 fn a_crowd_draws_lots_for_a_sweep_but_the_front_of_the_list_need_not() {
-    let sweeps = |ahead: usize, taken: u64, clients: usize| {
-        let mut client = listed(0, 600, ahead);
+    let sweeps = |mut client: Client, taken: u64, clients: usize| {
         client.after(RENEWAL).see(0, |ring| (ring.taken, ring.clients) = (taken, clients));
         let source = *client.source(0);
         (0..CLIENTS).filter(|_| client.planner.may_sweep(&source)).count()
     };
-    assert!((10..100).contains(&sweeps(1, 1_000_000, CLIENTS)));
-    assert_eq!(sweeps(0, 1_000_000, CLIENTS), CLIENTS);
-    assert_eq!(sweeps(1, 0, CLIENTS), CLIENTS, "nobody is taking");
-    assert_eq!(sweeps(1, 1_000_000, 8), CLIENTS, "the fleet is small");
+    assert!((20..100).contains(&sweeps(listed(0, 2, 1), 1_000_000, CLIENTS)));
+    assert!((20..100).contains(&sweeps(listed(0, 600, 1), 0, CLIENTS)));
+    assert!((1..20).contains(&sweeps(listed(1, 600, 1), 0, CLIENTS)), "the ring is not empty");
+    assert_eq!(sweeps(listed(0, 600, 0), 1_000_000, CLIENTS), CLIENTS);
+    assert_eq!(sweeps(listed(0, 2, 1), 0, CLIENTS), CLIENTS, "few are taking or waiting");
+    assert_eq!(sweeps(listed(0, 600, 1), 1_000_000, 8), CLIENTS, "the fleet is small");
 }
 
 #[test]
