@@ -172,7 +172,10 @@ fn a_grab_for_one_server_is_served_from_there_although_the_window_is_full() {
     assert_eq!(awaiting(|client| client.see_list(1, 5, 4, None)).0, 1);
     assert_eq!(awaiting(|client| client.demand.allowance = 2 * BATCH).0, 2);
     assert_eq!(awaiting(|client| client.source(1).work.quota = 1).0, 1);
-    let (quota, next_review) = awaiting(|client| _ = client.fail(1));
+    let (quota, next_review) = awaiting(|client| {
+        client.fail(1);
+        client.drop_work();
+    });
     assert!(quota == 0 && next_review < ms(10));
 }
 
