@@ -164,7 +164,9 @@ impl WaitList {
             }
             _ => {}
         }
-        work.fence();
+        if !work.is_empty() {
+            work.fence();
+        }
         let replies = conn.post_and_read_counters(work).await?;
         if let Some((sum, _)) = &mut self.trips {
             *sum = sum.wrapping_add(own);
