@@ -16,6 +16,9 @@ use super::address::{Gid, LocalAddress};
 use super::error::{Error, destroyed, failed, object, status};
 use crate::RdmaDevice;
 
+/// The vendor id that Soft-RoCE reports.
+const SOFT_ROCE_VENDOR: u32 = 0xff_ffff;
+
 /// `IBV_LINK_LAYER_ETHERNET` and `IBV_QPF_GRH_REQUIRED`, which the binding lacks.
 const LINK_LAYER_ETHERNET: u8 = 2;
 const GRH_REQUIRED: u8 = 1;
@@ -36,6 +39,9 @@ pub struct Nic {
     pub(super) settings: RdmaDevice,
     /// How many READs and atomics one queue pair may have outstanding.
     pub(super) reads_max: u8,
+    /// Whether the device resends a fenced READ or atomic that was lost. Soft-RoCE does not: the
+    /// fence then waits for that very verb, until the retries run out.
+    pub(super) resends_fenced: bool,
     name: String,
     address: LocalAddress,
     port: Mutex<Option<(Instant, ActivePort)>>,
@@ -114,6 +120,7 @@ impl Nic {
             context,
             settings: settings.clone(),
             reads_max: u8::try_from(reads_max).unwrap_or(u8::MAX),
+            resends_fenced: limits.vendor_id != SOFT_ROCE_VENDOR,
             name,
             address,
             port: Mutex::default(),

@@ -31,7 +31,8 @@ impl Requester {
     /// Hands the device as many pieces as there are buffers for.
     pub fn post(&mut self) -> Result<(), Error> {
         let local_key = self.queue.buffer.region.local_key();
-        while let Some((piece, number)) = self.lists.next() {
+        let can_fence = self.queue.completions().channel.nic.resends_fenced;
+        while let Some((piece, number)) = self.lists.next(can_fence) {
             let buffer = self.buffer(number);
             // SAFETY: `lists` gives out a buffer only when its last piece has completed, and
             // leaves the buffer alone until this piece has.

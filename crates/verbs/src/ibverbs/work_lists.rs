@@ -87,8 +87,13 @@ impl WorkLists {
     }
 
     /// The next piece to post and the number of its buffer, if a buffer is free.
-    pub fn next(&mut self) -> Option<(Verb, usize)> {
-        let piece = *self.pieces.get(self.posted).filter(|_| self.posted < DEPTH)?;
+    ///
+    /// Unless the device `can_fence`, a fenced piece waits here until all earlier pieces are done.
+    pub fn next(&mut self, can_fence: bool) -> Option<(Verb, usize)> {
+        let mut piece = *self.pieces.get(self.posted).filter(|_| self.posted < DEPTH)?;
+        if !can_fence && std::mem::take(&mut piece.fenced) && self.posted > 0 {
+            return None;
+        }
         let buffer = (self.oldest + self.posted) % DEPTH;
         self.posted += 1;
         Some((piece, buffer))
@@ -169,9 +174,21 @@ mod tests {
         let (mut lists, mut work, mut buffer) = (WorkLists::default(), WorkList::new(), [7; 8]);
         work.cas(0, 1, 2);
         let mut replies = lists.push(&work);
-        let (piece, _) = lists.next().unwrap();
+        let (piece, _) = lists.next(true).unwrap();
         lists.fill(piece, &mut buffer);
         assert!(lists.complete(&buffer).is_err() && replies.try_recv().is_err());
+    }
+
+    #[test]
+    fn a_fence_is_kept_here_for_a_device_that_cannot_fence() {
+        let (mut lists, mut work) = (WorkLists::default(), WorkList::new());
+        work.faa(0, 1);
+        work.fence();
+        work.read(0, 8);
+        let _replies = lists.push(&work);
+        assert!(lists.next(false).is_some() && lists.next(false).is_none());
+        lists.complete(&[0; 8]).unwrap();
+        assert!(lists.next(false).is_some_and(|(piece, _)| !piece.fenced));
     }
 
     #[test]
@@ -180,9 +197,9 @@ mod tests {
         let mut work = WorkList::new();
         work.read(0, (DEPTH + 1) * PIECE_LEN_MAX);
         let _replies = lists.push(&work);
-        let buffers = std::iter::from_fn(|| lists.next()).map(|(_, buffer)| buffer);
+        let buffers = std::iter::from_fn(|| lists.next(true)).map(|(_, buffer)| buffer);
         assert!(buffers.eq(0..DEPTH));
         lists.complete(&[0; PIECE_LEN_MAX]).unwrap();
-        assert_eq!(lists.next().map(|(_, buffer)| buffer), Some(0));
+        assert_eq!(lists.next(true).map(|(_, buffer)| buffer), Some(0));
     }
 }
