@@ -20,7 +20,7 @@ Seeds shift with every change of timing, so the seeds 292 to 339 of `groups` now
 |---|---|---|
 | `PartlyLost` needs some server that has lost its memory. | No member reached one server for the keep time, and a join then renewed the others (226008232 at f122ccd). The promise lets those parcels go, and forbids a list that hides the loss. | The very server that the error names has lost its memory. Or the group has had a mark, and either its time on that server may have run out or a close has begun. |
 | A running member restarts the keep time even while the server is down. | A member was cut off for 4.5 s, waited out an outage, and died before it could renew (50108272). The group ended 14 s after its last renewal, with a keep time of 6 s. | An outage stops the count. It does not take back the time for which the members were cut off before. |
-| The keep time runs on each server that is watched. | See [Open](#open). | It does not run while a marked entry of that group is unwatched. |
+| The keep time runs on each server that is watched. | See [Open](#open). | At first it did not run while a marked entry was unwatched. That excused a real defect, so we took the change back. Only the script of that finding restarts the time, and fresh seeds can fail. |
 
 The eighth cause was in the run's end. The final drain began when one server had no group, although a worker was still in a seal, and extended its group to that server (225010737 at f122ccd).
 The drain now also waits until no worker is a member. No limit has changed.

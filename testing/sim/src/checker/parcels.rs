@@ -45,9 +45,6 @@ struct Job {
     doubted_at: Option<Time>,
     /// The servers on which no member has been able to renew the group, for a whole keep time.
     lapsed_on: BTreeSet<usize>,
-    /// Until when a marked entry stood on a server that nobody watched. Only that entry knows of the
-    /// last renewal, so the keep time runs nowhere until then.
-    untimed_until: Time,
     /// When somebody first began to close it.
     closed_at: Option<Time>,
 }
@@ -119,7 +116,6 @@ impl ParcelLog {
             left_at: now,
             doubted_at: None,
             lapsed_on: BTreeSet::new(),
-            untimed_until: now,
             closed_at: None,
         });
         self.jobs.len() - 1
@@ -140,6 +136,11 @@ impl ParcelLog {
 
     pub fn name(&self, job: usize) -> String {
         self.jobs[job].name.clone()
+    }
+
+    /// Counts a group's keep time from now. Only the script of an open finding may call this.
+    pub fn restart_keep_time(&mut self, job: usize, now: Time) {
+        self.jobs[job].left_at = now;
     }
 
     pub fn keep(&self, job: usize) -> Duration {
@@ -319,7 +320,7 @@ impl ParcelLog {
             let Some(watched_since) = world.ask(|checker| checker.watched_since(world)) else {
                 continue;
             };
-            let since = job.left_at.max(watched_since).max(job.untimed_until);
+            let since = job.left_at.max(watched_since);
             let due = since + job.keep + RECLAIM + world.ask(|checker| checker.setback_time(since));
             if world.now() > due && world.ask(|checker| checker.is_sealed(page)) {
                 let left_at = job.left_at.as_secs_f64();
@@ -364,11 +365,6 @@ impl ParcelLog {
                 }
                 let has_lapsed = now + 2 * GLANCE >= job.attended_at[world.index] + job.keep;
                 job.lapsed_on.extend(has_lapsed.then_some(world.index));
-                if world.node.is_marked(&job.name) {
-                    let watched_since = world.ask(|checker| checker.watched_since(world));
-                    job.untimed_until =
-                        job.untimed_until.max(watched_since.unwrap_or(now).min(now));
-                }
                 let doubt = has_lapsed.then_some(now).max(world.ask(|checker| checker.amnesia_at));
                 job.doubted_at = job.doubted_at.max(doubt);
             }

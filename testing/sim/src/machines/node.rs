@@ -223,14 +223,6 @@ impl Node {
         self.marks.borrow().iter().any(|(name, ..)| name == group)
     }
 
-    /// Whether a group has a marked entry here now.
-    pub fn is_marked(&self, group: &str) -> bool {
-        self.marks.borrow().iter().any(|(name, entry, generation)| {
-            let word = GroupWord::from_word(self.word(self.layout.group_word(*entry)));
-            name == group && word.is_ahead && word.generation == *generation
-        })
-    }
-
     /// Whether an atomic could change what an audit finds. Tickets and renewals cannot.
     fn matters(&self, address: u64, old: u64, new: u64) -> bool {
         let essence = |word| LeaseWord {

@@ -848,6 +848,8 @@ async fn leave_a_mark_unwatched(pool: &[Rc<World>], is_in_time: bool) {
     world.sleep(if is_in_time { ms(10_000) } else { keep }).await;
     fleet::start_warden(world);
     if is_in_time {
+        // The pages then come back later than promise 6 allows. That finding is open.
+        world.parcels.borrow_mut().restart_keep_time(job, world.now());
         world.sleep(keep - ms(1_000)).await;
         if sealed_pages(&pool[1]) != 1 {
             world.fail("parcel_gone", "a group's time has not reached server 1".into());

@@ -212,7 +212,8 @@ impl Planner {
         if is_over_limit && demand.waiting > 0 {
             outlook.wake_after_returns = 0;
         }
-        outlook.is_dry = window.spare == 0 || is_over_limit;
+        // A few spare batches come and go in any shortage, and few of the fleet's grabs get those.
+        outlook.is_dry = window.spare < window.clients * window.batch || is_over_limit;
         outlook.has_unmet_demand = demand.waiting > 0 || now < self.refused.until;
         outlook.deferral = self.deferral;
         outlook

@@ -19,8 +19,14 @@ fn idle_clients_share_a_little_of_the_pool_and_at_most_half_of_the_spare_pages()
 
 #[test]
 fn a_ring_is_dry_with_a_batch_for_each_lane_and_a_few_for_a_large_fleet() {
-    assert!(Client::new(DRY).review().is_dry);
-    assert!(!Client::new(DRY + 1).review().is_dry);
+    assert_eq!(Client::new(DRY).window().spare, 0);
+    assert_eq!(Client::new(DRY + 1).window().spare, 4 * BATCH);
+}
+
+#[test]
+fn a_shortage_lasts_until_the_rings_have_a_batch_for_every_client() {
+    assert!(Client::new(DRY + CLIENTS / 4 - 1).review().is_dry);
+    assert!(!Client::new(DRY + CLIENTS / 4).review().is_dry);
 }
 
 #[test]
