@@ -60,7 +60,9 @@ impl Planner {
     pub fn may_sweep(&mut self, source: &Source) -> bool {
         let RingView { waiting, clients, depth, .. } = source.ring;
         let takers = source.others.per_second() * (RENEWAL / 2).as_secs_f64();
-        let contenders = (takers as usize).max(waiting.others).min(clients);
+        // Those ahead may all have stopped, so the last on the list does not count them.
+        let waiters = if waiting.ahead == Some(waiting.others) { 0 } else { waiting.others };
+        let contenders = (takers as usize).max(waiters).min(clients);
         let winners = if depth > 0 { SWEEPERS / 4 } else { SWEEPERS };
         waiting.ahead == Some(0) || self.random.usize(..=contenders) <= winners
     }

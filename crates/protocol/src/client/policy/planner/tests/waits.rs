@@ -178,6 +178,7 @@ fn a_crowd_draws_lots_for_a_sweep_but_the_front_of_the_list_need_not() {
     assert!((20..100).contains(&sweeps(listed(0, 2, 1), 1_000_000, CLIENTS)));
     assert!((20..100).contains(&sweeps(listed(0, 600, 1), 0, CLIENTS)));
     assert!((1..20).contains(&sweeps(listed(1, 600, 1), 0, CLIENTS)), "the ring is not empty");
+    assert_eq!(sweeps(listed(0, 600, 600), 0, CLIENTS), CLIENTS, "the others may have stopped");
     assert_eq!(sweeps(listed(0, 600, 0), 1_000_000, CLIENTS), CLIENTS);
     assert_eq!(sweeps(listed(0, 2, 1), 0, CLIENTS), CLIENTS, "few are taking or waiting");
     assert_eq!(sweeps(listed(0, 600, 1), 1_000_000, 8), CLIENTS, "the fleet is small");
