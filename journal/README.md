@@ -214,6 +214,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 211 | [A timer starts the refill](211-a-timer-starts-the-refill.md) | stands |
 | 212 | [A planted bug that never ended](212-a-planted-bug-that-never-ended.md) | stands |
 | 213 | [Soft-RoCE never resends a fenced verb](213-soft-roce-never-resends-a-fenced-verb.md) | stands |
+| 214 | [A shortage that flickers, and a crowd that sweeps](214-a-shortage-that-flickers.md) | stands |
 | 220 | [Folders, typed ids, and what would not shrink](220-folders-ids-and-names.md) | stands |
 | 245 | [The documents' examples are run, and their charts are drawn from logs](245-documents-that-are-checked.md) | stands |
 | 246 | [A newcomer reads the documents](246-a-newcomer-reads-the-documents.md) | stands |
