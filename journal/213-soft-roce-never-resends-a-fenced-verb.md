@@ -21,4 +21,4 @@ The wait list ended each poll with a fenced READ, so a hungry client sent hundre
 | A poll is fenced only if it has an atomic | 2 of 13 | 1.4 s |
 | **The same, and the client keeps the fence itself**: it posts the fenced verb, unfenced, once all earlier verbs are done | 0 of 13 | 0.64 s |
 
-The client keeps the fence only on Soft-RoCE. A NIC's own fence needs no help from the processor, and does not wait for earlier WRITEs. The check is unchanged.
+The client keeps the fence only on Soft-RoCE. A NIC's own fence needs no help from the processor, and does not wait for earlier WRITEs. The check is unchanged, and passed 14 further runs of the final form. The runs on Soft-RoCE no longer try a device's own fence.

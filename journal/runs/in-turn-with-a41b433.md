@@ -84,4 +84,4 @@ Every grab has the default deadline. The aim is that 99.9% of them are answered 
 | The nodes' cores | 2.5, 2.6, 2.4 | 3.0, 3.3, 3.3 |
 | Returns through the ring, % | 44, 44, 44 | 73, 84, 80 |
 
-**This is a regression: a41b433 meets the aim, and ab89105 misses it.** We have not found the cause.
+**This is a regression: a41b433 meets the aim, and ab89105 misses it.** [Decision 214](../214-a-shortage-that-flickers.md) has the cause and the fix.

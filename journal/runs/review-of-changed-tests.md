@@ -268,3 +268,30 @@ These were read before they were merged, and were not run. No later change has b
 | `waiters-out-of-turn` moves to `turns`, and `links`, `operators` and `turns` get new scripts. | The planted bug is the same, and the usual seeds keep their scripts. Not all of the new scripts were read. |
 
 With the tighter rule for confirmed returns, 52,500 more fresh seeds of six suites passed.
+## A sixth review
+
+A reader who wrote none of these changes reviewed them up to 029d715, **by reading only**. Nothing was built or run, so no finding below has been reproduced.
+
+### Tests and checkers
+
+| Change | Verdict |
+|---|---|
+| A claim after a confirmed return fails at once, unless it is a merge's one batch (9961945). | Stricter, with two gaps. A merge that ends in a fault never reports its end, so its process keeps an excuse for one batch, which each later merge renews. The older rule still judges those pages. And `NothingToMerge` now also counts a merge that got no slot, so the demand that every branch is reached no longer proves the older case. That is **slightly looser**. An event for every end of a merge would close both gaps. |
+| The outsider's two times, and the test of both levels of a low window (9961945). | Sound. Both restore a demand. |
+| Three planted bugs get scripts (43feb41). | As strict. The bugs are the same, and the usual seeds keep their scripts. |
+| The tests of idle clients and of aging (9c9503d, 30d502f; b37f5be changes no test). | As strict. The old assertions remain, and the surplus is judged 1 ms earlier, since pages now age by the clock. |
+| The test of lots for a sweep (e623395). | It follows the new rule, with a narrower range. But the case that it dropped guarded against the first finding below. |
+| Four rules get tests again (9dc4b6e). | The policy's test keeps its assertion. But `LARGE_GRABS_AT_HAND` and `RATE_MEMORY` are now caught by the policy's own tests, in place of simulated loads. That is **weaker evidence** that they help, and [decision 46](../46-every-number-has-a-test.md) still gives the old figure for the second. The simulated tests themselves are unchanged. |
+| The checker of parcels times unwatched groups again (029d715). | Stricter. The deadline is what it was before db827aa. One script restarts it once, and no later than the removed rule did. But the limit also left the promises, so only [decision 226](../226-late-marks.md#open) now tells a user of this delay. |
+| The test of a dry ring (029d715). | As strict. The old boundary and the new one are both tried. |
+
+### The product
+
+| Change | Verdict |
+|---|---|
+| Waiters draw lots for a sweep (e623395). | **A risk to promise 4.** Stopped waiters count as contenders. Suppose that 600 have stopped, and that the only batches lie behind a head, so the counters show none and nobody is skipped. A running waiter behind them polls every 225 ms and wins 33 of 601 lots. It needs 4 s on average to sweep, unless the others resume or are reclaimed first. Before, it always swept once the takes had ceased. A waiter should sweep when the list has stood still, and a script should try that. |
+| A shortage lasts until the rings have a batch for every client (029d715). | Safe, but it has a cost. With 640 clients and 600 spare batches, a refill no longer ends a shortage. After one refusal, each grab with a short deadline that misses the reserve is refused at once, and prolongs the shortage by 225 ms. `Busy` is allowed, but a steady load on such a pool should be measured. |
+| The client keeps fences on Soft-RoCE (f9de0d2). | **No stall and no unsafe post found.** A verb is held only behind posted verbs, the last of those always asks for a completion, and a backlog wakes the session's task. A held verb passes the keep-alive's gate when it leaves, and a silence discards it. A frozen client can now send the rest of a list when it wakes, as it could with a full queue. The kernel's `rxe_wqe_is_fenced` does wait until no READ or atomic is outstanding, which supports [decision 213](../213-soft-roce-never-resends-a-fenced-verb.md). But runs on Soft-RoCE **no longer try the device's own fence**, on which real NICs rely. |
+| A poll is fenced only behind an atomic (77bb0de). | Sound. A poll without an atomic has nothing of its own to overtake. |
+| Idle clients leave the last batches, and pages age by the clock (9c9503d, 30d502f). | Nothing found. A waiting grab never counts as idle. |
+| Drivers and parcels share one record of each server (c88ca11). | Nothing found. No borrow lasts across a wait, and the settings and addresses still change in one step. |

@@ -63,6 +63,7 @@ fn takes_follow_the_spare_pages_and_leave_a_dry_ring_to_the_hungry() {
     let mut client = Client::new(DRY);
     client.see(0, |ring| ring.depth += 1);
     client.demand.largest = BATCH;
+    client.demand.asked += BATCH as u64;
     client.fail(0);
     client.review();
     assert_eq!(client.takes(), 0);
