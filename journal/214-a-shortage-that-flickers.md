@@ -35,4 +35,6 @@ A reviewer then saw that a running waiter behind 600 stopped waiters would seldo
 
 The two tests of that figure used seed 1 only. With the longer shortage, seed 1 gave 25 MB a second and seven other seeds gave 15 to 16. With the shorter shortage, seed 6 gave 24 and the others 14 to 18.
 In the runs that we looked at, the extra bytes fall in the second in which the ring runs dry. We guess that several clients then read the whole ring before any has shared where sweeps may start, but **we have not shown that**.
-Remembering a failed proof of emptiness made no difference. The tests now judge the median of five seeds, against the same limits.
+Remembering a failed proof of emptiness made no difference. The tests now judge the median of five seeds, against the same limits. Nobody else has reviewed that change.
+
+With fewer sweeps, the model's figures also stay within their limits without `DEEP_LANE`, `BARE_SCAN_AGE` or `TICKET_TRIPS_MAX`. So `scripts/mutants --tuning` reports those three as survivors, and each needs a new test or should go.

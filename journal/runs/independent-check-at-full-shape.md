@@ -71,3 +71,42 @@ These shared a busy machine, and used the Rust API unless C is named. `tenth` ha
 | new | tenth, on three cores, with kills just after every client has lost its leases | clean |
 | new, at 160b6cd | tenth: famine on six cores; scarcity and famine on three, twice; lull on three | clean; **`late_return` 86** and 56; **`late_return` 9** |
 | new | small, as seven shares on one machine | **Aborted**, because a format did not wait for the other nodes; then clean |
+
+## At 029d715, on 20 machines
+
+    keelring-outsider tidewell --machines HOST0,...,HOST19 --me INDEX
+
+Each machine had 8 cores, and four of them were the servers. We made three runs through the Rust API, all with seed 1, and **all three were clean**.
+Each had 640 clients of 48 threads, 25.4 to 25.5 M pages/s before the faults, and 820 faults. The judge excused about 65,000 late pages and 1,850 lost leases in each run.
+
+## At 029d715, on one machine
+
+Somebody who had not read the library's source ran `scripts/outsider tidewell` and `scripts/outsider --via c tidewell` in turn, three times each, with seed 1,
+on a 32-core virtual machine that ran nothing else. **Two runs passed, three failed, and one did not finish.** No run through the Rust API passed. None was run again.
+The five that finished had 820 faults each, moved 24.8 to 25.6 M pages a second before the faults, and counted 268,435,456 ids. In those, every check that is not named counted 0.
+
+| # | API | Verdict | Violations | Cores withheld; proxies stalled |
+|---|---|---|---|---|
+| 1 | Rust | **None.** Stopped at the limit of 330 s. | unknown | unknown |
+| 2 | C | **`FAIL (through the C library, seed 1, after 175.753 s)`** | **`late_return 1`, `not_serving 7`** | 9.8 s; 0.9 s |
+| 3 | Rust | **`FAIL (through the Rust API, seed 1, after 226.155 s)`** | **`not_serving 2`** | 2.9 s; 0.1 s |
+| 4 | C | `PASS (through the C library, seed 1, after 153.040 s)` | none | 2.2 s; 0.1 s |
+| 5 | Rust | **`FAIL (through the Rust API, seed 1, after 237.339 s)`** | **`not_serving 1`** | 3.9 s; 0.5 s |
+| 6 | C | `PASS (through the C library, seed 1, after 175.756 s)` | none | 94.3 s; 26.3 s |
+
+The findings and the slowest times, as printed:
+
+    2  for one, late_return: page 102289383 of server 1, freed by Some(277) at 96.878, due 97.878, refused 98.212, grabbed by Some(0) at 98.238
+    3  for one, not_serving: 89 runs got nothing and 69 some from 74.325, in Cut { client: 1, server: 3 }; proxies stalled [0, 0, 0, 0] ms
+    5  for one, not_serving: 26652 runs got nothing and 23225 some from 54.108, in Wiped { server: 2 }; proxies stalled [0, 0, 0, 0] ms
+
+    2  slowest: hunger amid returns 1.826 s, of all reclaims 47.128 s, reclaims 6.518 s, returns 0.666 s, returns after an outage 0.923 s
+    3  slowest: of all reclaims 31.368 s, reclaims 6.215 s, returns 0.623 s, returns after an outage 0.887 s
+    4  slowest: hunger amid returns 1.002 s, of all reclaims 26.512 s, reclaims 6.792 s, returns 0.730 s, returns after an outage 0.950 s
+    5  slowest: hunger amid returns 1.134 s, of all reclaims 40.452 s, reclaims 6.430 s, returns 0.673 s, returns after an outage 0.921 s
+    6  slowest: hunger amid returns 1.825 s, of all reclaims 37.843 s, reclaims 6.555 s, returns 0.757 s, returns after an outage 0.913 s
+
+Only the last 14 lines of each run were kept, cut to 220 characters, and they show no example of run 2's `not_serving`.
+Run 1 was stopped before those lines were copied, so it is not known whether it hung or was slow. The Rust build had been made beforehand.
+Run 6 passed on a disturbed machine: 1,118 of 194,625 runs were cut short before the faults, and 1.6% of the time was excused as stalled, against at most 0.4% in the others.
+The causes of the failures were not looked into.
