@@ -18,7 +18,7 @@ Commit 38493b6 has every variant behind the variable `X`.
 - **Lead.** The window and its watermark grow by the pages that workers use during one refill, as the reorder point of an inventory does.
 - **Idle servers.** A further refill goes to a server that has none under way, and workers ask for it as soon as the first refill is too small.
 
-In the model, with a sixteenth of the fleet:
+The next figures are from a throwaway test, which ran the standard cases of the model with a sixteenth of the fleet and longer round trips. Each is one run.
 
 | | None | Timer | Lead | Lead and idle servers |
 |---|---|---|---|---|

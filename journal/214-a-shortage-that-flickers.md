@@ -22,6 +22,8 @@ The background threads still cost half as much again as a41b433's in a dry pool.
 
 The model's crowd at a dry ring read 19 to 22 MB a second over five seeds, against a limit of 19.5. Only takers counted in the lottery for a sweep, although waiters are the ones who sweep.
 
+The figures below are from a throwaway test that ran the model of `DRY_AND_FAR` in `testing/sim/tests/tuning.rs` with several seeds.
+
 | Who draws lots | MB a second, five seeds |
 |---|---|
 | Takers | 18.9 to 22.4 |
@@ -35,6 +37,9 @@ A reviewer then saw that a running waiter behind 600 stopped waiters would seldo
 
 The two tests of that figure used seed 1 only. With the longer shortage, seed 1 gave 25 MB a second and seven other seeds gave 15 to 16. With the shorter shortage, seed 6 gave 24 and the others 14 to 18.
 In the runs that we looked at, the extra bytes fall in the second in which the ring runs dry. We guess that several clients then read the whole ring before any has shared where sweeps may start, but **we have not shown that**.
-Remembering a failed proof of emptiness made no difference. The tests now judge the median of five seeds, against the same limits. Nobody else has reviewed that change.
+Remembering a failed proof of emptiness made no difference. The tests now judge the median of five seeds, against the same limits.
+
+**A second reader judged the new tests weaker, and did not accept that the old tests were wrong.** Two of the five seeds may now exceed the limits without bound, and seed 1 does exceed them.
+These tests measure a figure of the model and inject no fault. The burst is still unexplained. Its cause must be fixed, and the assertions on seed 1 must then come back.
 
 With fewer sweeps, the model's figures also stay within their limits without `DEEP_LANE`, `BARE_SCAN_AGE` or `TICKET_TRIPS_MAX`. So `scripts/mutants --tuning` reports those three as survivors, and each needs a new test or should go.
