@@ -38,10 +38,13 @@ struct ServerAudit {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (pool, servers) = args.servers.load()?;
+    let (now, servers) = args.servers.load()?;
     let findings = at_once(servers, |server| {
         let mut finding = ServerAudit { server, ..ServerAudit::default() };
-        finding.problem = match finding.examine(&pool, args.repair) {
+        if let Some(refusal) = now.refusal(server) {
+            return ServerAudit { problem: Some(refusal.to_string()), ..finding };
+        }
+        finding.problem = match finding.examine(&now.pool, args.repair) {
             Ok(audit) => flaws(audit),
             Err(error) => Some(problem(&error)),
         };

@@ -45,7 +45,7 @@ pub fn run(args: Args) -> Result<()> {
         !args.rdma || matches!(pool.transport, Transport::Rdma(_)),
         "--rdma needs `transport = \"rdma\"` in the pool file"
     );
-    let view = PoolView::take(&pool);
+    let view = PoolView::take(&configuration);
     let mut reports = vec![this_machine(&pool, &args.pool.path)?];
     reports.extend(at_once(&view.servers, |view| {
         let mut report = Report::new(format!("server {} ({})", view.server, view.address));
@@ -119,7 +119,8 @@ fn whole_pool(file: &Pool, now: &Configuration) -> Report {
         report.check(false, finding, "start `keelring warden`, or make the change again");
     }
     for error in &now.missed {
-        if let Error::Unusable { reason: Unusable::Replaced, .. } = error {
+        if let Error::Unusable { reason: Unusable::Replaced | Unusable::OtherFounding, .. } = error
+        {
             report.fail(error.to_string());
         }
     }

@@ -4,7 +4,8 @@ use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use keelring::{Pool, admin};
+use keelring::Pool;
+use keelring::admin::{self, Configuration};
 
 #[derive(clap::Args)]
 pub struct PoolFile {
@@ -37,10 +38,15 @@ impl PoolFile {
 
     /// The pool, with the servers that were added and removed since the file was written.
     pub fn current(&self) -> Result<Pool> {
-        let pool = admin::configuration(&self.load()?)?.pool;
-        let file = self.path.display();
-        ensure!(pool.numbers().count() > 0, "every server in {file} was removed; get a newer file");
-        Ok(pool)
+        Ok(self.configuration()?.pool)
+    }
+
+    /// The same, with all else that the servers say of their settings.
+    pub fn configuration(&self) -> Result<Configuration> {
+        let now = admin::configuration(&self.load()?)?;
+        let (file, servers) = (self.path.display(), now.pool.numbers().count());
+        ensure!(servers > 0, "every server in {file} was removed; get a newer file");
+        Ok(now)
     }
 }
 
@@ -70,8 +76,9 @@ pub struct ChosenServers {
 
 impl ChosenServers {
     /// The pool, and those of its servers that were chosen.
-    pub fn load(&self) -> Result<(Pool, Vec<usize>)> {
-        let pool = self.pool.current()?;
+    pub fn load(&self) -> Result<(Configuration, Vec<usize>)> {
+        let now = self.pool.configuration()?;
+        let pool = &now.pool;
         let chosen = match self.server {
             Some(server) => {
                 if let (None, Some(address)) =
@@ -79,10 +86,10 @@ impl ChosenServers {
                 {
                     bail!(not_a_member(server, address));
                 }
-                address_of(&pool, server).map(|_| vec![server])?
+                address_of(pool, server).map(|_| vec![server])?
             }
             None => pool.numbers().collect(),
         };
-        Ok((pool, chosen))
+        Ok((now, chosen))
     }
 }

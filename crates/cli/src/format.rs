@@ -1,7 +1,7 @@
 //! `keelring format` makes every page of a server free.
 
 use anyhow::{Result, anyhow, bail, ensure};
-use keelring::admin::{self, Format, Geometry};
+use keelring::admin::{self, Configuration, Format, Geometry};
 use keelring::{Error, Pool, Unusable};
 
 use crate::flags::{ChosenServers, not_a_member};
@@ -30,7 +30,7 @@ pub fn run(args: Args) -> Result<()> {
     // No server is touched unless all are fit to be.
     let file = args.servers.pool.load()?;
     check_distinct_nodes(&file).map_err(|error| anyhow!("nothing was formatted: {error}"))?;
-    let (pool, servers) = args.servers.load()?;
+    let (Configuration { pool, .. }, servers) = args.servers.load()?;
     let reference = reference_geometry(&pool, &servers);
     let plans = at_once(servers, |server| Ok((server, args.plan(&pool, server, reference)?)));
     let plans = all(plans, "nothing was formatted")?;
@@ -38,10 +38,13 @@ pub fn run(args: Args) -> Result<()> {
         admin::format(&pool, server, &format)?;
         let Geometry { pages, seats, .. } = format.geometry;
         say(format!("server {server}: {}, {seats} seats", pages_text(pages.into())));
-        Ok(())
+        Ok(server)
     });
     let formatted = all(outcomes, "those servers are refused until they are formatted again")?;
     let now = admin::configuration(&pool)?;
+    if let Some((server, why)) = formatted.iter().find_map(|&at| Some((at, now.refusal(at)?))) {
+        bail!("another format ran at the same time, and server {server} cannot be used: {why}");
+    }
     if formatted.len() < pool.numbers().count() && now.missed.iter().any(is_silent) {
         warn_of_missed(&now);
     }

@@ -31,9 +31,10 @@ enum GroupAction {
 }
 
 pub fn run(Args { action: GroupAction::End { pool, name, yes } }: Args) -> Result<()> {
-    let pool = pool.current()?;
+    let now = pool.configuration()?;
+    let pool = &now.pool;
     let look =
-        |server| Ok::<_, keelring::Error>((server, Observer::connect(&pool, server)?.snapshot()?));
+        |server| Ok::<_, keelring::Error>((server, Observer::connect(pool, server)?.snapshot()?));
     let (mut rows, mut problems) = (Vec::new(), Vec::new());
     for outcome in at_once(pool.numbers(), look) {
         let Ok((server, snapshot)) = outcome.map_err(|error| problems.push(error)) else {
@@ -52,10 +53,13 @@ pub fn run(Args { action: GroupAction::End { pool, name, yes } }: Args) -> Resul
         "the group was not ended; add --yes to go on without a question"
     );
 
-    for outcome in at_once(pool.numbers(), |server| admin::end_group(&pool, server, &name)) {
+    for outcome in at_once(pool.numbers(), |server| admin::end_group(pool, server, &name)) {
         if let Err(error) = outcome {
             bail!("{error}. The group has ended on the servers that answer; run this again later");
         }
+    }
+    if let Some((server, why)) = pool.numbers().find_map(|at| Some((at, now.refusal(at)?))) {
+        bail!("the group may still have pages on server {server}: {why}; then run this again");
     }
     say("The group has ended, and its pages are back.");
     Ok(())

@@ -17,7 +17,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let view = PoolView::take(&args.pool.current()?);
+    let view = PoolView::take(&args.pool.configuration()?);
     if args.json {
         say(serde_json::to_string(&view)?);
     } else {

@@ -145,6 +145,11 @@ fn reboots_are_mended_by_one_warden_and_nothing_else_is() {
 }
 
 #[test]
+fn foundings_are_told_apart_and_commands_mean_one_machine() {
+    passes("foundings");
+}
+
+#[test]
 fn removals_by_force_bind_the_nodes_that_come_back() {
     let report = passes("removals");
     assert!(report.branches["CaughtUp"] > 0, "no restarted node caught up");

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use keelring::{Pool, admin};
+use keelring::Pool;
+use keelring::admin::{self, Configuration};
 
 use super::poller::{PERIOD, Poller};
 use super::{PoolView, ServerView};
@@ -21,17 +22,21 @@ type Views = Mutex<BTreeMap<usize, Arc<Mutex<ServerView>>>>;
 pub struct LiveView {
     pool: Pool,
     views: Arc<Views>,
+    /// What the servers last said of their settings.
+    configuration: Arc<Mutex<Option<Configuration>>>,
 }
 
 impl LiveView {
     pub fn start(pool: &Pool) -> LiveView {
-        let live = LiveView { pool: pool.clone(), views: Arc::default() };
-        let (mut pool, views) = (follow(pool.clone(), &live.views), Arc::downgrade(&live.views));
+        let (views, configuration) = Default::default();
+        let live = LiveView { pool: pool.clone(), views, configuration };
+        let (views, latest) = (Arc::downgrade(&live.views), live.configuration.clone());
+        let mut pool = follow(pool.clone(), &live.views, &latest);
         std::thread::spawn(move || {
             loop {
                 std::thread::sleep(LIST_PERIOD);
                 let Some(views) = views.upgrade() else { return };
-                pool = follow(pool, &views);
+                pool = follow(pool, &views, &latest);
             }
         });
         live
@@ -40,16 +45,21 @@ impl LiveView {
     pub fn now(&self) -> PoolView {
         let views = self.views.lock().expect("no holder panics");
         let views = views.values().map(|view| view.lock().expect("no holder panics").clone());
-        PoolView::of(&self.pool, views.collect())
+        let views = match &*self.configuration.lock().expect("no holder panics") {
+            Some(now) => views.map(|view| view.unless_refused(now)).collect(),
+            None => views.collect(),
+        };
+        PoolView::of(&self.pool, views)
     }
 }
 
 /// Makes the views match the pool's servers, and returns the pool as it now is.
-fn follow(known: Pool, views: &Views) -> Pool {
+fn follow(known: Pool, views: &Views, latest: &Mutex<Option<Configuration>>) -> Pool {
     // A file that cannot be read leaves the keys as they are, which may well do.
     _ = known.reload_keys();
-    let now = admin::configuration(&known).map(|now| now.pool);
-    let pool = now.ok().filter(|pool| pool.check().is_ok()).unwrap_or(known);
+    let now = admin::configuration(&known).ok().filter(|now| now.pool.check().is_ok());
+    let pool = now.as_ref().map_or(known, |now| now.pool.clone());
+    *latest.lock().expect("no holder panics") = now;
     let mut current = views.lock().expect("no holder panics");
     current.retain(|&server, view| {
         pool.address(server) == Some(&view.lock().expect("no holder panics").address)

@@ -7,6 +7,7 @@ mod fixture;
 mod memnode;
 mod restarting;
 mod setting_up;
+mod strays;
 mod watching;
 
 /// The program under test.

@@ -8,7 +8,7 @@ use keelring_protocol::settings::{Limit, Settings};
 
 use super::blocking::{dial, on_event_loop};
 use crate::runtime;
-use crate::{Error, Invalid, Pool, Result};
+use crate::{Error, Invalid, Pool, Result, Unusable};
 
 /// A pool's settings, as its servers have them.
 ///
@@ -30,6 +30,20 @@ pub struct Configuration {
     pub is_founded: bool,
 }
 
+impl Configuration {
+    /// Why the pool refuses a server's region, although that region is sound in itself. The calls
+    /// that look at one server, such as [`audit`](super::audit), cannot see that.
+    pub fn refusal(&self, server: usize) -> Option<Unusable> {
+        self.missed.iter().find_map(|error| match error {
+            Error::Unusable { server: at, reason, .. } if *at == server => {
+                matches!(reason, Unusable::Replaced | Unusable::OtherFounding)
+                    .then(|| reason.clone())
+            }
+            _ => None,
+        })
+    }
+}
+
 /// Reads the settings. A server that cannot be used is no error here.
 pub fn configuration(pool: &Pool) -> Result<Configuration> {
     operate(pool, async |operator| Ok(operator.read().await))
@@ -40,7 +54,8 @@ pub fn configuration(pool: &Pool) -> Result<Configuration> {
 /// old clients have stopped. If this is interrupted, the server is refused until it is repeated.
 ///
 /// The server starts with the pool's [`Settings`]. If no server has any, as after a power cycle,
-/// the pool is founded with the servers and the [limits](Pool::limits) of `pool`.
+/// the pool is founded with the servers and the [limits](Pool::limits) of `pool`. All of those
+/// servers must then answer, even if the format is forced.
 ///
 /// # Errors
 ///
@@ -114,7 +129,7 @@ pub fn add_server(pool: &Pool, address: &str, format: &Format) -> Result<Configu
 /// # Errors
 ///
 /// Fails with the [errors of all these calls](super#errors), or with [`Invalid::Change`] if no
-/// other server lends pages.
+/// other server lends pages, or if `pool` has an earlier machine's address for this number.
 pub fn drain_server(pool: &Pool, server: usize) -> Result<Configuration> {
     operate(pool, async |operator| operator.drain(server).await)
 }
@@ -124,7 +139,8 @@ pub fn drain_server(pool: &Pool, server: usize) -> Result<Configuration> {
 /// # Errors
 ///
 /// Fails with the [errors of all these calls](super#errors), with [`Invalid::Change`] if the server
-/// is not draining, or with [`Invalid::ServerInUse`] or [`Invalid::ServerHasParcels`].
+/// is not draining or `pool` has an earlier machine's address for its number, or with
+/// [`Invalid::ServerInUse`] or [`Invalid::ServerHasParcels`].
 pub fn remove_server(pool: &Pool, server: usize) -> Result<Configuration> {
     operate(pool, async |operator| operator.remove(server, false).await)
 }

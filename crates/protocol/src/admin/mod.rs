@@ -5,6 +5,7 @@ mod audit;
 mod claim;
 mod evict;
 mod format;
+mod found;
 mod operator;
 mod remove;
 mod repair;

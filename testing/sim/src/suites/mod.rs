@@ -5,6 +5,7 @@ mod corners;
 mod crash_points;
 mod crowds;
 mod fleets;
+mod foundings;
 mod garbage;
 mod grabs;
 mod groups;
@@ -82,6 +83,8 @@ pub enum Suite {
     Operators,
     /// Wardens that race to format a server after a reboot, and that must not in any other case.
     Reboots,
+    /// Nodes on stray regions, pools that are founded anew, and commands that outlast their server.
+    Foundings,
     /// The store behind parcels and streams: outages, full pools, limits and lost leases.
     Stores,
     /// Stores that compete for a pool's last pages, or whose only room is on a silent server.
@@ -90,7 +93,7 @@ pub enum Suite {
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 27] = [
+    pub const ALL: [(&str, Suite); 28] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("coincidences", Suite::Coincidences),
@@ -116,6 +119,7 @@ impl Suite {
         ("removals", Suite::Removals),
         ("operators", Suite::Operators),
         ("reboots", Suite::Reboots),
+        ("foundings", Suite::Foundings),
         ("stores", Suite::Stores),
         ("last-pages", Suite::LastPages),
     ];
@@ -143,6 +147,7 @@ impl Suite {
             Suite::Removals => 500,
             Suite::Operators => operators::SECOND_ADDS.end,
             Suite::Reboots => reboots::HELD_UP.end,
+            Suite::Foundings => 30 * foundings::COUNT,
             Suite::Stores => 50 * stores::COUNT,
             Suite::LastPages => 200,
             Suite::Transfers => 1_500,
@@ -177,6 +182,7 @@ impl Suite {
             Suite::Removals => removals::run(seed, traced),
             Suite::Operators => operators::run(seed, traced),
             Suite::Reboots => reboots::run(seed, traced),
+            Suite::Foundings => foundings::run(seed, traced),
             Suite::Links => links::run(seed, traced),
             Suite::Stores => stores::run(seed, traced),
             Suite::Hiccups => hiccups::run(seed, traced),

@@ -85,7 +85,7 @@ pub(crate) async fn free_orphans(
         for (server, mut doubtful) in by_root {
             let orphans = match server == conn.server {
                 true => judge(conn, &mut doubtful).await?,
-                false => judge_from_afar(dial(server), &mut doubtful).await,
+                false => judge_from_afar(conn, dial(server), &mut doubtful).await,
             };
             let mut left: Vec<_> = orphans.iter().map(|it| it.at.as_full()).collect();
             match free_from_own_seat(conn, &mut left).await {
@@ -101,10 +101,15 @@ pub(crate) async fn free_orphans(
 }
 
 /// The same as [`judge`], on another server. One that cannot be used leaves every doubt.
-async fn judge_from_afar(server: Option<Server>, doubtful: &mut Vec<Suspect>) -> Vec<Suspect> {
+async fn judge_from_afar(
+    own: &Connection,
+    server: Option<Server>,
+    doubtful: &mut Vec<Suspect>,
+) -> Vec<Suspect> {
     let Some(server) = server else { return Vec::new() };
     let Ok(conn) = server.open().await else { return Vec::new() };
-    let orphans = judge(&conn, doubtful).await;
+    let orphans =
+        if conn.founding == own.founding { judge(&conn, doubtful).await } else { Ok(Vec::new()) };
     conn.session.end();
     orphans.unwrap_or_default()
 }

@@ -1,0 +1,370 @@
+//! Which pool a region belongs to, and which machine a command means. Nodes are started on stray
+//! regions, pools are founded anew under running clients, and commands are held up for long.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use keelring_protocol::admin::{ChangeError, Format, Operator, PoolSettings};
+use keelring_protocol::layout::{FORMAT_WORD, FormatWord, ServerState};
+use keelring_protocol::{Fault, Policy, Server, Unusable};
+use keelring_verbs::{ConnectError, Fabric, Pending, Session};
+
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::operator::{self, address, persist, until_done};
+use crate::base::executor::{Signal, ms, us};
+use crate::base::orders::NOTICE;
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
+use crate::run::faults::restart_blank;
+use crate::run::lifecycle::{self, expect};
+use crate::world::World;
+
+/// The number of scripts.
+pub(super) const COUNT: u64 = 12;
+
+/// Ample for clients to find that a server can be used again.
+const PATIENCE: Duration = ms(8_000);
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let rng = Rng::new(seed);
+    let scenario = Scenario {
+        rdma: rng.percent(30),
+        latency: rng.pick(&[us(2), us(20), us(500)]),
+        disorder: rng.pick(&[0, 20]),
+        // The checker knows one region for each server.
+        checked: false,
+        ..Scenario::calm(seed, 12, 1, 1, 16)
+    };
+    World::run_pool(vec![scenario; rng.within(2..=3)], traced, async move |pool| {
+        power_cycle(pool);
+        format_all(pool, false).await;
+        match seed % COUNT {
+            0 => serve_a_region_of_a_trial(pool).await,
+            1 => serve_an_abandoned_format(pool).await,
+            2 => outlive_a_removal(pool).await,
+            3 => format_by_a_slow_clock(pool).await,
+            4 => found_side_by_side(pool).await,
+            5 => format_beside_a_running_format(pool).await,
+            6 => found_after_an_interrupted_format(pool).await,
+            7 => found_beside_a_silent_server(pool).await,
+            8 => hold_up(pool, Command::Remove).await,
+            9 => hold_up(pool, Command::Drain).await,
+            10 => name_an_earlier_machine(pool).await,
+            _ => use_other_pool_ids(pool).await,
+        }
+    })
+}
+
+fn power_cycle(pool: &[Rc<World>]) {
+    for world in pool {
+        world.node.boot.update(|boot| boot + 1);
+        restart_blank(world, ms(0));
+    }
+}
+
+type Changed = Result<PoolSettings, ChangeError>;
+
+fn format(world: &World, force: bool) -> impl AsyncFn(&Operator) -> Changed + Clone + use<> {
+    let (server, format) = (world.index, Format { force, ..lifecycle::shape(world) });
+    async move |it: &Operator| it.format(server, &format, &[].into()).await
+}
+
+async fn format_all(pool: &[Rc<World>], force: bool) {
+    join_all(pool.iter().map(|world| until_done(pool, format(world, force)))).await;
+}
+
+async fn read(pool: &[Rc<World>]) -> PoolSettings {
+    operator::start(pool, async |it: &Operator| it.read().await).outcome().await
+}
+
+fn memory(world: &World) -> Vec<u8> {
+    world.node.memory.borrow().clone()
+}
+
+/// Starts the node again, on this memory at the path with this number.
+fn serve(world: &World, memory: Vec<u8>, place: u64) {
+    world.node.restart(world.now(), ms(0));
+    world.node.place.set(place);
+    world.node.memory.replace(memory);
+}
+
+/// The founding of all servers, which must be one.
+fn founding(pool: &[Rc<World>]) -> u64 {
+    let of = |world: &Rc<World>| world.node.header().expect("it is formatted").founding;
+    let foundings = BTreeSet::from_iter(pool.iter().map(of));
+    if foundings.len() != 1 {
+        pool[0].fail("unsound", "the pool's servers are of different foundings".into());
+    }
+    of(&pool[0])
+}
+
+async fn expect_served(client: &[Rc<Client>]) {
+    let is_served = || client.iter().all(|facet| facet.is_served.get());
+    expect(client[0].world(), "a client uses every server", PATIENCE, is_served).await;
+}
+
+async fn start_client(pool: &[Rc<World>]) -> Vec<Rc<Client>> {
+    let client = Client::start_on(pool, Policy::PLAIN);
+    expect_served(&client).await;
+    client
+}
+
+/// Fails unless the client comes through `trouble` with all its leases.
+async fn expect_leases_kept(client: &[Rc<Client>], trouble: impl Future<Output = ()>) {
+    let leases = || Vec::from_iter(client.iter().map(|facet| facet.lease()));
+    let (world, before) = (client[0].world(), leases());
+    trouble.await;
+    world.sleep(PATIENCE).await;
+    if leases() != before {
+        world.fail("evicted", "a healthy client has lost a lease".into());
+    }
+    expect_served(client).await;
+}
+
+fn expect_refusal(world: &World, outcome: Changed, why: Unusable) {
+    match outcome {
+        Err(ChangeError::Server { fault, .. }) if fault == Fault::Unusable(why) => {}
+        other => world.fail("guessed", format!("a command ends with {:?}", other.map(drop))),
+    }
+}
+
+/// A later pool was made from a copy of the pool file. A node serves one of its regions for a while.
+async fn serve_a_region_of_a_trial(pool: &[Rc<World>]) {
+    let (world, real) = (&pool[0], Vec::from_iter(pool.iter().map(|world| memory(world))));
+    world.sleep(NOTICE).await;
+    power_cycle(pool);
+    format_all(pool, false).await;
+    let trial = memory(world);
+    pool.iter().zip(real).for_each(|(world, memory)| serve(world, memory, 1));
+
+    let holder = start_client(pool).await;
+    expect_leases_kept(&holder, async {
+        let own = memory(world);
+        serve(world, trial, 2);
+        let newcomer = Client::start_on(pool, Policy::PLAIN);
+        world.sleep(ms(4_000)).await;
+        if newcomer[0].opened_at.get().is_some() {
+            world.fail("guessed", "a new client uses a region of another founding".into());
+        }
+        expect_served(&newcomer[1..]).await;
+        if read(pool).await.copies[&0] != Err(Unusable::OtherFounding.into()) {
+            world.fail("guessed", "a command believes a region of another founding".into());
+        }
+        let outcome = operator::start(pool, format(world, false)).outcome().await;
+        expect_refusal(world, outcome, Unusable::OtherFounding);
+        serve(world, own, 1);
+    })
+    .await;
+}
+
+/// Starts a forced format of each of these servers, and kills them all once they have their claims.
+async fn interrupt_formats(pool: &[Rc<World>], servers: &[Rc<World>]) {
+    let formats = Vec::from_iter(servers.iter().map(|at| operator::start(pool, format(at, true))));
+    let is_claimed = |world: &Rc<World>| FormatWord(world.node.word(FORMAT_WORD)).is_claim();
+    expect(&pool[0], "the formats have begun", NOTICE, || servers.iter().all(is_claimed)).await;
+    formats.iter().for_each(|format| _ = format.kill());
+    pool[0].sleep(ms(100)).await;
+}
+
+async fn serve_an_abandoned_format(pool: &[Rc<World>]) {
+    let world = &pool[0];
+    interrupt_formats(pool, &pool[..1]).await;
+    let abandoned = memory(world);
+    restart_blank(world, ms(0));
+    until_done(pool, format(world, false)).await;
+    expect_leases_kept(&start_client(pool).await, async {
+        let own = memory(world);
+        serve(world, abandoned, 2);
+        world.sleep(ms(4_000)).await;
+        serve(world, own, 1);
+    })
+    .await;
+}
+
+async fn remove(pool: &[Rc<World>], server: usize) {
+    until_done(pool, async move |it: &Operator| it.drain(server).await).await;
+    until_done(pool, async move |it: &Operator| it.remove(server, true).await).await;
+}
+
+/// A client has heard of a removal. The pool is then founded anew, with that server.
+async fn outlive_a_removal(pool: &[Rc<World>]) {
+    let survivor = start_client(pool).await;
+    remove(pool, 1).await;
+    pool[0].sleep(NOTICE).await;
+    power_cycle(pool);
+    format_all(pool, false).await;
+    expect_served(&survivor).await;
+    // The survivor has to catch this node up.
+    pool[0].node.restart(pool[0].now(), ms(0));
+    pool[0].sleep(PATIENCE).await;
+    expect_leases_kept(&start_client(pool).await, async {}).await;
+}
+
+async fn format_by_a_slow_clock(pool: &[Rc<World>]) {
+    pool[0].sleep(NOTICE).await;
+    format_all(pool, true).await;
+    let survivor = start_client(pool).await;
+    power_cycle(pool);
+    for world in pool {
+        let format = format(world, false);
+        until_done(pool, async move |it: &Operator| format(&Operator { clock: 0, ..*it }).await)
+            .await;
+    }
+    expect_served(&survivor).await;
+    start_client(pool).await;
+}
+
+/// Each founder may be killed, frozen or cut off between any two verbs.
+async fn found_side_by_side(pool: &[Rc<World>]) {
+    let before = founding(pool);
+    power_cycle(pool);
+    let founders = pool.iter().map(async |world| {
+        world.sleep(world.rng.up_to(60 * world.scenario.latency)).await;
+        persist(pool, world.index, format(world, false)).await;
+    });
+    join_all(founders).await;
+    if founding(pool) == before {
+        pool[0].fail("unsound", "two foundings have one id".into());
+    }
+}
+
+/// Only one server has kept its memory, and its format begins before those of the others.
+async fn format_beside_a_running_format(pool: &[Rc<World>]) {
+    power_cycle(&pool[1..]);
+    let formats = pool.iter().map(async |world| {
+        world.sleep(if world.index == 0 { ms(0) } else { world.rng.up_to(ms(4_100)) }).await;
+        until_done(pool, format(world, false)).await;
+    });
+    join_all(formats).await;
+    founding(pool);
+}
+
+/// The settings are lost with the interrupted formats, although every header is still there.
+async fn found_after_an_interrupted_format(pool: &[Rc<World>]) {
+    let (before, survivor) = (founding(pool), start_client(pool).await);
+    interrupt_formats(pool, pool).await;
+    format_all(pool, true).await;
+    if founding(pool) == before {
+        pool[0].fail("unsound", "a founding goes on without its settings".into());
+    }
+    expect_served(&survivor).await;
+}
+
+async fn found_beside_a_silent_server(pool: &[Rc<World>]) {
+    let (world, silent) = (&pool[0], &pool[1]);
+    silent.node.restart(world.now(), ms(60_000));
+    pool.iter().filter(|it| it.index != silent.index).for_each(|it| restart_blank(it, ms(0)));
+    if operator::start(pool, format(world, true)).outcome().await.is_ok() {
+        world.fail("guessed", "a pool was founded beside a silent server".into());
+    }
+}
+
+/// A way to a node on which a connection waits for `resume`.
+struct HeldUp {
+    fabric: Box<dyn Fabric>,
+    resume: Rc<Signal>,
+}
+
+impl Fabric for HeldUp {
+    fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
+        Box::pin(async {
+            self.resume.wait().await;
+            self.fabric.connect().await
+        })
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Command {
+    Drain,
+    Remove,
+}
+
+/// Removes server 1, and gives its number to a blank node.
+async fn replace_a_server(pool: &[Rc<World>]) {
+    remove(pool, 1).await;
+    let world = &pool[1];
+    world.executor.sleep_until(world.node.away.until()).await;
+    restart_blank(world, ms(0));
+    let (address, format) = (address(world), lifecycle::shape(world));
+    until_done(pool, async move |it: &Operator| it.add(&address, &format).await).await;
+}
+
+async fn expect_state(pool: &[Rc<World>], state: ServerState) {
+    if read(pool).await.settings.server_state(1) != state {
+        pool[1].fail("evicted", "a command has struck the successor of its server".into());
+    }
+}
+
+/// A command has read the settings, and is held up while its server gets a successor.
+async fn hold_up(pool: &[Rc<World>], command: Command) {
+    let drain = async |it: &Operator| it.drain(1).await;
+    pool[1].node.restart(pool[1].now(), ms(60_000));
+    until_done(pool, drain).await;
+    let resume = Rc::<Signal>::default();
+    let signal = resume.clone();
+    let late = operator::start(pool, async move |it: &Operator| {
+        let dials = Cell::new(0);
+        let dial = |server, address: &str| {
+            let node = (it.dial)(server, address);
+            dials.update(|count| count + u32::from(server == 0));
+            if server != 0 || dials.get() != 2 {
+                return node;
+            }
+            Server {
+                fabric: Box::new(HeldUp { fabric: node.fabric, resume: signal.clone() }),
+                ..node
+            }
+        };
+        let it = Operator { dial: &dial, ..*it };
+        if command == Command::Drain { it.drain(1).await } else { it.remove(1, true).await }
+    });
+    pool[0].sleep(PATIENCE).await;
+    replace_a_server(pool).await;
+    // Even a successor that is draining may have holders.
+    let is_drained = command == Command::Remove && pool[0].rng.percent(50);
+    if is_drained {
+        until_done(pool, drain).await;
+    }
+    assert!(!late.has_ended(), "the command is held up");
+    resume.raise();
+    _ = late.outcome().await;
+    expect_state(pool, if is_drained { ServerState::Draining } else { ServerState::Active }).await;
+}
+
+async fn name_an_earlier_machine(pool: &[Rc<World>]) {
+    replace_a_server(pool).await;
+    let drain = async |it: &Operator| {
+        let mut file = it.file.to_vec();
+        file[1] = "earlier:1".into();
+        Operator { file: &file, ..*it }.drain(1).await
+    };
+    _ = operator::start(pool, drain).outcome().await;
+    expect_state(pool, ServerState::Active).await;
+}
+
+/// A pool file with another id is refused. One without an id is not, and its formats keep the id.
+async fn use_other_pool_ids(pool: &[Rc<World>]) {
+    let format_with_id = async |world: &Rc<World>, pool_id| {
+        let format = format(world, false);
+        let command = async move |it: &Operator| {
+            let dial = |server, address: &str| Server { pool_id, ..(it.dial)(server, address) };
+            format(&Operator { dial: &dial, ..*it }).await
+        };
+        operator::start(pool, command).outcome().await
+    };
+    power_cycle(pool);
+    for world in pool {
+        format_with_id(world, 7).await.expect("the server is blank");
+    }
+    let world = &pool[0];
+    expect_refusal(world, format_with_id(world, 8).await, Unusable::Namesake);
+    format_with_id(world, 0).await.expect("the server is idle");
+    if world.node.header().map(|header| header.pool_id) != Ok(7) {
+        world.fail("unsound", "a format has dropped the pool's id".into());
+    }
+}
