@@ -29,6 +29,9 @@ pub struct Args {
     /// How much memory to offer, such as 256GiB. TCP uses what is touched; RDMA pins it all
     #[arg(long, value_name = "BYTES")]
     size: ByteSize,
+    /// Serve a region whose age the node cannot tell. If it was restored, pages get two holders
+    #[arg(long)]
+    assume_current: bool,
     /// Where to listen, such as 0.0.0.0:7400 [default: the server's address, if that is loopback]
     #[arg(long, value_name = "ADDR")]
     listen: Option<SocketAddr>,
@@ -73,6 +76,7 @@ pub fn run(args: Args) -> Result<()> {
         listen: args.listen.map_or_else(|| loopback(address), Ok)?,
         latency: args.latency_us.map_or(defaults.latency, |us| Duration::from_micros(us.into())),
         atomics_per_s: args.atomics_per_s.unwrap_or(defaults.atomics_per_s),
+        assume_current: args.assume_current,
         keep_alive: !args.no_keep_alive,
         threads: args.threads.map_or(defaults.threads, usize::from),
         ..defaults

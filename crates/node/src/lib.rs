@@ -40,6 +40,9 @@ pub struct Config {
     pub region_path: PathBuf,
     /// The region's size in bytes. Only what is touched takes memory.
     pub region_len: u64,
+    /// Whether to serve a region although nothing shows that it is no old copy. See
+    /// [`Error::AgeUnknown`].
+    pub assume_current: bool,
     /// Clients must prove one of these keys. A session ends when its key is taken off the ring.
     pub keyring: Keyring,
     /// Where to listen. The default is a free port on loopback.
@@ -65,6 +68,7 @@ impl Config {
         Self {
             region_path: region_path.into(),
             region_len,
+            assume_current: false,
             keyring: keyring.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             latency: Duration::from_micros(3),
@@ -102,6 +106,14 @@ pub enum Error {
          was left alone; start the node on the name that it had, or delete it to start blank"
     )]
     Renamed(PathBuf),
+    /// The kernel has no count of the region's changes, so the files could be an old copy. They
+    /// were left as they are.
+    #[error(
+        "cannot tell whether {0} was restored, since the System V shared memory that counted its \
+         changes is gone; start the node as the same user and in the same IPC namespace as before, \
+         or add --assume-current if nothing has restored the file, or delete it to start blank"
+    )]
+    AgeUnknown(PathBuf),
     /// No region can have this size.
     #[error("a region cannot have {0} bytes; ask for a multiple of 8, between 8 bytes and 64 TiB")]
     BadSize(u64),

@@ -6,6 +6,7 @@ mod exhaustion;
 mod fixture;
 mod memnode;
 mod restarting;
+mod restored;
 mod setting_up;
 mod strays;
 mod watching;

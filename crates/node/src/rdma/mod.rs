@@ -40,7 +40,11 @@ impl Node {
             // A machine without a suitable device keeps its region's file as it was.
             let nic = Nic::open(&device, address)?;
             nic.check_port()?;
-            let region = Rc::new(Region::open(&config.region_path, config.region_len)?);
+            let region = Rc::new(Region::open(
+                &config.region_path,
+                config.region_len,
+                config.assume_current,
+            )?);
             if !device.on_demand {
                 region.populate(&config.region_path)?;
             }

@@ -46,7 +46,7 @@ pub(crate) struct Acceptor {
 impl Acceptor {
     pub(crate) fn open(config: Config) -> Result<Self, Error> {
         let listener = Listener::open(config.listen, config.keyring)?;
-        let region = Region::open(&config.region_path, config.region_len)?;
+        let region = Region::open(&config.region_path, config.region_len, config.assume_current)?;
         let origin = region.origin();
         let server_hello = region.first_hello(config.keep_alive);
         let ordinary = config.threads.max(1);

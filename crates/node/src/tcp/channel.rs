@@ -165,6 +165,7 @@ impl ChannelSocket {
     fn begin_read(&mut self, machine: &EmulatedServer) {
         self.begin_reply(Ok(self.len));
         let (region, head) = (&machine.region, parsed(&self.head));
+        region.expect_current();
         if reads_words(&head) {
             // The kernel's copy might tear a word, so those are loaded when the reply is due.
             self.reply.resize(REPLY_LEN + self.len, 0);

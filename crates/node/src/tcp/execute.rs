@@ -37,6 +37,8 @@ pub(crate) fn allocate(request: &Request<'_>, region: &Region) -> Result<(), NoS
 pub(crate) fn execute(request: &Request<'_>, reads: Reads, region: &Region, replies: &mut Vec<u8>) {
     if request.atomics > 0 || !request.payload.is_empty() {
         region.note_change();
+    } else {
+        region.expect_current();
     }
     let mut payload = request.payload;
     let mut late = Vec::new();

@@ -89,6 +89,19 @@ fn an_old_state_poured_into_the_same_file_comes_up_blank() {
 }
 
 #[test]
+fn a_snapshot_of_both_files_that_is_restored_in_place_comes_up_blank() {
+    let mut fixture = TcpFixture::holding(5);
+    let files = ["region", "region.witness"].map(|name| fixture.directory.path().join(name));
+    let snapshot = files.map(|file| (fs::read(&file).unwrap(), file));
+    fixture.store(6);
+    for _ in 0..2 {
+        fixture.stop();
+        snapshot.iter().for_each(|(old, file)| fs::write(file, old).unwrap());
+        assert_eq!(fixture.resumed(), (Origin::Wiped, 0));
+    }
+}
+
+#[test]
 fn a_region_from_before_a_reboot_comes_up_blank() {
     let mut fixture = TcpFixture::holding(5);
     fixture.stop();

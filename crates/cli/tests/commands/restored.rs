@@ -1,0 +1,86 @@
+//! How a node knows its region's age.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+
+use keelring::Pool;
+use keelring_conformance::{load, run};
+use keelring_node::local::{Scratch, free_address};
+use tempfile::TempDir;
+
+use crate::fixture::{KEELRING, command, eventually, start, tamper};
+
+/// Runs a script with System V segments of its own, and gives its output. `node FLAGS` starts a node
+/// there, prints its first line, and kills it. Gives nothing where namespaces are not allowed.
+fn in_new_namespace(directory: &TempDir, script: &str) -> Option<String> {
+    let unshare = || {
+        let mut command = Command::new("timeout");
+        command.args(["120", "unshare", "-Ur", "--ipc"]).current_dir(directory);
+        command
+    };
+    if !unshare().arg("true").status().is_ok_and(|status| status.success()) {
+        eprintln!("skipped: this user cannot make namespaces");
+        return None;
+    }
+    let file = directory.path().join("pool.toml");
+    Pool::new("tide", vec!["127.0.0.1:0".into()]).save(&file).unwrap();
+    let node = r#"node() {
+        mkfifo said
+        $0 memnode --server 0 --size 8 --threads 1 "$@" > said 2>&1 &
+        head -n 1 said; kill -9 $! 2> /dev/null; wait; rm said
+    }"#;
+    let mut shell = unshare();
+    shell.args(["sh", "-c", &format!("{node}\n{script}"), KEELRING]).env("KEELRING_POOL", file);
+    Some(String::from_utf8(shell.output().unwrap().stdout).unwrap())
+}
+
+#[test]
+fn a_region_of_unknown_age_is_left_alone_until_an_operator_vouches_for_it() {
+    let directory = TempDir::new().unwrap();
+    let Some(_) = in_new_namespace(&directory, "node --region r") else { return };
+    let region = File::options().read(true).write(true).open(directory.path().join("r")).unwrap();
+    let (at, mut kept) = (64 << 10, [0; 8]);
+    region.write_all_at(b"precious", at).unwrap();
+
+    let script = "for flag in '' '' --assume-current ''; do node --region r $flag; done";
+    let said = in_new_namespace(&directory, script).unwrap();
+    let starts = Vec::from_iter(said.lines().map(|line| line.starts_with("listening on")));
+    assert!(starts == [false, false, true, true] && said.contains("cannot tell"), "{said}");
+    region.read_exact_at(&mut kept, at).unwrap();
+    assert_eq!(&kept, b"precious");
+}
+
+#[test]
+fn deleted_regions_of_killed_nodes_do_not_use_up_the_segments() {
+    // The kernel may detach a killed node's segment a little later.
+    let script = "segments() { tail -n +2 /proc/sysvipc/shm | wc -l; }
+        node --region kept
+        for n in $(seq 270); do mkdir $n; node --region $n/r > /dev/null; rm -r $n; done
+        for n in $(seq 100); do [ $(segments) -le 257 ] && break; sleep 0.2; node --region kept > /dev/null; done
+        node --region kept; segments";
+    let Some(said) = in_new_namespace(&TempDir::new().unwrap(), script) else { return };
+    let [_, again, segments] = Vec::from_iter(said.lines())[..] else { panic!("{said}") };
+    assert!(again.starts_with("listening on") && segments.parse::<u32>().unwrap() <= 257, "{said}");
+}
+
+#[test]
+fn a_node_whose_files_are_restored_under_it_serves_nothing_from_them() {
+    let scratch = Scratch::new(64 << 20).unwrap();
+    let [file, region, witness] = ["pool.toml", "r", "r.witness"].map(|it| scratch.path().join(it));
+    let pool = Pool::new("tide", vec![free_address(None).unwrap()]);
+    pool.save(&file).unwrap();
+    let line = format!("memnode --server 0 --size 8 --region {}", region.display());
+    let mut node = start(command(&file, &line)).0;
+    tamper(&pool, 0, |work| work.write(0, b"outdated"));
+    let snapshot = [region, witness].map(|file| (fs::read(&file).unwrap(), file));
+    tamper(&pool, 0, |work| work.write(0, b"precious"));
+    for (old, file) in snapshot {
+        File::options().write(true).open(file).unwrap().write_all_at(&old, 0).unwrap();
+    }
+    let read = || run(async { load(&*pool.fabric(0).connect().await.ok()?, 0).await.ok() });
+    assert_eq!(read(), None);
+    eventually(|| node.child().try_wait().unwrap());
+    let _node = start(command(&file, &line));
+    assert_eq!(read(), Some(0));
+}
