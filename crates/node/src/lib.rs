@@ -102,6 +102,17 @@ pub enum Error {
          was left alone; start the node on the name that it had, or delete it to start blank"
     )]
     Renamed(PathBuf),
+    /// The region's file system needs new space whenever a page is written again.
+    #[error(
+        "{path} is on {kind}, which copies on write, so the node would crash once that is full; \
+         name a region on a tmpfs"
+    )]
+    CopyOnWrite {
+        /// The region's file.
+        path: PathBuf,
+        /// The file system's name.
+        kind: &'static str,
+    },
     /// No region can have this size.
     #[error("a region cannot have {0} bytes; ask for a multiple of 8, between 8 bytes and 64 TiB")]
     BadSize(u64),

@@ -3,8 +3,10 @@
 //! The ring lends every page in turn, so a small program that keeps running writes to all of them.
 //! A pool on one machine must therefore fit as a whole.
 
-use std::fs::read_to_string;
+use std::fs::{File, read_to_string};
 use std::path::{Path, PathBuf};
+
+use crate::region::space::copies_on_write;
 
 /// With less room than this in `/dev/shm`, as in a container, the temporary directory may be better.
 const AMPLE: u64 = 1 << 30;
@@ -29,7 +31,9 @@ impl Room {
             });
             Room { directory, bytes: free.min(memory) }
         });
-        if shared.bytes >= temporary.bytes.min(AMPLE) { shared } else { temporary }
+        let is_unfit =
+            File::open(&temporary.directory).is_ok_and(|it| copies_on_write(it).is_some());
+        if is_unfit || shared.bytes >= temporary.bytes.min(AMPLE) { shared } else { temporary }
     }
 
     /// The most that a pool takes unless it is told otherwise. The rest is for its clients.

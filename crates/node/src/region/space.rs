@@ -13,7 +13,9 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{PoisonError, RwLock};
 
 use memmap2::{Advice, MmapOptions, MmapRaw};
-use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
+use rustix::fd::AsFd;
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, fstatfs, fstatvfs, seek};
+use rustix::io::Errno;
 
 use crate::region::huge_pages::hugetlb_page_len;
 use crate::region::identity::words;
@@ -72,6 +74,16 @@ impl Space {
         // Space that is passing from the ballast to metadata is not available.
         let _shared = self.ballast.read().unwrap_or_else(PoisonError::into_inner);
         Ok((self.file.metadata()?.blocks() * 512, available(&self.file)?))
+    }
+
+    /// Whether the file system vouches that these bytes of the file were never written.
+    pub(crate) fn is_hole(&self, start: u64, len: usize) -> bool {
+        let end = start + len as u64;
+        match seek(&self.file, SeekFrom::Data(start)) {
+            Ok(data) => data >= end,
+            Err(Errno::NXIO) => self.file.metadata().is_ok_and(|file| file.len() >= end),
+            Err(_) => false,
+        }
     }
 
     /// Makes sure that touching these bytes of the file's mapping raises no signal.
@@ -159,8 +171,52 @@ impl Space {
     }
 }
 
+/// The name of a file's file system, if that needs new space whenever a page is written again.
+/// Asking for a page once is then not enough, and any later write could raise SIGBUS.
+pub(crate) fn copies_on_write(file: impl AsFd) -> Option<&'static str> {
+    copying_file_system(fstatfs(file).ok()?.f_type as u32)
+}
+
+fn copying_file_system(magic: u32) -> Option<&'static str> {
+    match magic {
+        0x9123_683e => Some("btrfs"),
+        0x2fc1_2fc1 => Some("ZFS"),
+        0xca45_1a4e => Some("bcachefs"),
+        0x3434 => Some("NILFS"),
+        _ => None,
+    }
+}
+
 fn available(file: &File) -> io::Result<u64> {
     let system = fstatvfs(file)?;
     // A tmpfs without a size limit reports no blocks at all.
     Ok(if system.f_blocks == 0 { u64::MAX } else { system.f_bavail * system.f_frsize })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[test]
+    fn only_file_systems_that_copy_on_write_are_refused() {
+        assert_eq!(copying_file_system(libc::BTRFS_SUPER_MAGIC as u32), Some("btrfs"));
+        for magic in [libc::TMPFS_MAGIC, libc::HUGETLBFS_MAGIC, libc::EXT4_SUPER_MAGIC] {
+            assert_eq!(copying_file_system(magic as u32), None);
+        }
+    }
+
+    #[test]
+    fn a_hole_is_what_was_never_written() {
+        let memory = rustix::fs::memfd_create("region", rustix::fs::MemfdFlags::CLOEXEC);
+        let file = File::from(memory.unwrap());
+        file.set_len(12 << 20).unwrap();
+        file.write_all_at(b"rows", 4 << 20).unwrap();
+        let space = Space::new(file, Path::new("/"), 12 << 20).unwrap();
+        assert_eq!(
+            [0, 4, 8, 12].map(|mib| space.is_hole(mib << 20, 4)),
+            [true, false, true, false]
+        );
+    }
 }
