@@ -52,6 +52,12 @@ pub trait ChannelOpener: Send + Sync {
 
     /// How many channels of this class a client should keep, unless its user says otherwise.
     fn suggested(&self, class: Class) -> usize;
+
+    /// Whether the session has connected its channels ahead, because the node may not run later.
+    /// Those are the [suggested](Self::suggested) ones, and one more of each class.
+    fn is_prepared(&self) -> bool {
+        false
+    }
 }
 
 /// What a channel is used for. Keeping the two apart means that a small transfer never queues
@@ -172,7 +178,8 @@ pub enum ChannelError {
     /// This machine refused a descriptor, memory or a queue pair.
     #[error("cannot open a channel: {0}")]
     Resources(#[source] std::io::Error),
-    /// The node has no memory to put behind a page that was written.
+    /// The node has no memory to put behind a page that was written, and has refused the oldest
+    /// outstanding list as a whole.
     #[error("the file system that holds the memory node's region is full")]
     NoSpace,
 }

@@ -61,6 +61,11 @@ pub trait Session {
         false
     }
 
+    /// Whether the region gets its memory only as it is written, so that a first write may be refused.
+    fn is_sparse(&self) -> bool {
+        false
+    }
+
     /// The newest timestamp that the node has sent. It may be 100 ms older than the newest reply.
     fn token(&self) -> KeepAliveToken;
 

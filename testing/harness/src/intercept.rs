@@ -93,6 +93,10 @@ impl<I: Interceptor> Session for InterceptedSession<I> {
         self.inner.is_node_behind()
     }
 
+    fn is_sparse(&self) -> bool {
+        self.inner.is_sparse()
+    }
+
     fn token(&self) -> KeepAliveToken {
         self.inner.token()
     }
@@ -145,6 +149,10 @@ impl<I: ChannelInterceptor, M: Fn() -> I + Send + Sync> ChannelOpener
 
     fn suggested(&self, class: Class) -> usize {
         self.inner.suggested(class)
+    }
+
+    fn is_prepared(&self) -> bool {
+        self.inner.is_prepared()
     }
 }
 

@@ -26,7 +26,7 @@ fn shell(prefix: &[&str], script: &str, pool_file: &Path) -> Command {
 }
 
 /// Starts a node on a free port, and writes a pool file that leads to it.
-fn lone_node(directory: &TempDir, prefix: &[&str], script: &str) -> (Process, Pool, PathBuf) {
+pub fn lone_node(directory: &TempDir, prefix: &[&str], script: &str) -> (Process, Pool, PathBuf) {
     let file = directory.path().join("pool.toml");
     let mut pool = Pool::new("tide", vec!["127.0.0.1:0".into()]);
     pool.save(&file).unwrap();
@@ -95,7 +95,7 @@ fn the_metrics_port_takes_neither_the_wardens_files_nor_its_memory() {
     eventually(|| (json(&file, "status")["servers"][0]["held"] == 0).then_some(()));
 }
 
-fn allows_private_mounts() -> bool {
+pub fn allows_private_mounts() -> bool {
     let probe =
         Command::new("unshare").args(["-Urm", "mount", "-t", "tmpfs", "none", "/tmp"]).status();
     probe.is_ok_and(|status| status.success())

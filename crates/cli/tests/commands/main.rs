@@ -4,6 +4,7 @@ mod bad_input;
 mod changing;
 mod exhaustion;
 mod fixture;
+mod full_file_system;
 mod memnode;
 mod restarting;
 mod setting_up;

@@ -110,6 +110,14 @@ impl IoThread {
         lock(&self.inbox)
     }
 
+    /// How many pipelines of a class may get jobs. A session whose node may not be running has one
+    /// channel of each class for this thread, and the others are for blocking calls.
+    fn pipelines_max(&self) -> usize {
+        let path = self.route.path.load();
+        let opener = path.as_ref().and_then(|path| path.channels());
+        if opener.is_some_and(|opener| opener.is_prepared()) { 1 } else { usize::MAX }
+    }
+
     fn run(&self, eventfd: &OwnedFd) {
         let pools =
             self.pools.iter().flat_map(|pool| std::iter::repeat_n(pool, channels(pool.class())));
@@ -134,8 +142,10 @@ impl IoThread {
             for (class, job, share) in arrived.drain(..) {
                 let fitting =
                     pipelines.iter_mut().filter(|pipeline| pipeline.pool().class() == class);
-                let shortest =
-                    fitting.min_by_key(|pipeline| pipeline.jobs()).expect("there is one");
+                let shortest = fitting
+                    .take(self.pipelines_max())
+                    .min_by_key(|pipeline| pipeline.jobs())
+                    .expect("there is one");
                 // `submit`'s caller answers for the memory until the share is finished.
                 shortest.push(job, share);
             }

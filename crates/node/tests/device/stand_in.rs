@@ -209,6 +209,29 @@ fn with_the_node_stopped_an_abandoned_write_costs_neither_the_session_nor_the_ch
     });
 }
 
+/// Each round would cost one of the few bulk channels, if the device had the caller's memory.
+#[test]
+fn with_the_node_stopped_an_abandoned_read_does_not_cost_the_channel() {
+    let (node, mut word) = (NodeProcess::start(false), [0xee; 8]);
+    // SAFETY: the declaration drops before the word does, and after the transfers.
+    let _declared = unsafe { DeclaredRange::new((&mut word[..]).into()) };
+    run(async {
+        let session = node.fabric().connect().await.unwrap();
+        node.process.stop();
+        for _ in 0..4 {
+            let channel = transfer(open(&*session, Class::Bulk), Direction::Read, 8, &mut word);
+            let mut channel = channel.await.unwrap();
+            sleep(5 * PAUSE).await;
+            lose_our_next_packet();
+            let extent = Extent { address: 0, local: word.as_mut_ptr(), len: 8 };
+            // SAFETY: the word outlives the channel.
+            unsafe { channel.post(Direction::Read, &[extent]) };
+            drop(channel);
+            sleep(60 * PAUSE).await;
+        }
+    });
+}
+
 /// Three packets in a row are lost, which is a silence of 1.6 s. That must not cost the lease.
 #[test]
 fn with_the_node_stopped_a_client_gets_a_new_session_after_a_silence() {

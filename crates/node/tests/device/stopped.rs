@@ -24,8 +24,10 @@ fn without_the_keep_alive_only_new_sessions_need_the_node() {
         }
         for class in [Class::Small, Class::Bulk] {
             let count = session.channels().unwrap().suggested(class);
-            for channel in (0..count).map(|_| open(&*session, class)) {
-                put(channel, 8, 1).await.unwrap();
+            // One more is for submitted transfers, and all are in use at once.
+            let mut in_use = Vec::new();
+            for channel in (0..=count).map(|_| open(&*session, class)) {
+                in_use.push(put(channel, 8, 1).await.unwrap());
             }
         }
     });

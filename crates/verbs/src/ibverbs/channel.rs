@@ -34,13 +34,14 @@ impl RdmaChannels {
     ///
     /// With the keep-alive, this only starts on one of each class that the client has used before.
     /// After a node's restart, the fleet then gets its queue pairs while it waits to resume anyway.
-    /// Without the keep-alive the node need not run later, so this waits for all of the channels.
+    /// Without the keep-alive the node need not run later, so this waits for all of the channels:
+    /// the suggested ones, and one more of each class for submitted transfers.
     /// A lease does not need them, so a client that is short of files or memory goes on with fewer.
     pub async fn prepare(&self) -> Result<(), Error> {
         let opener = &self.opener;
         for class in Class::ALL {
             if !opener.keep_alive {
-                let all = (0..self.suggested(class)).map(|_| opener.connect(class, RETRIES));
+                let all = (0..=self.suggested(class)).map(|_| opener.connect(class, RETRIES));
                 for outcome in join_all(all).await {
                     match outcome {
                         Ok(connection) => opener.spares(class).connected.push(connection),
@@ -84,6 +85,10 @@ impl ChannelOpener for RdmaChannels {
     /// Every queue pair takes room in the node's NIC, so these are far fewer than threads.
     fn suggested(&self, class: Class) -> usize {
         (if self.opener.keep_alive { [4, 2] } else { [2, 1] })[class as usize]
+    }
+
+    fn is_prepared(&self) -> bool {
+        !self.opener.keep_alive
     }
 }
 
@@ -160,9 +165,9 @@ impl Channel for RdmaChannel {
             self.failure = Some(ChannelError::Broken("an extent lies outside the region".into()));
             return;
         }
-        // A WRITE from the caller's own memory cannot outlast its channel, so only the node could
-        // settle it. Without the keep-alive the node may not be running, so WRITEs are copied.
-        let is_in_place = direction == Direction::Read || self.opener.keep_alive;
+        // A verb on the caller's own memory cannot outlast its queue pair, and only the node can
+        // make another. Without the keep-alive the node may not be running, so all bytes are copied.
+        let is_in_place = self.opener.keep_alive;
         let buffers = Some(&self.opener.domain.buffers).filter(|_| is_in_place);
         self.transfers.push(direction, list, |local, len| buffers?.key(local, len));
         self.advance();

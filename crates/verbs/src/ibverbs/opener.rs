@@ -122,6 +122,11 @@ impl RdmaOpener {
             };
             if let Some(remote) = kept {
                 opener.spares(class).connected.push(ChannelConnection { queue, remote });
+            } else if !opener.keep_alive
+                && let Ok(pending) = opener.begin(class)
+            {
+                // The node runs now, and may not when the next channel is opened.
+                opener.spares(class).pending.push(pending);
             }
             if writes {
                 opener.node.gate.release();

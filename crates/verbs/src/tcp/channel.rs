@@ -90,6 +90,7 @@ impl ChannelOpener for Opener {
             revocations_sent: 0,
             sink: Vec::new(),
             unacknowledged: 0,
+            failure: None,
         }))
     }
 
@@ -120,6 +121,8 @@ struct TcpChannel {
     sink: Vec<u8>,
     /// The bytes in the socket's send queue, as last seen since the last send.
     unacknowledged: libc::c_int,
+    /// What went wrong behind the lists that the last poll completed. The next poll reports it.
+    failure: Option<ChannelError>,
 }
 
 /// One request and its reply. The vectors point into the list's own heap blocks, and into the
@@ -197,6 +200,7 @@ impl Channel for TcpChannel {
 
     fn poll(&mut self) -> Result<Progress, ChannelError> {
         self.channels.check()?;
+        self.failure.take().map_or(Ok(()), Err)?;
         let mut progress = Progress::default();
         if let Some(dial) = &mut self.dial {
             if !dial.advance(&mut progress.moved)? {
@@ -207,7 +211,10 @@ impl Channel for TcpChannel {
         // What leaves in this call cannot have been answered yet, so that saves a system call.
         let answerable = self.sent;
         progress.moved |= self.send().map_err(broke)?;
-        self.receive(answerable, &mut progress)?;
+        match self.receive(answerable, &mut progress) {
+            Err(failure) if progress.completed > 0 => self.failure = Some(failure),
+            outcome => outcome?,
+        }
         Ok(progress)
     }
 
@@ -239,7 +246,7 @@ impl Channel for TcpChannel {
 
     fn arm(&mut self) -> Option<Readiness<'_>> {
         let or_writable = self.dial.as_ref().map_or(self.sent < self.posted, Dial::wants_to_write);
-        Some(Readiness { fd: self.socket.as_fd(), or_writable })
+        self.failure.is_none().then(|| Readiness { fd: self.socket.as_fd(), or_writable })
     }
 
     fn spin(&self) -> Duration {

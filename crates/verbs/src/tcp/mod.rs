@@ -131,6 +131,10 @@ impl Session for TcpSession {
         self.shared.pipeline.borrow().is_node_behind
     }
 
+    fn is_sparse(&self) -> bool {
+        true
+    }
+
     fn token(&self) -> KeepAliveToken {
         self.shared.token.get()
     }

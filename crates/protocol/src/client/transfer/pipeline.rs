@@ -61,6 +61,8 @@ struct Queued<T> {
     session: Option<Instant>,
     /// Whether the job has lost its lists to the failure of another.
     was_displaced: bool,
+    /// Whether the job has shared a list that was refused, and so shares no other.
+    goes_alone: bool,
 }
 
 impl<T> Queued<T> {
@@ -128,7 +130,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
     /// until the job is finished or the pipeline is dropped.
     pub fn push(&mut self, job: Job, owner: T) {
         self.deadline = self.deadline.min(job.deadline);
-        let (posted, completed, breaks, session, was_displaced) = Default::default();
+        let (posted, completed, breaks, session, was_displaced, goes_alone) = Default::default();
         let (owner, queued_at) = (Some(owner), self.host.now());
         self.queue.push_back(Queued {
             job,
@@ -139,6 +141,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             breaks,
             session,
             was_displaced,
+            goes_alone,
         });
     }
 
@@ -484,11 +487,18 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             // The oldest list was refused. Jobs behind it may write pages that do have memory.
             let lists = self.open().map(|open| &open.lists).into_iter().flatten();
             let mut left = lists.map(|list| list.extents).next().unwrap_or(0);
-            self.fail(finish, |queued| {
-                let was_in_it = left > 0;
+            let was_in_it = |queued: &&Queued<T>| {
+                let is_reached = left > 0;
                 left = left.saturating_sub(queued.posted - queued.completed);
-                was_in_it.then_some(JobError::NoSpace)
-            });
+                is_reached
+            };
+            let jobs = self.queue.iter().take_while(was_in_it).count();
+            // So may jobs in it. The node does not say which, so each of them is tried alone.
+            self.queue.iter_mut().take(jobs).for_each(|queued| queued.goes_alone = true);
+            if jobs == 1 {
+                let mut failure = Some(JobError::NoSpace);
+                self.fail(finish, |_| failure.take());
+            }
             return self.drop_channel();
         }
         if let ChannelError::SessionEnded = error {
@@ -586,9 +596,13 @@ fn gather<T>(
     // A job that was displaced is followed only by jobs that cannot expire before it does.
     let mut not_before = Instant::default();
     list.clear();
-    for (place, Queued { job, posted, session, was_displaced, .. }) in queue.iter_mut().enumerate()
-    {
-        if place >= first && ((job.direction, job.lease) != kind || job.deadline < not_before) {
+    let is_alone = queue[first].goes_alone;
+    for (place, queued) in queue.iter_mut().enumerate() {
+        let Queued { job, posted, session, was_displaced, goes_alone, .. } = queued;
+        let is_apart = place > first && (is_alone || *goes_alone);
+        if is_apart
+            || place >= first && ((job.direction, job.lease) != kind || job.deadline < not_before)
+        {
             break;
         } else if *was_displaced {
             not_before = not_before.max(job.deadline);
