@@ -47,7 +47,8 @@ impl Seat {
         self.lease.may_have_left()
     }
 
-    async fn give_pages(&mut self, conn: &Connection) -> Result<(), Fault> {
+    /// Gives back every page in the ledger. This waits for as long as there is no room.
+    pub(crate) async fn give_pages(&mut self, conn: &Connection) -> Result<(), Fault> {
         self.arrived.clear();
         self.has_spare = true;
         let round = (MOVES_MAX + 1) * conn.layout.geometry.batch as usize;

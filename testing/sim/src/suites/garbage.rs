@@ -9,9 +9,9 @@ use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 
-use futures_util::future::select;
+use futures_util::future::{Either, select};
 use keelring_protocol::admin;
-use keelring_protocol::layout::{FORMAT_WORD, HEADER_LEN, Header, Layout, LeaseWord};
+use keelring_protocol::layout::{FORMAT_WORD, HEADER_LEN, Header, Layout, LeaseWord, OwnerTag};
 
 use super::storms;
 use crate::Outcome;
@@ -31,6 +31,9 @@ const SCRIBBLE_LEN: usize = 12;
 /// The most corruptions in one run.
 const SCRIBBLES_MAX: usize = 16;
 
+/// The seeds of [`cramped_repair`].
+pub(super) const CRAMPED_REPAIRS: Range<u64> = 2_000..2_002;
+
 /// Runs a fuzzer's input: one byte chooses the pool, and each further twelve a corruption.
 ///
 /// # Panics
@@ -43,6 +46,12 @@ pub fn fuzz(input: &[u8]) {
 }
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    if CRAMPED_REPAIRS.contains(&seed) {
+        let calm = Scenario::calm(seed, 16_384, 8, 1, 4);
+        let scenario = Scenario { checked: false, clients: 0, wardens: 0, ..calm };
+        let room = if seed == CRAMPED_REPAIRS.start { 24 << 10 } else { 0 };
+        return World::run(scenario, traced, async move |world| cramped_repair(world, room).await);
+    }
     let rng = Rng::new(seed);
     let len = 1 + SCRIBBLE_LEN * rng.within(1..=SCRIBBLES_MAX);
     // Small changes and extreme values get further than uniform ones.
@@ -78,6 +87,32 @@ fn run_input(input: Vec<u8>, traced: bool) -> Outcome {
         }
         if guarded { lifecycle::conclude(world).await } else { operate(world).await }
     })
+}
+
+/// Every batch is damaged, and only `room` bytes of the ledgers' space are free. The repair must
+/// succeed although one ledger could not list all those pages. With no room at all, it must say so.
+async fn cramped_repair(world: &Rc<World>, room: u32) {
+    let layout = world.node.layout;
+    {
+        let (mut memory, owner) =
+            (world.node.memory.borrow_mut(), OwnerTag { seat: 3, generation: 9 });
+        memory[layout.body(0) as usize..layout.body(layout.slots()) as usize].fill(0);
+        for segment in room / layout.geometry.segment_len..layout.segments {
+            let at = layout.owner(segment) as usize;
+            memory[at..at + 8].copy_from_slice(&owner.to_owner().to_le_bytes());
+        }
+    }
+    let commands = async {
+        let conn = fabric::server(world, &world.new_operator()).open().await?;
+        admin::repair(&conn).await?;
+        admin::audit(&conn, &mut |_, _| {}).await
+    };
+    match select(pin!(commands), pin!(world.sleep(ms(60_000)))).await {
+        Either::Left((Ok(audit), _)) if audit.free == 16_384 && room > 0 => {}
+        Either::Left((Err(why), _)) if why.to_string().contains("no room") && room == 0 => {}
+        Either::Left((other, _)) => world.fail("unsound", format!("after a repair: {other:?}")),
+        Either::Right(_) => world.fail("hung", "a repair has not ended in a minute".into()),
+    }
 }
 
 /// Lets the dead be reclaimed, and then runs the operator's commands. They may fail or wait.

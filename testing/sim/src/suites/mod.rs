@@ -133,7 +133,7 @@ impl Suite {
             Suite::Fleets => 2 * fleets::COUNT,
             Suite::Pools => 500,
             Suite::Operations => 400,
-            Suite::Garbage => 2_000,
+            Suite::Garbage => garbage::CRAMPED_REPAIRS.end,
             Suite::Delays => 2_000,
             Suite::Distances => 1_000,
             Suite::Leases => leases::COUNT,
