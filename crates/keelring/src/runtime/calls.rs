@@ -13,18 +13,18 @@ use std::thread::Thread;
 use std::time::Duration;
 
 use keelring_protocol::Instant;
-use keelring_protocol::client::cache::{Cache, Platform};
-use keelring_protocol::client::parcels::{Member, Parcels};
+use keelring_protocol::client::cache::{Cache, Platform, Refusal};
+use keelring_protocol::client::parcels::{Failure, Member, Parcels};
 use tokio::task::spawn_local;
 
+use crate::ServerSet;
 use crate::os::clock;
 use crate::os::lock::lock;
 use crate::os::platform::Os;
-use crate::{Busy, Error, Result};
 
-/// A call keeps to its own deadline, and then knows best why it failed. A caller waits this much
-/// longer, for the calls that have none.
-const GRACE: Duration = Duration::from_secs(1);
+/// A call that ends at its own deadline knows best why it failed, so a caller waits this much longer.
+/// Many steps of a call wait for a silent server whatever the deadline, and go on without the caller.
+const GRACE: Duration = Duration::from_millis(50);
 
 /// What calls may use.
 pub(crate) struct Context {
@@ -67,7 +67,7 @@ impl Calls {
     pub fn run<T: Send + 'static>(
         &self,
         call: impl AsyncFnOnce(&Context) -> T + Send + 'static,
-    ) -> Result<T> {
+    ) -> Result<T, Failure> {
         self.run_until(clock::now() + self.deadline, call)
     }
 
@@ -76,7 +76,7 @@ impl Calls {
         &self,
         until: Instant,
         call: impl AsyncFnOnce(&Context) -> T + Send + 'static,
-    ) -> Result<T> {
+    ) -> Result<T, Failure> {
         let (is_over, caller) = (AtomicBool::new(false), std::thread::current());
         let reply = Arc::new(Reply { result: Mutex::new(None), is_over, caller });
         let sender = Sender(reply.clone());
@@ -85,11 +85,22 @@ impl Calls {
         let until = until + GRACE;
         while !reply.is_over.load(Acquire) {
             if clock::now() >= until {
-                return Err(Busy::TimedOut.into());
+                return Err(self.why_late());
             }
             std::thread::park_timeout(until - clock::now());
         }
-        lock(&reply.result).take().ok_or(Error::Closed)
+        lock(&reply.result).take().ok_or(Failure::Refused(Refusal::Closed))
+    }
+
+    /// Why a call has not ended in time, as far as its caller can tell.
+    fn why_late(&self) -> Failure {
+        let (cache, now) = (&self.cache, clock::now());
+        let silent: ServerSet = cache.lenders().filter(|&at| !cache.is_valid(at, now)).collect();
+        if silent.is_empty() {
+            Failure::TimedOut
+        } else {
+            Failure::Refused(Refusal::Unreachable(silent))
+        }
     }
 
     /// Starts the calls that have been posted. Only the background thread does this.

@@ -1,7 +1,7 @@
 //! Runs the protocol's reads of parcels on the calling thread.
 
 use keelring_protocol::client::cache::Refusal;
-use keelring_protocol::client::parcels::{Reads, Remote, Span};
+use keelring_protocol::client::parcels::{Failure, Reads, Remote, Span};
 use keelring_protocol::client::store::StoreError;
 use keelring_protocol::layout::Layout;
 use keelring_protocol::{Instant, SERVERS_MAX, ServerId, ServerSet};
@@ -53,7 +53,12 @@ impl Remote for ChannelReader<'_> {
             .shared
             .calls
             .run_until(self.until, async move |at| at.parcels.is_absent(server).await);
-        Ok(answer.map_err(StoreError::Final)??)
+        // Without an answer, all that we know is that this server cannot be used.
+        let answer = answer.map_err(|why| match why {
+            Failure::Refused(Refusal::Closed) => why,
+            _ => Failure::Refused(Refusal::Unreachable(ServerSet::only(server))),
+        });
+        Ok(answer??)
     }
 
     async fn layout(&self, server: usize) -> Attempt<Layout> {

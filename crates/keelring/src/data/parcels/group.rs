@@ -88,7 +88,7 @@ pub(crate) fn join_group(client: &Client, name: &str, keep: Duration) -> Result<
             Ok::<_, Failure>(())
         })
     };
-    reporting_loss(shared, || join()?.map(|()| group).map_err(|why| explain(shared, why)))
+    reporting_loss(shared, || join().flatten().map(|()| group).map_err(|why| explain(shared, why)))
 }
 
 impl Group {
@@ -256,7 +256,7 @@ impl Group {
             let member: Option<Rc<Member>> = context.members.borrow().get(&number).cloned();
             work(&context.parcels, &*member.ok_or(Failure::Refused(Refusal::Closed))?).await
         });
-        Ok(outcome.map_err(StoreError::Final)??)
+        Ok(outcome??)
     }
 }
 

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use keelring_protocol::client::parcels::Manifest;
-use keelring_protocol::client::store::StoreError;
 
 use super::channels::{ChannelReader, patiently};
 use super::{ClientRef, read_reporting_loss, reporting_loss};
@@ -50,7 +49,7 @@ pub(crate) fn free_parcels(client: &Client, references: &[ParcelRef]) -> Result<
         let freed = shared
             .calls
             .run_until(until, async move |at| at.parcels.free(&references, until).await);
-        Ok(freed.map_err(StoreError::Final)??)
+        Ok(freed??)
     };
     reporting_loss(shared, || patiently(shared, free))
 }

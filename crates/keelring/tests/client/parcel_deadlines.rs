@@ -1,0 +1,66 @@
+//! In an outage, a call on parcels waits until its deadline, and no longer.
+
+use std::thread::{scope, sleep};
+use std::time::{Duration, Instant};
+
+use keelring::{Busy, Client, Error, Options, Result};
+use keelring_harness::fixture::{Fixture, eventually};
+
+use crate::small;
+
+const HOUR: Duration = Duration::from_secs(3_600);
+
+#[test]
+fn an_empty_put_waits_for_a_restart() {
+    let mut fixture = Fixture::new(1, small(100));
+    let client = fixture.client();
+    let group = client.join_group("job", HOUR).unwrap();
+    fixture.stop(0);
+    // By now the client's validity window has closed.
+    sleep(Duration::from_millis(1_200));
+    scope(|scope| {
+        let put = scope.spawn(|| group.put(b"key", b""));
+        sleep(Duration::from_millis(300));
+        fixture.restart(0);
+        assert!(put.join().unwrap().unwrap().is_empty());
+    });
+}
+
+/// Each of these calls has a step that waits two seconds for a silent server, whatever its deadline.
+#[test]
+fn no_call_outlasts_its_deadline_for_a_silent_server() {
+    const DEADLINE: Duration = Duration::from_millis(500);
+    let mut fixture = Fixture::new(1, small(100));
+    let options = Options::default().with_transfer_deadline(DEADLINE);
+    let client = Client::connect(&fixture.pool, options).unwrap();
+    let group = eventually(|| client.join_group("job", HOUR).ok());
+    let reference = eventually(|| group.put(b"", b"rows").ok());
+    // A reference to a server that the client does not know makes it ask the servers that it knows.
+    let stranger = {
+        let other = Fixture::new(2, small(100));
+        let client = other.client();
+        let group = client.join_group("job", HOUR).unwrap();
+        eventually(|| group.put(b"", b"").ok().filter(|at| at.server() == 1))
+    };
+    fixture.stop(0);
+    sleep(Duration::from_millis(1_200));
+    let calls: [(&str, &(dyn Fn() -> Result<()> + Sync)); 6] = [
+        ("read", &|| client.read_parcel(&stranger, 0, &mut [])),
+        ("put", &|| group.put(b"", b"").map(drop)),
+        ("free", &|| client.free_parcels(&[reference])),
+        ("list", &|| group.list().map(drop)),
+        ("join", &|| client.join_group("other", HOUR).map(drop)),
+        ("close", &|| group.close()),
+    ];
+    scope(|scope| {
+        for (name, call) in calls {
+            scope.spawn(move || {
+                let (began, outcome) = (Instant::now(), call());
+                let took = began.elapsed();
+                assert!(took < DEADLINE + Duration::from_millis(900), "the {name} took {took:?}");
+                let is_explained = matches!(outcome, Err(Error::Busy(Busy::Unreachable(_))));
+                assert!(is_explained, "the {name} gave {outcome:?}");
+            });
+        }
+    });
+}
