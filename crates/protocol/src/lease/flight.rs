@@ -12,6 +12,10 @@ use crate::Instant;
 /// clients, which a link of 2 Gbit/s carries in an eighth of a second.
 const FLIGHT_MIN: usize = 8192;
 
+/// The most pages that a transaction moves each way, however large the batches are. With more, a
+/// commit that both takes and gives could exceed a work list.
+const FLIGHT_MAX: usize = 32 * 1024;
+
 /// A commit that took this much longer than the shortest round trip has met a queue.
 const QUEUEING_MAX: Duration = Duration::from_millis(25);
 
@@ -28,7 +32,7 @@ impl Flight {
     /// The most pages that a transaction may take, and the most that it may give.
     pub fn pages_max(&self, now: Instant) -> usize {
         let (pages, until) = self.earned;
-        if now < until { pages.max(FLIGHT_MIN) } else { FLIGHT_MIN }
+        if now < until { pages.clamp(FLIGHT_MIN, FLIGHT_MAX) } else { FLIGHT_MIN }
     }
 
     /// Hears of a round trip that has just ended, and of the pages that it committed, if any.
@@ -46,7 +50,34 @@ impl Flight {
 
 #[cfg(test)]
 mod tests {
+    use keelring_verbs::{WORK_LIST_BYTES_MAX, WorkList};
+
     use super::*;
+    use crate::layout::{Geometry, Layout, MOVES_MAX, OwnerTag};
+    use crate::ledger::{Ledger, Segment};
+
+    /// A seat takes as many skipped batches as a commit allows, and gives all that it may.
+    #[test]
+    fn the_largest_commit_of_the_largest_batches_fits_a_work_list() {
+        let (batch, now) = (4096, Instant(0));
+        let layout = Layout::new(Geometry::new(1 << 22).with_batch(batch as u32), 7);
+        let mut flight = Flight::default();
+        flight.note(now, now, MOVES_MAX * batch);
+        let gives = flight.pages_max(now).div_ceil(batch).min(MOVES_MAX);
+        let mut ids = Vec::from_iter(0..1 << 20);
+        fastrand::Rng::with_seed(1).shuffle(&mut ids);
+        let (mut ledger, mut gave) = (Ledger::new(&layout), &ids[..0]);
+        for (round, took) in ids.chunks(MOVES_MAX * batch).enumerate() {
+            let (draft, mut work) = (ledger.draft(&layout, &[], &[took], gave), WorkList::new());
+            let segment = Segment { index: 0, owner: OwnerTag { seat: 1, generation: 1 } };
+            let fresh = vec![segment; ledger.segments_for(&layout, &draft)];
+            let staged = ledger.stage(&layout, &mut work, draft, fresh, (0, 1));
+            ledger.commit(&layout, staged);
+            let len = work.payload().len() + gives * layout.body_len();
+            assert!(len <= WORK_LIST_BYTES_MAX, "a commit of {len} bytes");
+            gave = &took[..if round < 3 { 0 } else { gives * batch }];
+        }
+    }
 
     /// Seats keep committing through a link of 2 Gbit/s, at 6 bytes a page and at most 32,768
     /// pages a transaction.
