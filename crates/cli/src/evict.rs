@@ -92,7 +92,15 @@ pub fn run(args: Args) -> Result<()> {
     }
     let _warden = Warden::start(&pool, Options::default())?;
     let started = Instant::now();
-    while Seated::read(&pool).processes.keys().any(|id| victims.contains_key(id)) {
+    loop {
+        let Seated { processes, problems, .. } = Seated::read(&pool);
+        if !processes.keys().any(|id| victims.contains_key(id)) {
+            let Some(problem) = problems.first() else { break };
+            bail!(
+                "{problem}. The pages are back only on the servers that answer. On the others, a \
+                 warden or a client takes them back once those servers answer"
+            );
+        }
         let is_overdue = started.elapsed() > longest_lease + RECLAIM_TIMEOUT;
         ensure!(!is_overdue, "the pages are not back yet; run `keelring doctor`");
         std::thread::sleep(POLL);

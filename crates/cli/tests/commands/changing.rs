@@ -195,6 +195,17 @@ fn evict_finishes_the_job_itself_and_a_victim_that_slept_through_it_stays_out() 
 }
 
 #[test]
+fn evict_does_not_say_that_the_pages_of_a_silent_server_are_back() {
+    let mut cluster = cluster(&spec(2));
+    let file = cluster.pool_file();
+    let holder = Holder::new(cluster.pool(), "sleeper", PAGES as usize + 1);
+    cluster.kill(1);
+    holder.freeze();
+    fails(&file, "evict sleeper --yes", "only on the servers that answer");
+    assert_eq!(json(&file, "status")["servers"][0]["held"], 0);
+}
+
+#[test]
 fn an_operator_ends_one_group_under_its_member_and_its_pages_come_back() {
     let cluster = cluster(&spec(2));
     let (file, week) = (cluster.pool_file(), Duration::from_secs(7 * 86_400));
