@@ -111,6 +111,10 @@ impl LocalPool {
         if let Some(warning) = room.warning(count * geometry.region_len()) {
             PyErr::warn(py, &py.get_type::<PyRuntimeWarning>(), &CString::new(warning)?, 1)?;
         }
+        // The allocator's records take their memory at once, and most of that is for the seats.
+        let is_cramped = count * geometry.metadata_len() > room.share();
+        let geometry =
+            if is_cramped { geometry.with_seats(geometry.seats.min(64)) } else { geometry };
         let size = count * u64::from(geometry.pages) * PAGE_SIZE as u64;
         let running = py.detach(|| Running::start(servers, geometry, room.directory))?;
         Ok(LocalPool {
