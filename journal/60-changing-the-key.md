@@ -1,6 +1,6 @@
 # The key changes in two steps, and no session breaks
 
-**Status:** adopted, in `crates/verbs/src/handshake/mod.rs`, `crates/node/src/admission/credentials.rs` and `crates/keelring/src/runtime/keys.rs`.
+**Status:** adopted, in `crates/verbs/src/handshake/mod.rs`, `crates/node/src/admission/credentials.rs` and `crates/keelring/src/runtime/keys.rs`. A process now also [shows that the sessions are its own](bug-borrowed-keyring-name.md).
 
 ## The problem
 

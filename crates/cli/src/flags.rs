@@ -1,10 +1,15 @@
 //! The flags with which commands choose a pool and its servers.
 
-use std::fs::File;
+use std::fs::{File, Metadata, TryLockError};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use keelring::{Pool, admin};
+
+/// How long a command waits for another to finish its change of the pool file.
+const LOCK_WAIT_MAX: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct PoolFile {
@@ -21,11 +26,7 @@ impl PoolFile {
     /// Changes the file. It is read afresh under a lock, so that no command undoes another's change.
     /// Says whether `edit` changed anything.
     pub fn update(&self, edit: impl FnOnce(&mut Pool)) -> Result<bool> {
-        // The file itself is replaced by each change, so the lock is on its directory.
-        let path = self.path.canonicalize().unwrap_or_else(|_| self.path.clone());
-        let lock = path.parent().and_then(|directory| File::open(directory).ok());
-        // Some network file systems cannot lock a directory.
-        _ = lock.as_ref().map(File::lock);
+        let _lock = self.lock()?;
         let before = self.load()?;
         let mut pool = before.clone();
         edit(&mut pool);
@@ -33,6 +34,24 @@ impl PoolFile {
             pool.save(&self.path)?;
         }
         Ok(pool != before)
+    }
+
+    /// Locks the file itself, since only somebody who has the key can hold that lock. Gives `None` if
+    /// the file cannot be opened, or if its file system cannot lock it.
+    fn lock(&self) -> Result<Option<File>> {
+        let (began, inode) = (Instant::now(), |meta: Metadata| (meta.dev(), meta.ino()));
+        while began.elapsed() < LOCK_WAIT_MAX {
+            let Ok(file) = File::open(&self.path) else { return Ok(None) };
+            match file.try_lock() {
+                Err(TryLockError::Error(_)) => return Ok(None),
+                // Each change replaces the file, and a lock on an earlier file keeps nobody out.
+                Ok(()) if inode(file.metadata()?) == inode(self.path.metadata()?) => {
+                    return Ok(Some(file));
+                }
+                _ => std::thread::sleep(Duration::from_millis(10)),
+            }
+        }
+        bail!("another process keeps {} locked; end it, and run this again", self.path.display())
     }
 
     /// The pool, with the servers that were added and removed since the file was written.

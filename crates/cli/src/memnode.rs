@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use keelring::{Pool, RdmaDevice, Transport};
-use keelring_node::{Config, Node, Origin};
+use keelring_node::{Config, Node, Origin, ServerNumber};
 
 use crate::flags::{PoolFile, address_of};
 use crate::output::say;
@@ -20,7 +20,7 @@ const KEY_POLL: Duration = Duration::from_millis(500);
 pub struct Args {
     #[command(flatten)]
     pool: PoolFile,
-    /// Which of the pool file's servers this is, counted from 0. It only supplies the address
+    /// Which of the pool file's servers this is, counted from 0. A node behind a relay or NAT needs it
     #[arg(long, value_name = "N", required_unless_present = "listen")]
     server: Option<usize>,
     /// The file that holds the memory, best under /dev/shm. It outlives this process
@@ -77,6 +77,9 @@ pub fn run(args: Args) -> Result<()> {
         threads: args.threads.map_or(defaults.threads, usize::from),
         ..defaults
     };
+    let mut entry =
+        Entry { address: address.into(), server: args.server, number: config.number.clone() };
+    entry.follow(&pool);
     let node = match &pool.transport {
         Transport::Tcp => {
             ensure!(
@@ -112,7 +115,8 @@ pub fn run(args: Args) -> Result<()> {
         warn_if_cramped(&args.region, args.size);
     }
     say(format!("listening on {}", node.address()));
-    std::thread::Builder::new().name("keys".into()).spawn(move || follow_keys(&pool))?;
+    let follow = move || follow_file(&pool, &args.pool.path, &mut entry);
+    std::thread::Builder::new().name("keys".into()).spawn(follow)?;
     serve_until(signals)
 }
 
@@ -126,13 +130,34 @@ fn start_rdma(_: Config, _: RdmaDevice, _: IpAddr) -> Result<Node> {
     anyhow::bail!(RdmaDevice::NOT_BUILT)
 }
 
-/// Keeps the node's keys the same as those in the pool file. A file that cannot be read, or that is
-/// only half written, leaves them as they are.
-fn follow_keys(pool: &Pool) {
+/// The node's entry in the pool file.
+struct Entry {
+    address: String,
+    server: Option<usize>,
+    number: ServerNumber,
+}
+
+impl Entry {
+    /// A removed server's number may go to another, and the server may come back under a new one. A
+    /// server whose address is merely written in another way keeps its number.
+    fn follow(&mut self, pool: &Pool) {
+        let listed = pool.numbers().find(|&server| pool.servers[server] == self.address);
+        self.server = listed.or(self.server.filter(|&server| pool.address(server).is_some()));
+        self.number.set(self.server);
+    }
+}
+
+/// Keeps the node's keys and its number the same as in the pool file. A file that cannot be read, or
+/// that is only half written, leaves them as they are.
+fn follow_file(pool: &Pool, path: &Path, entry: &mut Entry) {
+    use_own_file_table();
     let mut last_problem = None;
     loop {
         std::thread::sleep(KEY_POLL);
         let outcome = pool.reload_keys().map_err(|error| format!("{error:#}"));
+        if let (Ok(_), Ok(now)) = (&outcome, Pool::load(path)) {
+            entry.follow(&now);
+        }
         match &outcome {
             Ok(true) => log::warn!("the pool file's keys have changed, and are now in force"),
             Err(problem) if last_problem.as_ref() != Some(problem) => {
@@ -141,6 +166,23 @@ fn follow_keys(pool: &Pool) {
             _ => {}
         }
         last_problem = outcome.err();
+    }
+}
+
+/// Gives this thread a table of open files that holds only the standard streams. The limit on open
+/// files applies to each table, so the thread can read the pool file however many connections the
+/// node has. This takes Linux 5.9.
+fn use_own_file_table() {
+    // SAFETY: the call closes descriptors only in the new table. This thread has none of those, and
+    // it never uses another thread's, nor passes one of its own to another thread.
+    let outcome = unsafe {
+        libc::syscall(libc::SYS_close_range, 3, libc::c_uint::MAX, libc::CLOSE_RANGE_UNSHARE)
+    };
+    if outcome != 0 {
+        log::debug!(
+            "the pool file is read with a shared file: {}",
+            std::io::Error::last_os_error()
+        );
     }
 }
 

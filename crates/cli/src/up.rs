@@ -1,10 +1,11 @@
 //! `keelring up` runs a whole pool on this machine.
 
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use keelring::admin::{self, Geometry};
 use keelring::{Error, PAGE_SIZE, Pool};
@@ -34,8 +35,14 @@ pub fn run(args: Args) -> Result<()> {
     let mut signals = stop_signals()?;
     signals.add_signal(SIGHUP)?;
     let path = &args.pool.path;
+    let is_replacing = path.symlink_metadata().is_ok();
     ensure!(
-        !path.exists() || is_left_over(path),
+        !is_replacing || is_ours(path),
+        "{} belongs to another user; choose another file with --pool, or delete it",
+        path.display()
+    );
+    ensure!(
+        !is_replacing || is_left_over(path),
         "{} belongs to another pool; choose another file with --pool, or delete it",
         path.display()
     );
@@ -53,7 +60,11 @@ pub fn run(args: Args) -> Result<()> {
         eprintln!("warning: {warning}");
     }
     let mut local = LocalPool::start(servers, geometry, bytes.min(room.share()))?;
-    local.pool.save(path)?;
+    // The new key must not inherit the readers of an older file.
+    if is_replacing {
+        std::fs::remove_file(path).with_context(|| format!("cannot replace {}", path.display()))?;
+    }
+    local.pool.save_new(path)?;
     say(format!(
         "{servers} servers and a warden are up, with {} pages ({}) in all. The pool file is {path}.\n\
          Try `keelring top --pool {path}`. Ctrl-C stops the pool and discards its pages.",
@@ -64,7 +75,9 @@ pub fn run(args: Args) -> Result<()> {
 
     while signals.pending().next().is_none() {
         std::thread::sleep(Duration::from_millis(100));
-        if let Ok(pool) = Pool::load(path) {
+        if is_ours(path)
+            && let Ok(pool) = Pool::load(path)
+        {
             local.follow_keys(&pool)?;
         }
         // The others go on serving, as they would in a real pool.
@@ -84,6 +97,10 @@ pub fn run(args: Args) -> Result<()> {
         std::fs::remove_file(path)?;
     }
     Ok(())
+}
+
+fn is_ours(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|meta| meta.uid() == rustix::process::geteuid().as_raw())
 }
 
 /// Whether this is the pool file of an earlier `up` that was killed before it could remove it.

@@ -26,6 +26,7 @@ use std::time::Duration;
 
 use admission::credentials::Credential;
 use admission::listener::{Admitted, Listener};
+pub use admission::naming::ServerNumber;
 use keelring_verbs::Keyring;
 pub use node::Node;
 pub use region::Origin;
@@ -44,6 +45,9 @@ pub struct Config {
     pub keyring: Keyring,
     /// Where to listen. The default is a free port on loopback.
     pub listen: SocketAddr,
+    /// Which of the pool's servers this is. A node on the network needs that to admit clients that
+    /// reach it through a relay or NAT.
+    pub number: ServerNumber,
     /// Added to every round trip.
     pub latency: Duration,
     /// How many atomics the whole node executes in a second. More than that queue; zero is no cap.
@@ -67,6 +71,7 @@ impl Config {
             region_len,
             keyring: keyring.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            number: ServerNumber::default(),
             latency: Duration::from_micros(3),
             atomics_per_s: 2_000_000,
             keep_alive: true,
@@ -83,6 +88,12 @@ pub enum Error {
         "{0} is not a memory node's file and was left alone; name another region, or delete it"
     )]
     Foreign(PathBuf),
+    /// Another user may have the file open, so it was left as it is.
+    #[error(
+        "{0} belongs to another user or is open to others, and was left alone; delete it, or name \
+         another region. If you trust all who could open it, `chown` it to this user and `chmod 600` it"
+    )]
+    NotPrivate(PathBuf),
     /// Another node serves the region.
     #[error("another memory node is serving {0}; stop it first, or name another region")]
     InUse(PathBuf),

@@ -1,14 +1,15 @@
 //! A TCP node that can accept nobody. This test has a process to itself, since it takes all files.
 
 use std::fs::File;
-use std::net::TcpStream;
 use std::time::Duration;
 
 use keelring_conformance::{KEY, REGION_LEN, load, run};
 use keelring_node::{Config, Node};
 use keelring_verbs::Fabric;
+use keelring_verbs::handshake::{self, Hello, Purpose, ServerName, SessionId};
 use keelring_verbs::tcp::TcpFabric;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpStream;
 
 #[test]
 fn a_node_that_is_out_of_files_tells_its_old_sessions_that_it_is_behind() {
@@ -34,7 +35,13 @@ fn a_node_that_is_out_of_files_tells_its_old_sessions_that_it_is_behind() {
         setrlimit(Resource::Nofile, Rlimit { current: Some(512), ..limit }).unwrap();
         let mut hoard: Vec<_> = std::iter::from_fn(|| File::open("/dev/null").ok()).collect();
         hoard.pop();
-        let _newcomer = TcpStream::connect(node.address()).unwrap();
+        let mut newcomer = TcpStream::connect(node.address()).await.unwrap();
+        let hello = Hello {
+            purpose: Purpose::TcpControl,
+            session: SessionId { fabric: 1, attempt: 1 },
+            server: ServerName { number: None, address: node.address() },
+        };
+        handshake::prove(&mut newcomer, &KEY.into(), hello).await.unwrap();
         assert!(becomes(true).await);
         drop(hoard);
         assert!(becomes(false).await);

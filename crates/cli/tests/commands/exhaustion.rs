@@ -9,7 +9,7 @@ use std::process::Command;
 use keelring::Pool;
 use keelring_conformance::run;
 use keelring_harness::Process;
-use keelring_verbs::handshake::{self, Hello, Purpose, SessionId};
+use keelring_verbs::handshake::{self, Hello, Purpose, ServerName, SessionId};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -62,9 +62,10 @@ fn a_flood_of_strangers_does_not_displace_a_distant_client_or_flood_the_log() {
             drop((far, mute));
         };
         let session = SessionId { fabric: 1, attempt: 1 };
+        let server = ServerName { number: Some(0), address: address.parse().unwrap() };
         let client = async move {
             let (keyring, purpose) = (pool.key.clone().into(), Purpose::TcpControl);
-            handshake::introduce(&mut near, &keyring, Hello { purpose, session }).await
+            handshake::introduce(&mut near, &keyring, Hello { purpose, session, server }).await
         };
         futures_util::future::join(client, link).await.0.unwrap();
     });

@@ -4,6 +4,7 @@ mod bad_input;
 mod changing;
 mod exhaustion;
 mod fixture;
+mod intruders;
 mod memnode;
 mod restarting;
 mod setting_up;

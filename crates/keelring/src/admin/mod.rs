@@ -66,7 +66,10 @@ pub fn greet(pool: &Pool, server: usize) -> Result<ServerHello> {
 /// What a server's memory node says about its storage and its keys. It need not be formatted.
 pub fn node_report(pool: &Pool, server: usize) -> Result<NodeReport> {
     on_server(pool, server, async |_| {
-        Ok(Dialer::new(pool.servers[server].clone(), pool.keyring()).report().await?)
+        Ok(Dialer::new(pool.servers[server].clone(), pool.keyring())
+            .for_server(server)
+            .report()
+            .await?)
     })
 }
 
@@ -91,6 +94,7 @@ pub fn preflight(pool: &Pool, server: usize) -> Result<Preflight> {
         let fabric = || {
             let address = pool.servers[server].clone();
             keelring_verbs::ibverbs::RdmaFabric::new(address, pool.key.clone(), device.clone())
+                .for_server(server)
         };
         Ok(fabric().preflight(fabric).await?)
     })

@@ -51,7 +51,10 @@ pub(crate) fn reload(pool: &Pool, was_asked: bool) {
         && let Ok(runtime) = OsRuntime::new()
     {
         let show = async |server: usize| {
-            Dialer::new(pool.servers[server].clone(), keyring.clone()).report().await
+            Dialer::new(pool.servers[server].clone(), keyring.clone())
+                .for_server(server)
+                .report()
+                .await
         };
         // A node that is down will see the key when we next connect.
         runtime.block_on(join_all(pool.numbers().map(show)));

@@ -1,41 +1,47 @@
-//! Which key each connected process has proved, so that a retired key's sessions can be ended.
+//! Which key each connection rests on, so that a retired key's sessions and channels can be ended.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
-use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
-use keelring_verbs::handshake::Proof;
+use keelring_verbs::handshake::{Mark, Proof};
 use keelring_verbs::{Key, Keyring, KeyringId};
 
-/// The key that a process has proved most recently. All of its sessions share this.
-#[derive(Clone)]
-pub struct Credential(Arc<ProvedKey>);
+use crate::admission::naming::Recognition;
 
-struct ProvedKey {
-    key: Mutex<Key>,
-    peer: IpAddr,
+/// What one connection was admitted on.
+pub struct Credential {
+    proved: Arc<ProvedKey>,
+    recognition: Recognition,
     /// The node's keys.
     accepted: Keyring,
 }
 
+struct ProvedKey {
+    /// The newest key that the connection's peer has proved, and the mark that came with the proof.
+    latest: Mutex<(Key, Mark)>,
+    peer: IpAddr,
+}
+
 impl ProvedKey {
-    fn key(&self) -> Key {
-        self.key.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    fn latest(&self) -> MutexGuard<'_, (Key, Mark)> {
+        self.latest.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl Credential {
-    /// Whether the node no longer accepts the key. The process's sessions must then end.
+    /// Whether the node no longer accepts the key, or no longer answers to the name by which the
+    /// peer called it. The connection must then end.
     pub fn is_revoked(&self) -> bool {
-        let proved = self.0.key();
-        !self.0.accepted.keys().iter().any(|key| *key == proved)
+        let proved = self.proved.latest().0.clone();
+        !self.accepted.keys().iter().any(|key| *key == proved) || self.recognition.is_withdrawn()
     }
 }
 
-/// The credentials that sessions refer to.
+/// The credentials of the open connections.
 pub(crate) struct Credentials {
     accepted: Keyring,
-    by_keyring: HashMap<KeyringId, Weak<ProvedKey>>,
+    by_keyring: HashMap<KeyringId, Vec<Weak<ProvedKey>>>,
 }
 
 impl Credentials {
@@ -43,27 +49,39 @@ impl Credentials {
         Self { accepted, by_keyring: HashMap::new() }
     }
 
-    /// Notes a proof, for the process's existing sessions too.
-    pub(crate) fn record(&mut self, proof: &Proof, peer: IpAddr) -> Credential {
-        if let Some(known) = self.by_keyring.get(&proof.keyring).and_then(Weak::upgrade) {
-            // A slow handshake with the old key may end after a later one with the newest.
-            if known.key() != self.accepted.keys().newest {
-                *known.key.lock().unwrap_or_else(PoisonError::into_inner) = proof.key.clone();
-            }
-            return Credential(known);
-        }
+    /// Notes a proof. A proof of the newest key also counts for the connections that the same
+    /// process has marked as its own.
+    pub(crate) fn record(
+        &mut self,
+        proof: &Proof,
+        peer: IpAddr,
+        recognition: Recognition,
+    ) -> Credential {
+        let is_open = |proved: &Weak<ProvedKey>| proved.strong_count() > 0;
         if self.by_keyring.len() == self.by_keyring.capacity() {
-            self.by_keyring.retain(|_, credential| credential.strong_count() > 0);
+            self.by_keyring.retain(|_, connections| connections.iter().any(is_open));
         }
-        let (key, accepted) = (Mutex::new(proof.key.clone()), self.accepted.clone());
-        let credential = Arc::new(ProvedKey { key, peer, accepted });
-        self.by_keyring.insert(proof.keyring, Arc::downgrade(&credential));
-        Credential(credential)
+        let connections = self.by_keyring.entry(proof.keyring).or_default();
+        connections.retain(is_open);
+        if proof.key == self.accepted.keys().newest {
+            for earlier in connections.iter().filter_map(Weak::upgrade) {
+                let mut latest = earlier.latest();
+                if latest.0 != proof.key && latest.1.was_made_with(&proof.former_secret) {
+                    *latest = (proof.key.clone(), proof.mark);
+                }
+            }
+        }
+        let latest = Mutex::new((proof.key.clone(), proof.mark));
+        let proved = Arc::new(ProvedKey { latest, peer });
+        connections.push(Arc::downgrade(&proved));
+        Credential { proved, recognition, accepted: self.accepted.clone() }
     }
 
-    /// The address of each process that has not proved this key.
+    /// The address of each process that has a connection which does not rest on this key.
     pub(crate) fn lacking(&self, key: &Key) -> Vec<IpAddr> {
-        let in_use = self.by_keyring.values().filter_map(Weak::upgrade);
-        in_use.filter(|credential| credential.key() != *key).map(|it| it.peer).collect()
+        let lacks = |connections: &Vec<Weak<ProvedKey>>| {
+            connections.iter().filter_map(Weak::upgrade).find(|it| it.latest().0 != *key)
+        };
+        self.by_keyring.values().filter_map(lacks).map(|it| it.peer).collect()
     }
 }

@@ -4,18 +4,24 @@
 //! packet shows that it has the key, and moves its handshake to a table that such a peer cannot
 //! enter. Until that packet comes, the connection waits in a table in which a flood displaces its
 //! own connections first. Together the two tables hold at most a quarter of the node's files.
+//!
+//! Nor must such a peer make the node count a [`Shortage`]. So a full node still shakes hands, with
+//! the files of a [`Reserve`], and is short only while a client that has proved the key has no file.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashSet;
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use keelring_verbs::handshake::{Hello, Opening, Proof, Purpose};
+use keelring_verbs::handshake::{self, Hello, Opening, Proof, Purpose, Verdict};
 use keelring_verbs::{Keyring, NodeReport, SILENCE_MAX};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::net::sockopt;
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv, sockopt};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -24,9 +30,11 @@ use tokio::task::{AbortHandle, spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 
 use crate::admission::credentials::Credentials;
+use crate::admission::naming::{Naming, Recognition};
 use crate::admission::pending::{HandshakeTable, Network};
+use crate::admission::reserve::Reserve;
 use crate::admission::shortage::Shortage;
-use crate::{Credential, Error, Region, retry_while};
+use crate::{Credential, Error, Region, ServerNumber, retry_while};
 
 /// A whole fleet may connect at once. The kernel cuts this down to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
@@ -37,14 +45,37 @@ const PENDING_MAX: u64 = 4096;
 /// How long a peer may take over each of its two messages.
 const MESSAGE_TIME_MAX: Duration = SILENCE_MAX.saturating_mul(5);
 
+/// The most files in the reserve.
+const RESERVE_MAX: usize = 8;
+
+/// The node knows at least so many of the latest first messages, if it sees them again.
+const NONCES_MAX: usize = 1 << 16;
+
+/// How often the node looks for a file for a client that is waiting.
+const SHORTAGE_RETRY: Duration = Duration::from_millis(100);
+
+/// How often the node looks whether a client's handshake has freed a file.
+const HANDSHAKE_RETRY: Duration = Duration::from_millis(5);
+
 /// A listening socket.
 pub struct Listener {
     address: SocketAddr,
     keyring: Keyring,
     credentials: Credentials,
-    proven: mpsc::UnboundedReceiver<(TcpStream, SocketAddr, Proof)>,
+    proven: mpsc::UnboundedReceiver<Proven>,
+    /// The client whose turn it is, until the node has a file for it.
+    waiting: Option<(Admitted, Rc<()>)>,
     acceptor: AbortHandle,
-    shortage: Rc<Shortage>,
+    handshakes: Rc<Handshakes>,
+}
+
+/// A connection whose peer has proved a key.
+struct Proven {
+    stream: TcpStream,
+    peer: SocketAddr,
+    local: SocketAddr,
+    proof: Proof,
+    ticket: Rc<()>,
 }
 
 /// A client that has proved a key, and is waiting for [`keelring_verbs::handshake::answer`].
@@ -53,7 +84,7 @@ pub struct Admitted {
     pub stream: TcpStream,
     /// What the client asks for.
     pub hello: Hello,
-    /// The client's session must keep this credential, and must end when the credential is revoked.
+    /// The client's connection must keep this credential, and must end when the credential is revoked.
     pub credential: Credential,
 }
 
@@ -64,7 +95,11 @@ impl Listener {
     /// # Errors
     ///
     /// Fails if the address cannot be bound.
-    pub fn open(address: SocketAddr, keyring: Keyring) -> Result<Self, Error> {
+    pub fn open(
+        address: SocketAddr,
+        keyring: Keyring,
+        number: ServerNumber,
+    ) -> Result<Self, Error> {
         let listen = || {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             socket.set_reuseaddr(true)?;
@@ -77,23 +112,20 @@ impl Listener {
         setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })
             .map_err(io::Error::from)?;
         let capacity = limit.map_or(PENDING_MAX, |files| PENDING_MAX.min(files / 8)) as usize;
-        let (sender, proven) = mpsc::unbounded_channel();
-        let handshakes = Rc::new(Handshakes {
-            keyring: keyring.clone(),
-            anonymous: RefCell::new(HandshakeTable::new(capacity)),
-            tagged: RefCell::new(HandshakeTable::new(capacity)),
-            known: RefCell::default(),
-            proven: sender,
-        });
-        let shortage = Rc::<Shortage>::default();
-        let acceptor = spawn_local(handshakes.accept(listener, shortage.clone())).abort_handle();
+        let (handshakes, proven) =
+            Handshakes::new(keyring.clone(), Naming::new(address, number), capacity);
+        let accepting = handshakes.clone();
+        let accept = async move {
+            accepting.accept(&listener, |context| listener.poll_accept(context)).await
+        };
+        let acceptor = spawn_local(accept).abort_handle();
         let credentials = Credentials::new(keyring.clone());
-        Ok(Self { address, keyring, credentials, proven, acceptor, shortage })
+        Ok(Self { address, keyring, credentials, proven, waiting: None, acceptor, handshakes })
     }
 
-    /// Hears each time that a waiting connection cannot be accepted, as when files have run out.
+    /// Hears each time that a client cannot be let in, because files have run out.
     pub(crate) fn shortage(&self) -> Rc<Shortage> {
-        self.shortage.clone()
+        self.handshakes.shortage.clone()
     }
 
     /// The address on which the listener listens.
@@ -101,19 +133,66 @@ impl Listener {
         self.address
     }
 
-    /// The next client that wants a session. Requests for a report are answered meanwhile.
+    /// The next client that wants a session or a channel. Requests for a report are answered
+    /// meanwhile. A client that is waiting for a file keeps its turn if this future is dropped.
     pub async fn next(&mut self, region: &Region) -> Admitted {
+        self.handshakes.naming.borrow_mut().recall(region.server_name());
         loop {
-            let proven = self.proven.recv().await;
-            let (mut stream, peer, proof) = proven.expect("the acceptor lives as long as we do");
-            let credential = self.credentials.record(&proof, peer.ip());
-            if proof.hello.purpose != Purpose::Report {
-                return Admitted { stream, hello: proof.hello, credential };
+            let Some((client, _)) = &self.waiting else {
+                let proven = self.proven.recv().await.expect("we keep the sender");
+                self.waiting = self.examine(proven, region).await;
+                continue;
+            };
+            let is_void = client.credential.is_revoked();
+            let fits = !is_void && self.handshakes.reserve.can_spare_one();
+            let must_wait = !fits && !is_void && !has_hung_up(&client.stream);
+            self.handshakes.is_short.set(must_wait);
+            if must_wait {
+                log::warn!("cannot accept a connection: a client is waiting, and no file is free");
+                self.handshakes.shortage.note(Instant::now());
+                sleep(SHORTAGE_RETRY).await;
+            } else if let Some((client, _)) = self.waiting.take().filter(|_| fits) {
+                return client;
             }
-            drop(credential);
-            // A report fits the empty send buffer, so its reader cannot hold up the next client.
-            _ = stream.write_all(&self.report(&proof, region).encode()).await;
         }
+    }
+
+    /// Answers the client here, unless it is to get a session or a channel. An answer fits the empty
+    /// send buffer, so its reader cannot hold up the next client.
+    async fn examine(&mut self, proven: Proven, region: &Region) -> Option<(Admitted, Rc<()>)> {
+        let Proven { mut stream, peer, local, proof, ticket } = proven;
+        if !self.keyring.keys().iter().any(|key| *key == proof.key) {
+            log::warn!("refused {peer}: its key was retired during the handshake");
+            return None;
+        }
+        let Hello { purpose, server, .. } = proof.hello;
+        let Some(recognition) = self.recognise(&proof, local, region) else {
+            log::warn!(
+                "refused {peer}: its handshake is for the server at {}; if that address is meant \
+                 to lead here, start this node with the right `--server`",
+                server.address
+            );
+            if purpose != Purpose::Report {
+                _ = handshake::answer(&mut stream, Verdict::WrongServer).await;
+            }
+            return None;
+        };
+        self.handshakes.known.borrow_mut().insert(peer.ip().into());
+        let credential = self.credentials.record(&proof, peer.ip(), recognition);
+        if purpose != Purpose::Report {
+            return Some((Admitted { stream, hello: proof.hello, credential }, ticket));
+        }
+        drop(credential);
+        _ = stream.write_all(&self.report(&proof, region).encode()).await;
+        None
+    }
+
+    fn recognise(&self, proof: &Proof, local: SocketAddr, region: &Region) -> Option<Recognition> {
+        let (mut naming, name) = (self.handshakes.naming.borrow_mut(), proof.hello.server);
+        if naming.learn(name, local) {
+            region.set_server_name(name);
+        }
+        naming.recognise(name, local)
     }
 
     fn report(&self, asker: &Proof, region: &Region) -> NodeReport {
@@ -140,35 +219,125 @@ impl Drop for Listener {
 /// The handshakes that are under way, each in a task of its own.
 struct Handshakes {
     keyring: Keyring,
-    /// The handshakes whose first message has not come.
+    naming: RefCell<Naming>,
+    /// A time at which the node was listening already.
+    since: Instant,
+    /// The handshakes whose first message has not come, or may be a stranger's copy.
     anonymous: RefCell<HandshakeTable<AbortHandle>>,
-    /// The handshakes whose first message was made with a key.
+    /// The handshakes whose first message is new, and was made with a key for this node.
     tagged: RefCell<HandshakeTable<AbortHandle>>,
+    /// The nonces of the latest first messages, and of those before.
+    nonces: RefCell<[HashSet<u128>; 2]>,
     /// The sources from which somebody has proved a key.
     known: RefCell<HashSet<Network>>,
-    proven: mpsc::UnboundedSender<(TcpStream, SocketAddr, Proof)>,
+    reserve: Reserve,
+    /// Whether a client that has proved a key is waiting for a file.
+    is_short: Cell<bool>,
+    shortage: Rc<Shortage>,
+    proven: mpsc::UnboundedSender<Proven>,
 }
 
 impl Handshakes {
-    async fn accept(self: Rc<Self>, listener: TcpListener, shortage: Rc<Shortage>) {
+    fn new(
+        keyring: Keyring,
+        naming: Naming,
+        capacity: usize,
+    ) -> (Rc<Self>, mpsc::UnboundedReceiver<Proven>) {
+        let (proven, receiver) = mpsc::unbounded_channel();
+        let handshakes = Self {
+            keyring,
+            naming: RefCell::new(naming),
+            since: Instant::now(),
+            anonymous: RefCell::new(HandshakeTable::new(capacity)),
+            tagged: RefCell::new(HandshakeTable::new(capacity)),
+            nonces: RefCell::default(),
+            known: RefCell::default(),
+            reserve: Reserve::new((capacity / 2).clamp(1, RESERVE_MAX)),
+            is_short: Cell::new(false),
+            shortage: Rc::default(),
+            proven,
+        };
+        (Rc::new(handshakes), receiver)
+    }
+
+    /// `accept` takes a connection from `listener`.
+    async fn accept(
+        self: Rc<Self>,
+        listener: &TcpListener,
+        mut accept: impl FnMut(&mut Context<'_>) -> Poll<io::Result<(TcpStream, SocketAddr)>>,
+    ) {
         for serial in 0.. {
-            let (stream, peer) = match listener.accept().await {
+            let next = poll_fn(|context| {
+                if self.is_short.get() { Poll::Ready(None) } else { accept(context).map(Some) }
+            });
+            // The clients behind one that is waiting keep their places in the kernel's queue.
+            let Some(accepted) = next.await else {
+                sleep(HANDSHAKE_RETRY).await;
+                continue;
+            };
+            let (stream, peer) = match accepted {
                 Ok(accepted) => accepted,
+                Err(error) if is_lack_of_resources(&error) => {
+                    self.make_room(listener, &error).await;
+                    continue;
+                }
+                // Any other error is one connection's, and its peer can cause it at will.
                 Err(error) => {
-                    if has_queue(&listener) {
-                        log::warn!("cannot accept a connection: {error}");
-                        shortage.note(Instant::now());
-                    }
-                    sleep(Duration::from_millis(100)).await;
+                    log::debug!("lost a connection before accepting it: {error}");
+                    yield_now().await;
                     continue;
                 }
             };
-            let task = spawn_local(self.clone().shake_hands(stream, peer, serial));
+            let ticket = self.reserve.ticket();
+            let task = spawn_local(self.clone().shake_hands(stream, peer, serial, ticket));
             if self.enter(&self.anonymous, peer, serial, task.abort_handle()) {
                 // The displaced socket closes, and first messages are read, only when we yield.
                 yield_now().await;
             }
         }
+    }
+
+    /// Frees a file for the next connection, or waits a little for one.
+    async fn make_room(&self, listener: &TcpListener, error: &io::Error) {
+        if !has_queue(listener) {
+            return sleep(HANDSHAKE_RETRY).await;
+        }
+        if self.reserve.release() {
+            return;
+        }
+        // A client's first message takes it out of the table, once its task has started and has
+        // been told that the message is there.
+        let tickets = self.reserve.tickets();
+        yield_now().await;
+        yield_now().await;
+        if self.reserve.tickets() < tickets {
+            return;
+        }
+        let displaced = self.anonymous.borrow_mut().evict();
+        if let Some(displaced) = displaced {
+            displaced.abort();
+            yield_now().await;
+        } else if tickets > 0 {
+            self.shortage.note_delay();
+            sleep(HANDSHAKE_RETRY).await;
+        } else {
+            // No peer can bring this about. The node's limit was lowered, or its machine is out of
+            // files or memory. It cannot find out who is waiting, and must not let a client starve.
+            log::warn!("cannot accept a connection: {error}");
+            self.shortage.note(Instant::now());
+            sleep(SHORTAGE_RETRY).await;
+        }
+    }
+
+    /// Whether a first message comes from a client, as far as can be told before its proof.
+    fn is_credible(&self, opening: &Opening, local: SocketAddr) -> bool {
+        let [latest, before] = &mut *self.nonces.borrow_mut();
+        if latest.len() >= NONCES_MAX {
+            *before = std::mem::take(latest);
+        }
+        self.naming.borrow().may_recognise(opening.server(), local)
+            && latest.insert(opening.nonce())
+            && !before.contains(&opening.nonce())
     }
 
     /// Adds a handshake to a table, and says whether another had to give way.
@@ -189,20 +358,37 @@ impl Handshakes {
         true
     }
 
-    async fn shake_hands(self: Rc<Self>, mut stream: TcpStream, peer: SocketAddr, serial: u64) {
+    async fn shake_hands(
+        self: Rc<Self>,
+        mut stream: TcpStream,
+        peer: SocketAddr,
+        serial: u64,
+        ticket: Rc<()>,
+    ) {
         let source = peer.ip().into();
         let proof = async {
-            let keys = self.keyring.keys();
-            let opening = timeout(MESSAGE_TIME_MAX, Opening::receive(&mut stream, &keys)).await??;
-            let task = self.anonymous.borrow_mut().remove(source, serial);
-            self.enter(&self.tagged, peer, serial, task.expect("a displaced task does not run"));
+            let opening = Opening::receive(&mut stream, &self.keyring);
+            let opening = timeout(MESSAGE_TIME_MAX, opening).await??;
+            let local = stream.local_addr()?;
+            if self.is_credible(&opening, local) {
+                let task = self.anonymous.borrow_mut().remove(source, serial);
+                self.enter(
+                    &self.tagged,
+                    peer,
+                    serial,
+                    task.expect("a displaced task does not run"),
+                );
+            }
             tune(&stream)?;
-            timeout(MESSAGE_TIME_MAX, opening.verify(&mut stream)).await?
+            // Who listens on another port, such as a relay's, has nothing to do with our start.
+            let is_our_port = opening.server().address.port() == local.port();
+            let age = if is_our_port { self.since.elapsed() } else { Duration::MAX };
+            let proof = timeout(MESSAGE_TIME_MAX, opening.verify(&mut stream, age)).await??;
+            io::Result::Ok((local, proof))
         };
         match proof.await {
-            Ok(proof) => {
-                self.known.borrow_mut().insert(source);
-                _ = self.proven.send((stream, peer, proof));
+            Ok((local, proof)) => {
+                _ = self.proven.send(Proven { stream, peer, local, proof, ticket })
             }
             // A client that dials twice over a slow link hangs up on the loser.
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
@@ -218,6 +404,16 @@ impl Handshakes {
     }
 }
 
+fn is_lack_of_resources(error: &io::Error) -> bool {
+    let errno = Errno::from_io_error(error);
+    matches!(errno, Some(Errno::MFILE | Errno::NFILE | Errno::NOBUFS | Errno::NOMEM))
+}
+
+fn has_hung_up(stream: &TcpStream) -> bool {
+    let peeked = recv(stream, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT);
+    !matches!(peeked, Ok((1, _)) | Err(Errno::AGAIN | Errno::INTR))
+}
+
 /// Whether a connection may be waiting. Without a free file, `accept` fails even if none is.
 fn has_queue(listener: &TcpListener) -> bool {
     poll(&mut [PollFd::new(listener, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
@@ -228,4 +424,39 @@ fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     sockopt::set_socket_keepalive(stream, true)?;
     Ok(sockopt::set_tcp_keepidle(stream, Duration::from_secs(60))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use keelring_verbs::Key;
+    use tokio::io::AsyncReadExt;
+    use tokio::task::LocalSet;
+
+    use super::*;
+
+    /// Linux fails an `accept` in this way for each connection from port 0.
+    #[test]
+    fn connections_that_cannot_be_accepted_neither_delay_the_next_nor_count_as_a_shortage() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        LocalSet::new().block_on(&runtime, async {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap();
+            let naming = Naming::new(address, ServerNumber::default());
+            let (handshakes, _proven) = Handshakes::new(Key::generate().into(), naming, 16);
+            let shortage = handshakes.shortage.clone();
+            let mut next = TcpStream::connect(address).await.unwrap();
+            next.write_all(b"KEELWIRE\x03").await.unwrap();
+            spawn_local(async move {
+                let errors = [Errno::CONNABORTED, Errno::PROTO, Errno::PERM];
+                let mut errors = errors.into_iter().cycle().take(3_000);
+                let accept = |context: &mut Context<'_>| match errors.next() {
+                    Some(errno) => Poll::Ready(Err(errno.into())),
+                    None => listener.poll_accept(context),
+                };
+                handshakes.accept(&listener, accept).await;
+            });
+            timeout(Duration::from_secs(20), next.read_u8()).await.unwrap().unwrap();
+            assert!(!shortage.take_news());
+        });
+    }
 }

@@ -2,5 +2,7 @@
 
 pub mod credentials;
 pub mod listener;
+pub mod naming;
 mod pending;
+mod reserve;
 pub mod shortage;

@@ -46,14 +46,19 @@ impl<T> HandshakeTable<T> {
         serial: u64,
         entry: T,
     ) -> Option<T> {
-        let victim = self.ranks.last().copied().filter(|_| self.room == 0);
-        let evicted = victim.and_then(|(_, _, oldest, source)| self.remove(source, oldest.0));
+        let evicted = if self.room == 0 { self.evict() } else { None };
         self.room -= 1;
         self.change(source, |entries| {
             entries.is_unknown = !is_known;
             entries.by_serial.insert(serial, entry);
         });
         evicted
+    }
+
+    /// Removes the entry that gives way first.
+    pub(crate) fn evict(&mut self) -> Option<T> {
+        let (_, _, oldest, source) = self.ranks.last().copied()?;
+        self.remove(source, oldest.0)
     }
 
     pub(crate) fn remove(&mut self, source: Network, serial: u64) -> Option<T> {

@@ -33,6 +33,11 @@ impl Shortage {
         }
     }
 
+    /// Notes that clients may be waiting, although none is known to. That never ends a session.
+    pub fn note_delay(&self) {
+        self.is_news.set(true);
+    }
+
     /// Whether there has been a failure since the last call.
     pub fn take_news(&self) -> bool {
         self.is_news.take()

@@ -66,7 +66,8 @@ impl RdmaNode {
     fn open(&self, nic: Arc<Nic>) -> Result<(RdmaAcceptor, Listener), Error> {
         let responder = Responder::new(nic, self.region.clone(), self.device.on_demand)?;
         let acceptor = RdmaAcceptor::new(responder, self.config.keep_alive)?;
-        Ok((acceptor, Listener::open(self.config.listen, self.config.keyring.clone())?))
+        let Config { listen, keyring, number, .. } = self.config.clone();
+        Ok((acceptor, Listener::open(listen, keyring, number)?))
     }
 
     async fn run(self, mut acceptor: RdmaAcceptor, mut listener: Listener) {

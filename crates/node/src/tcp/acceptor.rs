@@ -45,7 +45,7 @@ pub(crate) struct Acceptor {
 
 impl Acceptor {
     pub(crate) fn open(config: Config) -> Result<Self, Error> {
-        let listener = Listener::open(config.listen, config.keyring)?;
+        let listener = Listener::open(config.listen, config.keyring, config.number)?;
         let region = Region::open(&config.region_path, config.region_len)?;
         let origin = region.origin();
         let server_hello = region.first_hello(config.keep_alive);
@@ -114,12 +114,12 @@ impl Acceptor {
         let server_hello = ServerHello { uptime: self.started.elapsed(), ..self.server_hello };
         handshake::answer(&mut stream, Verdict::Welcome(server_hello, token)).await?;
         let socket = stream.into_std()?;
-        let channel = |socket, session| {
-            Box::new(ChannelSocket::new(socket, session, self.channel_count.clone()))
+        let channel = |socket, session, credential| {
+            Box::new(ChannelSocket::new(socket, session, credential, self.channel_count.clone()))
         };
         let (kind, peer): (_, Box<dyn Peer>) = match hello.purpose {
-            Purpose::TcpSmallChannel => (1, channel(socket, session)),
-            Purpose::TcpBulkChannel => (2, channel(socket, session)),
+            Purpose::TcpSmallChannel => (1, channel(socket, session, credential)),
+            Purpose::TcpBulkChannel => (2, channel(socket, session, credential)),
             _ => (0, Box::new(SessionSocket::new(socket, session, credential))),
         };
         self.admitted[kind] += 1;

@@ -14,6 +14,7 @@ use keelring_verbs::tcp::WireFault;
 use keelring_verbs::tcp::channel_wire::{self, ChannelHead, ChannelId, HEAD_LEN_MIN, REPLY_LEN};
 use keelring_verbs::tcp::vectored::IoVectors;
 
+use crate::Credential;
 use crate::RangeUse;
 use crate::tcp::barrier::AdmittedSession;
 use crate::tcp::machine::EmulatedServer;
@@ -37,6 +38,7 @@ enum Phase {
 pub(crate) struct ChannelSocket {
     socket: TcpStream,
     session: Arc<AdmittedSession>,
+    credential: Credential,
     phase: Phase,
     /// The memory that the current phase fills or sends.
     vectors: IoVectors,
@@ -51,12 +53,18 @@ pub(crate) struct ChannelSocket {
 }
 
 impl ChannelSocket {
-    pub(crate) fn new(socket: TcpStream, session: Arc<AdmittedSession>, counted: Arc<()>) -> Self {
+    pub(crate) fn new(
+        socket: TcpStream,
+        session: Arc<AdmittedSession>,
+        credential: Credential,
+        counted: Arc<()>,
+    ) -> Self {
         let (vectors, head, reply) = Default::default();
         let (phase, id) = (Phase::ChannelHead, ChannelId(0));
         let mut channel = Self {
             socket,
             session,
+            credential,
             phase,
             vectors,
             head,
@@ -264,7 +272,7 @@ impl Peer for ChannelSocket {
     }
 
     fn sweep(&mut self, now: u64) -> Result<(), Close> {
-        if self.session.session_deadline.is_dead(now) {
+        if self.session.session_deadline.is_dead(now) || self.credential.is_revoked() {
             Err(WireFault::Dead.into())
         } else {
             Ok(())

@@ -1,6 +1,8 @@
 //! The memory node, through real sockets.
 
+mod impostors;
 mod nic;
+mod private_files;
 mod queueing;
 mod restarts;
 mod strangers;

@@ -1,10 +1,11 @@
 //! Peers that do not behave, at either end of the wire.
 
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join;
 use keelring_conformance::{Fixture, KEY, connect, load, run, store, work_list_of};
-use keelring_verbs::handshake::{self, Hello, Purpose, SessionId};
+use keelring_verbs::handshake::{self, Hello, Purpose, ServerName, SessionId};
 use keelring_verbs::tcp::{TcpFabric, wire};
 use keelring_verbs::{ConnectError, Dialer, Fabric, KeepAliveToken, KeptSocket, SILENCE_MAX};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -40,10 +41,11 @@ fn a_write_request() -> Vec<u8> {
 }
 
 /// A first message that was made with the key, as somebody on the path could record it.
-async fn recorded_opening() -> Vec<u8> {
+async fn recorded_opening(address: SocketAddr) -> Vec<u8> {
     let (mut ours, mut tap) = tokio::io::duplex(1024);
-    let hello =
-        Hello { purpose: Purpose::TcpControl, session: SessionId { fabric: 1, attempt: 1 } };
+    let (session, server) =
+        (SessionId { fabric: 1, attempt: 1 }, ServerName { number: None, address });
+    let hello = Hello { purpose: Purpose::TcpControl, session, server };
     _ = timeout(Duration::ZERO, handshake::prove(&mut ours, &KEY.into(), hello)).await;
     drop(ours);
     let mut opening = Vec::new();
@@ -56,11 +58,14 @@ fn verbs_behind_a_forged_proof_do_not_run() {
     let fixture = TcpFixture::start(true);
     run(async {
         let mut stream = TcpStream::connect(fixture.config.listen).await.unwrap();
-        stream.write_all(&recorded_opening().await).await.unwrap();
-        let mut answer = [0; 10 + 16 + 32];
+        stream.write_all(&recorded_opening(fixture.config.listen).await).await.unwrap();
+        let mut answer = [0; 10 + 24 + 32];
         stream.read_exact(&mut answer).await.unwrap();
-        let the_nodes_own_proof = &answer[10 + 16..];
-        stream.write_all(&[the_nodes_own_proof, &a_write_request()].concat()).await.unwrap();
+        let the_nodes_own_proof = &answer[10 + 24..];
+        stream
+            .write_all(&[&[0; 64], the_nodes_own_proof, &a_write_request()].concat())
+            .await
+            .unwrap();
         assert!(matches!(stream.read(&mut answer).await, Ok(0) | Err(_)));
         fixture.assert_unharmed().await;
     });

@@ -113,7 +113,25 @@ fn byte(reader: &mut ByteReader) -> Option<u8> {
     Some(reader.bytes(1)?[0])
 }
 
+/// No writer stores a control character, and a command would print it to a terminal.
 fn text(reader: &mut ByteReader, len_max: usize) -> Option<String> {
     let len = Some(usize::from(byte(reader)?)).filter(|len| *len <= len_max)?;
-    str::from_utf8(reader.bytes(len)?).ok().map(Into::into)
+    let text = str::from_utf8(reader.bytes(len)?).ok()?;
+    (!text.contains(char::is_control)).then(|| text.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_with_a_terminal_escape_is_not_decoded() {
+        for (stored, is_sound) in
+            [("mem0:7400", true), ("\x1b[2J:7400", false), ("\u{9b}2J", false)]
+        {
+            let mut bytes = Vec::new();
+            put_text(&mut bytes, stored);
+            assert_eq!(text(&mut ByteReader(&bytes), 64).is_some(), is_sound);
+        }
+    }
 }

@@ -19,7 +19,7 @@ use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::handshake::kept_socket::{KeptSocket, Spare};
-use crate::handshake::{self, Greeting, Hello, Purpose, SessionId};
+use crate::handshake::{self, Greeting, Hello, Purpose, ServerName, SessionId};
 use crate::{ConnectError, KeepAliveToken, Keyring, NodeReport, SILENCE_MAX, ServerHello, Silence};
 
 /// The kernel repeats a lost SYN only after a second, which is all the time that a server gets to
@@ -36,6 +36,7 @@ type Lookup = oneshot::Receiver<io::Result<Vec<SocketAddr>>>;
 /// connecting to the node.
 pub struct Dialer {
     address: String,
+    number: Option<u8>,
     keyring: Keyring,
     newest: Cell<SessionId>,
     /// A name lookup that outlasts one attempt to connect also serves the next attempt. So a
@@ -63,6 +64,7 @@ pub struct Dialed {
 struct Handshake {
     stream: KeptSocket,
     session: SessionId,
+    /// A time before the connection was made.
     began: Instant,
     /// This is taken when we send our proof.
     greeting: Option<Greeting>,
@@ -86,12 +88,28 @@ impl Dialer {
         let newest = SessionId { fabric: u128::from_le_bytes(crate::random()), attempt: 0 };
         Self {
             address,
+            number: None,
             keyring: keyring.into(),
             newest: Cell::new(newest),
             lookup: Mutex::default(),
             unanswered: RefCell::default(),
             spare: Spare::default(),
         }
+    }
+
+    /// Tells the node which of the pool's servers is meant. Behind a relay, the address does not.
+    #[must_use]
+    pub fn for_server(self, number: usize) -> Self {
+        Self { number: number.try_into().ok(), ..self }
+    }
+
+    /// How a handshake names the server at the other end of this stream.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the stream has broken.
+    pub fn server_name(&self, stream: &TcpStream) -> io::Result<ServerName> {
+        Ok(ServerName { number: self.number, address: stream.peer_addr()? })
     }
 
     /// The keys that the dialer proves.
@@ -113,28 +131,53 @@ impl Dialer {
     ///
     /// Fails if the node refuses us, or if one of the steps takes longer than [`SILENCE_MAX`].
     pub async fn dial(&self, purpose: Purpose, session: SessionId) -> Result<Dialed, ConnectError> {
-        let mut handshake = self.first_answered(Hello { purpose, session }).await?;
-        if let Some(greeting) = handshake.greeting.take() {
-            patiently(greeting.prove(&mut *handshake.stream)).await??;
-            if let Err(silence) = patiently(handshake.answered()).await {
-                self.unanswered.replace(Some(handshake));
-                return Err(silence);
-            }
+        let handshake = self.proved(purpose, session).await?;
+        if let Err(silence) = patiently(handshake.answered()).await {
+            self.unanswered.replace(Some(handshake));
+            return Err(silence);
         }
         let Handshake { mut stream, session, .. } = handshake;
         let (server_hello, token) = patiently(handshake::receive_verdict(&mut *stream)).await??;
         Ok(Dialed { stream, session, server_hello, token })
     }
 
+    /// A handshake in which we have sent our proof. A connection that may be older than the node may
+    /// lead to whoever held the node's port before, so we dial again. That also happens, harmlessly,
+    /// if we dial within a round trip of the node's start.
+    async fn proved(
+        &self,
+        purpose: Purpose,
+        session: SessionId,
+    ) -> Result<Handshake, ConnectError> {
+        let mut first_doubt = None;
+        loop {
+            let mut handshake = self.first_answered(purpose, session).await?;
+            let Some(greeting) = handshake.greeting.take() else { return Ok(handshake) };
+            let challenge = patiently(greeting.challenge(&mut *handshake.stream)).await??;
+            if challenge.node_listened_at(handshake.began) {
+                patiently(challenge.prove(&mut *handshake.stream)).await??;
+                return Ok(handshake);
+            }
+            if first_doubt.get_or_insert_with(Instant::now).elapsed() > SILENCE_MAX {
+                return Err(ConnectError::Unreachable("the memory node keeps restarting".into()));
+            }
+        }
+    }
+
     /// Begins a handshake, and gives that one or the unanswered one, whichever the node answers
     /// first. The other is closed, so that it cannot replace the session that we are about to get.
-    async fn first_answered(&self, hello: Hello) -> Result<Handshake, ConnectError> {
+    async fn first_answered(
+        &self,
+        purpose: Purpose,
+        session: SessionId,
+    ) -> Result<Handshake, ConnectError> {
         let mut newer = None;
         let attempt = async {
+            let began = Instant::now();
             let mut stream = self.connect().await?;
+            let hello = Hello { purpose, session, server: self.server_name(&stream)? };
             let greeting = Some(Greeting::send(&mut *stream, &self.keyring, hello).await?);
-            let handshake =
-                Handshake { stream, session: hello.session, began: Instant::now(), greeting };
+            let handshake = Handshake { stream, session, began, greeting };
             patiently(newer.insert(handshake).answered()).await
         };
         let older = self.unanswered.take().filter(|it| it.began.elapsed() < HANDSHAKE_AGE_MAX);
@@ -164,7 +207,8 @@ impl Dialer {
     /// Fails as [`dial`](Self::dial) does.
     pub async fn report(&self) -> Result<NodeReport, ConnectError> {
         let mut stream = self.connect().await?;
-        let hello = Hello { purpose: Purpose::Report, session: self.newest.get() };
+        let server = self.server_name(&stream)?;
+        let hello = Hello { purpose: Purpose::Report, session: self.newest.get(), server };
         patiently(async {
             handshake::prove(&mut *stream, &self.keyring, hello).await?;
             Ok(NodeReport::receive(&mut *stream).await?)

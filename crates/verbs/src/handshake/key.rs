@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::{Arc, PoisonError, RwLock};
 
+use super::{MarkSecret, digest};
 use crate::random;
 
 /// A pool's key. Whoever has it is trusted with all of the pool's memory.
@@ -52,11 +53,14 @@ impl Keys {
 #[derive(Clone, Debug)]
 pub struct Keyring {
     id: KeyringId,
-    keys: Arc<RwLock<Keys>>,
+    /// Never leaves the process.
+    secret: Key,
+    /// The keys, and the key that their newest has replaced, even if that one is no longer among them.
+    keys: Arc<RwLock<(Keys, Option<Key>)>>,
 }
 
-/// Names a [`Keyring`] to a node. When a keyring proves a newer key on any connection, the node
-/// counts all of that keyring's sessions as having proved it.
+/// Names a [`Keyring`] to a node. Anybody can claim a name, so it only helps the node to find the
+/// connections whose [marks](super::Mark) are worth checking.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct KeyringId(pub(crate) u128);
 
@@ -68,18 +72,31 @@ impl Keyring {
 
     /// The keys as they are now.
     pub fn keys(&self) -> Keys {
+        self.keys.read().unwrap_or_else(PoisonError::into_inner).0.clone()
+    }
+
+    pub(super) fn keys_and_former(&self) -> (Keys, Option<Key>) {
         self.keys.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub(super) fn mark_secret(&self, key: &Key) -> MarkSecret {
+        MarkSecret(digest(&self.secret, b"secret", &key.0, &[]))
     }
 
     /// Makes every later handshake use these keys.
     pub fn replace(&self, keys: Keys) {
-        *self.keys.write().unwrap_or_else(PoisonError::into_inner) = keys;
+        let mut held = self.keys.write().unwrap_or_else(PoisonError::into_inner);
+        let earlier = [keys.old.clone(), Some(held.0.newest.clone()), held.1.take()];
+        let former = earlier.into_iter().flatten().find(|key| *key != keys.newest);
+        *held = (keys, former);
     }
 }
 
 impl From<Keys> for Keyring {
     fn from(keys: Keys) -> Self {
-        Self { id: KeyringId(u128::from_le_bytes(random())), keys: Arc::new(RwLock::new(keys)) }
+        let former = keys.old.clone().filter(|old| *old != keys.newest);
+        let (id, secret) = (KeyringId(u128::from_le_bytes(random())), Key::generate());
+        Self { id, secret, keys: Arc::new(RwLock::new((keys, former))) }
     }
 }
 

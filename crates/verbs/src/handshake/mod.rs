@@ -3,8 +3,8 @@
 //! ```text
 //! client                                     node
 //!   preamble, hello, nonce, tags    ->
-//!                                   <-       preamble, which key, nonce, proof
-//!   proof                           ->
+//!                                   <-       preamble, which key, nonce, age, proof
+//!   mark, sealed secret, proof      ->
 //!                                   <-       verdict, server hello, token
 //! ```
 //!
@@ -15,27 +15,40 @@
 //! A proof is an HMAC of the hello and both nonces, so each end shows that it has the key without
 //! sending it, and a recording opens no second session. What follows is neither encrypted nor
 //! signed, as on an RDMA fabric. Neither end reads past the handshake, so the stream can go on.
+//!
+//! A stranger who listens on a dead node's address could pass a handshake on to a live node. So the
+//! hello names the server that it is for, and a node refuses another server's. A stranger could
+//! also keep a client's connection until that very node is back. So the node says for how long it
+//! has listened, and the client proves nothing on a connection that may be older than that.
+//!
+//! The mark and the sealed secret let a process move its connections to a new key; see [`Mark`].
 
 pub(crate) mod dial;
 pub(crate) mod kept_socket;
 pub(crate) mod key;
+mod mark;
 pub(crate) mod report;
 
 use std::io;
-use std::time::Duration;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::time::{Duration, Instant};
 
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 pub use crate::keep_alive::SessionId;
-use crate::{ConnectError, KeepAliveToken, Key, Keyring, KeyringId, Keys, ServerHello};
+use crate::{ConnectError, KeepAliveToken, Key, Keyring, KeyringId, ServerHello};
+pub use mark::{Mark, MarkSecret};
 
 const MAGIC: [u8; 8] = *b"KEELWIRE";
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
-/// The purpose, the session's name, the keyring's name and the client's nonce.
-const OPENING_LEN: usize = 1 + 24 + 16 + 16;
+/// The purpose, the session's name, the keyring's name, the client's nonce and the server's name.
+const OPENING_LEN: usize = 1 + 24 + 16 + 16 + ServerName::LEN;
+
+/// The node's nonce and its age.
+const CHALLENGE_LEN: usize = 16 + 8;
 
 /// The node's choice when it has none of the client's keys.
 const NO_KEY: u8 = u8::MAX;
@@ -62,6 +75,40 @@ pub struct Hello {
     pub purpose: Purpose,
     /// The session to begin or to add to.
     pub session: SessionId,
+    /// The server that the client means to reach.
+    pub server: ServerName,
+}
+
+/// How a client knows a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ServerName {
+    /// The server's place in the pool file, if the client has one.
+    pub number: Option<u8>,
+    /// The address to which the client has connected, which may be a relay's.
+    pub address: SocketAddr,
+}
+
+impl ServerName {
+    /// The length of a name on the wire.
+    pub const LEN: usize = 1 + 2 + 16;
+
+    /// The name's bytes. They hold no scope of an IPv6 address, since that differs by machine.
+    pub fn encode(&self) -> [u8; Self::LEN] {
+        let ip = match self.address.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        let mut bytes = [self.number.unwrap_or(u8::MAX); Self::LEN];
+        bytes[1..3].copy_from_slice(&self.address.port().to_le_bytes());
+        bytes[3..].copy_from_slice(&ip.octets());
+        bytes
+    }
+
+    /// The name that has these bytes.
+    pub fn decode([number, low, high, ip @ ..]: [u8; Self::LEN]) -> Self {
+        let address = (Ipv6Addr::from(ip).to_canonical(), u16::from_le_bytes([low, high])).into();
+        Self { number: (number != u8::MAX).then_some(number), address }
+    }
 }
 
 /// A node's answer to a client that has proved the key.
@@ -73,6 +120,8 @@ pub enum Verdict {
     Stale,
     /// The node serves the other transport.
     WrongTransport,
+    /// The node is not the server that the hello names, or cannot tell that it is.
+    WrongServer,
 }
 
 /// The client's side of a handshake whose first message has been sent. The caller bounds the time
@@ -81,6 +130,32 @@ pub enum Verdict {
 pub(crate) struct Greeting {
     opening: Vec<u8>,
     offered: [Key; 2],
+    /// The secret of the marks, under each of the offered keys.
+    secrets: [MarkSecret; 2],
+    /// The secret under the key that the newest has replaced.
+    former_secret: Option<MarkSecret>,
+}
+
+/// The client's side of a handshake in which the node has proved a key.
+#[derive(Debug)]
+pub(crate) struct Challenge {
+    key: Key,
+    /// For how long the node had listened when it answered.
+    age: Duration,
+    reply: Vec<u8>,
+}
+
+impl Challenge {
+    /// Whether the node was certainly listening at that time. Two clocks may differ in their rates.
+    pub(crate) fn node_listened_at(&self, time: Instant) -> bool {
+        let elapsed = time.elapsed();
+        self.age >= elapsed + elapsed / 1000
+    }
+
+    /// Sends our proof. Returns the key that the node chose.
+    pub(crate) async fn prove(self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<Key> {
+        stream.write_all(&self.reply).await.map(|()| self.key)
+    }
 }
 
 impl Greeting {
@@ -95,21 +170,24 @@ impl Greeting {
             &hello.session.attempt.to_le_bytes(),
             &keyring.id().0.to_le_bytes(),
             &random::<16>(),
+            &hello.server.encode(),
         ]
         .concat();
-        let keys = keyring.keys();
+        let (keys, former) = keyring.keys_and_former();
         let offered = [&keys.newest, keys.old.as_ref().unwrap_or(&keys.newest)];
         let tags = offered.map(|key| proof(key, b"tag", &opening, &[]).finalize().into_bytes());
         stream.write_all(&[&MAGIC[..], &[VERSION], &opening, &tags[0], &tags[1]].concat()).await?;
-        Ok(Greeting { offered: offered.map(Key::clone), opening })
+        let secrets = offered.map(|key| keyring.mark_secret(key));
+        let former_secret = former.map(|key| keyring.mark_secret(&key));
+        Ok(Greeting { offered: offered.map(Key::clone), opening, secrets, former_secret })
     }
 
-    /// Checks the node's proof, and sends ours. Returns the key that the node chose.
-    pub(crate) async fn prove(
+    /// Checks the node's proof.
+    pub(crate) async fn challenge(
         self,
-        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    ) -> Result<Key, ConnectError> {
-        let Greeting { opening, offered } = self;
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> Result<Challenge, ConnectError> {
+        let Greeting { opening, offered, secrets, former_secret } = self;
         if receive(stream).await? != MAGIC {
             return Err(ConnectError::Unsuitable(
                 "what answers there is not a memory node; check the address in the pool file"
@@ -123,15 +201,22 @@ impl Greeting {
              run the same release on both"
             )));
         }
-        let key =
-            offered.get(usize::from(stream.read_u8().await?)).ok_or(ConnectError::WrongKey)?;
-        let nonce: [u8; 16] = receive(stream).await?;
+        let choice = usize::from(stream.read_u8().await?);
+        let key = offered.get(choice).ok_or(ConnectError::WrongKey)?;
+        let challenge: [u8; CHALLENGE_LEN] = receive(stream).await?;
         let theirs: [u8; 32] = receive(stream).await?;
-        proof(key, b"node", &opening, &nonce)
+        proof(key, b"node", &opening, &challenge)
             .verify_slice(&theirs)
             .map_err(|_| ConnectError::WrongKey)?;
-        stream.write_all(&proof(key, b"client", &opening, &nonce).finalize().into_bytes()).await?;
-        Ok(key.clone())
+
+        let mark = secrets[choice].sign(&digest(key, b"mark", &opening, &challenge));
+        // Whoever has only an older key must not learn the secret.
+        let disclosed =
+            former_secret.filter(|_| *key == offered[0]).unwrap_or_else(MarkSecret::unused);
+        let sealed = disclosed.xor(digest(key, b"seal", &opening, &challenge)).0;
+        let ours = digest(key, b"client", &opening, &[&challenge[..], &mark, &sealed].concat());
+        let age = Duration::from_nanos(u64::from_le_bytes(challenge.as_chunks().0[2]));
+        Ok(Challenge { key: key.clone(), age, reply: [mark, sealed, ours].concat() })
     }
 }
 
@@ -146,7 +231,13 @@ pub async fn prove(
     keyring: &Keyring,
     hello: Hello,
 ) -> Result<Key, ConnectError> {
-    Greeting::send(stream, keyring, hello).await?.prove(stream).await
+    Greeting::send(stream, keyring, hello)
+        .await?
+        .challenge(stream)
+        .await?
+        .prove(stream)
+        .await
+        .map_err(Into::into)
 }
 
 /// The client's side of the whole handshake. The caller bounds its time.
@@ -182,6 +273,11 @@ pub(crate) async fn receive_verdict(
             Ok((server_hello, KeepAliveToken(word(5))))
         }
         1 => Err(ConnectError::Unreachable("the memory node has ended this session".into())),
+        3 => Err(ConnectError::Unsuitable(
+            "this address leads to a memory node that does not know itself as this server; check \
+             the address, and start a node that is behind a relay or NAT with `--server N`"
+                .into(),
+        )),
         _ => Err(ConnectError::Unsuitable(
             "the memory node serves another transport; use the pool file that it was started with"
                 .into(),
@@ -194,6 +290,9 @@ pub(crate) async fn receive_verdict(
 #[derive(Debug)]
 pub struct Opening {
     bytes: [u8; OPENING_LEN],
+    hello: Hello,
+    keyring: KeyringId,
+    nonce: u128,
     key: Key,
     /// The place of that key among the client's.
     choice: u8,
@@ -208,6 +307,11 @@ pub struct Proof {
     pub keyring: KeyringId,
     /// The newest of the node's keys that it has.
     pub key: Key,
+    /// The mark of this connection.
+    pub mark: Mark,
+    /// The secret of the marks that the client has made under its former key. It is of no use if
+    /// the client has no such key, or has not proved its newest.
+    pub former_secret: MarkSecret,
 }
 
 impl Opening {
@@ -218,7 +322,7 @@ impl Opening {
     /// Says why the peer is refused.
     pub async fn receive(
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-        keys: &Keys,
+        keyring: &Keyring,
     ) -> io::Result<Opening> {
         if receive(stream).await? != MAGIC {
             return Err(refusal("it is not a Keelring client"));
@@ -229,36 +333,18 @@ impl Opening {
         }
         let bytes: [u8; OPENING_LEN] = receive(stream).await?;
         let tags: [u8; 64] = receive(stream).await?;
-        for key in keys.iter() {
+        for key in keyring.keys().iter() {
             let expected = proof(key, b"tag", &bytes, &[]);
             let is_match = |tag| expected.clone().verify_slice(tag).is_ok();
             if let Some(choice) = tags.chunks(32).position(is_match) {
-                return Ok(Opening { bytes, key: key.clone(), choice: choice as u8 });
+                return Opening::decode(bytes, key.clone(), choice as u8).await;
             }
         }
         stream.write_all(&[&MAGIC[..], &[VERSION, NO_KEY]].concat()).await?;
         Err(refusal("it has another key"))
     }
 
-    /// Exchanges the proofs. The caller bounds its time, and goes on with [`answer`].
-    ///
-    /// # Errors
-    ///
-    /// Says why the peer is refused.
-    pub async fn verify(
-        self,
-        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    ) -> io::Result<Proof> {
-        let Opening { bytes, key, choice } = self;
-        let nonce = random::<16>();
-        let ours = proof(&key, b"node", &bytes, &nonce).finalize().into_bytes();
-        stream.write_all(&[&MAGIC[..], &[VERSION, choice], &nonce, &ours].concat()).await?;
-
-        let theirs: [u8; 32] = receive(stream).await?;
-        proof(&key, b"client", &bytes, &nonce)
-            .verify_slice(&theirs)
-            .map_err(|_| refusal("it replayed another client's first message"))?;
-
+    async fn decode(bytes: [u8; OPENING_LEN], key: Key, choice: u8) -> io::Result<Opening> {
         let mut fields = &bytes[..];
         let purpose = match fields.read_u8().await? {
             0 => Purpose::TcpControl,
@@ -269,8 +355,49 @@ impl Opening {
             _ => return Err(refusal("it asks for something unknown")),
         };
         let (fabric, attempt) = (fields.read_u128_le().await?, fields.read_u64_le().await?);
-        let hello = Hello { purpose, session: SessionId { fabric, attempt } };
-        Ok(Proof { hello, keyring: KeyringId(fields.read_u128_le().await?), key })
+        let keyring = KeyringId(fields.read_u128_le().await?);
+        let nonce = fields.read_u128_le().await?;
+        let server = ServerName::decode(receive(&mut fields).await?);
+        let hello = Hello { purpose, session: SessionId { fabric, attempt }, server };
+        Ok(Opening { bytes, hello, keyring, nonce, key, choice })
+    }
+
+    /// The server that the message is for.
+    pub fn server(&self) -> ServerName {
+        self.hello.server
+    }
+
+    /// The client's nonce, which only a recording repeats.
+    pub fn nonce(&self) -> u128 {
+        self.nonce
+    }
+
+    /// Exchanges the proofs. `age` is for how long nobody but this node can have accepted
+    /// connections at the address that the client has dialled. The caller bounds the time, and goes
+    /// on with [`answer`].
+    ///
+    /// # Errors
+    ///
+    /// Says why the peer is refused.
+    pub async fn verify(
+        self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        age: Duration,
+    ) -> io::Result<Proof> {
+        let Opening { bytes, hello, keyring, key, choice, .. } = self;
+        let age = u64::try_from(age.as_nanos()).unwrap_or(u64::MAX);
+        let challenge = [&random::<16>()[..], &age.to_le_bytes()].concat();
+        let ours = digest(&key, b"node", &bytes, &challenge);
+        stream.write_all(&[&MAGIC[..], &[VERSION, choice], &challenge, &ours].concat()).await?;
+
+        let reply: [u8; 3 * 32] = receive(stream).await?;
+        let [signature, sealed, theirs] = [0, 1, 2].map(|at| reply.as_chunks::<32>().0[at]);
+        proof(&key, b"client", &bytes, &[&challenge[..], &signature, &sealed].concat())
+            .verify_slice(&theirs)
+            .map_err(|_| refusal("it replayed another client's first message"))?;
+        let mark = Mark { handshake: digest(&key, b"mark", &bytes, &challenge), signature };
+        let former_secret = MarkSecret(sealed).xor(digest(&key, b"seal", &bytes, &challenge));
+        Ok(Proof { hello, keyring, key, mark, former_secret })
     }
 }
 
@@ -293,17 +420,22 @@ pub async fn answer(stream: &mut (impl AsyncWrite + Unpin), verdict: Verdict) ->
         ],
         Verdict::Stale => [1, 0, 0, 0, 0, 0, 0, 0],
         Verdict::WrongTransport => [2, 0, 0, 0, 0, 0, 0, 0],
+        Verdict::WrongServer => [3, 0, 0, 0, 0, 0, 0, 0],
     };
     stream.write_all(words.map(u64::to_le_bytes).as_flattened()).await
 }
 
 /// The role keeps one end's proof from being played back as the other's.
-fn proof(key: &Key, role: &[u8], opening: &[u8], nonce: &[u8]) -> Hmac<Sha256> {
+fn proof(key: &Key, role: &[u8], opening: &[u8], rest: &[u8]) -> Hmac<Sha256> {
     Hmac::<Sha256>::new_from_slice(&key.0)
         .expect("HMAC takes a key of any length")
         .chain_update(role)
         .chain_update(opening)
-        .chain_update(nonce)
+        .chain_update(rest)
+}
+
+fn digest(key: &Key, role: &[u8], opening: &[u8], rest: &[u8]) -> [u8; 32] {
+    proof(key, role, opening, rest).finalize().into_bytes().into()
 }
 
 async fn receive<const N: usize>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<[u8; N]> {

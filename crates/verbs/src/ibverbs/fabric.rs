@@ -57,6 +57,12 @@ impl RdmaFabric {
         }
     }
 
+    /// See [`Dialer::for_server`].
+    #[must_use]
+    pub fn for_server(self, number: usize) -> Self {
+        Self { dialer: self.dialer.for_server(number), ..self }
+    }
+
     pub(super) async fn open(&self) -> Result<RdmaSession, ConnectError> {
         // A missing device matters more than a node that is down. Later on, a device may be missing
         // for a moment while its driver is reloaded.

@@ -1,7 +1,7 @@
 //! A channel over TCP: a socket that sends from the caller's memory, and receives into it.
 
 use std::io;
-use std::net::{SocketAddr, TcpStream};
+use std::net::TcpStream;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use crate::channel::{
     CHANNELS_MAX, Channel, ChannelError, ChannelOpener, Class, Direction, Extent, LISTS_MAX,
     Progress, Readiness,
 };
-use crate::handshake::{Hello, Purpose, SessionId};
+use crate::handshake::{Hello, Purpose, ServerName, SessionId};
 
 /// The bytes of a released READ pass through a buffer of this size.
 const SINK_LEN: usize = 16 << 10;
@@ -27,7 +27,7 @@ const SINK_LEN: usize = 16 << 10;
 /// What the channels of one session share with it.
 pub(super) struct SessionChannels {
     /// Where the session's own socket leads, so that a channel needs no name resolution.
-    node: SocketAddr,
+    node: ServerName,
     keyring: Keyring,
     session: SessionId,
     pub revocations: Revocations,
@@ -40,7 +40,7 @@ pub(super) struct SessionChannels {
 const _: () = assert!(CHANNELS_MAX == u64::BITS as usize);
 
 impl SessionChannels {
-    pub fn new(node: SocketAddr, keyring: Keyring, session: SessionId) -> Self {
+    pub fn new(node: ServerName, keyring: Keyring, session: SessionId) -> Self {
         let (slots, opened, ended) = Default::default();
         Self { node, keyring, session, revocations: Revocations::new(), slots, opened, ended }
     }
@@ -76,8 +76,8 @@ impl ChannelOpener for Opener {
             Class::Small => Purpose::TcpSmallChannel,
             Class::Bulk => Purpose::TcpBulkChannel,
         };
-        let hello = Hello { purpose, session: channels.session };
-        let (socket, dial) = Dial::start(channels.node, channels.keyring.clone(), hello)?;
+        let hello = Hello { purpose, session: channels.session, server: channels.node };
+        let (socket, dial) = Dial::start(channels.node.address, channels.keyring.clone(), hello)?;
         Ok(Box::new(TcpChannel {
             id: channels.next_id()?,
             channels,

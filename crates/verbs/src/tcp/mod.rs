@@ -41,6 +41,12 @@ impl TcpFabric {
     pub fn new(address: String, keyring: impl Into<Keyring>) -> Self {
         Self(Dialer::new(address, keyring))
     }
+
+    /// See [`Dialer::for_server`].
+    #[must_use]
+    pub fn for_server(self, number: usize) -> Self {
+        Self(self.0.for_server(number))
+    }
 }
 
 impl Fabric for TcpFabric {
@@ -48,8 +54,11 @@ impl Fabric for TcpFabric {
         Box::pin(async {
             let Dialed { stream, session: id, server_hello, token } =
                 self.0.dial(Purpose::TcpControl, self.0.next_session()).await?;
-            let channels =
-                Arc::new(SessionChannels::new(stream.peer_addr()?, self.0.keyring().clone(), id));
+            let channels = Arc::new(SessionChannels::new(
+                self.0.server_name(&stream)?,
+                self.0.keyring().clone(),
+                id,
+            ));
             let (pipeline, ended) = Default::default();
             let shared =
                 Rc::new(TcpSessionCore { channels, pipeline, token: Cell::new(token), ended });

@@ -1,0 +1,239 @@
+//! Peers that pass on another's handshake, or that have only a key which is being retired.
+//!
+//! The nodes have no keep-alive, so no session ends merely because it is idle.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::future::join;
+use hmac::{Hmac, Mac};
+use keelring_conformance::{Fixture, KEY, load, run};
+use keelring_verbs::handshake::{Purpose, ServerName};
+use keelring_verbs::tcp::TcpFabric;
+use keelring_verbs::{ConnectError, Dialer, Fabric, Key, Keyring, Keys, random};
+use sha2::Sha256;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::spawn_local;
+use tokio::time::{sleep, timeout};
+
+use crate::TcpFixture;
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The lengths of a handshake's four messages.
+const LENS: [usize; 4] = [149, 66, 96, 64];
+
+async fn receive(stream: &mut TcpStream, len: usize) -> Option<Vec<u8>> {
+    let mut bytes = vec![0; len];
+    timeout(TIMEOUT, stream.read_exact(&mut bytes)).await.unwrap().ok().map(|_| bytes)
+}
+
+async fn assert_ends(stream: &mut TcpStream) {
+    _ = timeout(TIMEOUT, stream.read_to_end(&mut Vec::new())).await.expect("it is still open");
+}
+
+/// Passes a handshake on, and gives the messages that were sent.
+async fn pass_on(client: &mut TcpStream, node: &mut TcpStream) -> Vec<Vec<u8>> {
+    let (mut from, mut to, mut messages) = (client, node, Vec::new());
+    for len in LENS {
+        let Some(message) = receive(from, len).await else { break };
+        _ = to.write_all(&message).await;
+        messages.push(message);
+        (from, to) = (to, from);
+    }
+    messages
+}
+
+fn is_welcome(messages: &[Vec<u8>]) -> bool {
+    messages.get(3).is_some_and(|verdict| verdict[0] == 0)
+}
+
+/// Listens where a client expects the server of this number, and passes its handshake on to the
+/// node. Gives the connection to the node, if that has become a session.
+async fn relay_as(number: usize, node: SocketAddr) -> Option<TcpStream> {
+    let address = (std::net::Ipv4Addr::new(127, 1, fastrand::u8(..), fastrand::u8(1..255)), 0);
+    let listener = TcpListener::bind(address).await.unwrap();
+    let fabric = TcpFabric::new(listener.local_addr().unwrap().to_string(), KEY).for_server(number);
+    let relay = async {
+        let mut client = listener.accept().await.unwrap().0;
+        let mut node = TcpStream::connect(node).await.unwrap();
+        is_welcome(&pass_on(&mut client, &mut node).await).then_some(node)
+    };
+    let (outcome, session) = join(fabric.connect(), relay).await;
+    if let Err(ConnectError::Unsuitable(why)) = outcome {
+        assert!(why.contains("--server N"), "{why}");
+    }
+    session
+}
+
+async fn connect_as(number: usize, node: SocketAddr) {
+    let fabric = TcpFabric::new(node.to_string(), KEY).for_server(number);
+    while fabric.connect().await.is_err() {}
+}
+
+#[test]
+fn a_handshake_for_one_server_opens_no_session_on_another() {
+    let fixture = TcpFixture::with(|config| config.number.set(Some(0)));
+    run(async {
+        assert!(relay_as(1, fixture.config.listen).await.is_none());
+        assert!(relay_as(0, fixture.config.listen).await.is_some());
+    });
+}
+
+#[test]
+fn a_node_that_was_told_no_number_keeps_the_one_that_it_has_learned() {
+    let mut fixture = TcpFixture::start(false);
+    let node = fixture.config.listen;
+    assert!(run(relay_as(0, node)).is_some());
+    for _ in 0..2 {
+        assert!(run(relay_as(1, node)).is_none());
+        assert!(run(relay_as(0, node)).is_some());
+        fixture.stop();
+        fixture.resume();
+    }
+}
+
+#[test]
+fn a_direct_client_ends_the_session_of_a_relay_that_reached_a_new_node_first() {
+    let fixture = TcpFixture::start(false);
+    let node = fixture.config.listen;
+    run(async {
+        let mut session = relay_as(1, node).await.unwrap();
+        timeout(TIMEOUT, connect_as(0, node)).await.unwrap();
+        assert_ends(&mut session).await;
+        assert!(relay_as(1, node).await.is_none());
+    });
+}
+
+#[test]
+fn whoever_held_a_nodes_port_during_its_restart_gets_no_session() {
+    let mut fixture = TcpFixture::start(false);
+    let node = fixture.config.listen;
+    fixture.stop();
+    run(async {
+        let listener = TcpListener::bind(node).await.unwrap();
+        let client = spawn_local(connect_as(0, node));
+        let mut held = listener.accept().await.unwrap().0;
+        drop(listener);
+        fixture.resume();
+        let messages = pass_on(&mut held, &mut TcpStream::connect(node).await.unwrap()).await;
+        assert!(messages.len() < 3, "the client has sent its proof");
+        timeout(TIMEOUT, client).await.unwrap().unwrap();
+    });
+}
+
+#[test]
+fn a_client_of_the_previous_wire_version_is_told_the_nodes() {
+    let fixture = TcpFixture::start(false);
+    run(async {
+        let mut stream = TcpStream::connect(fixture.config.listen).await.unwrap();
+        stream.write_all(&[&b"KEELWIRE\x03"[..], &[0; 121]].concat()).await.unwrap();
+        assert_eq!(receive(&mut stream, 9).await.unwrap(), b"KEELWIRE\x04");
+    });
+}
+
+/// Somebody who has [`KEY`], and who chooses every field of a handshake.
+struct Thief {
+    stream: TcpStream,
+    opening: Vec<u8>,
+}
+
+fn sign(parts: &[&[u8]]) -> Vec<u8> {
+    let mac = Hmac::<Sha256>::new_from_slice(KEY.as_bytes()).unwrap();
+    mac.chain_update(parts.concat()).finalize().into_bytes().to_vec()
+}
+
+impl Thief {
+    async fn connect(node: SocketAddr, purpose: Purpose, session: &[u8], keyring: &[u8]) -> Self {
+        let server = ServerName { number: None, address: node }.encode();
+        let opening = [&[purpose as u8], session, keyring, &random::<16>(), &server].concat();
+        Self { stream: TcpStream::connect(node).await.unwrap(), opening }
+    }
+
+    /// Gives the node's nonce and age.
+    async fn greet(&mut self) -> Option<Vec<u8>> {
+        let tag = sign(&[b"tag", &self.opening]);
+        let message = [&b"KEELWIRE\x04"[..], &self.opening, &tag, &tag].concat();
+        self.stream.write_all(&message).await.ok()?;
+        Some(receive(&mut self.stream, LENS[1]).await?[10..34].into())
+    }
+
+    /// Says whether the node lets the thief in.
+    async fn prove(&mut self, challenge: &[u8], mark_and_secret: &[u8]) -> bool {
+        let proof = sign(&[b"client", &self.opening, challenge, mark_and_secret]);
+        _ = self.stream.write_all(&[mark_and_secret, &proof].concat()).await;
+        receive(&mut self.stream, LENS[3]).await.is_some_and(|verdict| verdict[0] == 0)
+    }
+}
+
+#[test]
+fn a_key_that_is_retired_during_a_handshake_opens_no_session() {
+    let fixture = TcpFixture::start(false);
+    let node = fixture.config.listen;
+    run(async {
+        let thief =
+            async || Thief::connect(node, Purpose::TcpControl, &random::<24>(), &[0; 16]).await;
+        let [mut silent, mut halfway, mut early] = [thief().await, thief().await, thief().await];
+        let challenges = [halfway.greet().await.unwrap(), early.greet().await.unwrap()];
+        assert!(early.prove(&challenges[1], &[0; 64]).await);
+
+        fixture.config.keyring.replace(Keys { newest: Key::generate(), old: None });
+        assert_eq!(silent.greet().await, None);
+        assert!(!halfway.prove(&challenges[0], &[0; 64]).await);
+        assert_ends(&mut early.stream).await;
+    });
+}
+
+/// The thief overhears a client's whole handshake, and copies from it all that can be copied.
+fn ends_with_the_key_although_the_client_goes_on(purpose: Purpose) {
+    let fixture = TcpFixture::with(|config| {
+        config.keep_alive = false;
+        config.number.set(Some(0));
+    });
+    let node = fixture.config.listen;
+    run(async {
+        let (keyring, tap) = (Keyring::from(KEY), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let fabric = TcpFabric::new(tap.local_addr().unwrap().to_string(), keyring.clone());
+        let overhear = async {
+            let mut near = tap.accept().await.unwrap().0;
+            let mut far = TcpStream::connect(node).await.unwrap();
+            let messages = pass_on(&mut near, &mut far).await;
+            spawn_local(async move { copy_bidirectional(&mut near, &mut far).await });
+            messages
+        };
+        let (session, heard) = join(fabric.for_server(0).connect(), overhear).await;
+        let (session, own_name) = (session.unwrap(), random::<24>());
+        let name = if purpose == Purpose::TcpControl { &own_name } else { &heard[0][10..34] };
+        let mut thief = Thief::connect(node, purpose, name, &heard[0][34..50]).await;
+        let challenge = thief.greet().await.unwrap();
+        assert!(thief.prove(&challenge, &heard[2][..64]).await);
+
+        let dialer = Dialer::new(node.to_string(), keyring.clone());
+        let own_session = dialer.dial(Purpose::TcpControl, dialer.next_session()).await.unwrap();
+        let own_channel = dialer.dial(Purpose::TcpBulkChannel, own_session.session).await.unwrap();
+        for thieves in [1, 0] {
+            let both = Keys { newest: Key::generate(), old: Some(keyring.keys().newest) };
+            fixture.config.keyring.replace(both.clone());
+            keyring.replace(both.clone());
+            assert_eq!(dialer.report().await.unwrap().old_key_users, thieves);
+            fixture.config.keyring.replace(Keys { old: None, ..both });
+            assert_ends(&mut thief.stream).await;
+            // Each worker looks at its connections once a second.
+            sleep(Duration::from_millis(1_200)).await;
+            assert_eq!(load(&*session, 0).await, Ok(0));
+            let idle = own_channel.stream.try_read(&mut [0]).unwrap_err();
+            assert_eq!(idle.kind(), std::io::ErrorKind::WouldBlock);
+        }
+    });
+}
+
+#[test]
+fn a_session_under_another_clients_name_ends_with_its_own_key() {
+    ends_with_the_key_although_the_client_goes_on(Purpose::TcpControl);
+}
+
+#[test]
+fn a_channel_of_another_clients_session_ends_with_its_own_key() {
+    ends_with_the_key_although_the_client_goes_on(Purpose::TcpBulkChannel);
+}
