@@ -147,7 +147,8 @@ def test_a_series_and_a_tuple_of_keys_are_taken_as_dask_takes_them(either):
 @pytest.mark.parametrize("npartitions", [1, 5])
 def test_a_side_may_be_pandas_and_have_its_times_in_another_unit(either, npartitions):
     left = pd.DataFrame({"key": TIMES.dt.as_unit("s"), "row": range(len(TIMES))})
-    right = left.assign(key=TIMES.dt.as_unit("ns"))
+    # pandas gives the finer unit, unless both sides happen to have the same keys in the same order.
+    right = left.assign(key=TIMES.dt.as_unit("ns")).iloc[::-1]
     joined = either.merge(dd.from_pandas(left, 3), right, on="key", npartitions=npartitions)
     assert_same_rows(joined, left.merge(right, on="key"))
 

@@ -11,7 +11,6 @@ If the pool cannot take the rows, the driver frees what was stored, and `fallbac
 """
 
 import contextlib
-import functools
 import os
 import uuid
 import warnings
@@ -25,7 +24,7 @@ import pandas as pd
 from dask.dataframe.utils import make_meta
 
 import keelring
-from keelring.dask import fallback, partitioning, tasks
+from keelring.dask import fallback, joining, partitioning, tasks
 
 Columns = Hashable | list[Hashable]
 
@@ -115,18 +114,18 @@ class Exchange:
         options.update(left_index=left_index, right_index=right_index)
         # pandas checks the arguments here, before any work is done.
         metas = make_meta(left), make_meta(right)
-        meta = metas[0].merge(metas[1], **options)
+        metas[0].merge(metas[1], **options)
 
         left_keys = keys.get("on") or keys.get("left_on") or partitioning.levels(metas[0])
         right_keys = keys.get("on") or keys.get("right_on") or partitioning.levels(metas[1])
         if left_index and right_index:
             left_keys, right_keys = partitioning.shared_levels(*metas)
         partitioning.check_join_keys(metas[0], left_keys, metas[1], right_keys)
+        join = joining.Join.of([(metas[0], left_keys), (metas[1], right_keys)], options)
         sides, count = [(left, left_keys), (right, right_keys)], _count(npartitions, left, right)
         if readers := self._store(sides, count):
-            return _from_reduce_tasks(tasks.Joiner(readers[0], readers[1], options), count, meta)
-        join = functools.partial(pd.merge, **options)
-        return fallback.shuffle(sides, count, join, meta, shuffle_method)
+            return _from_reduce_tasks(tasks.Joiner(readers[0], readers[1], join), count, join.meta)
+        return fallback.shuffle(sides, count, join, join.meta, shuffle_method)
 
     @property
     def nbytes(self) -> int:

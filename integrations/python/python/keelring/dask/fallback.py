@@ -12,7 +12,7 @@ from typing import Any
 import dask.dataframe as dd
 import pandas as pd
 from dask.dataframe.dispatch import concat
-from dask.dataframe.utils import make_meta
+from dask.dataframe.utils import make_meta, strip_unknown_categories
 
 from keelring.dask import partitioning
 
@@ -48,5 +48,5 @@ def _unpack(metas: list[Any], combine: Callable[..., Any], blocks: Any) -> Any:
     sides = []
     for side, meta in enumerate(metas):
         frames = [pickle.loads(block) for block in blocks["block"][blocks["side"] == side]]
-        sides.append(concat(frames) if frames else meta.copy())
+        sides.append(concat(frames) if frames else strip_unknown_categories(meta))
     return combine(*sides)

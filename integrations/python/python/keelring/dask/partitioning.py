@@ -39,16 +39,22 @@ def shared_levels(left: Any, right: Any) -> tuple[list[Hashable], list[Hashable]
 
 
 def split(frame: Any, keys: list[Hashable], npartitions: int) -> Iterator[tuple[int, Any]]:
-    """Yields each output partition that gets any rows, and those rows in their original order."""
+    """Yields each output partition that gets any rows, and those rows in their original order.
+
+    Rows with categories give every partition a block, even an empty one. Only the rows can tell
+    what the categories are, and all partitions must have the same.
+    """
+    index = [key_values(frame.iloc[:0], level).dtype for level in levels(frame)]
+    has_categories = any(isinstance(at, pd.CategoricalDtype) for at in [*frame.dtypes, *index])
     hashes: Any = np.zeros(len(frame), np.uint64)
     for key in keys:
-        hashes = hashes * np.uint64(1_000_003) + _hash(_column(frame, key))
+        hashes = hashes * np.uint64(1_000_003) + _hash(key_values(frame, key))
     # NumPy sorts integers of up to 16 bits in linear time.
     targets = (hashes % np.uint64(npartitions)).astype(np.min_scalar_type(npartitions))
     ordered = frame.take(np.argsort(targets, kind="stable"))
     start = 0
-    for target, count in enumerate(np.bincount(targets).tolist()):
-        if count:
+    for target, count in enumerate(np.bincount(targets, minlength=npartitions).tolist()):
+        if count or (has_categories and len(frame)):
             yield target, ordered.iloc[start : start + count]
             start += count
 
@@ -57,7 +63,7 @@ def check_keys(meta: Any, keys: list[Hashable]) -> list[str]:
     """Raises unless the data frame has these keys. Returns the kind of each."""
     if not keys:
         raise ValueError("there is no column to shuffle on; name at least one")
-    return [_kind(_column(meta, key).dtype) for key in keys]
+    return [_kind(key_values(meta, key).dtype) for key in keys]
 
 
 def check_join_keys(
@@ -73,7 +79,8 @@ def check_join_keys(
             )
 
 
-def _column(frame: Any, key: Hashable) -> Any:
+def key_values(frame: Any, key: Hashable) -> Any:
+    """The values of a key."""
     if isinstance(key, Level):
         return pd.Series(frame.index.get_level_values(key.number))
     if key in frame.columns:

@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 import numpy as np
 import pandas as pd
 from dask.dataframe.dispatch import concat
+from dask.dataframe.utils import strip_unknown_categories
 
 import keelring
 from keelring.dask import partitioning
@@ -131,7 +132,7 @@ class PartitionReader:
         past_losses(client.read_parcels_into, reads)
         blocks = [pickle.loads(buffer) for _, buffer, _ in reads]
         del reads
-        return concat(blocks) if blocks else self.meta.copy()
+        return concat(blocks) if blocks else strip_unknown_categories(self.meta)
 
 
 @dataclass(frozen=True)
@@ -140,7 +141,7 @@ class Joiner:
 
     left: PartitionReader
     right: PartitionReader
-    options: dict[str, Any]
+    join: Callable[[Any, Any], Any]
 
     def __call__(self, partition: int) -> Any:
-        return self.left(partition).merge(self.right(partition), **self.options)
+        return self.join(self.left(partition), self.right(partition))

@@ -1,0 +1,122 @@
+"""Joins the two sides of one partition, so that all partitions have one schema.
+
+The index and the key's dtype of a join in pandas depend on the rows, above all on whether a side
+has any. A side of a partition often has none. Dask plans later steps by the declared schema alone,
+so they give wrong rows if a partition differs from it.
+"""
+
+from collections.abc import Hashable, Sequence
+from dataclasses import dataclass
+from typing import Any, Self
+
+import pandas as pd
+from dask.dataframe.utils import clear_known_categories, meta_nonempty
+
+from keelring.dask import partitioning
+
+
+@dataclass(frozen=True)
+class Join:
+    """`options` are those of `pandas.merge`, and `meta` is the schema of the result."""
+
+    options: dict[str, Any]
+    meta: Any
+    converts_keys: bool
+
+    @classmethod
+    def of(cls, sides: Sequence[tuple[Any, list[Hashable]]], options: dict[str, Any]) -> Self:
+        """Plans a join from the schema and the keys of each side."""
+        meta = _schema(sides[0][0], sides[1][0], options)
+        ours, theirs = (
+            [partitioning.key_values(side, key).dtype for key in keys] for side, keys in sides
+        )
+        if ours != theirs:
+            # The other side's keys may be new categories.
+            columns = _key_columns(meta.select_dtypes("category"), options)
+            meta = clear_known_categories(meta, columns)
+        has_categories = any(isinstance(dtype, pd.CategoricalDtype) for dtype in ours)
+        return cls(options, meta, ours != theirs or has_categories)
+
+    def __call__(self, left: Any, right: Any) -> Any:
+        joined, names = self._merge(left, right), list(self.meta.index.names)
+        if joined.index.names != names and set(joined.index.names) == set(names) - {None}:
+            joined = joined.reorder_levels(names)
+        joined = joined.rename_axis(index=names)
+        return self._with_declared_keys(joined) if self.converts_keys else joined
+
+    def _merge(self, left: Any, right: Any) -> Any:
+        if self.options["left_index"] == self.options["right_index"]:
+            return pd.merge(left, right, **self.options)
+        # The result has the index of the side whose keys are named. pandas takes the other side's
+        # if this one has no rows, and may mix labels up if levels are keys.
+        at, on = (0, "left_on") if self.options["right_index"] else (1, "right_on")
+        sides = [left, right]
+        named = sides[at]
+        is_one_column = len(self.options[on]) == 1 and self.options[on][0] in named.columns
+        if len(named) and is_one_column:
+            return pd.merge(left, right, **self.options)
+        # So the index goes through the join as columns.
+        levels = [f"keelring-level-{number}" for number in range(named.index.nlevels)]
+        aliases = dict(zip(named.index.names, levels, strict=True))
+        keys = [key if key in named.columns else aliases[key] for key in self.options[on]]
+        sides[at] = named.rename_axis(index=levels).reset_index()
+        sides[1 - at] = sides[1 - at].rename_axis(index=[None] * len(keys))
+        joined = pd.merge(*sides, **self.options | {on: keys}).set_index(levels)
+        return joined[list(self.meta.columns)].set_axis(self.meta.columns, axis=1)
+
+    def _with_declared_keys(self, joined: Any) -> Any:
+        for key in _key_columns(self.meta, self.options):
+            joined[key] = _widened(joined[key], self.meta[key]).set_axis(joined.index)
+        levels = [
+            _widened(
+                partitioning.key_values(joined, level), partitioning.key_values(self.meta, level)
+            )
+            for level in partitioning.levels(joined)
+        ]
+        return _with_levels(joined, levels)
+
+
+def _schema(left: Any, right: Any, options: dict[str, Any]) -> Any:
+    """The result's schema, from those of the sides. It has the dtypes of rows that all match."""
+
+    def sample(how: str, rows: int) -> Any:
+        sides = [_with_rows(side).iloc[:rows] for side in (left, right)]
+        return pd.merge(*sides, **options | {"how": how}).iloc[:0]
+
+    # The sample's keys need not match, and only an inner join then widens no column.
+    meta = sample("inner", 1)
+    if options["left_index"] and options["right_index"]:
+        return meta.set_axis(sample(options["how"], 1).index)
+    # Times are never widened, and get the right zone and unit only from a join that has rows.
+    times = [name for name, dtype in meta.dtypes.items() if dtype.kind == "M"]
+    return meta.astype(sample("outer", 2).dtypes[times]) if times else meta
+
+
+def _key_columns(meta: Any, options: dict[str, Any]) -> list[Hashable]:
+    keys = [key for on in ("on", "left_on", "right_on") for key in options.get(on, [])]
+    keys += [f"{key}{suffix}" for key in keys for suffix in options["suffixes"]]
+    return [name for name in meta.columns if name in keys]
+
+
+def _with_rows(meta: Any) -> Any:
+    """Dask's own sample has a missing label in an index of categories, which pandas cannot join."""
+    levels = [partitioning.key_values(meta, level) for level in partitioning.levels(meta)]
+    return _with_levels(meta_nonempty(meta), [meta_nonempty(level) for level in levels])
+
+
+def _with_levels(frame: Any, levels: list[Any]) -> Any:
+    """Replaces the values of the index."""
+    indexes = [pd.Index(level, dtype=level.dtype) for level in levels]
+    index = pd.MultiIndex.from_arrays(indexes) if len(indexes) > 1 else indexes[0]
+    return frame.set_axis(index.set_names(frame.index.names))
+
+
+def _widened(values: Any, declared: Any) -> Any:
+    """Gives the values the dtype of an empty column, or a wider one if they need it."""
+    if isinstance(declared.dtype, pd.CategoricalDtype):
+        return values.astype("category")
+    if isinstance(values.dtype, pd.CategoricalDtype):
+        values = pd.Series(values.cat.categories).reindex(values.cat.codes)
+    if values.dtype.kind == declared.dtype.kind == "M" and declared.dt.tz:
+        values = values.dt.tz_convert(declared.dt.tz)
+    return pd.concat([declared, values], ignore_index=True)

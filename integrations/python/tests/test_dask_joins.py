@@ -1,0 +1,225 @@
+"""Every kind of join against pandas: the rows, the index, the dtypes and the steps that follow."""
+
+import warnings
+
+import dask
+import dask.dataframe as dd
+import distributed
+import numpy as np
+import pandas as pd
+import pytest
+
+import keelring
+from keelring.dask import Exchange, FallbackWarning
+
+HOWS = ["inner", "left", "right", "outer"]
+# Both ways join a partition with the same code.
+WAYS = [*((how, "pool") for how in HOWS), ("outer", "fallback")]
+
+
+@pytest.fixture(scope="module")
+def cluster_and_pool():
+    """Only the map tasks use the cluster, which saves time."""
+    options = dict(processes=False, dashboard_address=None, set_as_default=False)
+    settings = {"scheduler": "sync", "dataframe.shuffle.method": "tasks"}
+    with (
+        distributed.Client(n_workers=1, **options) as cluster,
+        keelring.LocalPool(64 * 2**20) as pool,
+        dask.config.set(settings | {"dataframe.convert-string": False}),
+    ):
+        yield cluster, pool
+
+
+@pytest.fixture
+def exchanges(cluster_and_pool):
+    cluster, pool = cluster_and_pool
+    with (
+        Exchange(pool.pool_file, client=cluster, fall_back=False) as with_pool,
+        Exchange("/missing/pool.toml", client=cluster) as without,
+    ):
+        yield {"pool": with_pool, "fallback": without}
+
+
+def table(side, keys):
+    """The column `side` numbers the rows."""
+    rows = np.arange(len(keys))
+    columns = {
+        "key": keys,
+        "part": keys % 2,
+        "id": rows + keys[0] + 3,
+        side: rows,
+        "both": rows * 1.5,
+    }
+    return pd.DataFrame(columns | {f"{side}_flag": rows % 2 == 0, f"{side}_text": list("xy") * 6})
+
+
+# In eight partitions, some have both sides, some have either, and some have none.
+LEFT, RIGHT = table("l", np.arange(12) % 6), table("r", np.arange(12) % 6 + 4)
+
+BY_INDEX = dict(left_index=True, right_index=True)
+KINDS = {
+    # The left side's index, the right side's, and the keys.
+    "columns": ("id", None, dict(on="key", indicator=True)),
+    "several columns": (None, None, dict(on=["key", "part"])),
+    "columns of two names": ("id", None, dict(left_on="key", right_on="r")),
+    "a column and a level": ("id", "key", dict(on="key")),
+    "a level and a column": ("key", None, dict(on="key")),
+    "levels": ("key", "key", dict(on="key")),
+    "a column and its namesake index": (None, "key", dict(left_on="key", right_index=True)),
+    "a column and an unnamed index": ("id", None, dict(left_on="key", right_index=True)),
+    "an index and its namesake column": ("key", None, dict(left_index=True, right_on="key")),
+    "an unnamed index and a column": (None, "r", dict(left_index=True, right_on="key")),
+    "a level and an index": ("id", "r", dict(left_on="id", right_index=True)),
+    "an index and a level": ("key", "r", dict(left_index=True, right_on="r")),
+    "indexes": ("key", "key", BY_INDEX),
+    "indexes of two names": ("l", "r", BY_INDEX),
+    "indexes of two levels": (["key", "part"], ["part", "key"], BY_INDEX),
+    "indexes that share a level": (["id", "key"], ["key", "r"], BY_INDEX),
+    "an index and one of two levels": (["l", "id"], "id", BY_INDEX),
+    "a column beside two levels": (["id", "l"], "key", dict(left_on="key", right_index=True)),
+    "columns and two levels": (
+        "id",
+        ["key", "part"],
+        dict(left_on=["key", "part"], right_index=True),
+    ),
+}
+
+
+def indexed(frame, index):
+    return frame if index is None else frame.set_index(index)
+
+
+def lazy(frame):
+    return dd.from_map(lambda at: frame.iloc[at::3], range(3), meta=frame.iloc[:0])
+
+
+def merge(exchange, *sides, **options):
+    with warnings.catch_warnings(category=FallbackWarning, action="ignore"):
+        return exchange.merge(*sides, npartitions=8, **options)
+
+
+def assert_same(actual, expected, has_index=True):
+    def ordered(frame):
+        names = [f"level {name}" for name in frame.index.names]
+        frame = frame.rename_axis(names).reset_index(drop=not has_index)
+        return frame.iloc[np.argsort(list(map(str, frame.values.tolist())))].reset_index(drop=True)
+
+    assert actual.index.names == expected.index.names
+    pd.testing.assert_frame_equal(ordered(actual), ordered(expected), check_exact=True)
+
+
+def assert_partitions_are_as_declared(joined):
+    """Only a missing value may widen a dtype, as it does in pandas."""
+    declared = joined._meta
+    for part in dask.compute(*joined.to_delayed()):
+        assert part.index.names == declared.index.names
+        pd.testing.assert_index_equal(part.columns, declared.columns)
+        for name in part.columns[part.notna().all()]:
+            assert part[name].dtype.name == declared[name].dtype.name, name
+
+
+def later_steps(frame):
+    """Steps that Dask plans by the schema. Each gives a data frame."""
+    flat = frame.reset_index()
+    yield flat.drop(columns="index", errors="ignore")
+    if "key" in frame.columns:
+        by_key = frame.dropna(subset=["key"]).set_index("key")[["both_x"]]
+        yield (by_key.sort_index() if isinstance(by_key, pd.DataFrame) else by_key).loc[3:5]
+    if "key" in flat.columns:
+        yield frame.groupby("key")[["both_x", "both_y"]].sum()
+
+
+@pytest.mark.parametrize("how, way", WAYS)
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_join_and_its_later_steps_equal_those_of_pandas(exchanges, kind, how, way):
+    left_index, right_index, keys = KINDS[kind]
+    left, right = indexed(LEFT, left_index), indexed(RIGHT, right_index)
+    right = right.drop(columns="id", errors="ignore")
+    expected = left.merge(right, how, **keys)
+    if kind == "columns and two levels":
+        # pandas gives a row without a left side the label of the last left row.
+        expected.index = expected.index.where(expected.l.notna())
+    joined = merge(exchanges[way], lazy(left), lazy(right), how=how, **keys).persist()
+
+    # After a join on columns the index only counts rows, which Dask does in each partition.
+    has_index = expected.index.names != [None] or "left_index" in keys or "right_index" in keys
+    assert_partitions_are_as_declared(joined)
+    assert_same(joined.compute(), expected, has_index)
+    for ours, right in zip(later_steps(joined), later_steps(expected), strict=True):
+        assert_same(ours.compute(), right, right.index.names != [None])
+
+
+def as_times(unit, zone):
+    return lambda keys: (
+        pd.to_datetime(keys, unit="D", utc=True).dt.as_unit(unit).dt.tz_convert(zone)
+    )
+
+
+def as_text(dtype):
+    return lambda keys: keys.astype(str).astype(dtype)
+
+
+KEY_TYPES = {
+    "widths": (lambda keys: keys.astype("int32"), lambda keys: keys),
+    "floats": (lambda keys: keys.astype(float), lambda keys: keys),
+    "nullable": (lambda keys: keys.astype("Int64").where(keys != 5), lambda keys: keys),
+    "large": (lambda keys: keys * 4097 + 2**60,) * 2,
+    "zones": (as_times("us", "UTC"), as_times("us", "Asia/Tokyo")),
+    "units": (as_times("s", "UTC"), as_times("ns", "UTC")),
+    "strings": (as_text("str"), as_text(object)),
+    "one side's categories": (as_text("category"), as_text("str")),
+    "other categories": (as_text("category"),) * 2,
+    "equal categories": (lambda keys: keys.astype(pd.CategoricalDtype(range(10))),) * 2,
+}
+
+
+@pytest.mark.parametrize("how", HOWS)
+@pytest.mark.parametrize("kind", ["columns", "a column and its namesake index", "indexes"])
+@pytest.mark.parametrize("types", KEY_TYPES)
+def test_keys_get_the_dtype_that_pandas_gives_them(exchanges, types, kind, how):
+    left_index, right_index, keys = KINDS[kind]
+    left = indexed(LEFT.assign(key=KEY_TYPES[types][0](LEFT.key)), left_index)
+    right = indexed(RIGHT.assign(key=KEY_TYPES[types][1](RIGHT.key)), right_index)
+    joined = merge(exchanges["pool"], lazy(left), lazy(right), how=how, **keys)
+    assert_same(joined.compute(), left.merge(right, how, **keys), kind != "columns")
+
+
+@pytest.mark.parametrize("how, way", WAYS)
+@pytest.mark.parametrize("columns", [["l_text", "r_text"], ["l", "r"], ["key"]], ids="-".join)
+def test_categories_that_dask_does_not_know_yet_stay_the_real_ones(exchanges, columns, how, way):
+    def categorized(frame):
+        frame = frame.astype({"key": "str"})
+        return frame.astype({name: "category" for name in columns if name in frame.columns})
+
+    joined = merge(
+        exchanges[way], *(categorized(lazy(at)) for at in (LEFT, RIGHT)), how=how, on="key"
+    )
+    expected = categorized(LEFT).merge(categorized(RIGHT), how, "key")
+    assert_partitions_are_as_declared(joined)
+    actual = joined.compute()
+    for name in columns:
+        real = {*range(12), *"xy0123456789"}
+        assert set(expected[name].dropna()) <= set(actual[name].cat.categories) <= real
+    plain = dict.fromkeys(columns, object)
+    assert_same(actual.astype(plain), expected.astype(plain), has_index=False)
+
+
+@pytest.mark.parametrize("how", HOWS)
+def test_known_categories_are_declared_only_if_every_partition_has_them(exchanges, how):
+    right = RIGHT.astype({"key": pd.CategoricalDtype(range(10))})
+    keys = dict(how=how, left_index=True, right_on="key")
+    joined = merge(exchanges["pool"], lazy(LEFT), lazy(right), **keys)
+    assert sorted(joined.key.compute()) == sorted(LEFT.merge(right, **keys).key)
+    if joined.key.dtype == "category" and joined.key.cat.known:
+        assert all(
+            part.key.dtype == joined.key.dtype for part in dask.compute(*joined.to_delayed())
+        )
+
+
+@pytest.mark.parametrize("way", ["pool", "fallback"])
+def test_a_shuffle_adds_no_category(exchanges, way):
+    source = lazy(LEFT).astype({"l": "category"})
+    with warnings.catch_warnings(category=FallbackWarning, action="ignore"):
+        for rows, categories in (source, range(12)), (source[source.key < 0], []):
+            shuffled = exchanges[way].shuffle(rows, "key", npartitions=8)
+            assert set(shuffled.compute().l.cat.categories) == set(categories)
