@@ -1,5 +1,6 @@
 //! What a client's handle, its pages and its background thread share.
 
+use std::cell::UnsafeCell;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, PoisonError, RwLock};
@@ -9,17 +10,38 @@ use keelring_protocol::client::cache::{Cache, Refusal};
 use keelring_protocol::{Fault, ServerId, Unusable};
 
 use crate::io::Io;
-use crate::os::clock;
 use crate::os::platform::{self, Os};
 use crate::os::registry::ClientNumber;
 use crate::os::sync::EventFd;
+use crate::os::{clock, fork};
 use crate::runtime::calls::Calls;
 use crate::stats::ServerCounters;
 use crate::{Busy, Error, Invalid, LeaseId, Options, Pool, Result, ServerStats, Stats};
 
 /// The open clients, by number. Only opening and closing a client write here.
-static CLIENTS: [RwLock<Option<Arc<Shared>>>; LeaseId::CLIENTS_MAX] =
-    [const { RwLock::new(None) }; _];
+static CLIENTS: [Entry; LeaseId::CLIENTS_MAX] =
+    [const { Entry(UnsafeCell::new(RwLock::new(None))) }; _];
+
+struct Entry(UnsafeCell<RwLock<Option<Arc<Shared>>>>);
+
+// SAFETY: the lock is `Sync`, and it is replaced only while the process has one thread.
+unsafe impl Sync for Entry {}
+
+impl Entry {
+    fn get(&self) -> &RwLock<Option<Arc<Shared>>> {
+        // SAFETY: only `forget_clients` writes the cell, and no reference is in use then.
+        unsafe { &*self.0.get() }
+    }
+}
+
+/// Gives a forked child an empty list. The old locks may be held by threads that the child does not
+/// have, and an inherited client is neither used nor freed.
+extern "C" fn forget_clients() {
+    for entry in &CLIENTS {
+        // SAFETY: the child has only this thread, and no code forks while it uses an entry.
+        unsafe { entry.0.get().write(RwLock::new(None)) };
+    }
+}
 
 pub(crate) struct Shared {
     /// The pool, with its servers as they are now.
@@ -37,6 +59,9 @@ pub(crate) struct Shared {
 impl Shared {
     /// Makes a client's state, and gives it a number in this process.
     pub fn register(pool: &Pool, options: &Options) -> Result<Arc<Shared>> {
+        static IS_INSTALLED: AtomicBool = AtomicBool::new(false);
+        // SAFETY: the handler only writes to memory.
+        unsafe { fork::install(&IS_INSTALLED, forget_clients) }?;
         let background = EventFd::new().map_err(Error::io("make an eventfd"))?;
         let (registration, returns) = ClientNumber::new()?;
         let (cycles, workers) = Default::default();
@@ -60,12 +85,12 @@ impl Shared {
     }
 
     fn set_entry(&self, entry: Option<Arc<Shared>>) {
-        *CLIENTS[self.number()].write().unwrap_or_else(PoisonError::into_inner) = entry;
+        *CLIENTS[self.number()].get().write().unwrap_or_else(PoisonError::into_inner) = entry;
     }
 
     /// The client that has, or had, the number in a lease.
     pub fn of(lease: LeaseId) -> Option<Arc<Shared>> {
-        CLIENTS[lease.client()].read().unwrap_or_else(PoisonError::into_inner).clone()
+        CLIENTS[lease.client()].get().read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     pub fn number(&self) -> usize {
@@ -178,5 +203,50 @@ impl Shared {
         }
         stats.servers.truncate(pool.servers.len());
         stats
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A child has none of the threads that were using the list of clients at the fork.
+    #[test]
+    fn a_forked_child_can_use_the_list_while_its_parent_opens_and_closes_clients() {
+        let pool = Pool::new("fork", vec!["127.0.0.1:1".into()]);
+        let shared = Shared::register(&pool, &Options::default()).unwrap();
+        let lease =
+            shared.cache.platform().registration.next_lease(ServerId::all().next().unwrap());
+        let open_and_close = || {
+            shared.set_entry(Some(shared.clone()));
+            drop(Shared::of(lease));
+            shared.unregister();
+        };
+        let child_succeeds = || {
+            let mut status = -1;
+            // SAFETY: the child only uses the list, and the alarm ends a child that hangs.
+            unsafe {
+                let child = libc::fork();
+                if child == 0 {
+                    libc::alarm(20);
+                    open_and_close();
+                    libc::_exit(0);
+                }
+                libc::waitpid(child, &mut status, 0);
+            }
+            status == 0
+        };
+        let is_over = AtomicBool::new(false);
+        let all_succeed = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_over.load(Acquire) {
+                    open_and_close();
+                }
+            });
+            let all_succeed = (0..200).all(|_| child_succeeds());
+            is_over.store(true, Release);
+            all_succeed
+        });
+        assert!(all_succeed, "a child hung");
     }
 }

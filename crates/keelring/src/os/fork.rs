@@ -47,21 +47,32 @@ pub(crate) fn is_inherited(client: usize) -> bool {
 ///
 /// The cache must live until [`closed`] has been called with this number.
 pub(crate) unsafe fn opened(client: usize, cache: &Cache<Os>) -> Result<()> {
+    static IS_INSTALLED: AtomicBool = AtomicBool::new(false);
+    // SAFETY: the handler only touches atomics.
+    unsafe { install(&IS_INSTALLED, mark_inherited) }?;
+    CACHES[client].store(std::ptr::from_ref(cache).cast_mut(), Relaxed);
+    STATES[client].store(OPEN, Release);
+    Ok(())
+}
+
+/// Has every later child run `handler`, unless the flag says that this is arranged.
+///
+/// # Safety
+///
+/// The handler must do only what is allowed in a forked child, and may be run more than once.
+pub(crate) unsafe fn install(is_installed: &AtomicBool, handler: extern "C" fn()) -> Result<()> {
     // A `Once` could be forked while another thread runs it, and would then block in the child.
     // Racing threads may each install the handler, which does no harm.
-    static IS_INSTALLED: AtomicBool = AtomicBool::new(false);
-    if !IS_INSTALLED.load(Acquire) {
-        // SAFETY: the handler only touches atomics, which is allowed in a forked child.
-        match unsafe { libc::pthread_atfork(None, None, Some(mark_inherited)) } {
-            0 => IS_INSTALLED.store(true, Release),
+    if !is_installed.load(Acquire) {
+        // SAFETY: the caller vouches for the handler.
+        match unsafe { libc::pthread_atfork(None, None, Some(handler)) } {
+            0 => is_installed.store(true, Release),
             code => {
                 let error = std::io::Error::from_raw_os_error(code);
                 return Err(Error::io("install a handler for fork")(error));
             }
         }
     }
-    CACHES[client].store(std::ptr::from_ref(cache).cast_mut(), Relaxed);
-    STATES[client].store(OPEN, Release);
     Ok(())
 }
 
