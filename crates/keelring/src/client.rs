@@ -683,7 +683,7 @@ impl Drop for Client {
             return self.shared.io.disposer.dispose(Box::new(heir));
         }
         if let Err(error) = self.stop() {
-            log::warn!("closing the client: {error:#}");
+            keelring_verbs::shield_log(|| log::warn!("closing the client: {error:#}"));
         }
         self.shared.io.close();
         fork::closed(self.number);

@@ -57,3 +57,10 @@ pub use silence::Silence;
 pub use work_list::{
     Bytes, Op, Replies, Verb, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, Word, WorkList,
 };
+
+/// Runs a statement that logs. The logger is the application's, and may panic, as `eprintln!` does
+/// on a closed pipe. That must cost only the record, and not a thread that renews leases.
+#[doc(hidden)]
+pub fn shield_log(statement: impl FnOnce()) {
+    _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(statement));
+}

@@ -40,7 +40,8 @@ pub enum Error {
     /// not rejoin.
     #[error("an operator has evicted this client; find out why before you connect a new one")]
     Evicted,
-    /// The page's client has closed, and gave the page back.
+    /// The page's client has closed, and gave the page back. A client also closes itself if one of
+    /// its background tasks panics, and logs that.
     #[error("the client has closed and given its pages back; keep it open while you use them")]
     Closed,
     /// This process is a child, made by `fork`, of the process that opened the client. The client

@@ -97,5 +97,5 @@ impl Wire for RealWire {
 }
 
 fn log_failure(error: &ChannelError) {
-    log::debug!("a channel failed: {error}");
+    keelring_verbs::shield_log(|| log::debug!("a channel failed: {error}"));
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use keelring_protocol::Background;
-use keelring_verbs::Dialer;
+use keelring_verbs::{Dialer, shield_log};
 use tokio::sync::oneshot;
 
 use super::OsRuntime;
@@ -32,7 +32,9 @@ pub(super) async fn follow(shared: Arc<Shared>, background: Background) {
             drop(running);
         });
         if let Err(error) = started {
-            log::warn!("cannot start a thread to read the pool file's keys: {error}");
+            shield_log(|| {
+                log::warn!("cannot start a thread to read the pool file's keys: {error}")
+            });
         }
         _ = ended.await;
         tokio::time::sleep(RELOAD_GAP).await;
@@ -43,7 +45,7 @@ pub(super) async fn follow(shared: Arc<Shared>, background: Background) {
 /// under way, shows every node the newest key, so that it keeps our sessions when the old key goes.
 pub(crate) fn reload(pool: &Pool, was_asked: bool) {
     let has_changed = pool.reload_keys().unwrap_or_else(|error| {
-        log::debug!("keeping the keys as they are: {error:#}");
+        shield_log(|| log::debug!("keeping the keys as they are: {error:#}"));
         false
     });
     let keyring = pool.keyring();

@@ -127,14 +127,16 @@ impl SessionListener for ServerListener {
                 " The session ended {after:.1?} after that ({why}), and {retries} more followed."
             )
         });
-        log::warn!(
-            target: "keelring::lease",
-            "server {}: the lease is lost, and with it every page there. Its last renewal was \
-             posted {:.1?} ago.{session} {}.",
-            self.server,
-            clock::now() - *posted_at,
-            thread_times.elapsed()
-        );
+        keelring_verbs::shield_log(|| {
+            log::warn!(
+                target: "keelring::lease",
+                "server {}: the lease is lost, and with it every page there. Its last renewal was \
+                 posted {:.1?} ago.{session} {}.",
+                self.server,
+                clock::now() - *posted_at,
+                thread_times.elapsed()
+            )
+        });
         self.is_seated.set(false);
     }
 }

@@ -12,16 +12,18 @@ mod timers;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
 use std::thread::JoinHandle;
 
-use futures_util::future::{Either, join_all, select};
+use futures_util::future::{Either, FutureExt, join_all, select};
 use keelring_protocol::base::timing::{CLOSE_SILENCE, CLOSE_STALL};
 use keelring_protocol::layout::ClientId;
 use keelring_protocol::{Background, ClientConfig};
+use keelring_verbs::shield_log;
 use tokio::task::spawn_local;
 
 pub(crate) use event_loop::{OsRuntime, server};
@@ -66,23 +68,24 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     });
     let parcels = background.parcels().clone();
     let context = Rc::new(Context { parcels, members: RefCell::default() });
-    spawn_local(keys::follow(shared.clone(), background.clone()));
+    spawn_vital(&shared, keys::follow(shared.clone(), background.clone()));
 
     // The latest driver for each server number.
     let drivers = Rc::new(RefCell::new(BTreeMap::new()));
-    spawn_local(background.clone().start_drivers({
+    let starter = background.clone().start_drivers({
         let (shared, drivers) = (shared.clone(), drivers.clone());
         move |undriven| {
             let number = undriven.number();
             let counters = shared.servers[number].clone();
             let server = server(&shared.pool.load(), number.get(), &options, phase, counters);
             let listener = Rc::new(ServerListener::new(hook.clone(), number));
-            let task = spawn_local(undriven.drive(server, listener.clone()));
+            let task = spawn_vital(&shared, undriven.drive(server, listener.clone()));
             drivers.borrow_mut().insert(number, (task, listener));
         }
-    }));
+    });
+    spawn_vital(&shared, starter);
 
-    spawn_local(background.clone().run_timers());
+    spawn_vital(&shared, background.clone().run_timers());
     while !shared.cache.is_closing()
         && let Ok(mut ready) = wake_ups.readable().await
     {
@@ -110,6 +113,22 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     let silent = abandoned(Ending::Silent).map(Busy::Unreachable);
     let stalled = abandoned(Ending::Stalled).map(Busy::Stalled);
     silent.or(stalled).map_or(Ok(()), |why| Err(Error::Busy(why)))
+}
+
+/// Starts a task without which the client would keep its pages in name only, because nobody would
+/// renew their leases or notice their loss. If the task panics, the client closes, and its calls say so.
+fn spawn_vital(
+    shared: &Arc<Shared>,
+    task: impl Future<Output = ()> + 'static,
+) -> tokio::task::JoinHandle<()> {
+    let shared = shared.clone();
+    spawn_local(AssertUnwindSafe(task).catch_unwind().map(move |outcome| {
+        if let Err(panic) = outcome {
+            shared.close();
+            shield_log(|| log::error!("a background task has panicked, so the client closes"));
+            resume_unwind(panic);
+        }
+    }))
 }
 
 /// How a close went on one server.

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Release;
 use arc_swap::ArcSwapOption;
 use keelring_protocol::client::cache::Counter;
 use keelring_protocol::{Event, Fault};
+use keelring_verbs::shield_log;
 use serde::Serialize;
 
 use crate::TransferStats;
@@ -107,20 +108,24 @@ impl ServerCounters {
             Event::Reclaimed { seat, pages, client, why, grounds } => {
                 self.adoptions.add(1);
                 self.pages_reclaimed.add(pages);
-                log::info!(
-                    target: "keelring::reclaim",
-                    "server {server}: took back {pages} pages from {client:?} in seat {seat}: {why}. \
-                     The seat was silent for {:.1?}, while the server answered us in {:.1?}.",
-                    grounds.silence,
-                    grounds.round_trip
-                );
+                shield_log(|| {
+                    log::info!(
+                        target: "keelring::reclaim",
+                        "server {server}: took back {pages} pages from {client:?} in seat {seat}: {why}. \
+                         The seat was silent for {:.1?}, while the server answered us in {:.1?}.",
+                        grounds.silence,
+                        grounds.round_trip
+                    )
+                });
             }
             Event::Releasing => self.releasing.add(1),
             Event::CorruptBatch { .. } | Event::CorruptLedger { .. } => {
                 self.spoiled.add(1);
-                log::error!("server {server}: {event:?}; run `keelring audit --repair`");
+                shield_log(|| {
+                    log::error!("server {server}: {event:?}; run `keelring audit --repair`")
+                });
             }
-            Event::Took(branch) => log::trace!("server {server}: {branch:?}"),
+            Event::Took(branch) => shield_log(|| log::trace!("server {server}: {branch:?}")),
         }
     }
 
@@ -133,9 +138,9 @@ impl ServerCounters {
         let before = self.problem.swap(problem.cloned().map(Into::into));
         self.is_unusable.store(matches!(problem, Some(Fault::Unusable(_))), Release);
         match (before.as_deref(), problem) {
-            (Some(_), None) => log::info!("server {server} is in use again"),
+            (Some(_), None) => shield_log(|| log::info!("server {server} is in use again")),
             (Some(Fault::Unreachable(_)), Some(Fault::Unreachable(_))) => {}
-            (_, Some(fault)) => log::warn!("server {server}: {fault}"),
+            (_, Some(fault)) => shield_log(|| log::warn!("server {server}: {fault}")),
             (None, None) => {}
         }
     }

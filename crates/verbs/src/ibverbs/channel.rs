@@ -44,7 +44,9 @@ impl RdmaChannels {
                 for outcome in join_all(all).await {
                     match outcome {
                         Ok(connection) => opener.spares(class).connected.push(connection),
-                        Err(error) if error.is_shortage() => log::warn!("{error}"),
+                        Err(error) if error.is_shortage() => {
+                            crate::shield_log(|| log::warn!("{error}"))
+                        }
                         Err(error) => return Err(error),
                     }
                 }
