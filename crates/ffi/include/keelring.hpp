@@ -9,9 +9,13 @@
 #ifndef KEELRING_HPP
 #define KEELRING_HPP
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <atomic>
 #include <chrono>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -48,6 +52,48 @@ inline void check_length(size_t pages, size_t len) {
     }
 }
 
+// The pages that were destroyed while a submitted transfer used them. They cannot be returned before
+// its completion has been collected, and to wait for that could be to wait for ever.
+class LateReturns {
+  public:
+    static void add(keelring_page page) noexcept {
+        try {
+            // A forked child needs a list of its own, because a thread of its parent may hold the lock.
+            LateReturns* list = current_;
+            while (!list || list->process_ != getpid()) {
+                auto fresh = std::make_unique<LateReturns>();
+                if (current_.compare_exchange_strong(list, fresh.get())) list = fresh.release();
+            }
+            std::lock_guard<std::mutex> guard(list->mutex_);
+            list->pages_.push_back(page);
+        } catch (const std::exception&) {
+            return;  // Without memory, the page stays with its client until that closes.
+        }
+        retry();  // Another thread may have collected the completion meanwhile.
+    }
+
+    static void retry() noexcept {
+        LateReturns* list = current_;
+        if (!list || list->process_ != getpid()) return;
+        std::lock_guard<std::mutex> guard(list->mutex_);
+        auto has_gone = [](keelring_page page) { return keelring_return(page) != KEELRING_IN_USE; };
+        auto& pages = list->pages_;
+        pages.erase(std::remove_if(pages.begin(), pages.end(), has_gone), pages.end());
+    }
+
+  private:
+    static inline std::atomic<LateReturns*> current_{nullptr};
+    const pid_t process_ = getpid();
+    std::mutex mutex_;
+    std::vector<keelring_page> pages_;
+};
+
+inline keelring_status close_queue(keelring_queue* queue) {
+    keelring_status status = keelring_queue_close(queue);
+    LateReturns::retry();
+    return status;
+}
+
 template <class T, keelring_status (*close)(T*)>
 struct Closer {
     void operator()(T* owned) const noexcept { close(owned); }
@@ -64,9 +110,10 @@ class Page {
         std::swap(handle_, other.handle_);
         return *this;
     }
-    // If this fails, the page has gone already, with its lease or its client.
+    // A page that a submitted transfer uses goes back when a Queue collects the completion, or is destroyed.
+    // After any other failure the page has gone already, with its lease or its client.
     ~Page() {
-        if (*this) keelring_return(handle_);
+        if (*this && keelring_return(handle_) == KEELRING_IN_USE) detail::LateReturns::add(handle_);
     }
 
     explicit operator bool() const noexcept { return handle_.serial != 0; }
@@ -109,7 +156,7 @@ class Registration {
         owned_;
 };
 
-// Owns submitted transfers. Destroying it waits for them, so destroy it before their pages and buffers.
+// Owns submitted transfers. Destroying it waits for them, so destroy it before their buffers.
 class Queue {
   public:
     Queue() {
@@ -124,12 +171,13 @@ class Queue {
     std::vector<keelring_completion> complete(size_t count, Deadline wait) const {
         std::vector<keelring_completion> completions(count);
         detail::check(keelring_complete(get(), detail::us(wait), completions.data(), count, &count));
+        detail::LateReturns::retry();
         completions.resize(count);
         return completions;
     }
 
   private:
-    std::unique_ptr<keelring_queue, detail::Closer<keelring_queue, keelring_queue_close>> owned_;
+    std::unique_ptr<keelring_queue, detail::Closer<keelring_queue, detail::close_queue>> owned_;
 };
 
 inline keelring_options default_options() {
