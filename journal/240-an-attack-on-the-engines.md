@@ -38,7 +38,7 @@ The checks of Dask and DataFusion had waits without a bound. Each now ends after
 | Skewed, local, coalesced and batched reads, empty outputs, unions, limits and a cartesian product; with lz4, zstd, and encryption without compression; in a pool that took only a sixth | The rows of Spark's own shuffle. A skewed and a local read are now in `scripts/spark`. |
 | 156 speculative attempts on two workers, and four cancelled jobs | Right rows, and every page came back at the drop. |
 | One block of 2.1 GiB | Right rows, through the pool. |
-| A lost server under a stage with random output | Spark rolled the stage back, and each row came once. We had feared that the driver's giving up of servers would bypass that. |
+| A lost server under a stage with random output | In this run Spark rolled the stage back, and each row came once. That does not hold in general. An independent reviewer later saw Spark miscount after a loss under a random repartition, as it does with its own shuffle. |
 | The driver and the executors were stopped for 9 s, which is two leases | No task failed, and no output stayed in a file. |
 | One node, and then all four, froze in the map stage | The jobs finished in 24 s and 36 s, and the pool was used again 4 s after it woke. |
 | Decommissioning with outputs in files, Spark's `fileCleanup`, and a driver without the pool file | Right rows, and no page left. |

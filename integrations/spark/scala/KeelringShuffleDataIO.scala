@@ -3,6 +3,8 @@ package org.apache.spark.shuffle.keelring
 import java.util.UUID
 
 import scala.collection.concurrent.TrieMap
+import scala.concurrent.{ExecutionContext, Future}
+import scala.util.Success
 
 import org.apache.spark.{MapOutputTrackerMaster, SparkConf, SparkContext, SparkEnv}
 import org.apache.spark.internal.Logging
@@ -100,6 +102,23 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
     .flatMap(_.withMapStatuses(_.filter(_ != null).map(_.location)))
     .filter(Location.isInPool)
 
+  /**
+   * A reader knows only the servers of one shuffle, and its stage may read many. This reads the oldest
+   * output on each other server, and gives the shuffle and the place of those that fail.
+   */
+  private def probe(except: Set[String]): Future[Seq[(Int, BlockManagerId)]] = {
+    val outputs = for {
+      (shuffle, status) <- tracker.shuffleStatuses.toSeq
+      (task, at) <- status.withMapStatuses(_.filter(_ != null).map(it => it.mapId -> it.location)).toSeq
+      if Location.isInPool(at) && at != Location.Empty && !except(at.executorId)
+    } yield (task, shuffle, at)
+    val oldest = outputs.groupBy(_._3.executorId).values.map(_.minBy(_._1)).toSeq
+    pool.read(oldest.map(it => Extent(it._3, 0, 1))).transform { outcome =>
+      val failed = outcome.failed.toOption.toSeq.collect { case Lost(parcels) => parcels.map(_._1) }.flatten
+      Success(for ((_, shuffle, at) <- oldest if failed.contains(at)) yield shuffle -> at)
+    }(ExecutionContext.parasitic)
+  }
+
   private class Endpoint(val rpcEnv: RpcEnv) extends RpcEndpoint {
     override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = {
       // Any executor may get any reduce task, so one that is cut off keeps all outputs in files.
@@ -114,9 +133,16 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
         if (missed.nonEmpty && cutOff.put(executor, ()).isEmpty) {
           logWarning(s"Executor $executor cannot reach ${missed.mkString(", ")}. Until it can, all outputs stay in files.")
         }
-        val lost = outputsInPool(shuffle).intersect(parcels).map(_.executorId)
-        if (lost.nonEmpty) (lost ++ missed).distinct.foreach(tracker.removeOutputsOnExecutor)
-        context.reply(true)
+        def lost = outputsInPool(shuffle).intersect(parcels).map(_.executorId)
+        if (lost.isEmpty) context.reply(true)
+        else probe(except = (lost ++ missed).toSet).foreach { others =>
+          synchronized {
+            val more = others.collect { case (at, place) if outputsInPool(at).contains(place) => place.executorId }
+            val all = if (lost.isEmpty) more else lost ++ missed ++ more
+            all.distinct.foreach(tracker.removeOutputsOnExecutor)
+          }
+          context.reply(true)
+        }(ExecutionContext.parasitic)
       case (Driver.Silent, executor: String, silent: Int) =>
         if ((silent & pool.answering) == 0) cutOff -= executor
         context.reply(true)

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
@@ -51,10 +51,12 @@ pub struct Settings {
 pub struct Session {
     settings: Settings,
     client: OnceLock<Client>,
-    /// The last group is the current one. The others have ended on some server, and stay joined for
+    /// The last group is the current one. The others may have ended on some server, and stay joined for
     /// the sake of their parcels on the other servers.
     groups: Mutex<Vec<Group>>,
     must_join: AtomicBool,
+    /// How many leases the client had lost at the last look.
+    leases_lost: AtomicU64,
     /// The length of the output that met a full or slow pool, or zero once a probe has succeeded.
     refused_len: AtomicUsize,
     /// When each server was last seen to answer.
@@ -80,6 +82,7 @@ impl Session {
             client: OnceLock::new(),
             groups: Mutex::default(),
             must_join: AtomicBool::new(true),
+            leases_lost: AtomicU64::new(0),
             refused_len: AtomicUsize::new(0),
             answered_at: Mutex::default(),
             failed: AtomicU32::new(0),
@@ -94,6 +97,12 @@ impl Session {
         if self.client.get().is_none() {
             let options = Options::default().with_transfer_deadline(*read_timeout);
             let _ = self.client.set(Client::connect(&Pool::load(pool_file)?, options)?);
+        }
+        // A process that was silent for long enough to lose its group has lost its leases too. A
+        // driver stores nothing, and has no other sign of that.
+        let leases_lost = self.client()?.stats().leases_lost;
+        if self.leases_lost.swap(leases_lost, Relaxed) != leases_lost {
+            self.must_join.store(true, Relaxed);
         }
         if self.must_join.load(Relaxed) {
             let client = self.client()?;

@@ -386,6 +386,45 @@ def stall():
     say(f"a stall left {in_files} outputs in files, and their seals left no page behind")
 
 
+def wide():
+    """One stage reads many shuffles of one output each, so a reader meets only one lost server."""
+
+    def table(number):
+        rows = app.spark.range(100 + number, numPartitions=1)
+        return rows.selectExpr("id + 0 as key", f"id * {number} as value{number}")
+
+    sql = {"spark.sql.autoBroadcastJoinThreshold": -1, "spark.keelring.readTimeout": "3s"}
+    with Pool(64) as pool:
+        pool.start()
+        ours = keelring_settings(BUILT / "keelring-spark.jar", pool.file)
+        with application("local[4]", ours | BRIEF | sql) as app:
+            joined = table(0)
+            for number in range(1, 24):
+                joined = joined.join(table(number), "key")
+            right = sorted(joined.collect())
+            for fault in pool.replace, pool.kill:
+                for server in range(4):
+                    fault(server)
+                assert sorted(joined.collect()) == right and len(right) == 100
+    say("a join of 24 tables outlasted the loss of all four servers, and then their silence")
+
+
+def pause():
+    """Nobody but the driver keeps the group while an application has no executors."""
+    with Pool(16) as pool:
+        pool.start()
+        ours = keelring_settings(BUILT / "keelring-spark.jar", pool.file)
+        with application("local[1]", ours | BRIEF | {"spark.keelring.keepTime": "5s"}) as app:
+            eventually(pool.groups, "the driver has joined its group")
+            app.sc._gateway.proc.send_signal(signal.SIGSTOP)
+            try:
+                eventually(lambda: not pool.groups(), "the group has ended")
+            finally:
+                app.sc._gateway.proc.send_signal(signal.SIGCONT)
+            eventually(pool.groups, "the driver has joined again")
+    say("a driver that was paused until its group ended keeps a new one")
+
+
 def settings():
     ours = keelring_settings(BUILT / "keelring-spark.jar", "absent.toml")
     with application("local[1]", ours | BRIEF) as app:
@@ -427,7 +466,7 @@ def run_apart(name):
 
 
 def main(names):
-    every = [queries, examples, servers, executors, fallback, room, stall, settings]
+    every = [queries, examples, servers, executors, fallback, room, stall, wide, pause, settings]
     scenarios = {each.__name__: each for each in every}
     if names[:1] == ["--here"]:
         return scenarios[names[1]]()
