@@ -5,6 +5,7 @@ import decimal
 import inspect
 import subprocess
 import sys
+import time
 
 import dask
 import dask.dataframe as dd
@@ -197,6 +198,34 @@ def test_dask_takes_over_from_a_pool_that_is(cluster, state):
         assert shuffled.npartitions == 3
 
 
+@pytest.mark.parametrize("cause", ["a full pool", "an error of the user's"])
+def test_a_failed_call_leaves_no_rows_even_if_its_tasks_seal_later(cluster, cause, tmp_path):
+    def load(number):
+        """One task seals, the next fails the call, and the last seals only after that."""
+        (tmp_path / str(number)).touch()
+        while number and not (tmp_path / ("2" if number == 1 else "failed")).exists():
+            time.sleep(0.02)
+        if number == 1 and cause != "a full pool":
+            raise ZeroDivisionError
+        return pd.DataFrame({"key": np.arange(2**21 if number == 1 else 1000)})
+
+    def is_working(dask_worker):
+        return bool(dask_worker.state.executing)
+
+    source = dd.from_map(load, range(3), meta={"key": "int64"})
+    with keelring.LocalPool(2**23) as pool, Exchange(pool.pool_file, fall_back=False) as exchange:
+        earlier = exchange.shuffle(dd.from_pandas(sample(99, 9, 25), 2), "key")
+        before = sealed_pages(pool)
+        try:
+            with pytest.raises((keelring.PoolFullError, ZeroDivisionError)):
+                exchange.shuffle(source, "key")
+        finally:
+            (tmp_path / "failed").touch()
+        eventually(lambda: not any(cluster.run(is_working).values()))
+        eventually(lambda: sealed_pages(pool) == before)
+        assert_same_rows(earlier, sample(99, 9, 25))
+
+
 def test_an_error_of_the_users_own_is_not_taken_for_the_pools(cluster, pool):
     source = dd.from_pandas(sample(9, 9, 20), 2)
     broken = source.map_partitions(lambda frame: open("/missing"), meta=source.head(0))
@@ -306,7 +335,9 @@ def test_closing_frees_the_data_and_fails_later_use(pool, exchange):
 
 def test_a_map_task_that_outlasts_its_exchange_leaks_nothing(cluster, pool):
     with Exchange(pool.pool_file, keep=600) as exchange:
-        straggler = tasks.PartitionWriter(exchange._job, "stage", ["key"], 2)
+        exchange.shuffle(dd.from_pandas(sample(9, 9, 10), 1), "key")
+        job = tasks.Job(str(pool.pool_file), exchange._groups[0].name, 1.5)
+        straggler = tasks.PartitionWriter(job, "stage", ["key"], 2)
     cluster.submit(straggler, sample(9, 9, 10)).result()
     eventually(lambda: sealed_pages(pool) == 0)
 

@@ -20,7 +20,7 @@ WAYS = [*((how, "pool") for how in HOWS), ("outer", "fallback")]
 @pytest.fixture(scope="module")
 def cluster_and_pool():
     """Only the map tasks use the cluster, which saves time."""
-    options = dict(processes=False, dashboard_address=None, set_as_default=False)
+    options = dict(processes=False, dashboard_address="127.0.0.1:0", set_as_default=False)
     settings = {"scheduler": "sync", "dataframe.shuffle.method": "tasks"}
     with (
         distributed.Client(n_workers=1, **options) as cluster,

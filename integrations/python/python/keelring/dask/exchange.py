@@ -12,9 +12,11 @@ If the pool cannot take the rows, the driver frees what was stored, and `fallbac
 
 import contextlib
 import os
+import threading
 import uuid
 import warnings
 from collections.abc import Hashable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Self
 
 import dask
@@ -27,6 +29,14 @@ import keelring
 from keelring.dask import fallback, joining, partitioning, tasks
 
 Columns = Hashable | list[Hashable]
+
+
+# When data is freed, the results are complete, or the caller has a better error than these. What a
+# silent server holds is freed when the group expires there.
+_HARMLESS = keelring.BusyError, keelring.LostError, keelring.UnusableError
+
+# How many groups are ended together. Each waits a few seconds if a server is silent.
+_ENDS_AT_ONCE = 64
 
 
 class FallbackWarning(RuntimeWarning):
@@ -61,9 +71,11 @@ class Exchange:
         if not (keep >= 0 and full_wait >= 0):
             raise keelring.InvalidError("keep and full_wait are seconds; give zero or more")
         self._dask = client or distributed.get_client()
-        self._job = tasks.Job(os.path.abspath(pool_file), f"dask-{uuid.uuid4().hex}", full_wait)
+        self._pool_file, self._full_wait = os.path.abspath(pool_file), full_wait
         self._keep, self._fall_back = keep, fall_back
-        self._membership: tuple[keelring.Client, keelring.Group] | None = None
+        self._pool: keelring.Client | None = None
+        self._connecting = threading.Lock()
+        self._groups: list[keelring.Group] = []
         self._is_closed = False
         _open_exchanges.add(self)
 
@@ -130,8 +142,8 @@ class Exchange:
     @property
     def nbytes(self) -> int:
         """How many bytes this exchange has in the pool."""
-        parcels = tasks.past_losses(self._membership[1].parcels) if self._membership else []
-        return sum(reference.nbytes for _, reference in parcels)
+        lists = [tasks.past_losses(group.parcels) for group in self._groups]
+        return sum(reference.nbytes for parcels in lists for _, reference in parcels)
 
     def close(self) -> None:
         """Frees the shuffled data. Computing a data frame that was in the pool then fails."""
@@ -139,13 +151,9 @@ class Exchange:
             return
         self._is_closed = True
         _open_exchanges.discard(self)
-        if self._membership:
-            pool, group = self._membership
-            # The results are complete, or the caller has a better error than these. What a silent
-            # server holds is freed when the group expires there.
-            harmless = keelring.BusyError, keelring.LostError, keelring.UnusableError
-            with contextlib.suppress(*harmless), pool:
-                tasks.past_losses(group.close)
+        if self._pool:
+            with contextlib.suppress(*_HARMLESS), self._pool:
+                _end_all(self._groups)
 
     def __enter__(self) -> Self:
         return self
@@ -159,15 +167,22 @@ class Exchange:
         """Writes data frames to the pool. Returns a reader for each, or `None` to fall back."""
         if self._is_closed:
             raise keelring.ClosedError("the exchange has been closed; open another")
-        stored: list[keelring.ParcelRef] = []
+        # Each call has a group of its own. Ending it frees all that a failed call has stored, even
+        # what the driver has not heard of, and tasks that still run can add nothing to it.
+        job = tasks.Job(self._pool_file, f"dask-{uuid.uuid4().hex}", self._full_wait)
         try:
-            return self._run_map_stage(sides, count, stored)
+            with tasks.storing(), self._connecting:
+                self._pool = pool = self._pool or keelring.Client(job.pool_file)
+            with tasks.storing():
+                group = tasks.past_losses(pool.join_group, job.group, keep=self._keep)
+            with contextlib.ExitStack() as on_failure:
+                on_failure.callback(_end, group)
+                readers = self._run_map_stage(job, group, sides, count)
+                on_failure.pop_all()
+            self._groups.append(group)
+            return readers
         except tasks.NotStored as failure:
             (error,) = failure.args
-        # Others may need the room now. What this leaves behind goes when the exchange is closed.
-        if self._membership and isinstance(error, keelring.PoolFullError):
-            with contextlib.suppress(keelring.KeelringError):
-                tasks.past_losses(self._membership[0].free_parcels, *stored)
         if not self._fall_back:
             raise error
         message = f"using Dask's own shuffle, because the pool cannot take the rows: {error}"
@@ -176,37 +191,30 @@ class Exchange:
 
     def _run_map_stage(
         self,
+        job: tasks.Job,
+        group: keelring.Group,
         sides: Sequence[tuple[Any, list[Hashable]]],
         count: int,
-        stored: list[keelring.ParcelRef],
     ) -> list[tasks.PartitionReader]:
-        """Returns a reader for each data frame. `stored` gains each parcel that is known of."""
-        with tasks.storing():
-            if not self._membership:
-                pool = keelring.Client(self._job.pool_file)
-                joined = tasks.past_losses(pool.join_group, self._job.group, keep=self._keep)
-                self._membership = pool, joined
-        group = self._membership[1]
-
+        """Returns a reader for each data frame."""
         # The name makes the tasks new to Dask, which might otherwise reuse an earlier attempt's.
         stage = uuid.uuid4().hex
         partitions = [
             frame.map_partitions(
-                tasks.PartitionWriter(self._job, stage, keys, count), meta=(None, "uint8")
+                tasks.PartitionWriter(job, stage, keys, count), meta=(None, "uint8")
             ).to_delayed()
             for frame, keys in sides
         ]
-        outputs = iter(self._collect([task for side in partitions for task in side], stored))
+        outputs = iter(self._collect([task for side in partitions for task in side]))
 
         readers = []
         for (frame, _), side in zip(sides, partitions, strict=True):
             with tasks.storing():
-                index = self._job.put(group, tasks.make_index([next(outputs) for _ in side]))
-            stored.append(index)
-            readers.append(tasks.PartitionReader(self._job, index, len(side), make_meta(frame)))
+                index = job.put(group, tasks.make_index([next(outputs) for _ in side]))
+            readers.append(tasks.PartitionReader(job, index, len(side), make_meta(frame)))
         return readers
 
-    def _collect(self, map_tasks: list[Any], stored: list[keelring.ParcelRef]) -> list[Any]:
+    def _collect(self, map_tasks: list[Any]) -> list[Any]:
         """Runs tasks, and releases each one as soon as its result has reached this process."""
         futures = self._dask.compute(map_tasks)
         results = {}
@@ -214,13 +222,26 @@ class Exchange:
             arrivals = distributed.as_completed(futures, loop=self._dask.loop, with_results=True)
             for future, result in arrivals:
                 results[future.key] = result
-                stored += tasks.parcels_of(result)
                 future.release()
         finally:
             # After a failure, this cancels the tasks that have not run.
             for future in futures:
                 future.release()
         return [results[future.key] for future in futures]
+
+
+def _end(group: keelring.Group) -> None:
+    with contextlib.suppress(*_HARMLESS, keelring.ClosedError), group:
+        tasks.past_losses(group.close)
+
+
+def _end_all(groups: list[keelring.Group]) -> None:
+    with ThreadPoolExecutor(_ENDS_AT_ONCE) as threads:
+        try:
+            endings = threads.map(_end, groups)
+        except RuntimeError:  # No thread can start while the interpreter exits.
+            endings = map(_end, groups)
+        list(endings)
 
 
 def _count(npartitions: int | None, *frames: Any) -> int:

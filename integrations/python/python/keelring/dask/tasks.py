@@ -90,16 +90,10 @@ class PartitionWriter:
         if file.tell():
             # Only the driver keeps the group alive, because workers outlive jobs. A worker is a
             # member just while it writes, and asks for no keep time. If this task runs after the
-            # exchange has closed, it therefore makes a new group that expires after one lease.
+            # group has ended, it therefore makes a new group that expires after one lease.
             with storing(), past_losses(self.job.client().join_group, self.job.group) as group:
                 locations["parcel"] = bytes(self.job.put(group, file.getbuffer()))
         return pd.Series(locations.view(np.uint8))
-
-
-def parcels_of(output: Any) -> list[keelring.ParcelRef]:
-    """The parcel that a map task has sealed, if it had any rows."""
-    locations = output.to_numpy().view(_LOCATION)
-    return [keelring.ParcelRef(locations["parcel"][0].tobytes())] if locations["size"].any() else []
 
 
 def make_index(outputs: list[Any]) -> Any:
