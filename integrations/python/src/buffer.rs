@@ -7,6 +7,7 @@ use std::ffi::c_int;
 use std::marker::PhantomData;
 use std::ptr::NonNull;
 
+use pyo3::exceptions::PyMemoryError;
 use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -81,6 +82,22 @@ pub fn read_new<'py>(
     let size = size.unwrap_or(total.saturating_sub(offset));
     check_range(offset, size, total)?;
     PyBytes::new_with(py, size as usize, read)
+}
+
+/// Raises `MemoryError` where `vec!` would abort the interpreter.
+pub fn zeroed(len: usize) -> PyResult<Vec<u8>> {
+    let mut bytes = Vec::new();
+    bytes.try_reserve_exact(len).map_err(|why| PyMemoryError::new_err(why.to_string()))?;
+    bytes.resize(len, 0);
+    Ok(bytes)
+}
+
+/// Raises `MemoryError` where `PyBytes::new` would panic.
+pub fn copy_of<'py>(py: Python<'py>, bytes: &[u8]) -> PyResult<Bound<'py, PyBytes>> {
+    PyBytes::new_with(py, bytes.len(), |into| {
+        into.copy_from_slice(bytes);
+        Ok(())
+    })
 }
 
 /// Fails unless `size` bytes from `offset` on lie within `total` bytes.

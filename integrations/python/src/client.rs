@@ -9,7 +9,7 @@ use keelring::{Options, ParcelRead, Pool};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 
-use crate::buffer::{Target, check_range, read_new};
+use crate::buffer::{Target, check_range, copy_of, read_new, zeroed};
 use crate::convert::{file_object, report, seconds, store_options};
 use crate::error::Failure;
 use crate::handle::{Dependents, Handle, KeptPool, SharedClient};
@@ -139,14 +139,15 @@ impl Client {
         return_exceptions: bool,
     ) -> PyResult<Vec<Py<PyAny>>> {
         reads.iter().try_for_each(|(it, offset, size)| check_range(*offset, *size, it.0.len()))?;
-        let mut buffers: Vec<_> = reads.iter().map(|(.., size)| vec![0; *size as usize]).collect();
+        let buffers = reads.iter().map(|(.., size)| zeroed(*size as usize));
+        let mut buffers = buffers.collect::<PyResult<Vec<_>>>()?;
         let reads = reads.iter().zip(&mut buffers);
         let reads = reads.map(|((it, offset, _), into)| ParcelRead::new(it.0, *offset, into));
         let results = self.client.call(py, |client| Ok(client.read_parcels(reads)))?;
         let object = |(result, bytes): (keelring::Result<()>, Vec<u8>)| match result
             .map_err(|error| PyErr::from(Failure::from(error)))
         {
-            Ok(()) => Ok(PyBytes::new(py, &bytes).into_any().unbind()),
+            Ok(()) => Ok(copy_of(py, &bytes)?.into_any().unbind()),
             Err(error) if return_exceptions => Ok(error.into_value(py).into_any()),
             Err(error) => Err(error),
         };

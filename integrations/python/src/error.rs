@@ -16,6 +16,7 @@ import_exception!(keelring.errors, GroupEndedError);
 import_exception!(keelring.errors, InvalidError);
 import_exception!(keelring.errors, LeaseLostError);
 import_exception!(keelring.errors, LimitError);
+import_exception!(keelring.errors, LostError);
 import_exception!(keelring.errors, ParcelGoneError);
 import_exception!(keelring.errors, PoolFullError);
 import_exception!(keelring.errors, UnreachableError);
@@ -55,6 +56,16 @@ impl From<io::Error> for Failure {
 impl From<keelring_node::Error> for Failure {
     fn from(error: keelring_node::Error) -> Failure {
         Failure(PyOSError::new_err(error.to_string()))
+    }
+}
+
+/// A seal uses its bytes up even if it fails, so its exception must not say to try again.
+pub fn of_seal(error: Error) -> Failure {
+    match error {
+        Error::Busy(_) if !error.is_full() => Failure(LostError::new_err(format!(
+            "the seal has not finished, and its bytes are used up; write them again ({error:#})"
+        ))),
+        _ => error.into(),
     }
 }
 

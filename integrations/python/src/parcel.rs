@@ -8,7 +8,7 @@ use pyo3::types::{PyBytes, PyTuple, PyType};
 
 use crate::buffer::{Source, check_range};
 use crate::convert::{file_object, store_options};
-use crate::error::InvalidError;
+use crate::error::{InvalidError, of_seal};
 use crate::handle::{Handle, SharedClient};
 use crate::pages::Pages;
 
@@ -126,7 +126,7 @@ impl Group {
         let group = self.group.call(py, |group| Ok(group.clone()))?;
         pages.pages.consume(py, move |mut pages| {
             pages.truncate((size as usize).div_ceil(keelring::PAGE_SIZE));
-            Ok(ParcelRef(group.seal(key, &mut pages, size)?))
+            Ok(ParcelRef(group.seal(key, &mut pages, size).map_err(of_seal)?))
         })
     }
 
@@ -178,7 +178,7 @@ impl RawParcelWriter {
 
     fn seal(&self, py: Python<'_>, key: &[u8]) -> PyResult<ParcelRef> {
         check_key(key)?;
-        self.writer.consume(py, |writer| Ok(ParcelRef(writer.seal(key)?)))
+        self.writer.consume(py, |writer| Ok(ParcelRef(writer.seal(key).map_err(of_seal)?)))
     }
 
     fn close(&self, py: Python<'_>) -> PyResult<()> {

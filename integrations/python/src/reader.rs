@@ -10,7 +10,7 @@ use keelring::{Parcel, stream};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
-use crate::buffer::Target;
+use crate::buffer::{Target, copy_of};
 use crate::error::InvalidError;
 use crate::handle::{Dependents, Handle};
 
@@ -74,6 +74,19 @@ fn fill(source: &mut dyn Seekable, into: &mut [u8]) -> io::Result<usize> {
     source.read_exact(&mut into[..len]).map(|()| len)
 }
 
+/// Fails where `read_until` would abort the interpreter, because a line does not fit in memory.
+fn read_line(mut source: impl BufRead) -> io::Result<Vec<u8>> {
+    let mut line = Vec::new();
+    while line.last() != Some(&b'\n') {
+        let len = source.fill_buf()?.len();
+        line.try_reserve(len)?;
+        if source.by_ref().take(len as u64).read_until(b'\n', &mut line)? == 0 {
+            break;
+        }
+    }
+    Ok(line)
+}
+
 #[pymethods]
 impl RawReader {
     fn readinto(&self, py: Python<'_>, mut buffer: Target<'_>) -> PyResult<usize> {
@@ -88,13 +101,14 @@ impl RawReader {
             |into: &mut [u8]| self.whole(py, |source| fill(source, into)).map(|len| filled = len);
         let bytes = PyBytes::new_with(py, len, read)?;
         // Another thread may have moved the position in between.
-        Ok(if filled == len { bytes } else { PyBytes::new(py, &bytes.as_bytes()[..filled]) })
+        if filled == len { Ok(bytes) } else { copy_of(py, &bytes.as_bytes()[..filled]) }
     }
 
-    fn readline(&self, py: Python<'_>, size: i64) -> PyResult<Vec<u8>> {
-        let mut line = Vec::new();
-        self.whole(py, |source| source.take(size.cast_unsigned()).read_until(b'\n', &mut line))?;
-        Ok(line)
+    fn readline<'py>(&self, py: Python<'py>, size: i64) -> PyResult<Bound<'py, PyBytes>> {
+        let line = self.whole(py, |source| read_line(source.take(size.cast_unsigned())))?;
+        copy_of(py, &line).or_else(|error| {
+            self.whole(py, |source| source.seek_relative(-(line.len() as i64))).and(Err(error))
+        })
     }
 
     fn peek(&self, py: Python<'_>, size: usize) -> PyResult<Vec<u8>> {

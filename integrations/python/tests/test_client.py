@@ -71,6 +71,11 @@ def test_a_local_pool_runs_for_as_long_as_anything_uses_it(kind):
     assert not pool_file.exists()
 
 
+def test_a_grab_that_is_larger_than_the_pool_is_invalid(client):
+    with pytest.raises(keelring.InvalidError):
+        client.grab(POOL_SIZE // keelring.PAGE_SIZE + 1)
+
+
 def test_errors_keep_their_type_when_pickled(client):
     with client.grab(1), pytest.raises(keelring.PoolFullError) as raised:
         client.grab(POOL_SIZE // keelring.PAGE_SIZE)

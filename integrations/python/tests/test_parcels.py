@@ -1,3 +1,4 @@
+import contextlib
 import doctest
 import io
 import pickle
@@ -189,3 +190,54 @@ def test_a_parcel_stays_on_one_server_and_a_full_pool_is_reported(group):
         group.put(data, full_wait=0)
     with pytest.raises(keelring.InvalidError):
         group.put(data, full_wait=-1)
+
+
+@pytest.mark.parametrize("source", ["writer", "pages"])
+def test_a_seal_that_has_lost_its_bytes_does_not_say_to_try_again(source):
+    with keelring.LocalPool(2**24) as pool, pool.connect(timeout=2) as client:
+        group = client.join_group("test")
+        writer, pages = group.writer(), client.grab()
+        writer.write(b"rows")
+        pool.stop_server(0)
+        with pytest.raises(keelring.LostError, match="write them again"):
+            writer.seal() if source == "writer" else group.seal(pages, 4)
+        with contextlib.suppress(keelring.BusyError):
+            client.close()
+
+
+SHORT_OF_MEMORY = """
+import pathlib, resource, sys, keelring
+client = keelring.Client(sys.argv[1])
+reference = client.join_group("job").put(bytes(2**24))
+used = int(pathlib.Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
+resource.setrlimit(resource.RLIMIT_AS, (used + 2**29,) * 2)
+try:
+    client.read_parcels([(reference, 0, 2**24)] * 256)
+except MemoryError:
+    print(len(client.read_parcels([(reference, 0, 5)])[0]))
+"""
+
+
+LONG_LINE = """
+import pathlib, resource, sys, keelring
+client = keelring.Client(sys.argv[1])
+file = client.open_parcel(client.join_group("job").put(bytes(2**28)))
+file.peek()
+used = int(pathlib.Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
+resource.setrlimit(resource.RLIMIT_AS, (used + 2**27,) * 2)
+try:
+    file.readline()
+except MemoryError:
+    print(file.tell())
+"""
+
+
+def test_a_line_that_does_not_fit_in_memory_raises():
+    with keelring.LocalPool(5 * 2**26) as pool:
+        command = [sys.executable, "-c", LONG_LINE, pool.pool_file]
+        assert subprocess.run(command, stdout=subprocess.PIPE, timeout=120).stdout == b"0\n"
+
+
+def test_reading_more_than_fits_in_memory_raises(pool):
+    command = [sys.executable, "-c", SHORT_OF_MEMORY, pool.pool_file]
+    assert subprocess.run(command, stdout=subprocess.PIPE, timeout=120).stdout == b"5\n"

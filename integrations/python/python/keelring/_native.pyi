@@ -41,7 +41,10 @@ class Client:
         cls, pool_file: str | os.PathLike[str], *, name: str | None = None, timeout: float = 30.0
     ) -> Self: ...
     def grab(self, count: int = 1, *, timeout: float | None = None) -> Pages:
-        """Borrows `count` pages of 4 KiB, or raises `PoolFullError` and borrows none."""
+        """Borrows `count` pages of 4 KiB, or raises `PoolFullError` and borrows none.
+
+        A count that is larger than the whole pool raises `InvalidError`.
+        """
 
     def stream(self, *, full_wait: float = 1.5, one_server: bool = False) -> Stream:
         """Starts a temporary file that lives in the pool. The options are those of `Group.put`."""
@@ -142,7 +145,10 @@ class Group:
         """Starts a binary file that becomes a parcel when it is sealed, with `put`'s options."""
 
     def seal(self, pages: Pages, size: int, *, key: bytes = b"") -> ParcelRef:
-        """Makes a parcel of the first `size` bytes of pages, without a copy, and uses them up."""
+        """Makes a parcel of the first `size` bytes of pages, without a copy, and uses them up.
+
+        A seal that runs out of time has used them up too, and raises `LostError`.
+        """
 
     def parcels(self, *, surviving: bool = False) -> list[tuple[bytes, ParcelRef]]:
         """Lists the key and the reference of each parcel.

@@ -66,7 +66,11 @@ class ParcelWriter(_Writer):
         self._native = native
 
     def seal(self, *, key: bytes = b"") -> ParcelRef:
-        """Hands the bytes to the group, and closes this file."""
+        """Hands the bytes to the group, and closes this file.
+
+        Unless the key is refused, a seal that fails has used the bytes up too. So one that runs
+        out of time raises `LostError`, and not `BusyError`.
+        """
         reference = self._native.seal(key)
         self.close()
         return reference
