@@ -20,8 +20,9 @@ use rustix::io::Errno;
 use crate::region::huge_pages::hugetlb_page_len;
 use crate::region::identity::words;
 
-/// The most space that is put by for metadata.
-const BALLAST_MAX: u64 = 64 << 20;
+/// The most space that is put by for a session's writes. A format gives all metadata its memory, so
+/// a little is enough.
+const BALLAST_MAX: u64 = 64 << 10;
 
 /// The file system under a region is full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
