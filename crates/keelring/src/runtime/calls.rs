@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
@@ -12,11 +13,13 @@ use std::sync::{Arc, Mutex};
 use std::thread::Thread;
 use std::time::Duration;
 
+use futures_util::future::{Either, select};
 use keelring_protocol::Instant;
 use keelring_protocol::client::cache::{Cache, Platform};
 use keelring_protocol::client::parcels::{Member, Parcels};
 use tokio::task::spawn_local;
 
+use super::timers::sleep_until;
 use crate::os::clock;
 use crate::os::lock::lock;
 use crate::os::platform::Os;
@@ -71,8 +74,24 @@ impl Calls {
         self.run_until(clock::now() + self.deadline, call)
     }
 
-    /// The same, for a call that has a deadline of its own.
+    /// The same, for a call that has a deadline of its own. The call is dropped when its caller stops
+    /// waiting, or callers that try again would pile up work without a bound.
     pub fn run_until<T: Send + 'static>(
+        &self,
+        until: Instant,
+        call: impl AsyncFnOnce(&Context) -> T + Send + 'static,
+    ) -> Result<T> {
+        let outcome = self.finish_until(until, async move |context| {
+            match select(sleep_until(until + GRACE), pin!(call(context))).await {
+                Either::Left(_) => Err(Busy::TimedOut.into()),
+                Either::Right((outcome, _)) => Ok(outcome),
+            }
+        });
+        outcome?
+    }
+
+    /// The same, for a call that has pages in hand. It runs to its end although its caller has gone.
+    pub fn finish_until<T: Send + 'static>(
         &self,
         until: Instant,
         call: impl AsyncFnOnce(&Context) -> T + Send + 'static,

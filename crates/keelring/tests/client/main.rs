@@ -2,6 +2,7 @@
 
 mod bad_link;
 mod heap;
+mod overload;
 mod parcels;
 mod stream;
 mod transfer_faults;

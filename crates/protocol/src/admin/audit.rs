@@ -1,6 +1,8 @@
 //! The audit, which finds every page by its id. It checks the protocol's invariant: each page is in
 //! exactly one place.
 
+use std::collections::BTreeMap;
+
 use keelring_verbs::WorkList;
 use serde::Serialize;
 
@@ -176,8 +178,13 @@ impl Count<'_> {
             (0..).zip(lease_words).filter(|(_, lease_word)| has_ledger(lease_word))
         {
             let segments = segments.remove(&seat).unwrap_or_default();
-            let read =
-                Recovered::read(conn, lease_word.log_tail, &segments, &mut *renew_or_yield).await?;
+            let (layout, log_tail) = (&conn.layout, lease_word.log_tail);
+            let mut contents = BTreeMap::new();
+            for segments in segments.chunks(CHUNK / layout.geometry.segment_len as usize) {
+                contents.extend(Recovered::fetch(conn, log_tail, segments).await?);
+                renew_or_yield().await?;
+            }
+            let read = Recovered::rebuild(layout, log_tail, contents, &mut *renew_or_yield).await?;
             let Some(mut read) = read.filter(|_| lease_word.state != SeatState::Corrupt) else {
                 self.audit.corrupt_seats.push(seat);
                 continue;

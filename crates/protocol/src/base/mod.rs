@@ -9,3 +9,4 @@ pub(crate) mod runtime;
 pub(crate) mod server_set;
 pub mod timing;
 pub mod tuning;
+pub(crate) mod turns;

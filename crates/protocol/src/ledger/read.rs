@@ -28,6 +28,9 @@ pub(crate) async fn segments_by_seat(
     Ok(by_seat)
 }
 
+/// Some segments and their bytes, by their indices.
+type Contents = BTreeMap<u32, (Segment, Vec<u8>)>;
+
 /// A ledger that was read back.
 pub(crate) struct Recovered {
     pub ledger: Ledger,
@@ -37,26 +40,15 @@ pub(crate) struct Recovered {
 }
 
 impl Recovered {
-    /// Reads the ledger that ends at `log_tail` from a seat's segments, or gives `None` if the
-    /// ledger fails a check. The result counts only if the lease word still names `log_tail`
-    /// afterwards, since the segments may have been reused meanwhile. `renew_or_yield` runs between
-    /// the steps of a long read.
-    pub async fn read(
+    /// Reads a seat's segments, unless its ledger is empty. They count only if the lease word still
+    /// names `log_tail` afterwards, since the segments may have been reused meanwhile.
+    pub async fn fetch(
         conn: &Connection,
         log_tail: u32,
         segments: &[Segment],
-        mut renew_or_yield: impl AsyncFnMut() -> Result<(), Fault>,
-    ) -> Result<Option<Recovered>, Fault> {
-        let layout = &conn.layout;
-        let mut ledger = Ledger::new(layout);
+    ) -> Result<Contents, Fault> {
+        let (layout, mut contents) = (&conn.layout, Contents::new());
         let len = layout.geometry.segment_len as usize;
-        let mut walk = Walk {
-            contents: BTreeMap::new(),
-            next: log_tail,
-            steps_left: segments.len() * (len / FRAGMENT_ALIGN),
-            chain: Vec::new(),
-            later_generation: None,
-        };
         for segments in segments.chunks((CHUNK / len).min(1024)).take_while(|_| log_tail != 0) {
             let mut work = WorkList::new();
             work.label("adopt.read");
@@ -64,10 +56,28 @@ impl Recovered {
                 segments.iter().map(|at| work.read(layout.segment(at.index), len)).collect();
             let replies = conn.post(work).await?;
             for (&segment, read) in segments.iter().zip(reads) {
-                walk.contents.insert(segment.index, (segment, replies.bytes(read).to_vec()));
+                contents.insert(segment.index, (segment, replies.bytes(read).to_vec()));
             }
-            renew_or_yield().await?;
         }
+        Ok(contents)
+    }
+
+    /// Rebuilds the ledger that ends at `log_tail`, or gives `None` if the ledger fails a check.
+    /// `renew_or_yield` runs between the steps of that long work.
+    pub async fn rebuild(
+        layout: &Layout,
+        log_tail: u32,
+        contents: Contents,
+        mut renew_or_yield: impl AsyncFnMut() -> Result<(), Fault>,
+    ) -> Result<Option<Recovered>, Fault> {
+        let mut ledger = Ledger::new(layout);
+        let mut walk = Walk {
+            next: log_tail,
+            steps_left: contents.len() * (layout.geometry.segment_len as usize / FRAGMENT_ALIGN),
+            contents,
+            chain: Vec::new(),
+            later_generation: None,
+        };
 
         // Walk backwards, until the records have checkpointed every bucket or the ledger begins.
         let (mut records, mut covered) = (Vec::new(), 0);
@@ -100,7 +110,7 @@ impl Recovered {
 
 /// A walk along the fragments, from the newest back.
 struct Walk {
-    contents: BTreeMap<u32, (Segment, Vec<u8>)>,
+    contents: Contents,
     next: u32,
     /// A bound on the walk, since corrupt pointers could lead it in a circle.
     steps_left: usize,

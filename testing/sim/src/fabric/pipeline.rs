@@ -134,6 +134,9 @@ impl Pipeline {
         let is_on_session = posted.revoked.is_none();
         if is_on_session {
             leaves_at = leaves_at.max(process.env.network.transmit(process.env.now(), 0));
+            let work = &posted.work;
+            let bytes = 32 * work.verbs().len() + work.payload().len() + work.reply_len();
+            leaves_at = leaves_at.max(process.own_link.transmit(process.env.now(), bytes));
         }
         extend(&self.last_arrival, leaves_at + flight + process.delay_at(leaves_at) / 2);
         let (network, number) = (&process.env.network, self.lists.replace(self.lists.get() + 1));

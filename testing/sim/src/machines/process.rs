@@ -16,6 +16,7 @@ use crate::base::outage::{Outage, Slowness};
 use crate::base::trace::trace;
 use crate::machines::environment::Environment;
 use crate::machines::link::Link;
+use crate::machines::network::Network;
 
 /// The role of a process that runs an operator's command. No fault is aimed at such a process.
 pub(crate) const OPERATOR: &str = "operator";
@@ -67,6 +68,8 @@ pub(crate) struct Process {
     pub replies_cut: Outage,
     /// What the process's own link adds to a round trip.
     pub slow_link: Slowness,
+    /// What the process's own link carries of its sessions' requests and replies.
+    pub own_link: Network,
     /// The times in which a fault of its own link kept it from renewing.
     pub cuts: RefCell<Vec<Range<Time>>>,
     pub session_ended_at: Cell<Time>,
@@ -126,6 +129,7 @@ impl Process {
             requests_cut: Outage::default(),
             replies_cut: Outage::default(),
             slow_link: Slowness::default(),
+            own_link: Network::default(),
             cuts: RefCell::default(),
             session_ended_at: Cell::default(),
             link_troubled_until: Cell::default(),

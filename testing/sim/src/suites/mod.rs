@@ -1,6 +1,7 @@
 //! The kinds of run. Each makes a whole run from one number, its seed.
 
 mod coincidences;
+mod congestion;
 mod corners;
 mod crash_points;
 mod crowds;
@@ -136,7 +137,7 @@ impl Suite {
             Suite::Garbage => 2_000,
             Suite::Delays => 2_000,
             Suite::Distances => 1_000,
-            Suite::Leases => leases::COUNT,
+            Suite::Leases => leases::CONGESTED.end,
             Suite::Parcels => 2_000,
             Suite::Groups => groups::FAILED_SEALS.end,
             Suite::Handovers => parcels::HANDOVERS.count(),

@@ -16,6 +16,7 @@ use keelring_protocol::layout::{NAME_LEN_MAX, Part};
 use super::{ClientRef, ParcelWriter, reporting_loss};
 use crate::data::store::{Attempt, BlockingStore, explain};
 use crate::os::clock;
+use crate::runtime::calls::Context;
 use crate::{Client, Invalid, ListedParcel, PAGE_SIZE, Page, ParcelRef, Result, StoreOptions};
 
 /// A membership of a group: a named lease that holds the parcels of one job.
@@ -64,6 +65,13 @@ struct GroupInner {
     name: String,
     /// The number under which the background thread keeps the [`Member`].
     number: u64,
+}
+
+/// What becomes of a call whose caller has stopped waiting.
+enum Late {
+    Stop,
+    /// A seal must return its pages, and a close is giving its group's pages back.
+    Finish,
 }
 
 pub(crate) fn join_group(client: &Client, name: &str, keep: Duration) -> Result<Group> {
@@ -190,7 +198,8 @@ impl Group {
         let seal = async move |parcels: &Parcels, member: &Member| {
             parcels.seal(member, &key, (&pages, len), until).await
         };
-        let seal = || self.call(until, seal).map_err(|failure| explain(shared, failure));
+        let seal =
+            || self.call(until, Late::Finish, seal).map_err(|failure| explain(shared, failure));
         // The grab of a page came after the report of every earlier loss on that page's server.
         if len > 0 { seal() } else { reporting_loss(shared, seal) }
     }
@@ -223,9 +232,10 @@ impl Group {
         let shared = self.client().get()?;
         let mut store = BlockingStore::new(shared, StoreOptions::default(), None);
         let until = store.until();
-        reporting_loss(shared, || {
-            store.persist(async |_| self.call(until, async |at, member| at.list(member).await))
-        })
+        let list = || self.call(until, Late::Stop, async |at, member| at.list(member).await);
+        let mut listing = reporting_loss(shared, || store.persist(async |_| list()))?;
+        listing.parcels.sort_unstable();
+        Ok(listing)
     }
 
     /// Ends the group for all its members, and gives every parcel's pages back. Closing it again
@@ -238,7 +248,8 @@ impl Group {
     pub fn close(&self) -> Result<()> {
         let shared = self.client().get()?;
         let until = clock::now() + shared.io.deadline;
-        let close = || self.call(until, async |parcels, member| parcels.close(member).await);
+        let close =
+            || self.call(until, Late::Finish, async |parcels, member| parcels.close(member).await);
         reporting_loss(shared, || close().map_err(|failure| explain(shared, failure)))
     }
 
@@ -249,13 +260,18 @@ impl Group {
     fn call<T: Send + 'static>(
         &self,
         until: Instant,
+        late: Late,
         work: impl AsyncFnOnce(&Parcels, &Member) -> Result<T, Failure> + Send + 'static,
     ) -> Attempt<T> {
         let (shared, number) = (self.client().get().map_err(StoreError::Final)?, self.0.number);
-        let outcome = shared.calls.run_until(until, async move |context| {
+        let call = async move |context: &Context| {
             let member: Option<Rc<Member>> = context.members.borrow().get(&number).cloned();
             work(&context.parcels, &*member.ok_or(Failure::Refused(Refusal::Closed))?).await
-        });
+        };
+        let outcome = match late {
+            Late::Stop => shared.calls.run_until(until, call),
+            Late::Finish => shared.calls.finish_until(until, call),
+        };
         Ok(outcome.map_err(StoreError::Final)??)
     }
 }

@@ -54,7 +54,7 @@ pub(super) async fn read_each(conn: &Connection, ids: &[EntryId]) -> Result<Vec<
         let mut work = WorkList::labelled("group.read");
         let reads: Vec<_> =
             ids.iter().map(|id| work.read(conn.layout.group_word(id.entry), 16)).collect();
-        let replies = conn.post_and_read_counters(work).await?;
+        let replies = conn.post_at_once_and_read_counters(work).await?;
         for (id, read) in ids.iter().zip(reads) {
             entries.extend(Entry::from_words(id.entry, &Vec::from_iter(replies.words(read))));
         }

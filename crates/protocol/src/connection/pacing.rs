@@ -1,0 +1,209 @@
+//! The bound on the READs that a renewal can find ahead of it.
+//!
+//! A session answers its work lists in order. Any number of calls, and several reclaims, may each
+//! want to read megabytes. So their READs share one *window*: the bytes that the link has been seen
+//! to carry in [`WINDOW_TIME`]. The rest waits here, where a renewal passes it, and where a call that
+//! is dropped leaves no work behind. The window also bounds the replies that the thread must work
+//! through at one time.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_verbs::{Op, Replies, Verb, WorkList};
+
+use super::{CHUNK, Connection, probe};
+use crate::base::turns::Turns;
+use crate::{Fault, Instant};
+
+/// For how long a full window keeps the link busy.
+const WINDOW_TIME: Duration = Duration::from_millis(50);
+
+/// The window while nothing is known of the link. At 1 Mbit/s it takes a quarter of a second.
+const WINDOW_FIRST: usize = 32 << 10;
+const WINDOW_MIN: usize = 4 << 10;
+/// A whole [`CHUNK`] fits in this, with its verbs.
+const WINDOW_MAX: usize = CHUNK + CHUNK / 8;
+
+/// A shaped link lets a short burst through at once, so a measurement justifies a window of only so
+/// many times its bytes.
+const GROWTH_MAX: usize = 8;
+
+/// After this long, a measurement says nothing about the link.
+const MEASUREMENT_AGE_MAX: Duration = Duration::from_secs(3);
+
+/// About what a verb itself takes on the wire.
+const VERB_LEN: usize = 32;
+
+/// The rank with which a work list waits for the window, if it must. Recovery has a deadline, so it
+/// goes before the callers. A seat's own steps do not wait: a seat takes one step at a time.
+pub(super) fn rank(work: &WorkList) -> Option<u8> {
+    let rank = match work.labels() {
+        ["adopt.read" | "clean" | "group.read" | "orphans"] => 0,
+        ["parcel.read"] => 1,
+        _ => return None,
+    };
+    work.verbs().iter().all(|verb| matches!(verb.op, Op::Read { .. })).then_some(rank)
+}
+
+/// One session's window.
+pub(super) struct Window {
+    /// Whoever has the turn may post.
+    turns: Rc<Turns>,
+    len: Cell<usize>,
+    measured_at: Cell<Instant>,
+    /// The bytes that have been posted and are not known to have arrived.
+    in_flight: Cell<usize>,
+    /// Since when some have been in flight, and how many have been posted since then.
+    busy: Cell<(Instant, usize)>,
+    /// How often all that was in flight has been waited for.
+    drains: Cell<u64>,
+}
+
+impl Window {
+    pub fn new() -> Window {
+        let (measured_at, in_flight, busy, drains) = Default::default();
+        let (turns, len) = (Turns::new(1), Cell::new(WINDOW_FIRST));
+        Window { turns, len, measured_at, in_flight, busy, drains }
+    }
+}
+
+impl Connection {
+    /// Posts READs as the window allows, in several pieces if need be. They keep their order.
+    pub(super) async fn post_paced(&self, work: WorkList, rank: u8) -> Result<Replies, Fault> {
+        let (window, position) = (&self.window, self.window.turns.position(rank));
+        let (mut rest, mut pieces) = (Rest { work: &work, verb: 0, offset: 0 }, Vec::new());
+        let (turn, last) = loop {
+            let turn = window.turns.wait(position).await;
+            let room = self.make_room(rest.len()).await?;
+            let piece = rest.split_off(room);
+            let len = piece.reply_len() + VERB_LEN * piece.verbs().len();
+            window.in_flight.update(|bytes| bytes + len);
+            window.busy.update(|(since, bytes)| (since, bytes + len));
+            if rest.len() == 0 {
+                break (turn, (piece, len));
+            }
+            pieces.push(self.session.post(piece));
+        };
+
+        // If we are dropped, our bytes count as in flight until the next drain.
+        let ((last, len), drains) = (last, window.drains.get());
+        drop(turn);
+        let last = self.post_at_once(last).await?;
+        if window.drains.get() == drains {
+            window.in_flight.update(|bytes| bytes - len);
+        }
+        if pieces.is_empty() {
+            return Ok(last);
+        }
+        let mut bytes = Vec::with_capacity(work.reply_len());
+        for piece in pieces {
+            bytes.extend(piece.await?.0);
+        }
+        bytes.extend(last.0);
+        Ok(Replies(bytes))
+    }
+
+    /// Waits until the window has room for so many bytes, or is empty. Says how much room it has.
+    async fn make_room(&self, wanted: usize) -> Result<usize, Fault> {
+        let window = &self.window;
+        if window.in_flight.get() > 0 && window.in_flight.get() + wanted > window.len.get() {
+            self.drain().await?;
+        }
+        if window.in_flight.get() == 0 {
+            window.busy.set((self.now(), 0));
+            if self.now() - window.measured_at.get() > MEASUREMENT_AGE_MAX {
+                window.len.set(WINDOW_FIRST);
+            }
+        }
+        Ok(window.len.get() - window.in_flight.get())
+    }
+
+    /// Waits for all that is in flight, and sizes the window by how long that took.
+    async fn drain(&self) -> Result<(), Fault> {
+        let (window, (since, bytes)) = (&self.window, self.window.busy.get());
+        self.post_at_once(probe()).await?;
+        window.in_flight.set(0);
+        window.drains.update(|count| count + 1);
+        let (drained_at, mut distance) = (self.now(), self.round_trips.get().least);
+        if drained_at - since > distance + WINDOW_TIME {
+            // The link may have become longer, and not narrower. An empty round trip tells which.
+            self.post_at_once(probe()).await?;
+            distance = self.now() - drained_at;
+        }
+        let took = (drained_at - since).saturating_sub(distance).max(Duration::from_nanos(1));
+        let carried = (bytes as f64 * WINDOW_TIME.div_duration_f64(took)) as usize;
+        let most = WINDOW_MAX.min(window.len.get().max(GROWTH_MAX * bytes));
+        window.len.set(carried.clamp(WINDOW_MIN, most));
+        window.measured_at.set(self.now());
+        Ok(())
+    }
+}
+
+/// The READs of a work list that have yet to be posted.
+struct Rest<'a> {
+    work: &'a WorkList,
+    verb: usize,
+    /// How much of that verb has been posted.
+    offset: usize,
+}
+
+impl Rest<'_> {
+    fn len(&self) -> usize {
+        let verbs = self.work.verbs()[self.verb..].iter();
+        verbs.map(|verb| VERB_LEN + verb.op.reply_len()).sum::<usize>() - self.offset
+    }
+
+    /// Takes READs for at most `room` bytes. A READ is cut only between two words, and only if it
+    /// does not fit in a piece of its own.
+    fn split_off(&mut self, mut room: usize) -> WorkList {
+        let mut piece = WorkList::labelled(self.work.labels()[0]);
+        while let Some(&Verb { address, op, fenced }) = self.work.verbs().get(self.verb) {
+            let (address, left) = (address + self.offset as u64, op.reply_len() - self.offset);
+            let fits = VERB_LEN + left <= room;
+            if !fits && !piece.is_empty() {
+                break;
+            } else if fenced {
+                piece.fence();
+            }
+            if !fits {
+                let len = ((address + (room - VERB_LEN) as u64) / 8 * 8 - address) as usize;
+                piece.read(address, len);
+                self.offset += len;
+                break;
+            }
+            piece.read(address, left);
+            (self.verb, self.offset, room) = (self.verb + 1, 0, room - VERB_LEN - left);
+        }
+        piece
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_read_the_same_bytes_in_the_same_order_and_tear_no_word() {
+        let bytes = |work: &WorkList| {
+            let range = |verb: &Verb| verb.address..verb.address + verb.op.reply_len() as u64;
+            Vec::from_iter(work.verbs().iter().flat_map(range))
+        };
+        let mut work = WorkList::labelled("parcel.read");
+        for (address, len) in [(64, 8), (1_003, 20_001), (8, 0), (50_000, 4_000), (16, 9_000)] {
+            work.fence();
+            work.read(address, len);
+        }
+        for room in [WINDOW_MIN, WINDOW_MIN + 3, 20_033, WINDOW_MAX] {
+            let (mut rest, mut read) = (Rest { work: &work, verb: 0, offset: 0 }, Vec::new());
+            while rest.len() > 0 {
+                let piece = rest.split_off(room);
+                assert!(piece.reply_len() + VERB_LEN * piece.verbs().len() <= room);
+                assert!(piece.verbs().iter().all(|verb| verb.fenced));
+                read.extend(bytes(&piece));
+                assert!(rest.offset == 0 || read.last().unwrap() % 8 == 7);
+            }
+            assert_eq!(read, bytes(&work));
+        }
+    }
+}

@@ -1,0 +1,14 @@
+# On a narrow link, a reclaim cost its reclaimer's lease
+
+**How it showed.** On 10 Mbit/s, an idle client that reclaimed eight dead clients lost its own lease. Two wardens on such links took a dead client's seat from each other for ever.
+
+**The cause.** A reclaim read a ledger 1 MiB at a time, and renewed only between those READs. That took 0.84 s, and a reclaimer's lease is 0.5 s.
+Eight reclaims together put 8 MiB ahead of the client's own renewal.
+
+**The fix.** Those READs go through [the session's window](bug-calls-hold-renewals-back.md), and the reclaimer renews beside them.
+
+**The tests.** Seeds 61 and 62 of the suite `leases`, in [`congestion.rs`](../testing/sim/src/suites/congestion.rs).
+
+**The cost.** The read of a large ledger takes two more round trips while the window grows.
+
+**What remains.** Each of eight reclaims may have a commit of about 48 KiB in flight. That is 0.3 s at 10 Mbit/s, and too much for a link of 1 Mbit/s.
