@@ -12,7 +12,7 @@ A call whose caller had timed out went on reading. The thread that renews also s
   When the window is full, a probe behind it measures the link. The bytes of a call that was dropped count until such a probe has been answered.
 - Commits cannot be cut, so at most four closes borrow a seat at once. At most 64 joins create a group at once: 400 that shared a narrow link outlasted their claims, and never ended.
 - A list, free or join is dropped when its caller stops waiting. A seal and a close still run to their ends, because they have pages in hand.
-- The caller's thread sorts a list.
+- The caller's thread sorts a list. Lists of over 512 parcels take turns: with the window alone, the 48 lists all ended together, and still cost the lease.
 
 A lock around each read of the table was tried first. It left 1 MiB ahead of a renewal for each server, and allowed only one small read in each round trip.
 

@@ -103,9 +103,21 @@ async fn lists_that_are_given_up(world: &Rc<World>) {
     congested(&client, require_list(&client, &member, 0)).await;
 }
 
+/// Large lists end one after another. The thread has much to do at the end of each.
+async fn require_lists_in_turn(client: &Client, member: &Member, count: usize) {
+    let (world, began) = (client.world(), client.world().now());
+    let list = async |_| {
+        require_list(client, member, count).await;
+        world.now() - began
+    };
+    let took = congested(client, join_all((0..8).map(list))).await;
+    require(world, 2 * took[0] < took[7], format!("large lists ended after {took:?}"));
+}
+
 async fn many_frees(world: &Rc<World>) {
     let (client, member) = start_member(world).await;
     let parcels = put_empty(&client, &member, 16 * THREADS).await;
+    require_lists_in_turn(&client, &member, parcels.len()).await;
     let until = client.process.now() + HOUR;
     let frees = parcels.chunks(16).map(|some| client.parcels.free(some, until));
     let outcomes = congested(&client, join_all(frees)).await;
