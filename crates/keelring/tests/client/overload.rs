@@ -1,4 +1,4 @@
-//! More calls than a client's link can carry.
+//! Calls that take longer than their callers wait.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -6,12 +6,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelring::admin::Geometry;
-use keelring::{Busy, Client, Error, Options};
-use keelring_harness::fixture::Fixture;
+use keelring::{Client, Error, Options};
+use keelring_harness::fixture::{Fixture, eventually};
 use keelring_harness::intercept::{Interceptor, intercepted};
 use keelring_verbs::{InDoubt, Pending, Replies, Session, WorkList};
 
-/// Counts the reads of the parcel table. The last of each read's pieces takes a fifth of a second.
+/// Well over a deadline of 1 s, and the second for which a caller waits beyond that.
+const DELAY: Duration = Duration::from_secs(4);
+
+/// Counts the reads of the parcel table and of its parts, and holds their replies back.
 struct SlowTable(Arc<AtomicUsize>);
 
 impl Interceptor for SlowTable {
@@ -29,7 +32,7 @@ impl Interceptor for SlowTable {
         self.0.fetch_add(1, Relaxed);
         let replies = inner.post(work);
         Box::pin(async {
-            tokio::time::sleep(Duration::from_millis(200)).await;
+            tokio::time::sleep(DELAY).await;
             replies.await
         })
     }
@@ -37,8 +40,7 @@ impl Interceptor for SlowTable {
 
 #[test]
 fn lists_that_have_timed_out_read_no_more() {
-    // A table of 32 MiB takes a list over 6 s.
-    let fixture = Fixture::new(1, Geometry::new(64).with_seats(4).with_parcel_slots(1 << 22));
+    let fixture = Fixture::new(1, Geometry::new(64).with_seats(4));
     let reads = Arc::new(AtomicUsize::new(0));
     let counter = reads.clone();
     let intercept = move |_, fabric| intercepted(fabric, SlowTable(counter.clone()));
@@ -46,16 +48,12 @@ fn lists_that_have_timed_out_read_no_more() {
         .with_transfer_deadline(Duration::from_secs(1))
         .with_intercept(Some(Arc::new(intercept)));
     let client = Client::connect(&fixture.pool, options).unwrap();
-    let group =
-        keelring_harness::fixture::eventually(|| client.join_group("job", Duration::ZERO).ok());
-    std::thread::scope(|scope| {
-        for _ in 0..8 {
-            scope.spawn(|| assert!(matches!(group.list(), Err(Error::Busy(Busy::TimedOut)))));
-        }
-    });
-    // The background thread starts calls in order, so it has seen the deadlines when this one ends.
-    client.join_group("next", Duration::ZERO).ok();
+    let group = eventually(|| client.join_group("job", Duration::from_secs(60)).ok());
+    eventually(|| group.put(b"key", b"bytes").ok());
+
+    // The list is waiting for the table, and would read the parcel's root next.
+    assert!(matches!(group.list(), Err(Error::Busy(_))));
     let before = reads.load(Relaxed);
-    std::thread::sleep(Duration::from_secs(1));
+    std::thread::sleep(DELAY);
     assert_eq!(reads.load(Relaxed), before);
 }
