@@ -94,6 +94,10 @@ impl Peer for SessionSocket {
     /// Executes a turn's worth of the requests that are due, and writes once.
     fn respond(&mut self, &mut Turn { machine, worker, .. }: &mut Turn<'_>) -> Result<(), Close> {
         let time = now();
+        if machine.lag.is_shut(time) {
+            log::error!("the listener is stuck, so a session is ended; restart this node");
+            return Err(WireFault::Dead.into());
+        }
         while self.outbound.pending().len() < TURN_BYTES
             && self.waiting.front().is_some_and(|due| *due <= time)
         {

@@ -7,9 +7,15 @@
 //!
 //! Each of those threads sets a timer, and checks in when its event loop reaches that timer. The
 //! timer queues behind the requests that were there first, so it is as late as they are.
+//!
+//! A detector still counts a little time while the node is behind. A client whose worker is stuck
+//! connects again, and soon gets another worker. But if the listener is stuck, that client stays out
+//! for as long as that lasts. So the workers then end their sessions, and the node is simply down.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+
+use keelring_verbs::{SHORTAGE_MAX, SILENCE_MAX};
 
 /// The time from one check-in until the next is due.
 const PERIOD_NS: u64 = 100_000_000;
@@ -21,18 +27,26 @@ const LAG_NS_MAX: u64 = 150_000_000;
 /// detector gets a reply that says so.
 const REMEMBERED_NS: u64 = 500_000_000;
 
+/// A listener that is later than this lets nobody in, because clients give up sooner.
+const STUCK_NS: u64 = SILENCE_MAX.as_nanos() as u64;
+
 /// All times are readings of the node's clock.
 pub(crate) struct LagMonitor {
     /// When each thread must next check in.
     due: Vec<AtomicU64>,
     behind_until: AtomicU64,
+    /// When the listener last came back after it was stuck.
+    unstuck_at: AtomicU64,
+    /// When the listener was last seen to have run for long enough to let a client in.
+    open_at: AtomicU64,
 }
 
 impl LagMonitor {
-    /// For so many threads, whose first check-in is due now.
+    /// For so many threads, whose first check-in is due now. The last of them is the listener.
     pub(crate) fn new(threads: usize, now: u64) -> Self {
         let due = (0..threads).map(|_| AtomicU64::new(now)).collect();
-        Self { due, behind_until: AtomicU64::new(0) }
+        let (behind_until, unstuck_at) = Default::default();
+        Self { due, behind_until, unstuck_at, open_at: AtomicU64::new(now) }
     }
 
     /// Notes that a thread has reached its timer, and says when that timer should fire next.
@@ -46,6 +60,13 @@ impl LagMonitor {
                 lag / 1_000_000
             );
         }
+        if thread == self.due.len() - 1 {
+            if lag > STUCK_NS {
+                self.unstuck_at.store(now, Relaxed);
+            } else if now > self.unstuck_at.load(Relaxed) + STUCK_NS {
+                self.open_at.store(now, Relaxed);
+            }
+        }
         self.due[thread].store(now + PERIOD_NS, Relaxed);
         now + PERIOD_NS
     }
@@ -53,6 +74,13 @@ impl LagMonitor {
     /// Notes that the node has just kept a client waiting.
     pub(crate) fn fall_behind(&self, now: u64) {
         self.behind_until.fetch_max(now + REMEMBERED_NS, Relaxed);
+    }
+
+    /// Whether the listener is stuck now, and has kept clients out for so long that all sessions
+    /// must end.
+    pub(crate) fn is_shut(&self, now: u64) -> bool {
+        now > self.open_at.load(Relaxed) + SHORTAGE_MAX.as_nanos() as u64
+            && self.due.last().is_some_and(|due| now > due.load(Relaxed) + STUCK_NS)
     }
 
     /// Whether some thread is behind now, or was a moment ago.
@@ -79,5 +107,22 @@ mod tests {
         };
         let behind: Vec<u64> = (0..20).filter(|&period| is_behind_at(period)).collect();
         assert_eq!(behind, Vec::from_iter(5..15));
+    }
+
+    #[test]
+    fn only_a_listener_that_is_stuck_for_long_or_again_and_again_shuts_the_node() {
+        let first_shut = |thread: usize, checks_in: fn(u64) -> bool| {
+            let monitor = LagMonitor::new(2, 0);
+            (0..1_000).find(|&period| {
+                monitor.check_in(1 - thread, period * PERIOD_NS);
+                checks_in(period).then(|| monitor.check_in(thread, period * PERIOD_NS));
+                monitor.is_shut(period * PERIOD_NS)
+            })
+        };
+        assert_eq!(first_shut(1, |_| false), Some(101));
+        assert_eq!(first_shut(1, |period| period % 40 == 0), Some(101));
+        assert_eq!(first_shut(1, |period| period % 5 == 0), None);
+        assert_eq!(first_shut(1, |period| period % 100 > 80), None);
+        assert_eq!(first_shut(0, |_| false), None);
     }
 }
