@@ -40,6 +40,10 @@ pub const RECLAIMER_LEASE: Duration = ms(500);
 /// A client whose session broke needs six to come back, and may have to try more than once.
 pub const LEASE_ROUND_TRIPS: u32 = 24;
 
+/// A detector's session counts against a distant client only if it lasts for so many of that
+/// client's round trips: the six that bring it back, and an attempt that had just failed.
+pub(crate) const COMEBACK_ROUND_TRIPS: u32 = 10;
+
 /// The pause that must cost a client nothing.
 pub const PAUSE: Duration = ms(2_000);
 

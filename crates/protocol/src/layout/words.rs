@@ -8,7 +8,8 @@
 //! | stamp | 32 | 2,000 years of a full-size ring at peak | no giver stalls for half of that |
 //! | generation | 16 | 65,536 resumes and reclaims of a seat, or about 500 joins | it is never ordered; see below |
 //! | heartbeat | 15 | 32,768 renewals and commits | a failure detector forgets old observations |
-//! | sequence number, head, tail | 64 | 290,000 years of a NIC's atomics | |
+//! | sequence number | 56 | 1,100 years of a NIC's atomics | |
+//! | head, tail | 64 | 290,000 years of a NIC's atomics | |
 //!
 //! A holder that comes back learns from the seat's sequence number whether the lease word could
 //! have wrapped meanwhile. If so, the holder trusts neither its lease word nor its owner tags. The
@@ -154,6 +155,43 @@ impl Slot {
     /// What a claimed slot becomes if its move will never be committed.
     pub fn undone(self) -> Slot {
         Slot { state: if self.is_filling() { SlotState::Empty } else { SlotState::Full }, ..self }
+    }
+}
+
+/// A seat's sequence number in bits 55..0, which says how often its holders have tried a CAS. Bits
+/// 63..56 have the holder's distance from the server. The FAA that raises the number also corrects
+/// those bits, whatever an earlier holder or a carry has left there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SequenceWord(pub u64);
+
+impl SequenceWord {
+    /// The unit of a distance. A holder that is nearer than this publishes nothing.
+    const STEP: Duration = Duration::from_millis(20);
+
+    /// The most steps. A holder that is further away could not keep its lease in any case.
+    const STEPS_MAX: u64 = 30;
+
+    /// How far the sequence number is ahead of an earlier word's.
+    pub fn since(self, earlier: SequenceWord) -> i64 {
+        (self.0.wrapping_sub(earlier.0) << 8) as i64 >> 8
+    }
+
+    /// This word, after an FAA.
+    pub fn plus(self, addend: u64) -> SequenceWord {
+        SequenceWord(self.0.wrapping_add(addend))
+    }
+
+    /// The holder's round trip, rounded down to a step.
+    pub fn distance(self) -> Duration {
+        let steps = self.0 >> 56;
+        if steps > Self::STEPS_MAX { Duration::ZERO } else { Self::STEP * steps as u32 }
+    }
+
+    /// What to add so that the word has this round trip.
+    pub fn correction(self, round_trip: Duration) -> u64 {
+        let steps = (round_trip.div_duration_f64(Self::STEP) as u64).min(Self::STEPS_MAX);
+        let is_right = self.distance() == Self::STEP * steps as u32;
+        if is_right { 0 } else { steps.wrapping_sub(self.0 >> 56) << 56 }
     }
 }
 

@@ -1,7 +1,7 @@
 //! A lease, as its holder sees it: the lease word, and the CASes that change it.
 //!
 //! The fields of a lease word wrap, so two words cannot say which of them is the older. Each seat
-//! therefore also has a 64-bit *sequence number*, which an FAA raises along with every CAS of a
+//! therefore also has a 56-bit *sequence number*, which an FAA raises along with every CAS of a
 //! holder. A holder that is merely out of date, for however long and for whatever reason, can only
 //! have seen lower numbers than the server has now. A lower number on the server proves a rollback.
 //! After a rollback, another client can bring the same word and number about again. So a holder that
@@ -16,7 +16,9 @@ use keelring_verbs::{Replies, WorkList};
 use crate::base::timing::{
     PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, WRITE_AGE_MAX,
 };
-use crate::layout::{FORMAT_WORD, FormatWord, HolderWord, LeaseWord, OwnerTag, SeatState};
+use crate::layout::{
+    FORMAT_WORD, FormatWord, HolderWord, LeaseWord, OwnerTag, SeatState, SequenceWord,
+};
 use crate::{Branch, Connection, Fault, Instant, Unusable};
 
 /// After this many CASes by others, a lease word may have wrapped round to a value that we know.
@@ -38,7 +40,7 @@ pub(super) struct Lease {
     /// Words that our unanswered CASes may have put in its place.
     proposals: Vec<LeaseWord>,
     /// The sequence number that our last answered FAA left.
-    sequence: Option<u64>,
+    sequence: Option<SequenceWord>,
     /// When the last CAS that won was *posted*. The lease runs from then.
     pub renewed_at: Instant,
     /// When the reply to that CAS came.
@@ -81,7 +83,7 @@ impl Lease {
     /// Notes that our join has set the holder word, and has added `skip` to the sequence number.
     pub fn joined_as(&mut self, holder: HolderWord, skip: u16) {
         self.holder = Some(holder);
-        self.sequence = self.sequence.map(|sequence| sequence.wrapping_add(skip.into()));
+        self.sequence = self.sequence.map(|sequence| sequence.plus(skip.into()));
     }
 
     pub fn word(&self) -> LeaseWord {
@@ -154,10 +156,19 @@ impl Lease {
             read
         });
         let found = work.cas(conn.layout.lease_word(self.seat), self.word.word(), to.word());
-        let sequence = work.faa(conn.layout.sequence(self.seat), 1);
+        // The detectors learn from this how long we need to come back after an outage. While an
+        // earlier FAA is in doubt, we do not know what to correct.
+        let known =
+            self.sequence.filter(|_| self.proposals.is_empty() && to.state == SeatState::Live);
+        let distance = conn.round_trips.get().shortest();
+        let addend = 1 + known.map_or(0, |word| word.correction(distance));
+        let sequence = work.faa(conn.layout.sequence(self.seat), addend);
         self.proposals.push(to);
         let replies = conn.post_and_read_counters(work).await?;
-        let (found, sequence) = (LeaseWord::from_word(replies.word(found)), replies.word(sequence));
+        let found = LeaseWord::from_word(replies.word(found));
+        let sequence = SequenceWord(replies.word(sequence));
+        // If the CAS has lost, the FAA has made its correction all the same.
+        self.sequence = self.sequence.map(|ours| ours.plus(addend - 1));
         // This CAS has been answered, so it is no longer among those that may have won unseen.
         self.proposals.pop();
         // Another client had joined, and yet the seat is in a state that only we brought about.
@@ -174,7 +185,7 @@ impl Lease {
         }
 
         self.confirm(conn, to);
-        self.sequence = Some(sequence.wrapping_add(1));
+        self.sequence = Some(sequence.plus(addend));
         let (newer_token, now) = (conn.session.token(), conn.now());
         (self.renewed_at, self.confirmed_at) = (posted_at, now);
         if conn.own_seat.get() == Some(self.seat) {
@@ -237,8 +248,8 @@ impl Lease {
     }
 
     /// Says why a CAS that found this word and this sequence number has lost, if it has.
-    fn explain(&self, found: LeaseWord, sequence: u64) -> Option<Loss> {
-        let advance = self.sequence.map_or(0, |ours| sequence.wrapping_sub(ours) as i64);
+    fn explain(&self, found: LeaseWord, sequence: SequenceWord) -> Option<Loss> {
+        let advance = self.sequence.map_or(0, |ours| sequence.since(ours));
         Some(if advance >= WRAPS_AFTER {
             Loss::OutOfDate
         } else if advance < 0 {

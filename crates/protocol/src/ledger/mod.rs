@@ -18,7 +18,7 @@ mod read;
 mod record;
 mod segments;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use keelring_verbs::WorkList;
 
@@ -141,6 +141,12 @@ impl Ledger {
     /// Whether the segment has records that still count.
     pub fn lies_in(&self, segment: Segment) -> bool {
         self.chain.iter().any(|used| used.segment == segment)
+    }
+
+    /// Those of the segments in which the ledger does not lie.
+    pub fn spare_among(&self, segments: &[Segment]) -> impl Iterator<Item = Segment> {
+        let used = BTreeSet::from_iter(self.chain.iter().map(|used| used.segment.index));
+        segments.iter().copied().filter(move |at| !used.contains(&at.index))
     }
 
     /// Whether the ledger takes much more space than its pages need, as it does after a bulk

@@ -18,6 +18,7 @@ mod ordeals;
 mod parcels;
 mod pools;
 mod reboots;
+mod recoveries;
 mod removals;
 mod stores;
 mod storms;
@@ -137,7 +138,7 @@ impl Suite {
             Suite::Garbage => 2_000,
             Suite::Delays => 2_000,
             Suite::Distances => 1_000,
-            Suite::Leases => leases::CONGESTED.end,
+            Suite::Leases => leases::RECOVERIES.end,
             Suite::Parcels => 2_000,
             Suite::Groups => groups::FAILED_SEALS.end,
             Suite::Handovers => parcels::HANDOVERS.count(),

@@ -5,7 +5,8 @@
 //! itself, and whether the node says that it is keeping others waiting. So time counts only between two replies of one session, and it counts in full only while
 //! a holder could have done all that it needs, connecting again included, well within its lease.
 //!
-//! Time in a working session always counts for something. So nothing puts a reclaim off for ever.
+//! Time in a working session always counts for something, unless the holder has said that it is too
+//! far away to come back within so short a session.
 
 use std::time::Duration;
 
@@ -38,6 +39,8 @@ pub(crate) struct Evidence {
     pub elapsed: Duration,
     /// The part in which the server is known to have been answering.
     served: Duration,
+    /// For how long the session has lasted.
+    pub session_age: Duration,
     /// How long the scan itself took.
     round_trip: Duration,
     /// Whether clients were still coming back from a disturbance that also hit us.
@@ -105,6 +108,7 @@ impl ServiceHistory {
         let evidence = Evidence {
             elapsed: now - self.scanned_at,
             served: in_session.min(SCAN_WAIT_MAX + round_trip),
+            session_age: now - self.session_began_at,
             round_trip,
             is_admitting: now < self.admitting_until,
             is_node_behind,

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use super::evidence::Evidence;
 use crate::Instant;
-use crate::base::timing::{OBSERVATION_AGE_MAX, RECLAIMER_LEASE, VALIDITY_WINDOW, with_drift};
+use crate::base::timing::{
+    COMEBACK_ROUND_TRIPS, OBSERVATION_AGE_MAX, RECLAIMER_LEASE, VALIDITY_WINDOW, with_drift,
+};
 use crate::layout::{Geometry, HolderWord, LeaseWord, SeatState};
 
 #[derive(Clone, Copy, Debug)]
@@ -16,6 +18,11 @@ pub(super) struct Observation {
     pub silence: Duration,
     /// The seat's holder word, if we have read that since `word` last changed.
     pub holder: Option<HolderWord>,
+    /// The round trip that the holder has published, as last read. It is zero for a near holder.
+    pub distance: Duration,
+    /// Further silence, which counts once our session has lasted long enough for the holder to
+    /// come back from its distance.
+    unproven: Duration,
     /// Whether we have ever seen the holder renew.
     has_renewed: bool,
     /// From when we rely on the holder to watch the seats after its own.
@@ -24,8 +31,17 @@ pub(super) struct Observation {
 
 impl Observation {
     pub fn first(seat: u16, word: LeaseWord, trusted_from: Instant) -> Observation {
-        let silence = Duration::ZERO;
-        Observation { seat, word, silence, holder: None, has_renewed: false, trusted_from }
+        let [silence, distance, unproven] = [Duration::ZERO; 3];
+        Observation {
+            seat,
+            word,
+            silence,
+            holder: None,
+            distance,
+            unproven,
+            has_renewed: false,
+            trusted_from,
+        }
     }
 
     /// This observation, brought up to date after a scan that found `word`.
@@ -34,12 +50,15 @@ impl Observation {
             // A quarantine only waits for time to pass, whoever was running.
             _ if self.word.state == SeatState::Quarantined => self.silence + evidence.elapsed,
             Some(lease) if evidence.elapsed < OBSERVATION_AGE_MAX => {
-                self.silence + evidence.silence(lease)
+                self.silence + self.unproven + evidence.silence(lease)
             }
             _ => Duration::ZERO,
         };
         if word.under_suspicion() == self.word.under_suspicion() {
-            return Observation { word, silence, ..self };
+            let is_early = word.state.is_clients()
+                && evidence.session_age < COMEBACK_ROUND_TRIPS * self.distance;
+            let proven = if is_early { silence.min(self.silence) } else { silence };
+            return Observation { word, silence: proven, unproven: silence - proven, ..self };
         }
         // A lease runs from when its CAS was posted. A CAS that lands late, perhaps from a client
         // that is long dead, wins only the time that its heartbeat covers.
@@ -47,7 +66,14 @@ impl Observation {
         let covered = self.word.time_until(word).filter(|_| !self.word.may_be_new());
         let won = covered.map_or(silence, with_drift);
         let silence = silence.saturating_sub(won);
-        Observation { word, silence, holder: None, has_renewed: true, ..self }
+        Observation {
+            word,
+            silence,
+            holder: None,
+            unproven: Duration::ZERO,
+            has_renewed: true,
+            ..self
+        }
     }
 
     /// Whether a new session has found the seat as the last session left it. If not, the memory may
@@ -61,8 +87,9 @@ impl Observation {
         self.holder.is_none() && self.silence >= VALIDITY_WINDOW
     }
 
-    /// Takes back some of the silence that has been counted against a client.
+    /// Takes back some of the silence that the last session has counted against a client.
     pub fn take_back(&mut self, silence: Duration) {
+        self.unproven = Duration::ZERO;
         if self.word.state.is_clients() {
             self.silence = self.silence.saturating_sub(silence);
         }
@@ -73,6 +100,8 @@ impl Observation {
         let adds = self.word.suspected && self.is_before_half_time(geometry);
         if adds {
             self.silence = geometry.lease / 2;
+            // What we have counted ourselves may be the same time.
+            self.unproven = Duration::ZERO;
         }
         adds
     }

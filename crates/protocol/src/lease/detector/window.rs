@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use super::evidence::Evidence;
 use super::observation::Observation;
-use crate::layout::{HolderWord, LeaseWord, SeatState};
+use crate::layout::{HolderWord, LeaseWord, SeatState, SequenceWord};
 use crate::{Branch, Connection, Instant};
 
 /// How many running clients a window should reach. It grows when it has fewer than half as many.
@@ -53,13 +53,14 @@ impl SeatWindow {
         self.is_inherited || self.observations.iter().any(Observation::needs_holder)
     }
 
-    /// Takes in the lease words of a scan of `ranges`, and its holder words if it read those.
+    /// Takes in the lease words of a scan of `ranges`, and its holder words and sequence numbers if it
+    /// read those.
     pub fn observe(
         &mut self,
         conn: &Connection,
         ranges: [Range<u32>; 2],
         words: impl Iterator<Item = u64>,
-        mut holders: impl Iterator<Item = u64>,
+        mut holders: impl Iterator<Item = (HolderWord, SequenceWord)>,
         evidence: &Evidence,
     ) {
         let (geometry, now) = (&conn.layout.geometry, conn.now());
@@ -68,7 +69,7 @@ impl SeatWindow {
         let mut earlier = self.earlier.iter().peekable();
         for (seat, word) in ranges.iter().cloned().flatten().zip(words) {
             let (word, index) = (LeaseWord::from_word(word), seat as u16);
-            let holder = holders.next().map(HolderWord);
+            let (holder, sequence) = holders.next().unzip();
             if word.state == SeatState::Free || conn.own_seat.get() == Some(index) {
                 continue;
             }
@@ -82,6 +83,7 @@ impl SeatWindow {
                 observation.silence = Duration::ZERO;
             }
             observation.holder = holder.or(observation.holder);
+            observation.distance = sequence.map_or(observation.distance, SequenceWord::distance);
             // Clients that come and go may never live to see a reclaim and a quarantine through.
             // So we do not rely on a client that has joined since we began to read its seat,
             // until it has stayed for that long.

@@ -1,0 +1,14 @@
+# Crashes of busy clients used up the ledger space
+
+**How it showed.** 40 jobs each moved 100,000 pages and exited without a close. The server had enough seats, and yet no grab or return could commit for 26 s.
+
+**The cause.** A busy seat keeps spare segments for its next records, far more than the five that the layout allows for each seat. A dead client's spare segments stayed with its seat for the whole quarantine.
+
+**The fix.** With the keep-alive, a client's session is dead before its seat is fenced, so no WRITE can hit those segments. The reclaimer now frees them before it gives the pages back.
+It does not do so after another reclaimer, whose session outlives its short lease.
+
+**The test.** Seed 65 of the suite `leases`, in [`recoveries.rs`](../testing/sim/src/suites/recoveries.rs).
+
+**The cost.** One more round trip in a reclaim.
+
+**What remains.** Without the keep-alive a late WRITE can still land, so the segments must wait. They also wait if the first reclaimer dies before it has freed them.

@@ -1,0 +1,110 @@
+//! Scripts about recovery after many crashes, and under a node that keeps restarting.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use keelring_protocol::Policy;
+use keelring_protocol::base::timing::{LEASE, QUARANTINE};
+use keelring_protocol::layout::{Geometry, SeatState};
+
+use super::leases::{count_seats, inject, start_holder};
+use super::links::require;
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::fleet;
+use crate::base::executor::ms;
+use crate::base::scenario::Scenario;
+use crate::checker::REFUSAL_LIMIT;
+use crate::run::{faults, lifecycle};
+use crate::world::World;
+use crate::world::injection::Kind;
+
+/// The number of scripts.
+pub(super) const COUNT: u64 = 8;
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    // The checker excuses more than these scripts do, so they make their own demands.
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 1_024, 2, 2, 128) };
+    if seed % COUNT == 1 {
+        scenario.geometry = Geometry::new(1 << 20).with_seats(64);
+    }
+    scenario.geometry.quarantine = QUARANTINE;
+    World::run(scenario, traced, async move |world| match seed % COUNT {
+        0 => every_seat_loses_a_reclaimer(world).await,
+        1 => jobs_exit_without_a_close(world).await,
+        2 => restarts_beside_a_distant_client(world, ms(300), ms(1_200)).await,
+        3 => restarts_beside_a_distant_client(world, ms(500), ms(2_900)).await,
+        4 => restarts_beside_a_distant_client(world, ms(300), ms(1_800)).await,
+        5 => restarts_beside_a_distant_client(world, ms(100), ms(500)).await,
+        6 => death_before_restarts(world, ms(0), ms(1_200)).await,
+        _ => death_before_restarts(world, ms(300), ms(4_000)).await,
+    })
+}
+
+/// Waits until no seat is leased, or can still have pages.
+async fn expect_recovery(world: &World, limit: Duration) {
+    use SeatState::{Fenced, Live, Reclaiming, Resuming};
+    let is_over =
+        || [Live, Resuming, Fenced, Reclaiming].map(|at| count_seats(world, at)) == [0; 4];
+    lifecycle::expect(world, "every seat is reclaimed", limit, is_over).await;
+}
+
+/// Distant wardens fence 96 seats and die. A near warden has the promised 5 s for all of them.
+async fn every_seat_loses_a_reclaimer(world: &Rc<World>) {
+    let clients = join_all((0..96).map(|_| start_holder(world))).await;
+    clients.iter().for_each(|client| inject(world, Kind::Crash, 0, &client.process));
+    let wardens = Vec::from_iter((0..24).map(|_| fleet::start_warden(world)));
+    wardens.iter().for_each(|warden| faults::slow_link(warden, ms(100), ms(60_000)));
+    let is_begun = || count_seats(world, SeatState::Live) < 16;
+    lifecycle::expect(world, "the reclaims have begun", ms(10_000), is_begun).await;
+    wardens.iter().for_each(|warden| inject(world, Kind::Crash, 0, warden));
+    require(world, count_seats(world, SeatState::Quarantined) < 32, "too few are left".into());
+    fleet::start_warden(world);
+    expect_recovery(world, ms(5_000)).await;
+}
+
+/// Each job dies with the spare segments of its last large commits. Fewer die than there are seats.
+async fn jobs_exit_without_a_close(world: &Rc<World>) {
+    fleet::start_warden(world);
+    for _ in 0..40 {
+        let (client, mut pages) = (Client::start(world, Policy::default()), Vec::new());
+        let until = world.now() + ms(9_000);
+        while pages.len() < 100_000 {
+            require(world, world.now() < until, "a job gets no pages".into());
+            let grabbed = client.grab_anywhere(1..=100_000 - pages.len(), REFUSAL_LIMIT).await;
+            pages.extend(grabbed.unwrap_or_default());
+        }
+        world.rng.shuffle(&mut pages);
+        client.give_back_anywhere(&pages);
+        client.flush().await;
+        inject(world, Kind::Crash, 0, &client.process);
+        world.sleep(ms(600)).await;
+    }
+    expect_recovery(world, LEASE + ms(5_000)).await;
+}
+
+/// Starts a near warden, and a holder that then moves so far away.
+async fn start_distant_holder(world: &Rc<World>, round_trip: Duration) -> Rc<Client> {
+    fleet::start_warden(world);
+    let client = start_holder(world).await;
+    faults::slow_link(&client.process, round_trip, ms(600_000));
+    world.sleep(ms(6_000)).await;
+    client
+}
+
+/// For five minutes, no life of the node is long enough for the client to come back.
+async fn restarts_beside_a_distant_client(world: &Rc<World>, round_trip: Duration, up: Duration) {
+    let client = start_distant_holder(world, round_trip).await;
+    faults::crash_loop(world, up, ms(100), ms(300_000));
+    world.sleep(ms(310_000)).await;
+    let is_kept = client.cache.counters().leases_lost.get() == 0;
+    require(world, is_kept, format!("restarts cost a client {round_trip:?} away its lease"));
+}
+
+/// Lives of the node in which the client could have come back count in full.
+async fn death_before_restarts(world: &Rc<World>, round_trip: Duration, up: Duration) {
+    inject(world, Kind::Crash, 0, &start_distant_holder(world, round_trip).await.process);
+    faults::crash_loop(world, up, ms(100), ms(60_000));
+    expect_recovery(world, LEASE + ms(5_000)).await;
+}
