@@ -3,6 +3,7 @@
 mod bad_link;
 mod heap;
 mod overload;
+mod parcel_deadlines;
 mod parcels;
 mod stream;
 mod transfer_faults;

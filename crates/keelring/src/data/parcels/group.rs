@@ -96,7 +96,7 @@ pub(crate) fn join_group(client: &Client, name: &str, keep: Duration) -> Result<
             Ok::<_, Failure>(())
         })
     };
-    reporting_loss(shared, || join()?.map(|()| group).map_err(|why| explain(shared, why)))
+    reporting_loss(shared, || join().flatten().map(|()| group).map_err(|why| explain(shared, why)))
 }
 
 impl Group {
@@ -267,12 +267,17 @@ impl Group {
         let call = async move |context: &Context| {
             let member: Option<Rc<Member>> = context.members.borrow().get(&number).cloned();
             work(&context.parcels, &*member.ok_or(Failure::Refused(Refusal::Closed))?).await
+<<<<<<< HEAD
         };
         let outcome = match late {
             Late::Stop => shared.calls.run_until(until, call),
             Late::Finish => shared.calls.finish_until(until, call),
         };
         Ok(outcome.map_err(StoreError::Final)??)
+=======
+        });
+        Ok(outcome??)
+>>>>>>> main
     }
 }
 
