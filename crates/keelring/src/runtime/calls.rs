@@ -19,17 +19,14 @@ use keelring_protocol::client::cache::{Cache, Platform, Refusal};
 use keelring_protocol::client::parcels::{Failure, Member, Parcels};
 use tokio::task::spawn_local;
 
-<<<<<<< HEAD
 use super::timers::sleep_until;
-=======
 use crate::ServerSet;
->>>>>>> main
 use crate::os::clock;
 use crate::os::lock::lock;
 use crate::os::platform::Os;
 
 /// A call that ends at its own deadline knows best why it failed, so a caller waits this much longer.
-/// Many steps of a call wait for a silent server whatever the deadline, and go on without the caller.
+/// Many steps of a call wait for a silent server whatever the deadline.
 const GRACE: Duration = Duration::from_millis(50);
 
 /// What calls may use.
@@ -83,15 +80,14 @@ impl Calls {
         &self,
         until: Instant,
         call: impl AsyncFnOnce(&Context) -> T + Send + 'static,
-<<<<<<< HEAD
-    ) -> Result<T> {
+    ) -> Result<T, Failure> {
         let outcome = self.finish_until(until, async move |context| {
             match select(sleep_until(until + GRACE), pin!(call(context))).await {
-                Either::Left(_) => Err(Busy::TimedOut.into()),
-                Either::Right((outcome, _)) => Ok(outcome),
+                Either::Left(_) => None,
+                Either::Right((outcome, _)) => Some(outcome),
             }
         });
-        outcome?
+        outcome?.ok_or_else(|| self.why_late())
     }
 
     /// The same, for a call that has pages in hand. It runs to its end although its caller has gone.
@@ -99,10 +95,7 @@ impl Calls {
         &self,
         until: Instant,
         call: impl AsyncFnOnce(&Context) -> T + Send + 'static,
-    ) -> Result<T> {
-=======
     ) -> Result<T, Failure> {
->>>>>>> main
         let (is_over, caller) = (AtomicBool::new(false), std::thread::current());
         let reply = Arc::new(Reply { result: Mutex::new(None), is_over, caller });
         let sender = Sender(reply.clone());

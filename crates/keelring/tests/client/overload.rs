@@ -11,7 +11,7 @@ use keelring_harness::fixture::{Fixture, eventually};
 use keelring_harness::intercept::{Interceptor, intercepted};
 use keelring_verbs::{InDoubt, Pending, Replies, Session, WorkList};
 
-/// Well over a deadline of 1 s, and the second for which a caller waits beyond that.
+/// Well over a deadline of 1 s.
 const DELAY: Duration = Duration::from_secs(4);
 
 /// Counts the reads of the parcel table and of its parts, and holds their replies back.

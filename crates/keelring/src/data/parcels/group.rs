@@ -267,17 +267,12 @@ impl Group {
         let call = async move |context: &Context| {
             let member: Option<Rc<Member>> = context.members.borrow().get(&number).cloned();
             work(&context.parcels, &*member.ok_or(Failure::Refused(Refusal::Closed))?).await
-<<<<<<< HEAD
         };
         let outcome = match late {
             Late::Stop => shared.calls.run_until(until, call),
             Late::Finish => shared.calls.finish_until(until, call),
         };
-        Ok(outcome.map_err(StoreError::Final)??)
-=======
-        });
         Ok(outcome??)
->>>>>>> main
     }
 }
 
