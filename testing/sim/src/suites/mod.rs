@@ -1,6 +1,7 @@
 //! The kinds of run. Each makes a whole run from one number, its seed.
 
 mod coincidences;
+mod congestion;
 mod corners;
 mod crash_points;
 mod crowds;
@@ -17,6 +18,7 @@ mod ordeals;
 mod parcels;
 mod pools;
 mod reboots;
+mod recoveries;
 mod removals;
 mod stores;
 mod storms;
@@ -136,7 +138,7 @@ impl Suite {
             Suite::Garbage => garbage::CRAMPED_REPAIRS.end,
             Suite::Delays => 2_000,
             Suite::Distances => 1_000,
-            Suite::Leases => leases::COUNT,
+            Suite::Leases => leases::RECOVERIES.end,
             Suite::Parcels => 2_000,
             Suite::Groups => groups::FAILED_SEALS.end,
             Suite::Handovers => parcels::HANDOVERS.count(),
