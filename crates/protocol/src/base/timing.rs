@@ -92,11 +92,18 @@ pub const BROKEN_COMMITS_FREE: usize = 4;
 /// The longest that a returned page may wait for its batch to fill: just over three ticks.
 pub const LINGER_MAX: Duration = ms(460);
 
+/// A batch that has lain in the ring for this long goes to any hungry client, whoever else waits.
+pub const HOLD_MAX: Duration = ms(450);
+
+/// A caller that keeps asking gets a page within this time, if others return plenty (promise 4).
+pub const STARVATION: Duration = with_drift(ms(5_000));
+
 /// The longest that a returned page may stay in its own client's reserve, counted from the return.
 pub const REUSE_AGE_MAX: Duration = ms(800);
 
 /// For how long after a confirmed return began its client takes nothing from a ring, unless a worker
 /// begins a grab. The pages are then free for others whatever happens to the returner (promise 4).
+/// A grab that was waiting already still gets its own pages.
 pub const CONFIRMED_PAUSE: Duration = with_drift(ms(1_000));
 
 /// How long the finding that a server has no free page may be passed on to workers.

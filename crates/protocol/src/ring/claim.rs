@@ -186,8 +186,9 @@ impl Claims {
             due.iter().for_each(|cas_op| cas_op.add_to(&mut work));
             let posted: Vec<_> = attempts.iter().map(|a| a.post(conn, &mut work)).collect();
             let takes = TicketRequest::from_head(conn, &mut work, lacking.0, own, request.waiting);
-            let gives = (lacking.1 > 0)
-                .then(|| TicketRequest::from_tail(conn, &mut work, lacking.1, request.short));
+            let gives = (lacking.1 > 0).then(|| {
+                TicketRequest::from_tail(conn, &mut work, lacking.1, request.short, request.waiting)
+            });
             if work.is_empty() {
                 break;
             }

@@ -71,8 +71,8 @@ struct Notes {
 
 impl Sweeper {
     /// Reads the unsettled slots, and the slots between each lane's scan start and its tail as last
-    /// seen.
-    pub async fn sweep(&mut self, conn: &Connection) -> Result<Finding, Fault> {
+    /// seen. Only a sweep that `proves` goes on to read the lease words, and can find the ring empty.
+    pub async fn sweep(&mut self, conn: &Connection, proves: bool) -> Result<Finding, Fault> {
         let lanes = conn.lanes().clone();
         self.scan_from.resize(lanes.len(), 0);
         if conn.now() - self.recent.0 >= HOLE_AGE {
@@ -107,7 +107,7 @@ impl Sweeper {
             .map(|(lane, start)| start.advance(&conn.layout, self.settled_below(lane)));
         let heads = (0..conn.layout.geometry.lanes).map(|lane| self.pass_settled(conn, lane));
         conn.cas_all(&starts.chain(heads).flatten().collect::<Vec<_>>()).await?;
-        self.conclude(conn, lanes, notes).await
+        self.conclude(conn, lanes, notes, proves).await
     }
 
     /// If there is anything to read, skips what other sweepers have found settled, and gives their words.
@@ -220,6 +220,7 @@ impl Sweeper {
         conn: &Connection,
         lanes: Vec<Lane>,
         mut notes: Notes,
+        proves: bool,
     ) -> Result<Finding, Fault> {
         if conn.cas_all(&notes.holes).await? > 0 {
             conn.took(Branch::HoleClosed);
@@ -253,6 +254,7 @@ impl Sweeper {
             Ok(Finding::SkippedBatches(notes.full))
         } else if notes.ahead > 0
             || closed.len() < notes.tagged.len()
+            || !proves
             || !self.seats_are_bare(conn, lanes).await?
         {
             Ok(Finding::Unsure)

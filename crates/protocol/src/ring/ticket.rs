@@ -158,11 +158,15 @@ impl TicketRequest {
     }
 
     /// Draws `count` tickets for giving. A short batch goes to the shallowest lane.
+    ///
+    /// While a distant waiter is running, the first lane is filled first. That waiter chooses its lane
+    /// a round trip before it draws, so the batch that is left for it must always be in the same lane.
     pub fn from_tail(
         conn: &Connection,
         work: &mut WorkList,
         count: usize,
         short: bool,
+        waiting: Waiting,
     ) -> TicketRequest {
         let lanes = conn.lanes();
         let depth = |lane: &usize| lanes[*lane].depth();
@@ -170,6 +174,9 @@ impl TicketRequest {
         let mut lane = std::cmp::min_by_key(pair[0], pair[1], depth);
         if short && depth(&lane) >= conn.layout.shallow.into() {
             lane = (0..lanes.len()).min_by_key(depth).unwrap_or(lane);
+        }
+        if conn.now() < waiting.distant_until && depth(&0) == 0 {
+            lane = 0;
         }
         work.label("give.draw");
         let (address, seen) = (conn.layout.tail(lane as u32), lanes[lane]);

@@ -1,6 +1,6 @@
 //! What the checker and the faults know of a client.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -19,14 +19,12 @@ pub(crate) struct ClientView {
     pub renewed_at: Cell<Time>,
     /// When the driver last got a seat, or got it back; `None` while it has none.
     pub opened_at: Cell<Option<Time>>,
-    /// From when and until when confirmed returns have forbidden it to take from the ring.
-    pub abstentions: RefCell<Vec<(Time, Time)>>,
 }
 
 impl ClientView {
     pub fn new(process: Rc<Process>, cache: Arc<Cache<Simulated>>) -> ClientView {
         let (renewed_at, opened_at) = (Cell::new(process.env.now()), Cell::new(None));
-        ClientView { process, cache, renewed_at, opened_at, abstentions: RefCell::default() }
+        ClientView { process, cache, renewed_at, opened_at }
     }
 
     pub fn env(&self) -> &Environment {

@@ -122,10 +122,6 @@ impl Checker {
     /// Hears that a grab which began at `began` got nothing.
     pub fn refused(&mut self, client: &ClientView, refusal: Refusal, began: Time) -> Verdict {
         let (who, env) = (&client.process, client.env());
-        // A grab cannot be served while its own client may take nothing from the ring.
-        let abstentions = client.abstentions.borrow();
-        let cut_short = abstentions.iter().rfind(|&&(since, _)| since < began + REFUSAL_LIMIT);
-        let began = cut_short.map_or(began, |&(_, until)| began.max(until));
         match refusal {
             _ if may_think_it_withdrawn(client) => Ok(()),
             Refusal::Busy if who.is_evicted() => Ok(()),

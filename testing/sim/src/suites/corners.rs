@@ -183,11 +183,11 @@ async fn confirmed_return_during_a_take(world: &Rc<World>) {
     world.sleep(ms(1_000)).await;
     node.set_word(node.layout.head(0), 0);
     world.sleep(ms(1_000)).await;
-    let confirm = async {
-        world.failpoints.spring(Failpoint::at_step("take.draw", 0, NOTHING)).await;
-        client.flush().await;
-    };
-    _ = join(client.grab(1, ms(200)), confirm).await;
+    // The grab has ended when the return begins. One that still waited would be served.
+    client.grab_at_once(1);
+    world.failpoints.spring(Failpoint::at_step("take.draw", 0, NOTHING)).await;
+    client.flush().await;
+    world.sleep(ms(200)).await;
 }
 
 /// The READ of a body fails its checksum once, as if it had overtaken the claim. That batch is enough.

@@ -18,6 +18,7 @@ mod parcels;
 mod pools;
 mod reboots;
 mod removals;
+mod shortages;
 mod stores;
 mod storms;
 mod turns;
@@ -149,7 +150,7 @@ impl Suite {
             Suite::Links => links::LATE_RENEWALS.end,
             Suite::Hiccups => 16 * hiccups::COUNT,
             Suite::Grabs => 50 * grabs::COUNT,
-            Suite::Turns => turns::LATECOMERS.end,
+            Suite::Turns => turns::SHORTAGES.end,
         }
     }
 

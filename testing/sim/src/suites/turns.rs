@@ -9,6 +9,7 @@ use futures_util::future::{join, join_all, select};
 use keelring_protocol::{Policy, ServerId};
 
 use super::ordeals::{grab_all, ordeal};
+use super::shortages;
 use crate::Outcome;
 use crate::actors::client::Client;
 use crate::base::executor::ms;
@@ -30,8 +31,12 @@ const DISTANT: std::ops::Range<u64> = FURTHER.end..FURTHER.end + 24;
 /// The seeds after those. In each, other clients come and go behind waiters that have stopped.
 const PASSERS_BY: std::ops::Range<u64> = DISTANT.end..DISTANT.end + 4;
 
-/// The last of the usual seeds. In each, a client is behind more waiters than the ring has batches.
-pub(super) const LATECOMERS: std::ops::Range<u64> = PASSERS_BY.end..PASSERS_BY.end + 4;
+/// The seeds after those. In each, a client is behind more waiters than the ring has batches.
+const LATECOMERS: std::ops::Range<u64> = PASSERS_BY.end..PASSERS_BY.end + 4;
+
+/// The last of the usual seeds, which run the scripts of [`shortages`].
+pub(super) const SHORTAGES: std::ops::Range<u64> =
+    LATECOMERS.end..LATECOMERS.end + shortages::COUNT;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
@@ -41,6 +46,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         ..Scenario::calm(seed, pages, batch, rng.pick(&[1, 2]), 16)
     };
     match seed % COUNT {
+        _ if SHORTAGES.contains(&seed) => shortages::run(seed - SHORTAGES.start, seed, traced),
         _ if LATECOMERS.contains(&seed) => ordeal(pool(64, 8), traced, behind_running_waiters),
         _ if PASSERS_BY.contains(&seed) => ordeal(pool(64, 8), traced, behind_stopped_waiters),
         _ if DISTANT.contains(&seed) || seed > DISTANT.end && rng.percent(10) => {

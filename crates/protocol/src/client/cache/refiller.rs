@@ -293,6 +293,7 @@ impl Refiller {
             wanted: entry.wanted.load(SeqCst),
             outbox: outbox.pages.len(),
             outbox_since: outbox.since(0),
+            is_paused: self.are_takes_paused(server),
             is_flushing: outbox.is_flushing(),
             is_answering: now < side.answers_until.get(),
             answers_until: side.answers_until.get(),
@@ -453,9 +454,21 @@ impl Refiller {
         (plan, returns)
     }
 
-    /// Whether a confirmed return keeps the client from the rings. One may have begun since the plan.
-    pub(crate) fn are_takes_paused(&self) -> bool {
-        self.cache.platform().now() < Instant(self.cache.takes_from.load(Relaxed))
+    /// Whether a confirmed return keeps the client from a ring. One may have begun since the plan.
+    pub(crate) fn are_takes_paused(&self, server: ServerId) -> bool {
+        self.room_in_pause(server) == Some(0)
+    }
+
+    /// During the pause after a confirmed return, how many of a server's pages the client may keep.
+    /// That is what the waiting grabs lack.
+    fn room_in_pause(&self, server: ServerId) -> Option<usize> {
+        let is_paused = self.cache.platform().now() < Instant(self.cache.takes_from.load(Relaxed));
+        is_paused.then(|| {
+            let (entry, (reserved, _)) =
+                (&self.cache.servers[server], self.reserved_and_allowed(server));
+            let is_awaited = entry.wanted.load(SeqCst) > 0 && entry.reserve.len() == 0;
+            self.cache.shortage.waiters.wanted().saturating_sub(reserved).max(is_awaited.into())
+        })
     }
 
     /// Waits until the server's driver may have work.
@@ -485,12 +498,13 @@ impl Refiller {
         });
     }
 
-    /// Moves pages whose take has committed to the reserve. Those that the client's limit has no
-    /// room for go to `leaving` instead.
+    /// Moves pages whose take has committed to the reserve. Those that the client's limit or a
+    /// confirmed return leaves no room for go to `leaving` instead.
     pub fn refill(&self, server: ServerId, arrived: &mut Vec<u32>, leaving: &mut Vec<u32>) {
         if !arrived.is_empty() {
             let (reserved, allowance) = self.reserved_and_allowed(server);
             let room = allowance.saturating_sub(reserved).min(arrived.len());
+            let room = self.room_in_pause(server).map_or(room, |lacking| lacking.min(room));
             self.push(server, &arrived[..room]);
             leaving.extend_from_slice(&arrived[room..]);
             arrived.clear();

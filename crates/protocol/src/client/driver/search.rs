@@ -35,6 +35,8 @@ pub(super) struct Search {
     found_at: Instant,
     /// The wait list's [`departures`](Waiting::departures) at that time.
     departures: u64,
+    /// The ring's count of taken batches at the last search, and when a search first saw that count.
+    taken: (u64, Instant),
 }
 
 impl Search {
@@ -53,6 +55,12 @@ impl Search {
         let distrusts_counters = std::mem::take(&mut self.were_tickets_stale);
         let beyond = if plan.polls { waiting.before_us() } else { 0 };
         let shows_none = seat.batches_in_sight(conn) <= beyond;
+        if self.taken.0 != conn.taken() {
+            self.taken = (conn.taken(), began);
+        }
+        // If nobody takes, the clients that should sweep may all have stopped. So a waiter that has
+        // lost the lots looks for skipped batches all the same, and leaves only the proof to others.
+        let must_look = plan.polls && began >= self.taken.1 + BACKOFF_MAX;
         let mut availability = Availability::Unknown;
         if !self.untried.is_empty() {
             if std::mem::take(&mut self.is_untried_stale) || plan.polls {
@@ -61,9 +69,9 @@ impl Search {
                 let mut found = found.into_iter();
                 self.untried.retain(|slot_ref| found.next() == Some(*slot_ref));
             }
-        } else if plan.may_sweep && (distrusts_counters || shows_none) {
+        } else if (plan.may_sweep || must_look) && (distrusts_counters || shows_none) {
             self.sweeper.corrupt.append(&mut seat.corrupt);
-            match seat.keep_during(conn, self.sweeper.sweep(conn)).await? {
+            match seat.keep_during(conn, self.sweeper.sweep(conn, plan.may_sweep)).await? {
                 Finding::SkippedBatches(skipped) => {
                     self.is_untried_stale = false;
                     (self.untried, self.found_at) = (skipped, conn.now());
@@ -103,7 +111,8 @@ impl Search {
     /// only took its batch would go to the back of the list, and wait a turn for each further batch.
     pub fn has_outwaited(&self, now: Instant, waiting: Waiting) -> bool {
         let has_stood_still = waiting.ahead > Some(0) && waiting.departures == self.departures;
-        has_stood_still && self.has_found_unclaimed(now, waiting)
+        let has_left_a_batch = waiting.ahead > Some(0) && now >= waiting.overdue_at();
+        has_left_a_batch || has_stood_still && self.has_found_unclaimed(now, waiting)
     }
 
     /// Hears that a transaction got none of the batches that it tried for.

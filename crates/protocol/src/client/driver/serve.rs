@@ -29,6 +29,10 @@ pub(super) struct Service<'a> {
     give_backoff: Backoff,
     /// The returns that were last collected from the outbox.
     collected: usize,
+    /// How many of the seat's leaving pages the refiller has planned to give, and whether the last
+    /// plan found others behind those: the rest of a take, or freed pages.
+    planned: usize,
+    has_unplanned: bool,
     /// The renewal that workers were last told of, and the one after which we last compacted.
     announced: Instant,
     compacted: Instant,
@@ -44,6 +48,8 @@ impl<'a> Service<'a> {
             search: Search::default(),
             give_backoff: Backoff::default(),
             collected: usize::MAX,
+            planned: 0,
+            has_unplanned: false,
             announced: Instant::default(),
             compacted: Instant::default(),
             driver,
@@ -59,7 +65,7 @@ impl<'a> Service<'a> {
         self.driver.prober.path.replace(Some(self.path.clone()));
         self.driver.listener.opened(self.path.clone());
         loop {
-            if !self.parcel_queue.is_idle() {
+            if !self.parcel_queue.is_idle() && !self.must_give_first() {
                 self.move_parts().await?;
             }
             self.hand_over();
@@ -90,6 +96,13 @@ impl<'a> Service<'a> {
             && !self.parcel_queue.awaits_root()
     }
 
+    /// Whether to take and free nothing for now. Returns are collected and confirmed only when no
+    /// page is leaving, so takes and frees must not keep adding pages. A ring that has no room for
+    /// those pages holds nothing else up.
+    fn must_give_first(&self) -> bool {
+        self.has_unplanned && self.conn.now() >= self.give_backoff.until()
+    }
+
     /// Seals or frees some parts of parcels. Freed pages serve the workers, unless they are many.
     async fn move_parts(&mut self) -> Result<(), Fault> {
         self.refiller.expect_reply(self.server, self.conn.now());
@@ -111,7 +124,8 @@ impl<'a> Service<'a> {
         }
         let takes = if is_search { self.find(&plan).await? } else { Takes::default() };
         // A confirmed return may have begun during the search.
-        let takes = if self.refiller.are_takes_paused() { Takes::default() } else { takes };
+        let takes =
+            if self.refiller.are_takes_paused(self.server) { Takes::default() } else { takes };
 
         let now = conn.now();
         let give_at =
@@ -136,7 +150,7 @@ impl<'a> Service<'a> {
             self.seat.compact(conn).await
         } else {
             // A search has taken time and changed the plan, so we wait only if there was none.
-            if !is_search && !plan.leaves {
+            if !is_search && !plan.leaves && self.parcel_queue.is_idle() {
                 let wake_at = renew_at.min(give_at);
                 self.refiller.expect_reply(self.server, wake_at);
                 let work = select(self.refiller.work(self.server), self.parcel_queue.work());
@@ -153,9 +167,10 @@ impl<'a> Service<'a> {
             geometry: conn.layout.geometry,
             depth: self.seat.batches_in_sight(conn) + self.search.found(conn.now(), waiting),
             has_found: self.search.has_found_unclaimed(conn.now(), waiting),
+            has_overdue: conn.now() >= waiting.overdue_at(),
             has_shallow_lane: conn.has_shallow_lane(),
             clients: conn.clients.get(),
-            taken: conn.lanes().iter().fold(0, |sum, lane| lane.head.wrapping_add(sum)),
+            taken: conn.taken(),
             waiting,
         }
     }
@@ -170,12 +185,19 @@ impl<'a> Service<'a> {
             self.refiller.set_dry(self.server, false);
         }
         let (was_empty, leaving) = (self.seat.leaving.is_empty(), &mut self.seat.leaving);
-        let (plan, returns) = self.refiller.plan(self.server, ring, leaving);
+        let (mut plan, returns) = self.refiller.plan(self.server, ring, leaving);
         if returns > 0 {
             self.collected = returns;
         }
         if was_empty && leaving.len() > returns {
             self.conn.took(Branch::ReserveTrimmed);
+        }
+        if was_empty {
+            self.planned = leaving.len();
+        }
+        self.has_unplanned = leaving.len() > self.planned;
+        if self.must_give_first() {
+            plan.takes = 0;
         }
         self.seat.has_spare = plan.has_spare;
         plan
@@ -211,8 +233,9 @@ impl<'a> Service<'a> {
     async fn transact(&mut self, takes: Takes) -> Result<(), Fault> {
         let (conn, batches, leaving) = (self.conn, takes.len(), self.seat.leaving.len());
         let was_by_ticket = takes.by_ticket > 0;
-        let is_paused = || self.refiller.are_takes_paused();
+        let is_paused = || self.refiller.are_takes_paused(self.server);
         self.seat.transact(conn, takes.by_ticket, takes.skipped, Some(&is_paused)).await?;
+        self.planned = self.planned.saturating_sub(leaving - self.seat.leaving.len());
         if leaving > 0 && self.seat.leaving.len() >= leaving {
             self.give_backoff.fail(conn.now(), conn.runtime.phase(), 1);
         } else {

@@ -16,7 +16,9 @@ impl PageListener for Servers {
         let world = client.world();
         match pages.iter().find(|&&page| page >= world.scenario.geometry.pages) {
             Some(page) => world.fail("wrong_page", format!("page {page} does not exist")),
-            None => client.checker(|checker, this| checker.stocked(this, pages)),
+            None => client.checker(|checker, this| {
+                checker.keeps(this, pages).and_then(|()| checker.stocked(this, pages))
+            }),
         }
     }
 

@@ -4,6 +4,7 @@ mod gives;
 mod retry;
 mod reuse;
 mod rotation;
+mod seldom;
 mod takes;
 #[cfg(test)]
 mod tests;
@@ -12,6 +13,7 @@ mod waits;
 
 use self::retry::Retry;
 use self::rotation::ROTATION;
+use self::seldom::SeldomCaller;
 use super::options::Policy;
 use super::rate::Rate;
 use super::source::{RingView, Source};
@@ -33,7 +35,7 @@ pub(crate) struct Demand {
     pub refused: usize,
     /// The largest grab that began since the last review.
     pub largest: usize,
-    /// Until when nothing may be taken from a ring, because of a confirmed return.
+    /// Until when only waiting grabs get pages from a ring, because of a confirmed return.
     pub takes_from: Instant,
     /// How many more pages the client's limit lets workers have.
     pub allowance: usize,
@@ -105,6 +107,9 @@ pub(crate) struct Planner {
     /// The largest recent grab.
     largest: Remembered,
     refused: Retry,
+    seldom: SeldomCaller,
+    /// The batches that any client was seen to take from any ring. The count may wrap.
+    taken: u64,
     tick_at: Instant,
     /// The most pages that the client may keep of a take.
     keeps: usize,
@@ -133,6 +138,8 @@ impl Planner {
             asked: Default::default(),
             largest: Remembered::default(),
             refused: Retry::default(),
+            seldom: SeldomCaller::default(),
+            taken: 0,
             tick_at: Instant::default(),
             keeps: usize::MAX,
             rotates: false,
@@ -149,6 +156,7 @@ impl Planner {
         self.sources.resize(self.sources.len().max(server + 1), None);
         let source = self.sources[server].get_or_insert_with(|| Source::new(ring));
         source.follow_wait_list(now, &ring);
+        self.taken = self.taken.wrapping_add(ring.taken.wrapping_sub(source.ring.taken));
         source.ring = ring;
         source.others.observe(now, ring.taken.wrapping_sub(source.own_takes));
     }
@@ -184,6 +192,7 @@ impl Planner {
             self.largest = Remembered { pages: demand.largest, until: now + LARGEST_MEMORY };
         }
         self.find_prompt_servers();
+        self.seldom.observe(now, &demand, self.is_idle(now), self.taken);
         if demand.asked != self.asked.0 || demand.waiting > 0 {
             self.asked = (demand.asked, now);
         }
@@ -205,7 +214,9 @@ impl Planner {
         self.plan_gives(&review, &mut outlook);
         self.plan_takes(&review, &mut outlook);
         // A caller that may never come back gets no more of a dry ring than its retry needs.
-        let is_dormant = demand.waiting == 0 && self.refused.is_slow() && window.spare == 0;
+        let is_away =
+            self.refused.is_slow() || self.refused.pages == 0 && self.seldom.is_expected();
+        let is_dormant = demand.waiting == 0 && is_away && window.spare == 0;
         self.keeps = if is_dormant { self.refused.pages.max(1) } else { usize::MAX };
 
         let is_over_limit = demand.waiting.max(self.refused.pages) > demand.allowance;
@@ -229,10 +240,12 @@ impl Planner {
         now >= self.asked.1 + UNUSED_AGE
     }
 
-    /// A server is prompt unless it is suspect, or its refills take much longer than another's.
+    /// A server is prompt unless it is suspect, or its refills take much longer than another's. A dry
+    /// ring sets no pace while another has batches to spare, since it cannot fill the window.
     fn find_prompt_servers(&mut self) {
         let lenders = self.sources().filter(|source| source.lends());
-        let fastest = lenders.map(|source| source.stock.refill_time).min().unwrap_or_default();
+        let pace = |source: &Source| (source.ring.spare_batches() == 0, source.stock.refill_time);
+        let (_, fastest) = lenders.map(pace).min().unwrap_or_default();
         for source in self.sources_mut() {
             source.is_prompt =
                 source.lends() && source.stock.refill_time <= 2 * fastest + OVERDUE_AFTER;
@@ -243,7 +256,12 @@ impl Planner {
     fn wanted(&mut self, now: Instant, demand: Demand) -> usize {
         self.refused.observe(now, &demand, self.reserved());
         let refused = Some(self.refused.pages).filter(|&pages| pages <= demand.allowance);
-        demand.waiting.min(demand.allowance).max(refused.unwrap_or(0))
+        let is_away = self.refused.pages == 0 || self.refused.pages == 1 && self.refused.is_slow();
+        let for_retry = match is_away && self.must_pass_page_on() {
+            true => 0,
+            false => refused.unwrap_or(0).max(self.seldom.is_expected().into()),
+        };
+        demand.waiting.max(for_retry).min(demand.allowance)
     }
 
     /// The reserved pages that a waiting grab can count on. Those of suspect servers count only if

@@ -18,15 +18,14 @@ impl Planner {
         if may_take {
             self.hedge(review);
             self.fill_window(review);
+            self.feed_grabs(review);
             self.fill_slow_reserves(review);
             self.fill_awaited_reserves(review);
+            self.plan_waits(review);
         } else {
-            // Promise 4: confirmed pages must not come back here while no worker has a use for them.
-            self.sources_mut()
-                .for_each(|source| (source.work.quota, source.work.polls) = (0, false));
+            self.take_in_pause(review);
             outlook.review_at = outlook.review_at.min(demand.takes_from);
         }
-        self.plan_waits(review, may_take);
 
         // Workers need not wake us for a refill that is under way, since its end brings a review.
         // In a shortage they would otherwise do so at every call, and take the time that it needs.
@@ -62,6 +61,30 @@ impl Planner {
         };
     }
 
+    /// Promise 4: confirmed pages must not come back here while no worker has a use for them. So in
+    /// the pause after a confirmed return, the client takes only for grabs that were waiting already.
+    fn take_in_pause(&mut self, review: &Review) {
+        let waiting = review.demand.waiting.min(review.demand.allowance);
+        for Source { work, batch_len, .. } in self.sources_mut() {
+            work.quota = work.quota.min(waiting.div_ceil(*batch_len));
+            work.polls &= waiting > 0;
+        }
+        let for_grabs = Review { wanted: waiting, ..*review };
+        if waiting > 0 {
+            self.feed_grabs(&for_grabs);
+            self.fill_awaited_reserves(&for_grabs);
+        }
+        // A caller that is between two tries keeps its place on the lists, or each flush would send
+        // it to the back.
+        if waiting > 0 || self.reserved() >= review.wanted {
+            self.plan_waits(&for_grabs);
+        }
+        // A grab can use a suspect server's reserve too. A driver must get no work that it would refuse.
+        for Source { work, .. } in self.sources_mut().filter(|at| at.stock.is_paused) {
+            (work.quota, work.polls) = (0, false);
+        }
+    }
+
     /// Hears that a driver has tried for `tried` batches of its quota, and got so many pages. Says
     /// how many of those the client may keep.
     pub fn took(&mut self, server: usize, now: Instant, tried: usize, pages: usize) -> usize {
@@ -76,6 +99,8 @@ impl Planner {
         }
         source.work.quota = source.work.quota.saturating_sub(tried);
         source.own_takes += tried as u64;
+        let batch = source.ring.batch();
+        source.batch_len = if pages < batch { pages.div_ceil(tried.max(1)) } else { batch };
         source.backoff.reset();
         let kept = if source.work.is_rationed { pages.min(RATION) } else { pages }.min(keeps);
         // A client that has been served goes to the back of every list.
@@ -105,10 +130,7 @@ impl Planner {
 
     fn fill_window(&mut self, review: &Review) {
         let Review { now, is_tick, window, wanted, .. } = *review;
-        let level = |planner: &Self, counts: fn(&Source) -> bool| -> usize {
-            planner.sources().filter(|at| counts(at)).map(Source::level).sum()
-        };
-        let in_window = level(self, |source| source.is_prompt);
+        let in_window: usize = self.sources().filter(|at| at.is_prompt).map(Source::level).sum();
         let is_urgent = in_window < window.low.max(wanted);
         let is_giving = self.sources().any(|source| source.work.gives);
         // At its tick, an idle client last read the counters a whole period ago. A take could get the
@@ -121,21 +143,30 @@ impl Planner {
             if self.rotates {
                 self.take_in_rotation(review, goal, missing);
             } else {
-                self.distribute(review, goal, missing, |source| source.is_prompt);
+                let full = |source: &Source| source.ring.batch();
+                self.distribute(review, goal, missing, |source| source.is_prompt, full);
             }
         }
-        // A waiting grab would rather have a slow server's pages than none.
-        let lacking = wanted.saturating_sub(level(self, Source::lends));
-        self.distribute(review, lacking, lacking, Source::lends);
+    }
+
+    /// Takes what the waiting grabs still lack, if the next batches are as short as the last. Such a
+    /// grab would rather have a slow server's pages than none.
+    fn feed_grabs(&mut self, review: &Review) {
+        let expected = |at: &Source| at.stock.reserved() + at.work.quota * at.batch_len;
+        let expected: usize = self.sources().filter(|at| at.lends()).map(expected).sum();
+        let lacking = review.wanted.saturating_sub(expected);
+        self.distribute(review, lacking, lacking, Source::lends, |source| source.batch_len);
     }
 
     /// Raises the quotas of the `chosen` servers by `pages` in all, toward their parts of `goal`.
+    /// Each batch counts for `batch_len` pages.
     fn distribute(
         &mut self,
         review: &Review,
         goal: usize,
         mut pages: usize,
         chosen: fn(&Source) -> bool,
+        batch_len: fn(&Source) -> usize,
     ) {
         let Review { now, window, wanted, .. } = *review;
         let is_hungry = self.reserved() < wanted;
@@ -157,7 +188,7 @@ impl Planner {
         {
             source.work.quota += 1;
             source.work.is_rationed = false;
-            pages = pages.saturating_sub(source.ring.batch());
+            pages = pages.saturating_sub(batch_len(source));
         }
     }
 

@@ -6,6 +6,7 @@
 mod gives;
 mod reuse;
 mod rotation;
+mod seldom;
 mod takes;
 mod trims;
 mod waits;

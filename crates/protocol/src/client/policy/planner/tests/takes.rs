@@ -186,6 +186,7 @@ fn nothing_is_taken_in_the_pause_after_a_confirmed_return() {
     client.review();
     client.source(0).work.polls = true;
     client.see_list(1, 0, 0, Some(0));
+    client.demand.waiting = 0;
     client.demand.takes_from = client.now + ms(100);
     let outlook = client.review();
     assert_eq!((client.takes(), client.work(|work| work.polls)), (0, [false; 4]));
@@ -194,6 +195,50 @@ fn nothing_is_taken_in_the_pause_after_a_confirmed_return() {
     assert_eq!(outlook.wake_below, client.window().low, "a grab ends the pause");
     client.after(ms(100)).review();
     assert!(client.takes() > 0);
+}
+
+#[test]
+fn a_grab_that_was_waiting_gets_its_batch_in_the_pause_and_the_window_gets_none() {
+    let mut client = Client::hungry(STOCKED);
+    client.demand.takes_from = client.now + ms(100);
+    client.review();
+    assert_eq!(client.takes(), 1);
+    (0..4).for_each(|server| client.stock(server).is_paused = true);
+    client.review();
+    assert_eq!(client.takes(), 0, "the reserves have the grab's pages");
+}
+
+#[test]
+fn a_caller_keeps_its_place_between_two_tries_in_the_pause() {
+    let mut client = Client::new(0);
+    client.see_list(0, 1, 0, Some(0));
+    (client.demand.refused, client.demand.takes_from) = (1, client.now + ms(100));
+    client.review();
+    assert_eq!((client.takes(), client.source(0).work.leaves), (0, false));
+}
+
+#[test]
+fn a_grab_counts_on_batches_that_are_as_short_as_the_last() {
+    let mut client = Client::new(DRY);
+    (0..4).for_each(|server| _ = client.planner.took(server, client.now, 2, 2));
+    client.demand.waiting = 20;
+    for _ in 0..2 {
+        client.review();
+        assert_eq!(client.takes(), 20);
+    }
+}
+
+#[test]
+fn a_slower_server_fills_the_window_while_the_faster_ones_are_dry() {
+    let mut client = Client::new(0);
+    client.see(0, |ring| ring.depth = STOCKED);
+    client.stock(0).refill_time = ms(80);
+    client.review();
+    assert!(client.source(0).is_prompt);
+    assert!(client.quotas()[0] * BATCH >= client.window().size);
+    client.see(1, |ring| ring.depth = STOCKED);
+    client.review();
+    assert!(!client.source(0).is_prompt);
 }
 
 #[test]

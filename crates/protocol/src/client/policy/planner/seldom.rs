@@ -1,0 +1,58 @@
+//! A caller that asks for one page only now and then must not starve either.
+//!
+//! Such a caller may be gone long before a page comes, and nobody knows when it will be back. So the
+//! client fetches one page for it, and keeps that page for as long as promise 4 speaks of the caller.
+
+use super::{Demand, Planner};
+use crate::Instant;
+use crate::base::timing::STARVATION;
+use crate::base::tuning::{RATION, RETRY_GAP};
+
+/// A caller that was refused one page after its client had been idle.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct SeldomCaller {
+    /// The pages that workers had got at the last review.
+    served: u64,
+    /// Whether no grab has been served or refused since the client was idle.
+    is_rested: bool,
+    /// When any grab was last refused.
+    refused_at: Option<Instant>,
+    /// When the caller was refused, and the count of taken batches when it was first refused.
+    refusal: Option<(Instant, u64)>,
+}
+
+impl SeldomCaller {
+    /// Whether one page is to be at hand for the caller.
+    pub fn is_expected(&self) -> bool {
+        self.refusal.is_some()
+    }
+
+    /// Hears of the grabs since the last review, before which the client `was_idle` or not.
+    pub fn observe(&mut self, now: Instant, demand: &Demand, was_idle: bool, taken: u64) {
+        let is_served = std::mem::replace(&mut self.served, demand.served) != demand.served;
+        self.is_rested = (self.is_rested || was_idle) && !is_served;
+        self.refusal.take_if(|&mut (at, _)| is_served || now >= at + STARVATION);
+        if demand.refused == 0 {
+            return;
+        }
+        let is_retry = self.refused_at.replace(now).is_some_and(|at| now < at + RETRY_GAP);
+        if std::mem::take(&mut self.is_rested) && !is_retry && demand.refused == 1 {
+            self.refusal = Some((now, self.refusal.map_or(taken, |(_, taken)| taken)));
+        } else {
+            // A caller that keeps trying is soon missed when it stops.
+            self.refusal.take_if(|&mut (at, _)| now >= at + RETRY_GAP);
+        }
+    }
+}
+
+impl Planner {
+    /// Whether the page that is kept for such a caller is one of the pool's last, and another client
+    /// waits for it. The caller is promised a page only if hundreds are returned.
+    pub(super) fn must_pass_page_on(&self) -> bool {
+        let Some((_, taken)) = self.seldom.refusal else { return false };
+        let batches = self.taken.wrapping_sub(taken) as usize;
+        self.sources().filter(|at| at.stock.reserved() > 0).any(|source| {
+            source.ring.is_contested() && batches.saturating_mul(source.batch_len) < RATION
+        })
+    }
+}

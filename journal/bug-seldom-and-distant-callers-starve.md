@@ -1,0 +1,13 @@
+# Callers starved that asked seldom, or from far away
+
+**How it showed.** Beside busy clients in an exhausted pool, a caller that asked every 2.1 s got nothing in 5 s. So did one that was 300 ms away. One that asked every 0.6 s missed the limit of 1 s.
+
+**The cause.** A first refusal was forgotten after 225 ms, so the page that had been fetched was gone at the next try.
+Sweeps left a distant waiter's batch alone for at most 225 ms. That waiter also chose its lane a round trip before it drew, and the batch that was left for it moved from lane to lane.
+
+**The fix.** When a client that was idle is refused one page, it fetches one and keeps it for 5 s, or until a grab is served. A caller that keeps trying is forgotten as quickly as before.
+Sweeps now wait for round trips of up to 350 ms, beyond which a client is refused pages anyway. While a distant waiter runs, givers fill the first lane first, so the batch for that waiter is always there.
+
+**The test.** `seldom_caller` and `far_caller` in [`shortages.rs`](../testing/sim/src/suites/shortages.rs), and the planner's `tests/seldom.rs`.
+
+**The cost.** Such a client waits on the list, or keeps one page, for up to 5 s after its caller has gone. A distant waiter that stops just after a draw holds skipped batches back for up to 0.48 s, in place of 0.35 s.

@@ -1,0 +1,296 @@
+//! Scripts in which a returned page could be late, or a caller could starve: behind a client's other
+//! work, behind waiters that have stopped, or beside a flush. They are the last seeds of the suite `turns`.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join, join_all, select};
+use keelring_protocol::{Instant, Policy};
+
+use super::operations::set_limit;
+use super::ordeals::{grab_all, ordeal};
+use super::turns::{ask, skip_every_batch};
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::shipper::Shipper;
+use crate::base::executor::{ms, us};
+use crate::base::scenario::Scenario;
+use crate::checker::REFUSAL_LIMIT;
+use crate::run::faults::slow_link;
+use crate::world::World;
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
+
+/// How often each script runs, with other details.
+const ROUNDS: u64 = 8;
+
+/// The runs of all scripts together.
+pub(super) const COUNT: u64 = 11 * ROUNDS;
+
+/// Makes one of those runs.
+pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
+    let round = (number % ROUNDS) as usize;
+    let pool = |pages, batch, seats| {
+        let mut scenario = Scenario::calm(seed, pages, batch, [1, 8][round % 2], seats);
+        (scenario.clients, scenario.geometry.segment_len) = (0, 8_192);
+        scenario
+    };
+    let far = |latency, scenario| Scenario { latency, ..scenario };
+    // The checker takes time in proportion to the pool. These scripts judge for themselves.
+    let unchecked = |scenario| Scenario { checked: false, ..scenario };
+    match number / ROUNDS {
+        0 => World::run(far(ms(5), pool(4_096, 64, 16)), traced, returns_under_a_limit),
+        1 => {
+            let mut scenario = unchecked(far(ms(10), pool(16_384, 16, 16)));
+            scenario.geometry.parcel_slots = 2_048;
+            World::run(scenario, traced, return_beside_a_large_free)
+        }
+        2 => ordeal(pool(1_024, 4, 256), traced, async move |world| {
+            trickle_behind_stopped_waiters(world, [1, 3, 40, 200][round / 2]).await;
+        }),
+        3 => World::run(unchecked(pool(64, 8, 512)), traced, skipped_batch_in_a_stopped_crowd),
+        4 => World::run(unchecked(far(ms(2), pool(2_048, 256, 1_024))), traced, single_returns),
+        5 => ordeal(pool(256, 64, 16), traced, grab_beside_flushes),
+        6 => ordeal(pool(64, 8, 16), traced, joiners_with_one_old_view),
+        7 => World::run(unchecked(pool(256, 256, 32)), traced, async move |world| {
+            let (gap, rivals, limit) =
+                [(600, 1, 1_000), (950, 1, 1_000), (2_100, 8, 5_000), (4_800, 8, 5_000)][round / 2];
+            among_busy_clients(world, rivals, seldom_caller(world, ms(gap), ms(limit))).await;
+        }),
+        8 => World::run(unchecked(pool(256, 256, 32)), traced, async move |world| {
+            among_busy_clients(world, 8, far_caller(world, ms([240, 270, 300, 330][round / 2])))
+                .await;
+        }),
+        9 => ordeal(pool(64, 8, 16), traced, caller_that_stays_away),
+        _ => ordeal(pool(64, 8, 16), traced, old_batch_behind_a_distant_waiter),
+    }
+}
+
+/// Fails unless a flush ends within a second.
+async fn flush_in_time(client: &Client) {
+    let too_late = async {
+        client.world().sleep(ms(1_000)).await;
+        client.world().fail("late_return", format!("{} keeps its returns", client.process));
+    };
+    select(pin!(client.flush()), pin!(too_late)).await;
+}
+
+/// A client's limit is half a batch, so each take leaves pages to give back. Its returns must go too.
+async fn returns_under_a_limit(world: &Rc<World>) {
+    set_limit(&world.pool(), Some(32)).await;
+    let client = Client::start(world, Policy::default());
+    let churn = async {
+        loop {
+            client.give_back(&client.grab(32, ms(5)).await.unwrap_or_default());
+            world.sleep(us(200)).await;
+        }
+    };
+    let flushes = async {
+        for _ in 0..5 {
+            world.sleep(ms(500)).await;
+            flush_in_time(&client).await;
+        }
+    };
+    select(pin!(churn), pin!(flushes)).await;
+}
+
+/// A client frees parcels for seconds. A page that it returns meanwhile must not wait for the end.
+async fn return_beside_a_large_free(world: &Rc<World>) {
+    let client = Client::start(world, Policy::PLAIN);
+    let shipper = Shipper(vec![client.clone()]);
+    let job = world.parcels.borrow_mut().new_job(world, ms(60_000));
+    let group = shipper.join(job).await.expect("the pool is calm");
+    for _ in 0..30 {
+        let pages = client.grab_anywhere(512..=512, ms(5_000)).await.expect("the pool has room");
+        let sealed = shipper.seal_pages(&group, (pages, vec![]), Some(Instant::NEVER)).await;
+        sealed.expect("the pool is calm");
+    }
+    let page = client.grab(1, ms(5_000)).await.expect("the pool has room");
+    let references = Vec::from_iter(world.parcels.borrow().sealed.iter().map(|at| at.reference));
+    let give_back = async {
+        world.sleep(ms(300)).await;
+        client.give_back(&page);
+        flush_in_time(&client).await;
+    };
+    let (freed, ()) = join(client.parcels.free(&references, Instant::NEVER), give_back).await;
+    freed.expect("the pool is calm");
+}
+
+/// Puts waiters on the list that never take their turns.
+fn add_stopped_waiters(world: &World, count: u64) {
+    let list = world.node.layout.wait_list();
+    world.node.set_word(list, world.node.word(list) + count);
+}
+
+/// Waiters have stopped, and pages keep trickling in, so the list keeps moving behind those waiters.
+/// Each page must reach one of two running clients within a second.
+async fn trickle_behind_stopped_waiters(world: &Rc<World>, stopped: u64) {
+    let holder = Client::start(world, Policy::PLAIN);
+    let pages = grab_all(&holder).await;
+    let askers = [(); 2].map(|()| Client::start(world, Policy::default()));
+    world.sleep(ms(1_000)).await;
+    add_stopped_waiters(world, stopped);
+    let returned_at = RefCell::new(BTreeMap::new());
+    let keep_asking = async |client: &Rc<Client>| loop {
+        for page in client.grab(64, ms(60)).await.unwrap_or_default() {
+            returned_at.borrow_mut().remove(&page);
+        }
+        world.sleep(ms(1)).await;
+    };
+    let trickle = async {
+        for (count, page) in (0..stopped + 100).zip(pages) {
+            returned_at.borrow_mut().insert(page, world.now());
+            holder.give_back(&[page]);
+            holder.flush().await;
+            if count > stopped {
+                world.sleep(ms(40)).await;
+            }
+            if returned_at.borrow().values().any(|&at| world.now() > at + ms(1_000)) {
+                world.fail("late_return", format!("{stopped} stopped waiters hold a page back"));
+            }
+        }
+    };
+    select(join_all(askers.iter().map(keep_asking)), pin!(trickle)).await;
+}
+
+/// A running waiter is in the middle of 400 that have stopped. The first of those drew the ticket of
+/// the only batch, so that only a sweep finds the batch.
+async fn skipped_batch_in_a_stopped_crowd(world: &Rc<World>) {
+    let holder = Client::start(world, Policy::PLAIN);
+    let pages = grab_all(&holder).await;
+    let crowd = [(); 400].map(|()| Client::start(world, Policy::PLAIN));
+    world.sleep(ms(1_000)).await;
+    add_stopped_waiters(world, 200);
+    let give_back = async {
+        world.sleep(ms(500)).await;
+        add_stopped_waiters(world, 200);
+        world.sleep(ms(500)).await;
+        holder.give_back(&pages[..1]);
+        holder.flush().await;
+        skip_every_batch(world);
+    };
+    join(ask(&crowd[0], ms(2_000)), give_back).await;
+}
+
+/// The ring has 200 batches of one page. A grab of all those pages must not fetch them one by one.
+async fn single_returns(world: &Rc<World>) {
+    let [holder, asker] = [(); 2].map(|()| Client::start(world, Policy::PLAIN));
+    for page in &grab_all(&holder).await[..200] {
+        holder.give_back(&[*page]);
+        holder.flush().await;
+    }
+    world.sleep(ms(1_000)).await;
+    if let Err(refusal) = asker.grab_anywhere(200..=200, ms(1_000)).await {
+        world.fail("late_return", format!("{refusal:?}, although the ring had 200 pages"));
+    }
+}
+
+/// A grab waits while another thread of its client keeps flushing. It must get a page of the next
+/// return, and the rest of that batch must go back to the ring at once.
+async fn grab_beside_flushes(world: &Rc<World>) {
+    let holder = Client::start(world, Policy::PLAIN);
+    let pages = grab_all(&holder).await;
+    let (waiter, server) = (Client::start(world, Policy::default()), world.id());
+    let flushes = async {
+        loop {
+            world.sleep(ms(200)).await;
+            waiter.flush().await;
+        }
+    };
+    let wait = async {
+        if waiter.grab_anywhere(2..=2, ms(1_500)).await.is_err() {
+            world.fail("starved", format!("{} starves beside its flushes", waiter.process));
+        }
+        world.sleep(ms(5)).await;
+        if waiter.cache.levels(server).reserved > 0 {
+            world.fail("late_return", format!("{} keeps more than its grab", waiter.process));
+        }
+    };
+    world.sleep(ms(1_000)).await;
+    // Nobody can prove the pool empty during a give, so the grab goes on waiting.
+    holder.give_back(&pages[..64]);
+    let pause = Injection { kind: Kind::Pause, span: ms(500) };
+    world.failpoints.spring(Failpoint::at_step("give.commit", 0, pause)).await;
+    select(pin!(flushes), pin!(wait)).await;
+}
+
+/// More clients have left the list than have joined it. Four clients see that, and join at the same
+/// moment. Once they have left, the list must be empty.
+async fn joiners_with_one_old_view(world: &Rc<World>) {
+    grab_all(&Client::start(world, Policy::PLAIN)).await;
+    let clients = [(); 4].map(|()| Client::start(world, Policy::PLAIN));
+    let (node, list) = (&world.node, world.node.layout.wait_list());
+    world.sleep(ms(1_000)).await;
+    node.set_word(list + 8, node.word(list + 8) + 1);
+    world.sleep(ms(1_000)).await;
+    join_all(clients.iter().map(|client| client.grab(1, ms(5)))).await;
+    world.sleep(ms(6_000)).await;
+    let waiters = (node.word(list) as u32).saturating_sub(node.word(list + 8) as u32);
+    if waiters > 0 {
+        world.fail("hung", format!("the list counts {waiters} waiters that never were"));
+    }
+}
+
+/// Runs a script while so many clients keep grabbing and returning all of the pool's few pages.
+async fn among_busy_clients(world: &Rc<World>, count: usize, script: impl Future<Output = ()>) {
+    let churn = async |client: Rc<Client>| loop {
+        let pages = client.grab(256, ms(5)).await.unwrap_or_default();
+        world.sleep(us(2_000)).await;
+        client.give_back(&pages);
+    };
+    let clients = (0..count).map(|_| Client::start(world, Policy::default()));
+    select(join_all(clients.map(churn)), pin!(script)).await;
+}
+
+/// A caller asks for one page after each gap, and does not wait. It must be served within the limit.
+async fn seldom_caller(world: &Rc<World>, gap: Duration, limit: Duration) {
+    let client = Client::start(world, Policy::default());
+    world.sleep(ms(2_000) + world.rng.up_to(ms(500))).await;
+    let until = world.now() + limit;
+    while client.grab_at_once(1).is_empty() {
+        if world.now() + gap > until {
+            return world.fail("starved", format!("a caller that asks every {gap:?} gets no page"));
+        }
+        world.sleep(gap).await;
+    }
+}
+
+/// A caller is almost as far away as a client can be and still get pages.
+async fn far_caller(world: &Rc<World>, round_trip: Duration) {
+    let client = Client::start(world, Policy::default());
+    world.sleep(ms(1_000)).await;
+    slow_link(&client.process, round_trip, ms(60_000));
+    world.sleep(ms(4_000)).await;
+    ask(&client, ms(5_000)).await;
+}
+
+/// A slow caller is refused twice, and never comes back. The only page that is returned afterwards
+/// is fetched for that caller, and must soon go on to a client that is asking.
+async fn caller_that_stays_away(world: &Rc<World>) {
+    let [holder, idle, asker] = [(); 3].map(|()| Client::start(world, Policy::default()));
+    let pages = grab_all(&holder).await;
+    for pause in [1_500, 950] {
+        world.sleep(ms(pause)).await;
+        idle.grab_at_once(1);
+    }
+    holder.give_back(&pages[..1]);
+    holder.flush().await;
+    world.sleep(ms(300)).await;
+    ask(&asker, ms(1_200)).await;
+}
+
+/// The ring's only batch has been there for seconds, when a distant waiter appears on the list. That
+/// waiter may be busy with another batch for a second, and must not keep a near client from this one.
+async fn old_batch_behind_a_distant_waiter(world: &Rc<World>) {
+    let [holder, asker] = [(); 2].map(|()| Client::start(world, Policy::PLAIN));
+    holder.give_back(&grab_all(&holder).await[..1]);
+    world.sleep(ms(2_000)).await;
+    add_stopped_waiters(world, 1);
+    let trips = world.node.layout.wait_list() + 16;
+    world.node.set_word(trips, world.node.word(trips) + 200);
+    // The checker judges a refusal.
+    _ = asker.grab(1, REFUSAL_LIMIT).await;
+}
