@@ -20,6 +20,7 @@ mod pools;
 mod reboots;
 mod recoveries;
 mod removals;
+mod shortages;
 mod stores;
 mod storms;
 mod turns;
@@ -151,7 +152,7 @@ impl Suite {
             Suite::Links => links::LATE_RENEWALS.end,
             Suite::Hiccups => 16 * hiccups::COUNT,
             Suite::Grabs => 50 * grabs::COUNT,
-            Suite::Turns => turns::LATECOMERS.end,
+            Suite::Turns => turns::SHORTAGES.end,
         }
     }
 
