@@ -233,6 +233,8 @@ These are records of runs, and the throwaway programs that made some of them.
 | [changed-tests.md](runs/changed-tests.md) | Each fault test that was replaced, and its review by somebody else |
 | [flaky-tests.md](runs/flaky-tests.md) | Tests that failed now and then, their causes, and how often each check was repeated |
 | [footprint.md](runs/footprint.md) | A client's memory and idle cost, and a run of fifteen minutes |
+| [history-check-of-5e5ad6e.md](runs/history-check-of-5e5ad6e.md) | An independent check of what clients saw under faults, and probes of the other promises |
+| [promise-list.md](runs/promise-list.md) | Everything that the documents promised at 5e5ad6e, as the yardstick for later checks |
 | [in-turn-with-a41b433.md](runs/in-turn-with-a41b433.md) | The peak, cold grabs, returns, transfers and a dry pool, beside a41b433 on a quiet machine |
 | [independent-check-at-full-shape.md](runs/independent-check-at-full-shape.md) | What judges each promise, and every run of the outsider at Tidewell's shape since it judges `starved` |
 | [independent-check-final.md](runs/independent-check-final.md) | The last independent check: every promise through the C library, and the full size |
