@@ -1,6 +1,7 @@
 //! The kinds of run. Each makes a whole run from one number, its seed.
 
 mod coincidences;
+mod congestion;
 mod corners;
 mod crash_points;
 mod crowds;
@@ -18,7 +19,9 @@ mod ordeals;
 mod parcels;
 mod pools;
 mod reboots;
+mod recoveries;
 mod removals;
+mod shortages;
 mod stores;
 mod storms;
 mod turns;
@@ -140,7 +143,7 @@ impl Suite {
             Suite::Garbage => garbage::CRAMPED_REPAIRS.end,
             Suite::Delays => 2_000,
             Suite::Distances => 1_000,
-            Suite::Leases => leases::COUNT,
+            Suite::Leases => leases::RECOVERIES.end,
             Suite::Parcels => 2_000,
             Suite::Groups => groups::FAILED_SEALS.end,
             Suite::Handovers => parcels::HANDOVERS.count(),
@@ -154,7 +157,7 @@ impl Suite {
             Suite::Links => links::LATE_RENEWALS.end,
             Suite::Hiccups => 16 * hiccups::COUNT,
             Suite::Grabs => 50 * grabs::COUNT,
-            Suite::Turns => turns::LATECOMERS.end,
+            Suite::Turns => turns::SHORTAGES.end,
         }
     }
 

@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 import numpy as np
 import pandas as pd
 from dask.dataframe.dispatch import concat
+from dask.dataframe.utils import strip_unknown_categories
 
 import keelring
 from keelring.dask import partitioning
@@ -89,16 +90,10 @@ class PartitionWriter:
         if file.tell():
             # Only the driver keeps the group alive, because workers outlive jobs. A worker is a
             # member just while it writes, and asks for no keep time. If this task runs after the
-            # exchange has closed, it therefore makes a new group that expires after one lease.
+            # group has ended, it therefore makes a new group that expires after one lease.
             with storing(), past_losses(self.job.client().join_group, self.job.group) as group:
                 locations["parcel"] = bytes(self.job.put(group, file.getbuffer()))
         return pd.Series(locations.view(np.uint8))
-
-
-def parcels_of(output: Any) -> list[keelring.ParcelRef]:
-    """The parcel that a map task has sealed, if it had any rows."""
-    locations = output.to_numpy().view(_LOCATION)
-    return [keelring.ParcelRef(locations["parcel"][0].tobytes())] if locations["size"].any() else []
 
 
 def make_index(outputs: list[Any]) -> Any:
@@ -131,7 +126,7 @@ class PartitionReader:
         past_losses(client.read_parcels_into, reads)
         blocks = [pickle.loads(buffer) for _, buffer, _ in reads]
         del reads
-        return concat(blocks) if blocks else self.meta.copy()
+        return concat(blocks) if blocks else strip_unknown_categories(self.meta)
 
 
 @dataclass(frozen=True)
@@ -140,7 +135,7 @@ class Joiner:
 
     left: PartitionReader
     right: PartitionReader
-    options: dict[str, Any]
+    join: Callable[[Any, Any], Any]
 
     def __call__(self, partition: int) -> Any:
-        return self.left(partition).merge(self.right(partition), **self.options)
+        return self.join(self.left(partition), self.right(partition))
