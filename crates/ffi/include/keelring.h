@@ -325,7 +325,8 @@ const char *keelring_last_error(void);
 
 // Joins the group of this name, and creates it if there is none. The name is 1 to 64 bytes of
 // printable UTF-8. The group outlasts its last member by `keep_us`, which is raised to one lease
-// and may be up to 7 days.
+// and may be up to 7 days. A new group needs more than half of the servers, and a longer keep time
+// needs all that have the group. Without them, the status is `KEELRING_UNREACHABLE`.
 enum keelring_status keelring_join_group(const struct keelring_client *client,
                                          const char *name,
                                          uint64_t keep_us,

@@ -129,7 +129,8 @@ unsafe fn release<T>(pointer: *mut T, name: &str) -> Result<T> {
 
 /// Joins the group of this name, and creates it if there is none. The name is 1 to 64 bytes of
 /// printable UTF-8. The group outlasts its last member by `keep_us`, which is raised to one lease
-/// and may be up to 7 days.
+/// and may be up to 7 days. A new group needs more than half of the servers, and a longer keep time
+/// needs all that have the group. Without them, the status is `KEELRING_UNREACHABLE`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn keelring_join_group(
     client: *const Client,

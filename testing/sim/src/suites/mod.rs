@@ -138,7 +138,7 @@ impl Suite {
             Suite::Distances => 1_000,
             Suite::Leases => leases::COUNT,
             Suite::Parcels => 2_000,
-            Suite::Groups => groups::FAILED_SEALS.end,
+            Suite::Groups => groups::RACES.end,
             Suite::Handovers => parcels::HANDOVERS.count(),
             Suite::Removals => 500,
             Suite::Operators => operators::SECOND_ADDS.end,

@@ -24,9 +24,9 @@ use crate::{Client, Invalid, ListedParcel, PAGE_SIZE, Page, ParcelRef, Result, S
 /// last has been dropped or has died. Then its pages go back to the pool. Dropping a `Group`
 /// therefore frees nothing at once; [`close`](Self::close) does.
 ///
-/// A group loses its pages on a server that loses its memory, and goes on without them. It ends on a
-/// server that no member reaches for the keep time while other clients do. Joining the name after
-/// that, or after a close, makes another group, which the old group's members cannot touch.
+/// A group loses its pages on a server that loses its memory, or that no member reaches for the keep time
+/// while other clients do, and goes on without them. It ends by a close, or when no server has it. Joining
+/// the name after that makes another group, which the old group's members cannot touch.
 ///
 /// Clones are the same membership. Every call fails with [`Error::Closed`](crate::Error::Closed) once
 /// the client has closed, and with [`Error::Forked`](crate::Error::Forked) in a forked child. A call
@@ -202,8 +202,8 @@ impl Group {
     ///
     /// # Errors
     ///
-    /// A partial list is never given. So this fails if a server is silent until the deadline, if the group has ended on
-    /// one, and with [`ParcelError::PartlyLost`](crate::ParcelError::PartlyLost) once a server has lost
+    /// A partial list is never given. So this fails if a server is silent until the deadline, if the group has
+    /// ended, and with [`ParcelError::PartlyLost`](crate::ParcelError::PartlyLost) once a server has lost
     /// its share of the group. While a part is damaged, it fails with [`ParcelError::Corrupt`](crate::ParcelError::Corrupt).
     pub fn list(&self) -> Result<Vec<ListedParcel>> {
         let listing = self.listing()?;
@@ -214,7 +214,7 @@ impl Group {
     ///
     /// # Errors
     ///
-    /// A server is silent, or the group has ended on one.
+    /// A server is silent, or the group has ended.
     pub fn list_surviving(&self) -> Result<Vec<ListedParcel>> {
         Ok(self.listing()?.parcels)
     }
@@ -234,7 +234,8 @@ impl Group {
     /// # Errors
     ///
     /// [`Error::Busy`](crate::Error::Busy) if a server is silent. The group has then ended on the
-    /// others. On that server it ends when this is called again, or else after its keep time.
+    /// others. On that server it ends when this is called again, when a member or
+    /// a joiner sees the close, or else after its keep time.
     pub fn close(&self) -> Result<()> {
         let shared = self.client().get()?;
         let until = clock::now() + shared.io.deadline;

@@ -1,39 +1,60 @@
-//! A keep time that has not reached every entry of its group.
+//! An entry that has missed a join, and so has less time left than its group.
 //!
-//! Whoever gives an entry a longer time marks that entry as **ahead**, with the same CAS. The mark goes
-//! only when every entry has the time. So a later join that finds the time can rely on it, whoever has
-//! died and whichever server that join misses. The watchers of a marked entry pass the time on. If they
-//! come too late, the mark tells a joiner that the other entry was lost, and not closed.
+//! A join that misses an entry marks the other entries as **ahead** before it returns. The watchers of a
+//! marked entry pass its time on, and then take the mark away. They may come too late for a server that
+//! has been away. So that server's own watchers look at a group's other entries before they end one.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{Either, join_all, select};
+use futures_util::{TryStreamExt, stream};
 
-use super::directory::{look_up, read_records};
-use super::entries::{Entry, read_names, still_in, update};
-use super::removals::{drop_retired, is_current};
-use super::survey::{Fate, Found, Survey, on_each};
+use super::directory::{Namesake, look_up, read_records};
+use super::entries::{Entry, read_entries, read_names, still_in, update};
+use super::removals::is_removed;
+use super::survey::Found;
 use super::watcher::Role;
-use crate::base::timing::PAUSE;
-use crate::layout::{GroupRecord, GroupState, GroupWord};
+use crate::base::timing::{PAUSE, with_drift};
+use crate::connection::CasOp;
+use crate::layout::{Deadline, GroupRecord, GroupState, GroupWord, Token};
+use crate::settings::Settings;
 use crate::{Connection, Fault, Instant, SERVERS_MAX, settings};
 
-/// Follows a member's renewal, for `time`, of a marked group's live entries. The marks spread to all of those
-/// if another entry may lack the time, or has run out. Otherwise they go, once the entries `are_linked`.
-/// A crash leaves the marks to the watchers. An error names a server whose session has failed.
-pub(super) async fn update_marks(
-    (survey, record): (&Survey, &GroupRecord),
-    (entries, time): (&[&Found], Duration),
-    are_linked: bool,
-) -> Result<(), usize> {
-    let is_behind = record.tokens().any(|at| match survey.fate(at) {
-        Fate::Lost => is_current(&survey.answered, at),
-        fate => fate == Fate::Unknown,
+/// The most marked entries whose time one watcher passes on at once.
+const PASSES_MAX: usize = 64;
+
+/// For how long a watcher waits for the other servers. It begins to look so long before an entry's end.
+pub(super) const LOOK_TIME: Duration = PAUSE;
+
+/// Renews an entry for at least `time` and marks it. Says whether it was still live.
+pub(super) async fn mark(conn: &Connection, entry: Entry, time: Duration) -> Result<bool, Fault> {
+    let marked =
+        |word: GroupWord| word.becoming(GroupState::Live, time.max(word.time_left())).marked(true);
+    let was_live = change(conn, entry, marked).await?;
+    date_marks(conn, &[entry]).await.map(|()| was_live)
+}
+
+/// Records by when some marked entries run out, after their renewal. Otherwise a watcher that comes late
+/// could not tell how much of their time has gone by. A crash leaves that watcher to pass on all of it.
+pub(super) async fn date_marks(conn: &Connection, entries: &[Entry]) -> Result<(), Fault> {
+    let Some(dialled_at) = conn.dialled_at.get() else { return Ok(()) };
+    let mut marked = read_records(conn, entries).await?;
+    marked.retain(|at| at.entry.word.is_ahead && at.deadline(at.entry.word.heartbeat).is_none());
+    let uptime_max = conn.session.server_hello().uptime + with_drift(conn.now() - dialled_at);
+    let dates = marked.iter().filter_map(|Namesake { entry, words, .. }| {
+        let (heartbeat, uptime) = (entry.word.heartbeat, uptime_max + entry.word.time_left());
+        let address = conn.layout.group_token(entry.number, SERVERS_MAX + 1);
+        let to = Deadline { heartbeat, uptime }.word(entry.id())?;
+        Some(CasOp { step: "group.link", address, from: words[SERVERS_MAX + 1], to })
     });
-    let to = |word: GroupWord| if is_behind { word.marked(true) } else { word.unmarked(time) };
-    let entries = if is_behind || are_linked { entries } else { &[] };
-    on_each(entries, async |conn, at| change(conn, at.entry, to).await).await.map(drop)
+    match &Vec::from_iter(dates)[..] {
+        [] => Ok(()),
+        dates => conn.cas_all(dates).await.map(drop),
+    }
 }
 
 /// Passes the time of some marked entries on to the other entries of their groups. Each entry comes with
@@ -53,55 +74,128 @@ pub(super) async fn pass_time_on(
     let steps = async {
         let settings = settings::load(conn).await?.settings;
         let entries: Vec<_> = marked.iter().map(|at| at.entry).collect();
-        for (at, name) in marked.iter().zip(read_names(conn, &entries).await?) {
-            let Some(name) = name else { continue };
-            let found = peers.iter().map(|peer| find(peer, &name, &at.record));
-            let found: Vec<_> = join_all(found).await.into_iter().flatten().collect();
-            let mut missing = at.record;
-            found.iter().for_each(|other| missing.absorb(&other.namesake.record));
-            missing.0[conn.server].take_if(|token| *token == conn.layout.token(at.entry.id()));
-            for other in &found {
-                missing.0[other.conn.server].take_if(|token| *token == other.token());
-            }
-            drop_retired(&settings, &peers, &mut missing);
-            let read_at = conn.now();
-            let fresh = still_in(conn, GroupState::Live, &[at.entry.id()]).await?.pop();
-            let Some(Entry { number, word: ours, .. }) = fresh else { continue };
-            // A word lags behind its watcher's count, and we may stall. Time that has gone by is not
-            // passed on, or each passing would put the group's end off.
-            let is_same = |it: &Entry| (it.number, it.word.heartbeat) == (number, ours.heartbeat);
-            let ends_at = seen.iter().find(|(it, _)| is_same(it)).map(|(_, ends_at)| *ends_at);
-            let time = || ends_at.unwrap_or(read_at + ours.time_left()) - conn.now();
-            // While an entry is missing, the mark stays and these steps are repeated. They then spare
-            // an entry that has only been aged sooner, or two entries would renew each other for ever.
-            let slack =
-                if missing.is_empty() { Duration::ZERO } else { conn.layout.geometry.lease };
-            let raised = |word: GroupWord| match word.time_left() + slack < time() {
-                true => word.becoming(GroupState::Live, time()).marked(true),
-                false => word,
-            };
-            let raises = found.iter().map(|it| change(&it.conn, it.namesake.entry, raised));
-            if join_all(raises).await.iter().all(|it| *it == Ok(true)) && missing.is_empty() {
-                // After a stall, a mark may be that of a later join.
-                let stall = || conn.now() - (read_at + PAUSE);
-                let unmarked =
-                    |word: GroupWord| word.unmarked(ours.time_left().saturating_sub(stall()));
-                join_all(found.iter().map(|it| change(&it.conn, it.namesake.entry, unmarked)))
-                    .await;
-                change(conn, at.entry, unmarked).await?;
-            }
-        }
-        Ok(())
+        let named = marked.iter().zip(read_names(conn, &entries).await?);
+        let named = named.filter_map(|(at, name)| Some(Ok((at, name?))));
+        let pass = async |(at, name): (&Namesake, String)| {
+            pass_one_on(conn, (&peers, &settings), (at, &name), &seen).await
+        };
+        stream::iter(named).try_for_each_concurrent(PASSES_MAX, pass).await
     };
     let outcome = steps.await;
     peers.iter().for_each(|peer| role.release(peer));
     outcome
 }
 
-/// A group's live entry on another server, if that server answers.
-async fn find(conn: &Rc<Connection>, name: &str, record: &GroupRecord) -> Option<Found> {
-    let live = look_up(conn, name).await.ok()?.namesakes.into_iter().filter(|at| at.is_live());
-    live.map(|namesake| Found { conn: conn.clone(), namesake }).find(|at| at.belongs_to(record))
+async fn pass_one_on(
+    conn: &Connection,
+    (peers, settings): (&[Rc<Connection>], &Settings),
+    (at, name): (&Namesake, &str),
+    seen: &[(Entry, Instant)],
+) -> Result<(), Fault> {
+    let lookups = join_all(peers.iter().map(|peer| find(peer, name, &at.record))).await;
+    let (mut missing, found) = (at.record, Vec::from_iter(lookups.iter().flatten().flatten()));
+    found.iter().for_each(|other| missing.absorb(&other.namesake.record));
+    for (server, _) in missing.tokens() {
+        let has_answered =
+            peers.iter().zip(&lookups).any(|(peer, it)| peer.server == server && it.is_ok());
+        let is_done = server == conn.server || has_answered || is_removed(settings, server);
+        missing.0[server].take_if(|_| is_done);
+    }
+    let read_at = conn.now();
+    let fresh = still_in(conn, GroupState::Live, &[at.entry.id()]).await?.pop();
+    let Some(Entry { number, word: ours, .. }) = fresh else { return Ok(()) };
+    // A word lags behind its watcher's count, and we may stall. Time that has gone by is not
+    // passed on, or each passing would put the group's end off.
+    let is_same = |it: &Entry| (it.number, it.word.heartbeat) == (number, ours.heartbeat);
+    let ends_at = seen.iter().find(|(it, _)| is_same(it)).map(|(_, ends_at)| *ends_at);
+    let time = || {
+        let counted = ends_at.unwrap_or(read_at + ours.time_left()) - conn.now();
+        let uptime_min =
+            conn.session.server_hello().uptime + (conn.now() - conn.opened_at) / 101 * 100;
+        at.deadline(ours.heartbeat).map_or(counted, |it| counted.min(it.saturating_sub(uptime_min)))
+    };
+    // While an entry is missing, the mark stays and these steps are repeated. They then spare
+    // an entry that has only been aged sooner, or two entries would renew each other for ever.
+    let slack = if missing.is_empty() { Duration::ZERO } else { conn.layout.geometry.lease };
+    let raised = |word: GroupWord| match word.time_left() + slack < time() {
+        true => word.becoming(GroupState::Live, time()).marked(true),
+        false => word,
+    };
+    let raises = found.iter().map(|it| change(&it.conn, it.namesake.entry, raised));
+    if join_all(raises).await.iter().all(|it| *it == Ok(true)) && missing.is_empty() {
+        // After a stall, a mark may be that of a later join.
+        let stall = || conn.now() - (read_at + PAUSE);
+        let unmarked = |word: GroupWord| word.unmarked(ours.time_left().saturating_sub(stall()));
+        join_all(found.iter().map(|it| change(&it.conn, it.namesake.entry, unmarked))).await;
+        change(conn, at.entry, unmarked).await?;
+    } else {
+        join_all(found.iter().map(async |it| date_marks(&it.conn, &[it.namesake.entry]).await))
+            .await;
+    }
+    Ok(())
+}
+
+/// The entries that a watcher may end in this session, each with the heartbeat for which that holds.
+pub(super) type Cleared = RefCell<BTreeSet<(u16, u16)>>;
+
+/// Clears those of some entries, whose time is nearly up, that cannot be behind their groups.
+///
+/// An entry is cleared if our session has lasted for its keep time. A join that missed it while its server
+/// was away has then had all its time. Otherwise every other entry must answer, and have no mark.
+pub(super) async fn clear_for_ending(
+    conn: &Connection,
+    role: Role<'_>,
+    entries: Vec<Entry>,
+    cleared: &Cleared,
+) -> Result<(), Fault> {
+    let clear = |at: &Namesake| {
+        cleared.borrow_mut().insert((at.entry.number, at.entry.word.heartbeat));
+    };
+    let others = |at: &Namesake| at.record.tokens().filter(|(server, _)| *server != conn.server);
+    let is_safe = |at: &mut Namesake| {
+        let keep = at.facts().keep.max(conn.layout.geometry.lease);
+        conn.now() - conn.opened_at >= with_drift(keep) || others(at).next().is_none()
+    };
+    let mut doubtful = read_records(conn, &entries).await?;
+    doubtful.extract_if(.., is_safe).for_each(|at| clear(&at));
+    if doubtful.is_empty() {
+        return Ok(());
+    }
+    let settings = settings::load(conn).await?.settings;
+    let servers = BTreeSet::from_iter(doubtful.iter().flat_map(others).map(|(server, _)| server));
+    let looks = servers.into_iter().map(async |server| {
+        if is_removed(&settings, server) {
+            return Some((server, BTreeSet::new()));
+        }
+        match select(pin!(read_marks(role, server)), pin!(conn.sleep(LOOK_TIME))).await {
+            Either::Left((marks, _)) => Some((server, marks?)),
+            Either::Right(_) => None,
+        }
+    });
+    let marks = Vec::from_iter(join_all(looks).await.into_iter().flatten());
+    let is_level =
+        |(server, token)| marks.iter().any(|it| it.0 == server && !it.1.contains(&token));
+    doubtful.iter().filter(|at| others(at).all(is_level)).for_each(clear);
+    Ok(())
+}
+
+/// The tokens of another server's marked entries, if that server answers.
+async fn read_marks(role: Role<'_>, server: usize) -> Option<BTreeSet<Token>> {
+    let peer = role.reach(server).await?;
+    let entries = async { peer.read_counters().await.and(read_entries(&peer).await) }.await;
+    role.release(&peer);
+    let marked = entries.ok()?.into_iter().filter(|at| at.word.is_ahead);
+    Some(marked.map(|at| peer.layout.token(at.id())).collect())
+}
+
+/// A group's live entry on another server.
+async fn find(
+    conn: &Rc<Connection>,
+    name: &str,
+    record: &GroupRecord,
+) -> Result<Option<Found>, Fault> {
+    let live = look_up(conn, name).await?.namesakes.into_iter().filter(|at| at.is_live());
+    Ok(live.map(|namesake| Found { conn: conn.clone(), namesake }).find(|at| at.belongs_to(record)))
 }
 
 /// Changes an entry's word, and says whether the entry was still live.

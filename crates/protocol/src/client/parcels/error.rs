@@ -14,14 +14,15 @@ pub enum ParcelError {
          make it again"
     )]
     Gone,
-    /// The group was closed, or none of its members reached this server for its keep time.
+    /// The group was closed, or it has expired or been lost on every server.
     #[error("the group has ended on server {server}, and its parcels with it; join it anew")]
     GroupEnded {
         /// The server's place in the pool file.
         server: usize,
     },
-    /// The group lives, but a server has lost its memory or was removed by force since the group had
-    /// an entry there, or a longer keep time never reached that entry. So a list could lack parcels.
+    /// The group lives, but a list could lack parcels. A server has lost its memory, was removed by force
+    /// or was repaired, or no member reached it for the keep time. Or an earlier group of this name had
+    /// parcels on a server that was silent when this group was made.
     #[error(
         "server {server} has lost its share of the group, so a list could lack parcels; list the \
          surviving ones, or close the group and start again"
@@ -39,7 +40,7 @@ pub enum ParcelError {
         /// The server's place in the pool file.
         server: usize,
     },
-    /// No group entry is free for the name. A join gets this only if that is so on every server.
+    /// No group entry is free for the name. A join gets this only if that keeps a new group from a majority.
     #[error(
         "server {server} has no room for another group; close some, or format with more --parcel-slots"
     )]

@@ -75,11 +75,22 @@ impl Sessions {
                 return Ok(false);
             }
             // The watcher's finding may be older than the seal.
-            Ok(conn.read_table("parcel.read").await?.is_empty())
+            let is_empty = conn.read_table("parcel.read").await?.is_empty();
+            // A server that has been removed is empty too, and another may have its number by now.
+            conn.read_counters().await?;
+            Ok(is_empty && conn.settings_word().state() == ServerState::Draining)
         };
         let is_draining = self.settings().server_state(server) == ServerState::Draining;
         // A driver that has just left its seat pauses before its next session.
         is_draining && self.on_server(server, 8 * RECONNECT, look).await.unwrap_or(false)
+    }
+
+    /// The failure of a call that has no session with a server. An evicted client never has one again.
+    pub fn refusal(&self, server: usize) -> Failure {
+        match self.refiller.cache().is_evicted() {
+            true => Failure::Refused(Refusal::Evicted),
+            false => Failure::unreachable(server),
+        }
     }
 
     /// Waits before another attempt on a server, unless the call has `waited` for long enough.
@@ -91,8 +102,8 @@ impl Sessions {
     ) -> Result<(), Failure> {
         if self.refiller.cache().is_closing() {
             return Err(Failure::Refused(Refusal::Closed));
-        } else if waited.counted() >= patience {
-            return Err(Failure::unreachable(server));
+        } else if waited.counted() >= patience || self.refiller.cache().is_evicted() {
+            return Err(self.refusal(server));
         }
         self.runtime.sleep_until(self.runtime.now() + RECONNECT).await;
         waited.look(self.runtime.now());

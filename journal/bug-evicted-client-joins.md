@@ -1,0 +1,11 @@
+# An evicted client was told to try again
+
+**How it showed.** An evicted client's join and close gave `Busy` for ever.
+
+**The cause.** Such a client has no sessions, and the calls took that for silent servers.
+
+**The fix.** A call that lacks a session gives `Evicted` if the client has been evicted.
+
+**The test.** The simulator's suite `groups` runs `join_when_evicted`.
+
+The fix costs nothing.

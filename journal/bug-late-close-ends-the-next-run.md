@@ -1,0 +1,11 @@
+# A late close ended the next run
+
+**How it showed.** A second close of an old handle destroyed the next run's group, once all servers had been replaced.
+
+**The cause.** The removals emptied the member's record, so the member chose a group again.
+
+**The fix.** A member remembers that it has chosen.
+
+**The test.** The simulator's suite `groups` runs `close_again_on_new_servers`.
+
+[A group's identity](bug-group-identity.md) explains the design, and what it costs.
