@@ -10,7 +10,7 @@ use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::client::cache::Refusal;
 use keelring_protocol::client::parcels::{Failure, ParcelError, ParcelRef};
 
-use super::{HOUR, RECLAIM, Runner, expect_all_back, sealed_pages, start_wardens};
+use super::{HOUR, RECLAIM, Runner, end_on, expect_all_back, sealed_pages, start_wardens};
 use crate::actors::{fleet, operator};
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
@@ -23,7 +23,7 @@ use crate::world::injection::{Injection, Kind};
 use crate::{Outcome, fabric};
 
 /// The number of scripts. Each has four variants at most.
-pub(super) const COUNT: u64 = 20;
+pub(super) const COUNT: u64 = 22;
 
 /// A keep time that is well over a lease.
 const KEEP: Duration = ms(20_000);
@@ -33,7 +33,7 @@ pub(super) fn run(seed: u64, case: u64, traced: bool) -> Outcome {
     let (servers, parcel_slots) = match script {
         3 => (2, 4_096),
         8 => (4, 24),
-        1 | 5 | 6 | 10 | 14 | 15 => (3, 24),
+        1 | 5 | 6 | 10 | 14 | 15 | 19 | 20 => (3, 24),
         _ => (2, 24),
     };
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
@@ -58,6 +58,8 @@ pub(super) fn run(seed: u64, case: u64, traced: bool) -> Outcome {
         16 => fill_the_table_with_tombstones(pool).await,
         17 => read_from_a_replaced_server(pool).await,
         18 => seal_into_a_closed_remnant(pool).await,
+        19 => link_after_a_close(pool).await,
+        20 => outsleep_a_half_closed_group(pool).await,
         _ => join_when_evicted(pool).await,
     })
 }
@@ -206,6 +208,47 @@ async fn extend_during_a_close(pool: &[Rc<World>]) {
     outcome.expect("every server answers");
     drop(member);
     expect_all_back(pool, RECLAIM).await;
+}
+
+/// A member's links stall while it extends its group to server 2. The group is closed meanwhile, and the
+/// job's next run takes the new entry. The old member must not take that entry for its own.
+async fn link_after_a_close(pool: &[Rc<World>]) {
+    let (world, (first, second)) = (&pool[0], start_two(pool).await);
+    take_down(&pool[2], ms(1_000)).await;
+    let old = first.join("job", HOUR).await;
+    let stall = Injection { kind: Kind::Stall, span: ms(1_500) };
+    let stalls = (0..2).map(|at| {
+        let stall = Failpoint::at_step("group.link", 0, stall).only_for(&first.0.0[at].process);
+        pool[at].failpoints.spring(stall)
+    });
+    join_all(stalls).await;
+    join(end_on(&pool[0], "job"), end_on(&pool[1], "job")).await;
+    world.sleep(ms(200)).await;
+    let parcel = second.seal(&*second.join("job", HOUR).await, 2, 1).await;
+    world.sleep(LEASE).await;
+    first.close(&old).await.expect("every server answers");
+    second.expect(&*second.join("job", HOUR).await, vec![parcel]).await;
+}
+
+/// A creator finds no group, and its links stall. A group of that name is made meanwhile, and is closed on
+/// one server. The creator must not link what is left of that group to entries of its own.
+async fn outsleep_a_half_closed_group(pool: &[Rc<World>]) {
+    let (world, (sleeper, first)) = (&pool[0], start_two(pool).await);
+    first.suffer(2, Kind::CutBoth, HOUR);
+    world.sleep(ms(4_000)).await;
+    let stall = Injection { kind: Kind::Stall, span: ms(1_500) };
+    let stalls = (0..3).map(|at| {
+        let stall = Failpoint::at_step("group.claim", 0, stall).only_for(&sleeper.0.0[at].process);
+        pool[at].failpoints.spring(stall)
+    });
+    let meanwhile = async {
+        join_all(stalls).await;
+        first.seal(&*first.join("job", HOUR).await, 0, 1).await;
+        end_on(&pool[1], "job").await;
+    };
+    let ((), member) = join(meanwhile, sleeper.join("job", HOUR)).await;
+    world.sleep(ms(2_000)).await;
+    sleeper.expect(&member, vec![]).await;
 }
 
 /// A job restarts while one server is empty and the other is down. It must wait for its group.
