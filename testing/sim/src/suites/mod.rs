@@ -1,6 +1,7 @@
 //! The kinds of run. Each makes a whole run from one number, its seed.
 
 mod coincidences;
+mod congestion;
 mod corners;
 mod crash_points;
 mod crowds;
@@ -17,7 +18,9 @@ mod ordeals;
 mod parcels;
 mod pools;
 mod reboots;
+mod recoveries;
 mod removals;
+mod shortages;
 mod stores;
 mod storms;
 mod turns;
@@ -136,7 +139,7 @@ impl Suite {
             Suite::Garbage => garbage::CRAMPED_REPAIRS.end,
             Suite::Delays => 2_000,
             Suite::Distances => 1_000,
-            Suite::Leases => leases::COUNT,
+            Suite::Leases => leases::RECOVERIES.end,
             Suite::Parcels => 2_000,
             Suite::Groups => groups::RACES.end,
             Suite::Handovers => parcels::HANDOVERS.count(),
@@ -149,7 +152,7 @@ impl Suite {
             Suite::Links => links::LATE_RENEWALS.end,
             Suite::Hiccups => 16 * hiccups::COUNT,
             Suite::Grabs => 50 * grabs::COUNT,
-            Suite::Turns => turns::LATECOMERS.end,
+            Suite::Turns => turns::SHORTAGES.end,
         }
     }
 
