@@ -363,7 +363,13 @@ pub(super) async fn read_parts<R: Remote>(
             plausible.push((number, layout));
         }
     }
-    let mut bytes = vec![0; plausible.len() * (8 + Part::LEN)];
+    // A layout may be that of a server which has been replaced. Only a READ waits for the new one.
+    for (&server, layout) in &layouts {
+        let is_read = spans.iter().any(|span| span.server == server);
+        let probe = layout.map(|layout| Span { server, address: layout.slot(0), len: 8 });
+        spans.extend(probe.filter(|_| !is_read));
+    }
+    let mut bytes = vec![0; spans.iter().map(|span| span.len).sum()];
     remote.read(&spans, &mut bytes).await?;
 
     let mut found: Vec<_> = wanted.iter().map(|_| Err(ParcelError::Gone)).collect();
@@ -433,6 +439,8 @@ mod tests {
         round_trips: Cell<u32>,
         /// Whether the first answer about a layout is that of an earlier format.
         is_layout_stale: Cell<bool>,
+        /// The layout of a server that has been replaced, which is given until the first READ.
+        replaced: Cell<Option<Layout>>,
     }
 
     fn layout() -> Layout {
@@ -469,7 +477,7 @@ mod tests {
             Ok(if self.is_layout_stale.take() {
                 Layout::new(layout().geometry, 6)
             } else {
-                layout()
+                self.replaced.get().unwrap_or(layout())
             })
         }
 
@@ -489,6 +497,7 @@ mod tests {
         async fn read(&self, spans: &[Span], mut into: &mut [u8]) -> Result<(), Failure> {
             self.round_trips.update(|count| count + 1);
             for span in spans {
+                self.replaced.take();
                 let bytes = into.split_off_mut(..span.len).unwrap();
                 if let Some(stored) = self.stored.borrow().get(&(span.server, span.address)) {
                     bytes[..stored.len()].copy_from_slice(stored);
@@ -546,6 +555,15 @@ mod tests {
         let servers = Servers::default();
         let root = seal_across(&servers, 2);
         servers.is_layout_stale.set(true);
+        assert!(servers.load(root, 2).is_ok());
+    }
+
+    #[test]
+    fn a_part_is_found_in_a_slot_that_the_replaced_server_did_not_have() {
+        let (servers, replaced) = (Servers::default(), Layout::new(Geometry::new(1 << 20), 6));
+        let root = seal_across(&servers, 2);
+        assert!(!replaced.table().contains(&root.slot));
+        servers.replaced.set(Some(replaced));
         assert!(servers.load(root, 2).is_ok());
     }
 

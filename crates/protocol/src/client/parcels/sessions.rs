@@ -118,7 +118,13 @@ impl Remote for Sessions {
     /// Any one server may be alone in knowing that, so each of them is asked.
     async fn is_absent(&self, server: usize) -> Result<bool, Failure> {
         if self.known.has(server) {
-            return Ok(self.is_drained(server).await);
+            let is_drained = self.is_drained(server).await;
+            let is_removed =
+                |conn: Rc<Connection>| conn.settings_word().state() == ServerState::Removed;
+            return match self.conn(server).is_some_and(is_removed) {
+                true => Err(Failure::unreachable(server)),
+                false => Ok(is_drained),
+            };
         }
         let copies = self.pool().map(|other| {
             self.on_server(other, SILENCE_MAX, async |conn| {

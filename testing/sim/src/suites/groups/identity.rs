@@ -58,8 +58,8 @@ pub(super) fn run(seed: u64, case: u64, traced: bool) -> Outcome {
         16 => fill_the_table_with_tombstones(pool).await,
         17 => read_from_a_replaced_server(pool).await,
         18 => seal_into_a_closed_remnant(pool).await,
-        19 => link_after_a_close(pool).await,
-        20 => outsleep_a_half_closed_group(pool).await,
+        19 => link_after_a_close(pool, variant % 2 == 1).await,
+        20 => add_an_entry_and_leave(pool).await,
         _ => join_when_evicted(pool).await,
     })
 }
@@ -210,14 +210,15 @@ async fn extend_during_a_close(pool: &[Rc<World>]) {
     expect_all_back(pool, RECLAIM).await;
 }
 
-/// A member's links stall while it extends its group to server 2. The group is closed meanwhile, and the
+/// A member is held up while it extends its group to server 2. The group is closed meanwhile, and the
 /// job's next run takes the new entry. The old member must not take that entry for its own.
-async fn link_after_a_close(pool: &[Rc<World>]) {
+async fn link_after_a_close(pool: &[Rc<World>], is_paused: bool) {
     let (world, (first, second)) = (&pool[0], start_two(pool).await);
     take_down(&pool[2], ms(1_000)).await;
     let old = first.join("job", HOUR).await;
-    let stall = Injection { kind: Kind::Stall, span: ms(1_500) };
-    let stalls = (0..2).map(|at| {
+    let (kind, servers) = if is_paused { (Kind::Pause, 0..1) } else { (Kind::Stall, 0..2) };
+    let stall = Injection { kind, span: ms(1_500) };
+    let stalls = servers.map(|at| {
         let stall = Failpoint::at_step("group.link", 0, stall).only_for(&first.0.0[at].process);
         pool[at].failpoints.spring(stall)
     });
@@ -230,25 +231,15 @@ async fn link_after_a_close(pool: &[Rc<World>]) {
     second.expect(&*second.join("job", HOUR).await, vec![parcel]).await;
 }
 
-/// A creator finds no group, and its links stall. A group of that name is made meanwhile, and is closed on
-/// one server. The creator must not link what is left of that group to entries of its own.
-async fn outsleep_a_half_closed_group(pool: &[Rc<World>]) {
-    let (world, (sleeper, first)) = (&pool[0], start_two(pool).await);
-    first.suffer(2, Kind::CutBoth, HOUR);
-    world.sleep(ms(4_000)).await;
-    let stall = Injection { kind: Kind::Stall, span: ms(1_500) };
-    let stalls = (0..3).map(|at| {
-        let stall = Failpoint::at_step("group.claim", 0, stall).only_for(&sleeper.0.0[at].process);
-        pool[at].failpoints.spring(stall)
-    });
-    let meanwhile = async {
-        join_all(stalls).await;
-        first.seal(&*first.join("job", HOUR).await, 0, 1).await;
-        end_on(&pool[1], "job").await;
-    };
-    let ((), member) = join(meanwhile, sleeper.join("job", HOUR)).await;
-    world.sleep(ms(2_000)).await;
-    sleeper.expect(&member, vec![]).await;
+/// A member that chose a lease gives a group of an hour its entry on server 2, and leaves at once.
+async fn add_an_entry_and_leave(pool: &[Rc<World>]) {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    take_down(&pool[2], ms(1_000)).await;
+    let parcel = runner.seal(&*runner.join("job", HOUR).await, 0, 1).await;
+    world.sleep(ms(3_000)).await;
+    runner.join("job", LEASE).await;
+    world.sleep(KEEP).await;
+    runner.expect(&*runner.join("job", LEASE).await, vec![parcel]).await;
 }
 
 /// A job restarts while one server is empty and the other is down. It must wait for its group.
