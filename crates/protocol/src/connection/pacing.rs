@@ -39,8 +39,9 @@ const VERB_LEN: usize = 32;
 /// goes before the callers. A seat's own steps do not wait: a seat takes one step at a time.
 pub(super) fn rank(work: &WorkList) -> Option<u8> {
     let rank = match work.labels() {
-        ["adopt.read" | "clean" | "group.read" | "orphans"] => 0,
-        ["parcel.read"] => 1,
+        ["adopt.read" | "clean"] => 0,
+        ["group.read" | "orphans"] => 1,
+        ["parcel.read"] => 2,
         _ => return None,
     };
     work.verbs().iter().all(|verb| matches!(verb.op, Op::Read { .. })).then_some(rank)
