@@ -20,6 +20,7 @@ mod pools;
 mod reboots;
 mod recoveries;
 mod removals;
+mod shortages;
 mod stores;
 mod storms;
 mod turns;
@@ -140,7 +141,7 @@ impl Suite {
             Suite::Distances => 1_000,
             Suite::Leases => leases::RECOVERIES.end,
             Suite::Parcels => 2_000,
-            Suite::Groups => groups::FAILED_SEALS.end,
+            Suite::Groups => groups::RACES.end,
             Suite::Handovers => parcels::HANDOVERS.count(),
             Suite::Removals => 500,
             Suite::Operators => operators::SECOND_ADDS.end,
@@ -151,7 +152,7 @@ impl Suite {
             Suite::Links => links::LATE_RENEWALS.end,
             Suite::Hiccups => 16 * hiccups::COUNT,
             Suite::Grabs => 50 * grabs::COUNT,
-            Suite::Turns => turns::LATECOMERS.end,
+            Suite::Turns => turns::SHORTAGES.end,
         }
     }
 
