@@ -11,4 +11,7 @@ It does not do so after another reclaimer, whose session outlives its short leas
 
 **The cost.** One more round trip in a reclaim.
 
+**A second bug.** That round trip made seed 14 of `leases` fail, whose wardens are 900 ms away. A giver may claim a slot only within 2 s of a renewal, and this one ran out of time.
+It took that for a full ring, and began every further attempt with a search for room, which used the time up again. A giver that has run out of time now concludes nothing.
+
 **What remains.** Without the keep-alive a late WRITE can still land, so the segments must wait. They also wait if the first reclaimer dies before it has freed them.

@@ -234,6 +234,8 @@ impl Claims {
             );
         }
         at_hand.found_no_room = request.gives > 0 && self.filling.len() == filled;
+        // A distant giver that ran out of time would do so for ever, if it next looked for room first.
+        at_hand.found_no_room &= conn.now() <= request.until;
         assert!(self.filling.len() <= filled + request.gives, "more slots than can be filled");
         debug_assert!(self.moves().all(|claim| claim.word.owner_tag() == Some(owner_tag)));
         Ok(())
