@@ -10,7 +10,10 @@ use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::client::cache::Refusal;
 use keelring_protocol::client::parcels::{Failure, ParcelError, ParcelRef};
 
-use super::{HOUR, RECLAIM, Runner, end_on, expect_all_back, sealed_pages, start_wardens};
+use super::{
+    HOUR, LOOKALIKE_DRAW, RECLAIM, Runner, end_on, expect_all_back, format_with_draw, sealed_pages,
+    start_wardens,
+};
 use crate::actors::{fleet, operator};
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
@@ -23,7 +26,7 @@ use crate::world::injection::{Injection, Kind};
 use crate::{Outcome, fabric};
 
 /// The number of scripts. Each has four variants at most.
-pub(super) const COUNT: u64 = 22;
+pub(super) const COUNT: u64 = 23;
 
 /// A keep time that is well over a lease.
 const KEEP: Duration = ms(20_000);
@@ -60,6 +63,7 @@ pub(super) fn run(seed: u64, case: u64, traced: bool) -> Outcome {
         18 => seal_into_a_closed_remnant(pool).await,
         19 => link_after_a_close(pool, variant % 2 == 1).await,
         20 => add_an_entry_and_leave(pool).await,
+        21 => resemble_a_retired_format(pool).await,
         _ => join_when_evicted(pool).await,
     })
 }
@@ -336,6 +340,18 @@ async fn remove_the_proof_of_a_loss(pool: &[Rc<World>]) {
     replace(pool, 1).await;
     let reader = Runner::start(pool, ms(0)).await;
     reader.expect_loss(&*reader.join("job", LEASE).await, &parcels[..1]).await;
+}
+
+/// A formatter draws an id that has the hash of a retired format. The loss of the new format must still show.
+async fn resemble_a_retired_format(pool: &[Rc<World>]) {
+    format_with_draw(pool, 0).await;
+    replace(pool, 1).await;
+    format_with_draw(pool, LOOKALIKE_DRAW).await;
+    let writer = Runner::start(pool, ms(0)).await;
+    let parcels = writer.seal_on_both(&*writer.join("job", HOUR).await).await;
+    wipe(pool, 1).await;
+    let reader = Runner::start(pool, ms(0)).await;
+    reader.expect_loss(&*reader.join("job", HOUR).await, &parcels[..1]).await;
 }
 
 /// Faulty memory changes a root, and a repair discards it.
