@@ -10,7 +10,7 @@ use super::coincidences::{has_filling_slot, start_idler, stray_claim};
 use super::leases::{inject, start_holder};
 use super::operations::{add, set_limit, switch_off};
 use super::ordeals::{grab_all, ordeal};
-use super::turns::{ask, move_list_on, skip_every_batch};
+use super::turns::{BEFORE_OVERDUE, ask, move_list_on, skip_every_batch};
 use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::operator;
@@ -287,8 +287,12 @@ async fn finder_behind_dead_waiters(world: &Rc<World>) {
     let tail = world.node.layout.tail(0);
     world.node.set_word(tail, world.node.word(tail) + 1);
     world.node.set_word(world.node.layout.wait_list(), 50);
-    let (client, pages) = (start_idler(world).await, world.scenario.geometry.pages as usize);
-    if let Err(refusal) = client.grab_anywhere(pages..=pages, ms(1_000)).await {
+    let (client, limit) = match world.scenario.seed / 4 % 2 {
+        0 => (start_idler(world).await, ms(1_000)),
+        _ => (Client::start(world, Policy::PLAIN), BEFORE_OVERDUE),
+    };
+    let pages = world.scenario.geometry.pages as usize;
+    if let Err(refusal) = client.grab_anywhere(pages..=pages, limit).await {
         world.fail("late_return", format!("{refusal:?}, although every page is in the ring"));
     }
 }

@@ -203,13 +203,14 @@ async fn old_finding(world: &Rc<World>) {
     let (giver, taker, client) = join3(start(), start(), start()).await;
     let pages = grab_all(&giver).await;
     world.sleep(ms(1_000)).await;
-    _ = client.grab(1, REFUSAL_LIMIT).await;
+    // A client that was refused a single page would go on looking for one.
+    _ = client.grab_anywhere(2..=2, REFUSAL_LIMIT).await;
     world.sleep(ms(1_000)).await;
 
     let pause = Injection { kind: Kind::Pause, span: ms(600) };
     giver.give_back(&pages[..1]);
     world.failpoints.spring(Failpoint::at_step("give.commit", 0, pause)).await;
-    _ = taker.grab(1, ms(5)).await;
+    _ = taker.grab_anywhere(2..=2, ms(5)).await;
     world.sleep(pause.span + ms(1_500)).await;
     // The checker judges the refusal.
     client.grab_at_once(1);

@@ -38,6 +38,10 @@ const LATECOMERS: std::ops::Range<u64> = PASSERS_BY.end..PASSERS_BY.end + 4;
 pub(super) const SHORTAGES: std::ops::Range<u64> =
     LATECOMERS.end..LATECOMERS.end + shortages::COUNT;
 
+/// A new client takes no batch for overdue within this time. So a script with this limit tries the
+/// quicker rules, which that last resort would hide.
+pub(super) const BEFORE_OVERDUE: Duration = ms(400);
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
     let pool = |pages, batch| Scenario {
@@ -239,7 +243,7 @@ async fn behind_stopped_waiters(world: &Rc<World>) {
             node.set_word(word, node.word(word) + 1);
         }
     };
-    join(ask(&client, ms(1_000)), come_and_go).await;
+    join(ask(&client, BEFORE_OVERDUE), come_and_go).await;
 }
 
 /// The counters show one batch, which is for the front of a long list that keeps moving. The heads
@@ -250,7 +254,7 @@ async fn behind_a_slow_list(world: &Rc<World>) {
     node.set_word(node.layout.head(0), node.word(node.layout.tail(0)) - 1);
     node.set_word(list, 1_000);
     let client = Client::start(world, Policy::PLAIN);
-    join(ask(&client, ms(1_000)), move_list_on(world, || {})).await;
+    join(ask(&client, BEFORE_OVERDUE), move_list_on(world, || {})).await;
 }
 
 /// A waiter at the back of a long list finds skipped batches, and needs several. After each it must
