@@ -60,6 +60,8 @@ def test_tasks_carry_on_after_their_process_has_lost_a_lease(pool):
     job, frame = tasks.Job(str(pool.pool_file), "job", 1.0), sample(100, 10, 1)
 
     def lose_a_lease(server):
+        # After an earlier loss, the client needs a moment to get the lease that it is to lose.
+        eventually(lambda: job.client().stats()["servers"][server]["reachable"])
         before = job.client().stats()["leases_lost"]
         pool.replace_server(server)
         eventually(lambda: job.client().stats()["leases_lost"] > before)
