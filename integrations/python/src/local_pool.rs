@@ -46,14 +46,14 @@ struct Running {
 impl Running {
     fn start(servers: usize, geometry: Geometry, directory: PathBuf) -> Result<Running> {
         let (mut pool, mut nodes) = (Pool::new("local", Vec::new()), Vec::new());
-        for _ in 0..servers {
-            let node = start_node(&pool, geometry, &directory, None)?;
+        let folder = tempfile::Builder::new().prefix("keelring-").tempdir()?;
+        for server in 0..servers {
+            let node = start_node(&pool, geometry, &directory, &folder, server)?;
             pool.servers.push(node.address().to_string());
             nodes.push(Some(node));
         }
         (0..servers).try_for_each(|server| format(&pool, server, geometry))?;
         let _warden = Warden::start(&pool, Options::default())?;
-        let folder = tempfile::Builder::new().prefix("keelring-").tempdir()?;
         let running = Running { _warden, nodes, pool, geometry, directory, folder };
         running.pool.save(running.pool_file())?;
         Ok(running)
@@ -61,6 +61,17 @@ impl Running {
 
     fn pool_file(&self) -> PathBuf {
         self.folder.path().join("pool.toml")
+    }
+
+    fn replace(&mut self, server: usize) -> Result<()> {
+        self.stop(server)?;
+        let start = |at| start_node(&self.pool, self.geometry, &self.directory, &self.folder, at);
+        // If no server is left, the format founds the pool anew, and all servers must answer.
+        let is_founding = self.nodes.iter().all(Option::is_none);
+        let others = (0..self.nodes.len()).filter(|&other| is_founding && other != server);
+        let _stand_ins = others.map(start).collect::<Result<Vec<_>>>()?;
+        self.nodes[server] = Some(start(server)?);
+        format(&self.pool, server, self.geometry)
     }
 
     fn stop(&mut self, server: usize) -> Result<()> {
@@ -71,14 +82,21 @@ impl Running {
 }
 
 /// Starts a blank memory node. Its region is unlinked as soon as the node has mapped it, so the
-/// memory is released however this process ends.
+/// memory is released however this process ends. A server's regions all get one path, by which
+/// holders know at once that a new pool has taken the place of their pages.
 fn start_node(
     pool: &Pool,
     geometry: Geometry,
     directory: &Path,
-    listen: Option<SocketAddr>,
+    pool_folder: &TempDir,
+    server: usize,
 ) -> Result<Node> {
-    let folder = tempfile::tempdir_in(directory).or_else(|_| tempfile::tempdir())?;
+    let listen = pool.address(server).and_then(|address| address.parse::<SocketAddr>().ok());
+    let name = format!("{}-{server}", pool_folder.path().file_name().unwrap_or_default().display());
+    let mut named = tempfile::Builder::new();
+    named.prefix(&name).rand_bytes(0);
+    let folder = named.tempdir_in(directory).or_else(|_| named.tempdir());
+    let folder = folder.or_else(|_| tempfile::tempdir())?;
     let config = Config::new(folder.path().join("region"), geometry.region_len(), pool.key.clone());
     Ok(Node::start(Config { listen: listen.unwrap_or(config.listen), ..config })?)
 }
@@ -152,13 +170,7 @@ impl LocalPool {
 
     /// Puts an empty, formatted server in the place of one that is stopped or running.
     fn replace_server(&self, py: Python<'_>, server: usize) -> PyResult<()> {
-        self.running.call_mut(py, |running| {
-            running.stop(server)?;
-            let address = running.pool.servers[server].parse().ok();
-            let node = start_node(&running.pool, running.geometry, &running.directory, address)?;
-            running.nodes[server] = Some(node);
-            format(&running.pool, server, running.geometry)
-        })
+        self.running.call_mut(py, |running| running.replace(server))
     }
 
     /// Stops the pool, and discards all that it holds.

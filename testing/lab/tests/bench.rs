@@ -8,8 +8,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use keelring::Client;
 use keelring::admin::{self, Format};
+use keelring_conformance::{run, work_list_of};
 use keelring_harness::Process;
 use keelring_lab::{Cluster, Workload};
+use keelring_protocol::layout::{HEADER_LEN, Header};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -429,6 +431,16 @@ fn a_double_hold_between_machines_is_caught() {
     let mut apart = pool.clone();
     apart.servers[0].clear();
     admin::format(&apart, 1, &Format { geometry, shuffle: Some(9), force: true }).unwrap();
+    // That format has founded a pool of its own, so the twin gets the real pool's founding.
+    run(async {
+        let session = async |server| pool.fabric(server).connect().await.unwrap();
+        let header = async |server| {
+            let read = work_list_of(|work| work.read(0, HEADER_LEN));
+            Header::decode(&session(server).await.post(read).await.unwrap().0).unwrap()
+        };
+        let forged = Header { founding: header(0).await.founding, ..header(1).await }.encode();
+        session(1).await.post(work_list_of(|work| work.write(0, &forged))).await.unwrap();
+    });
     let twin_file = fixture.0.path().join("twin.toml");
     pool.save(&twin_file).unwrap();
 
