@@ -263,7 +263,7 @@ fn a_group_without_members_ends_and_one_with_a_member_does_not() {
 }
 
 #[test]
-fn a_lost_server_gives_errors_and_a_member_carries_on_there_after_a_format() {
+fn a_lost_server_gives_errors_and_a_group_that_had_no_other_is_joined_anew_after_a_format() {
     let mut fixture = Fixture::new(1, small(1_000));
     let options = Options::default().with_transfer_deadline(Duration::from_secs(2));
     let client = Client::connect(&fixture.pool, options).unwrap();
@@ -277,11 +277,14 @@ fn a_lost_server_gives_errors_and_a_member_carries_on_there_after_a_format() {
     assert_eq!(eventually(|| read(&client, &reference).ok()), b"rows");
 
     fixture.format(0, true).unwrap();
-    let later = eventually(|| group.put(b"", b"more").ok());
+    let has_ended = |error| matches!(error, Error::Parcel(ParcelError::GroupEnded { server: 0 }));
+    eventually(|| has_ended(group.put(b"", b"lost").unwrap_err()).then_some(()));
+    let next = eventually(|| client.join_group("job", HOUR).ok());
+    let later = eventually(|| next.put(b"", b"more").ok());
     assert!(is_gone(read(&client, &reference)) && is_gone(opened.read_at(0, &mut [0; 4])));
     assert_eq!(read(&client, &later).unwrap(), b"more");
-    assert!(matches!(group.list(), Err(Error::Parcel(ParcelError::PartlyLost { server: 0 }))));
-    assert!(group.list_surviving().unwrap().iter().map(|at| at.reference).eq([later]));
+    assert!(has_ended(group.list().unwrap_err()) && has_ended(group.list_surviving().unwrap_err()));
+    assert!(next.list().unwrap().iter().map(|at| at.reference).eq([later]));
 }
 
 #[test]
