@@ -8,7 +8,9 @@ mod full_file_system;
 mod intruders;
 mod memnode;
 mod restarting;
+mod restored;
 mod setting_up;
+mod strays;
 mod watching;
 
 /// The program under test.
