@@ -150,6 +150,11 @@ fn foundings_are_told_apart_and_commands_mean_one_machine() {
 }
 
 #[test]
+fn additions_never_give_two_machines_one_number() {
+    passes("additions");
+}
+
+#[test]
 fn removals_by_force_bind_the_nodes_that_come_back() {
     let report = passes("removals");
     assert!(report.branches["CaughtUp"] > 0, "no restarted node caught up");

@@ -4,6 +4,7 @@ mod bad_link;
 mod heap;
 mod overload;
 mod parcel_deadlines;
+mod parcel_outages;
 mod parcels;
 mod stream;
 mod transfer_faults;

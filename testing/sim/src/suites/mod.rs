@@ -1,5 +1,6 @@
 //! The kinds of run. Each makes a whole run from one number, its seed.
 
+mod additions;
 mod coincidences;
 mod congestion;
 mod corners;
@@ -88,6 +89,8 @@ pub enum Suite {
     Reboots,
     /// Nodes on stray regions, pools that are founded anew, and commands that outlast their server.
     Foundings,
+    /// Operators who add two machines, and know nothing of each other.
+    Additions,
     /// The store behind parcels and streams: outages, full pools, limits and lost leases.
     Stores,
     /// Stores that compete for a pool's last pages, or whose only room is on a silent server.
@@ -96,7 +99,7 @@ pub enum Suite {
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 28] = [
+    pub const ALL: [(&str, Suite); 29] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("coincidences", Suite::Coincidences),
@@ -123,6 +126,7 @@ impl Suite {
         ("operators", Suite::Operators),
         ("reboots", Suite::Reboots),
         ("foundings", Suite::Foundings),
+        ("additions", Suite::Additions),
         ("stores", Suite::Stores),
         ("last-pages", Suite::LastPages),
     ];
@@ -151,6 +155,7 @@ impl Suite {
             Suite::Operators => operators::SECOND_ADDS.end,
             Suite::Reboots => reboots::HELD_UP.end,
             Suite::Foundings => 30 * foundings::COUNT,
+            Suite::Additions => 200 * additions::COUNT,
             Suite::Stores => 50 * stores::COUNT,
             Suite::LastPages => 200,
             Suite::Transfers => 1_500,
@@ -186,6 +191,7 @@ impl Suite {
             Suite::Operators => operators::run(seed, traced),
             Suite::Reboots => reboots::run(seed, traced),
             Suite::Foundings => foundings::run(seed, traced),
+            Suite::Additions => additions::run(seed, traced),
             Suite::Links => links::run(seed, traced),
             Suite::Stores => stores::run(seed, traced),
             Suite::Hiccups => hiccups::run(seed, traced),

@@ -1,0 +1,66 @@
+//! What batches of reads and lists of parcels say when one server is silent or has lost its memory.
+
+use std::time::{Duration, Instant};
+
+use keelring::{Busy, Client, Error, Group, Options, PAGE_SIZE, ParcelRead, ParcelRef};
+use keelring_harness::fixture::{Fixture, drain, eventually};
+
+use crate::small;
+
+const HOUR: Duration = Duration::from_secs(3_600);
+
+const DEADLINE: Duration = Duration::from_secs(2);
+
+fn impatient_client(fixture: &Fixture) -> Client {
+    Client::connect(&fixture.pool, Options::default().with_transfer_deadline(DEADLINE)).unwrap()
+}
+
+fn put_on(group: &Group, server: usize) -> ParcelRef {
+    eventually(|| (0..20).flat_map(|_| group.put(b"", b"")).find(|at| at.server() == server))
+}
+
+/// A reference to a server that a pool of two does not have.
+fn stranger() -> ParcelRef {
+    put_on(&Fixture::new(3, small(100)).client().join_group("job", HOUR).unwrap(), 2)
+}
+
+#[test]
+fn a_batch_has_one_deadline_and_fails_only_the_reads_that_need_a_silent_server() {
+    let (mut fixture, stranger) = (Fixture::new(2, small(100)), stranger());
+    let client = impatient_client(&fixture);
+    let group = eventually(|| client.join_group("job", HOUR).ok());
+    let [silent, healthy] = [0, 1].map(|server| put_on(&group, server));
+    let opened = eventually(|| client.open_parcel(&silent).ok());
+    fixture.stop(0);
+    // By now the client's validity window has closed.
+    std::thread::sleep(Duration::from_millis(1_200));
+
+    let began = Instant::now();
+    let closed = [healthy, silent, stranger].map(|at| ParcelRead::new(at, 0, &mut []));
+    let results = client.read_parcels(closed.into_iter().chain([ParcelRead::of(&opened, 0, &mut [])]));
+    let took = began.elapsed();
+    assert!(results[0].is_ok(), "{results:?}");
+    assert!(results[1..].iter().all(|it| matches!(it, Err(Error::Busy(Busy::Unreachable(_))))));
+    assert!(took < 2 * DEADLINE - Duration::from_millis(100), "it took {took:?}");
+
+    let results = client.open_parcels(&[stranger, healthy]);
+    assert!(matches!(results[..], [Err(Error::Busy(_)), Ok(_)]), "{results:?}");
+}
+
+#[test]
+fn the_surviving_parcels_lack_those_that_had_any_part_on_a_lost_server() {
+    let fixture = Fixture::new(2, small(100));
+    let client = fixture.client();
+    let group = client.join_group("job", HOUR).unwrap();
+    let mut pages = drain(&client);
+    let sealed = [[0, 0], [0, 1], [1, 0], [1, 1]].map(|servers| {
+        let pages = servers.map(|server| {
+            pages.swap_remove(pages.iter().position(|page| page.server() == server).unwrap())
+        });
+        group.seal(b"", &mut pages.into(), 2 * PAGE_SIZE as u64).unwrap()
+    });
+    drop(pages);
+    fixture.format(1, true).unwrap();
+    let listed = eventually(|| group.list_surviving().ok());
+    assert_eq!(Vec::from_iter(listed.iter().map(|at| at.reference)), sealed[..1]);
+}
