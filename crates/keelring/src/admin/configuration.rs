@@ -114,7 +114,8 @@ pub fn request_key_reload(pool: &Pool) -> Result<Configuration> {
 ///
 /// # Errors
 ///
-/// Fails as [`format()`] does, or with [`Invalid::Change`] if the pool is full.
+/// Fails as [`format()`] does, or with [`Invalid::Change`] if the pool is full, or if the node is
+/// new and any server of the pool cannot be used.
 pub fn add_server(pool: &Pool, address: &str, format: &Format) -> Result<Configuration> {
     format.geometry.check().map_err(Invalid::Geometry)?;
     pool.with_servers(vec![address.into()]).check()?;

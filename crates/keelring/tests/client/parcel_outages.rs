@@ -37,7 +37,8 @@ fn a_batch_has_one_deadline_and_fails_only_the_reads_that_need_a_silent_server()
 
     let began = Instant::now();
     let closed = [healthy, silent, stranger].map(|at| ParcelRead::new(at, 0, &mut []));
-    let results = client.read_parcels(closed.into_iter().chain([ParcelRead::of(&opened, 0, &mut [])]));
+    let results =
+        client.read_parcels(closed.into_iter().chain([ParcelRead::of(&opened, 0, &mut [])]));
     let took = began.elapsed();
     assert!(results[0].is_ok(), "{results:?}");
     assert!(results[1..].iter().all(|it| matches!(it, Err(Error::Busy(Busy::Unreachable(_))))));

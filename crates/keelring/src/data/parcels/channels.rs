@@ -32,6 +32,12 @@ pub(super) fn patiently<T>(
 }
 
 impl ChannelReader<'_> {
+    /// Whether a server is in the pool, and the client's lease there is valid.
+    pub fn is_usable(&self, server: usize) -> bool {
+        let is_member = self.shared.pool.load().address(server).is_some();
+        is_member && self.shared.cache.is_valid(ServerId::new(server), clock::now())
+    }
+
     /// The client's lease on a server, and that server's layout.
     fn server(&self, server: usize) -> Attempt<(LeaseId, Layout)> {
         let known = self.shared.cache.lease(ServerId::new(server)).zip(self.shared.io.path(server));
@@ -45,8 +51,7 @@ impl Remote for ChannelReader<'_> {
     type Error = StoreError<Error>;
 
     async fn is_absent(&self, server: usize) -> Attempt<bool> {
-        let is_member = self.shared.pool.load().address(server).is_some();
-        if is_member && self.shared.cache.is_valid(ServerId::new(server), clock::now()) {
+        if self.is_usable(server) {
             return Ok(false);
         }
         let answer = self
@@ -58,7 +63,14 @@ impl Remote for ChannelReader<'_> {
             Failure::Refused(Refusal::Closed) => why,
             _ => Failure::Refused(Refusal::Unreachable(ServerSet::only(server))),
         });
-        Ok(answer??)
+        match answer? {
+            // The silent servers are others, but a batch must know which of its reads to put off.
+            Err(Failure::Refused(Refusal::Unreachable(mut silent))) => {
+                silent |= ServerSet::only(server);
+                Err(StoreError::Refused(Refusal::Unreachable(silent)))
+            }
+            answer => Ok(answer?),
+        }
     }
 
     async fn layout(&self, server: usize) -> Attempt<Layout> {

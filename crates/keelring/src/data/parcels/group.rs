@@ -9,15 +9,22 @@ use std::time::Duration;
 
 use keelring_protocol::Instant;
 use keelring_protocol::client::cache::{Handle, Refusal};
-use keelring_protocol::client::parcels::{Failure, KEEP_MAX, Listing, Member, Parcels};
+use keelring_protocol::client::parcels::{Failure, KEEP_MAX, Listing, Manifest, Member, Parcels};
 use keelring_protocol::client::store::StoreError;
 use keelring_protocol::layout::{NAME_LEN_MAX, Part};
 
+use super::channels::{ChannelReader, patiently};
 use super::{ClientRef, ParcelWriter, reporting_loss};
 use crate::data::store::{Attempt, BlockingStore, explain};
 use crate::os::clock;
 use crate::runtime::calls::Context;
-use crate::{Client, Invalid, ListedParcel, PAGE_SIZE, Page, ParcelRef, Result, StoreOptions};
+use crate::{
+    Client, Invalid, ListedParcel, PAGE_SIZE, Page, ParcelError, ParcelRef, Result, ServerSet,
+    StoreOptions,
+};
+
+/// How many parcels a list opens together, to see whether they are whole.
+const OPENED_AT_ONCE: usize = 512;
 
 /// A membership of a group: a named lease that holds the parcels of one job.
 ///
@@ -212,10 +219,10 @@ impl Group {
     /// # Errors
     ///
     /// A partial list is never given. So this fails if a server is silent until the deadline, if the group has ended on
-    /// one, and with [`ParcelError::PartlyLost`](crate::ParcelError::PartlyLost) once a server has lost
-    /// its share of the group. While a part is damaged, it fails with [`ParcelError::Corrupt`](crate::ParcelError::Corrupt).
+    /// one, and with [`ParcelError::PartlyLost`] once a server has lost
+    /// its share of the group. While a part is damaged, it fails with [`ParcelError::Corrupt`].
     pub fn list(&self) -> Result<Vec<ListedParcel>> {
-        let listing = self.listing()?;
+        let listing = self.listing(async |_, listing| Ok(listing))?;
         listing.loss.map_or(Ok(listing.parcels), |loss| Err(loss.into()))
     }
 
@@ -225,17 +232,25 @@ impl Group {
     ///
     /// A server is silent, or the group has ended on one.
     pub fn list_surviving(&self) -> Result<Vec<ListedParcel>> {
-        Ok(self.listing()?.parcels)
+        self.listing(async |channels, Listing { parcels, loss }| match loss {
+            Some(_) => without_the_lost(channels, parcels).await,
+            None => Ok(parcels),
+        })
     }
 
-    fn listing(&self) -> Result<Listing> {
+    /// Lists the group's roots, and passes them through `sift` within the same deadline.
+    fn listing<T>(
+        &self,
+        sift: impl AsyncFn(&ChannelReader<'_>, Listing) -> Attempt<T>,
+    ) -> Result<T> {
         let shared = self.client().get()?;
-        let mut store = BlockingStore::new(shared, StoreOptions::default(), None);
-        let until = store.until();
-        let list = || self.call(until, Late::Stop, async |at, member| at.list(member).await);
-        let mut listing = reporting_loss(shared, || store.persist(async |_| list()))?;
-        listing.parcels.sort_unstable();
-        Ok(listing)
+        let list = async |channels: &ChannelReader<'_>| {
+            let mut roots =
+                self.call(channels.until, Late::Stop, async |at, member| at.list(member).await)?;
+            roots.parcels.sort_unstable();
+            sift(channels, roots).await
+        };
+        reporting_loss(shared, || patiently(shared, list))
     }
 
     /// Ends the group for all its members, and gives every parcel's pages back. Closing it again
@@ -298,4 +313,22 @@ impl fmt::Debug for Group {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.debug_struct("Group").field("name", &self.name()).finish_non_exhaustive()
     }
+}
+
+/// Leaves out the parcels whose roots have outlived another of their parts.
+async fn without_the_lost(
+    channels: &ChannelReader<'_>,
+    parcels: Vec<ListedParcel>,
+) -> Attempt<Vec<ListedParcel>> {
+    let mut surviving = Vec::new();
+    for parcels in parcels.chunks(OPENED_AT_ONCE) {
+        let references = Vec::from_iter(parcels.iter().map(|parcel| parcel.reference));
+        let manifests = Manifest::load_all(channels, &references, ServerSet::default()).await?;
+        for (parcel, manifest) in parcels.iter().zip(manifests) {
+            if !matches!(manifest, Err(Failure::Parcel(ParcelError::Gone))) {
+                surviving.push(parcel.clone());
+            }
+        }
+    }
+    Ok(surviving)
 }

@@ -1,12 +1,12 @@
 //! Opening and reading many parcels with one call, so that they share their round trips.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use keelring_protocol::ServerSet;
 use keelring_protocol::client::cache::Refusal;
 use keelring_protocol::client::parcels::{Failure, Manifest};
 use keelring_protocol::client::store::StoreError;
+use keelring_protocol::{SERVERS_MAX, ServerSet};
 
 use super::channels::{ChannelReader, patiently};
 use super::parcel::{Parcel, check_range};
@@ -76,26 +76,38 @@ fn loss_for_each<T>(client: &Client, items: usize) -> Option<Vec<Result<T>>> {
     Some((0..items).map(|_| Err(loss.repeat())).collect())
 }
 
+/// Each attempt both opens and reads, so a parcel that cannot be opened holds up no other read.
 fn read_all(client: &Client, reads: &mut [ParcelRead<'_>]) -> Vec<Result<()>> {
-    let closed = reads.iter().filter(|read| read.open.is_none()).map(|read| read.reference);
-    let closed = Vec::from_iter(BTreeSet::from_iter(closed));
-    let opened = open_all(client, &closed);
-    let ranges =
-        reads.iter_mut().map(|&mut ParcelRead { reference, open, offset, ref mut into }| {
-            check_range(&reference, offset, into.len())?;
-            let opened = || &opened[closed.partition_point(|other| *other < reference)];
-            let parcel = open.map_or_else(|| opened().as_ref().map_err(|why| why.repeat()), Ok)?;
-            Ok((&*parcel.manifest, offset, &mut **into))
-        });
-    let mut ranges: Vec<_> = ranges.collect();
-    for_each(client, &mut ranges, async |channels, ranges, silent| {
-        let ranges = ranges.into_iter().map(|(at, offset, into)| (*at, *offset, &mut **into));
-        Manifest::read_all(channels, &mut Vec::from_iter(ranges), silent).await
+    let in_range = reads
+        .iter_mut()
+        .map(|read| check_range(&read.reference, read.offset, read.into.len()).map(|()| read));
+    let mut opened = BTreeMap::<ParcelRef, Result<Manifest, Failure>>::new();
+    for_each(client, &mut Vec::from_iter(in_range), async |channels, reads, silent| {
+        let closed = reads.iter().filter(|read| read.open.is_none()).map(|read| read.reference);
+        let closed = closed.filter(|at| !matches!(opened.get(at), Some(Ok(_))));
+        let closed = Vec::from_iter(BTreeSet::from_iter(closed));
+        let manifests = Manifest::load_all(channels, &closed, silent).await?;
+        opened.extend(closed.into_iter().zip(manifests));
+
+        let (mut ranges, mut outcomes) = (Vec::new(), Vec::new());
+        for read in reads {
+            let manifest = match read.open {
+                Some(parcel) => Ok(&*parcel.manifest),
+                None => opened[&read.reference].as_ref().map_err(|why| *why),
+            };
+            outcomes.push(manifest.map(|at| ranges.push((at, read.offset, &mut *read.into))));
+        }
+        let ends = Manifest::read_all(channels, &mut ranges, silent).await?;
+        outcomes.iter_mut().filter(|it| it.is_ok()).zip(ends).for_each(|(it, end)| *it = end);
+        Ok(outcomes)
     })
 }
 
 /// Repeats `work` on the items that have no result yet, until the client's deadline. The work is
 /// told which servers are silent, so that it can finish the items that need none of them.
+///
+/// Finding out about any other server can take until the deadline. So each round first finishes the
+/// items that need only servers which the client can use now.
 fn for_each<I, T>(
     client: &Client,
     items: &mut [Result<I>],
@@ -108,7 +120,9 @@ fn for_each<I, T>(
     let mut results: Vec<_> =
         items.iter().map(|item| item.as_ref().err().map(|why| Err(why.repeat()))).collect();
     let round = async |channels: &ChannelReader<'_>| {
-        let mut silent = ServerSet::default();
+        let mut silent: ServerSet =
+            (0..SERVERS_MAX).filter(|&server| !channels.is_usable(server)).collect();
+        let mut is_first_pass = true;
         while results.iter().any(Option::is_none) {
             let left = items.iter_mut().zip(&mut results).filter(|(_, it)| it.is_none());
             let (items, results): (Vec<_>, Vec<_>) = left.unzip();
@@ -129,7 +143,9 @@ fn for_each<I, T>(
                     _ => *result = Some(outcome.map_err(|why| explain(channels.shared, why))),
                 }
             }
-            if !needed.is_empty() {
+            if std::mem::take(&mut is_first_pass) {
+                silent = ServerSet::default();
+            } else if !needed.is_empty() {
                 return Err(StoreError::Refused(Refusal::Unreachable(needed)));
             }
         }
