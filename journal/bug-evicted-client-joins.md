@@ -6,6 +6,6 @@
 
 **The fix.** A call that lacks a session gives `Evicted` if the client has been evicted.
 
-**The test.** The simulator's suite `groups` runs `join_when_evicted`.
+**The test.** The simulator's suite `groups` runs `join_when_evicted`. A batch of reads that named an unknown server waited for the same sessions, which `an_evicted_client_does_not_wait_to_hear_of_an_unknown_server` shows.
 
 The fix costs nothing.

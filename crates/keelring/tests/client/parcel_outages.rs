@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use keelring::{Busy, Client, Error, Group, Options, PAGE_SIZE, ParcelRead, ParcelRef};
+use keelring::{Busy, Client, Error, Group, Options, PAGE_SIZE, ParcelRead, ParcelRef, admin};
 use keelring_harness::fixture::{Fixture, drain, eventually};
 
 use crate::small;
@@ -46,6 +46,21 @@ fn a_batch_has_one_deadline_and_fails_only_the_reads_that_need_a_silent_server()
 
     let results = client.open_parcels(&[stranger, healthy]);
     assert!(matches!(results[..], [Err(Error::Busy(_)), Ok(_)]), "{results:?}");
+}
+
+#[test]
+fn an_evicted_client_does_not_wait_to_hear_of_an_unknown_server() {
+    let (fixture, stranger) = (Fixture::new(1, small(100)), stranger());
+    let client = impatient_client(&fixture);
+    eventually(|| client.grab().ok());
+    let snapshot = admin::Observer::connect(&fixture.pool, 0).unwrap().snapshot().unwrap();
+    admin::evict(&fixture.pool, snapshot.seats[0].id).unwrap();
+    let took = eventually(|| {
+        let began = Instant::now();
+        let results = client.read_parcels([ParcelRead::new(stranger, 0, &mut [])]);
+        matches!(results[..], [Err(Error::Evicted)]).then(|| began.elapsed())
+    });
+    assert!(took < DEADLINE - Duration::from_millis(100), "it took {took:?}");
 }
 
 #[test]
