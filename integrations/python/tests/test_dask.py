@@ -200,6 +200,16 @@ def test_dask_takes_over_from_a_pool_that_is(cluster, state):
         assert shuffled.npartitions == 3
 
 
+def test_dask_takes_over_when_too_few_servers_answer_for_a_new_group(cluster, pool):
+    rows = sample(99, 9, 26)
+    with Exchange(pool.pool_file) as exchange:
+        exchange.shuffle(dd.from_pandas(rows, 2), "key")
+        pool.stop_server(0)
+        with pytest.warns(FallbackWarning):
+            shuffled = exchange.shuffle(dd.from_pandas(rows, 2), "key")
+    assert_same_rows(shuffled, rows)
+
+
 @pytest.mark.parametrize("cause", ["a full pool", "an error of the user's"])
 def test_a_failed_call_leaves_no_rows_even_if_its_tasks_seal_later(cluster, cause, tmp_path):
     def load(number):

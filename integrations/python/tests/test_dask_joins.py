@@ -149,6 +149,26 @@ def test_a_join_and_its_later_steps_equal_those_of_pandas(exchanges, kind, how, 
         assert_same(ours.compute(), right, right.index.names != [None])
 
 
+@pytest.mark.parametrize("how", HOWS)
+@pytest.mark.parametrize("is_left", [True, False])
+def test_a_column_that_is_named_like_a_key_level_gets_unmatched_keys(exchanges, is_left, how):
+    sides = [LEFT.set_index("key", drop=is_left), RIGHT.set_index("key", drop=not is_left)]
+    keys = (
+        dict(left_on="key", right_index=True) if is_left else dict(right_on="key", left_index=True)
+    )
+    joined = merge(exchanges["pool"], *map(lazy, sides), how=how, **keys)
+    assert_same(joined.compute(), pd.merge(*sides, how, **keys))
+
+
+@pytest.mark.parametrize("kind", ["columns", "a column and its namesake index"])
+def test_a_key_may_have_no_categories_at_all(exchanges, kind):
+    _, right_index, keys = KINDS[kind]
+    left = LEFT.iloc[:0].astype({"key": "category"})
+    right = indexed(RIGHT.astype({"key": "uint8"}), right_index)
+    joined = merge(exchanges["pool"], lazy(left), lazy(right), how="outer", **keys)
+    assert sorted(joined.key.compute()) == sorted(RIGHT.key)
+
+
 def as_times(unit, zone):
     return lambda keys: (
         pd.to_datetime(keys, unit="D", utc=True).dt.as_unit(unit).dt.tz_convert(zone)

@@ -14,6 +14,9 @@ from dask.dataframe.utils import clear_known_categories, meta_nonempty
 
 from keelring.dask import partitioning
 
+# Columns that number the rows of each side during a join.
+_ROWS = "keelring-left-row", "keelring-right-row"
+
 
 @dataclass(frozen=True)
 class Join:
@@ -26,10 +29,11 @@ class Join:
     @classmethod
     def of(cls, sides: Sequence[tuple[Any, list[Hashable]]], options: dict[str, Any]) -> Self:
         """Plans a join from the schema and the keys of each side."""
-        meta = _schema(sides[0][0], sides[1][0], options)
         ours, theirs = (
             [partitioning.key_values(side, key).dtype for key in keys] for side, keys in sides
         )
+        left, right = (side if ours == theirs else _sampleable(side, keys) for side, keys in sides)
+        meta = _schema(left, right, options)
         if ours != theirs:
             # The other side's keys may be new categories.
             columns = _key_columns(meta.select_dtypes("category"), options)
@@ -61,7 +65,23 @@ class Join:
         keys = [key if key in named.columns else aliases[key] for key in self.options[on]]
         sides[at] = named.rename_axis(index=levels).reset_index()
         sides[1 - at] = sides[1 - at].rename_axis(index=[None] * len(keys))
-        joined = pd.merge(*sides, **self.options | {on: keys}).set_index(levels)
+        # A level that is a key may share its name with a column of the other side. pandas then puts
+        # the keys of unmatched rows in that column, and none of the other side's in the index.
+        twins = [key for key in self.options[on] if key in sides[1 - at] and key not in named]
+        if twins:
+            copies = {aliases[key]: f"keelring-key-{aliases[key]}" for key in twins}
+            keys = [copies.get(key, key) for key in keys]
+            sides[at] = sides[at].assign(**{new: sides[at][old] for old, new in copies.items()})
+            sides = [
+                side.assign(**{row: range(len(side))})
+                for side, row in zip(sides, _ROWS, strict=True)
+            ]
+        joined = pd.merge(*sides, **self.options | {on: keys})
+        for key in twins if self.options["how"] in (("left", "right")[at], "outer") else []:
+            values = pd.concat([sides[1 - at][key], sides[at][aliases[key]]], ignore_index=True)
+            rows = joined[_ROWS[1 - at]].fillna(joined[_ROWS[at]] + len(sides[1 - at]))
+            joined[key] = values.take(rows.to_numpy("int64")).set_axis(joined.index)
+        joined = joined.set_index(levels)
         return joined[list(self.meta.columns)].set_axis(self.meta.columns, axis=1)
 
     def _with_declared_keys(self, joined: Any) -> Any:
@@ -90,6 +110,22 @@ def _schema(left: Any, right: Any, options: dict[str, Any]) -> Any:
     # Times are never widened, and get the right zone and unit only from a join that has rows.
     times = [name for name, dtype in meta.dtypes.items() if dtype.kind == "M"]
     return meta.astype(sample("outer", 2).dtypes[times]) if times else meta
+
+
+def _sampleable(meta: Any, keys: list[Hashable]) -> Any:
+    """A key without any categories has only missing samples, which pandas cannot make integers."""
+
+    def plain(key: Hashable) -> Any:
+        values = partitioning.key_values(meta, key)
+        is_bare = isinstance(values.dtype, pd.CategoricalDtype) and values.cat.categories.empty
+        return values.astype(values.cat.categories.dtype) if is_bare else values
+
+    columns = {key: plain(key).dtype for key in keys if key in meta.columns}
+    levels = [
+        plain(level) if level in keys or name in keys else partitioning.key_values(meta, level)
+        for level, name in zip(partitioning.levels(meta), meta.index.names, strict=True)
+    ]
+    return _with_levels(meta.astype(columns), levels)
 
 
 def _key_columns(meta: Any, options: dict[str, Any]) -> list[Hashable]:
