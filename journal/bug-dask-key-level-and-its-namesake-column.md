@@ -1,4 +1,4 @@
-# Two kinds of Dask join broke with the fix of a join's index
+# Three kinds of Dask join broke with the fix of a join's index
 
 An independent reviewer compared random joins with pandas, before and after [that fix](bug-dask-index-of-a-join.md).
 
@@ -9,6 +9,10 @@ If that column is unrelated to the key, pandas overwrites matched rows too, but 
 **A key with no categories at all,** as after `astype("category")` on an empty table. The join raised if the other side's key was an integer, because the sample rows from which the schema comes had only missing keys.
 Such a key is now sampled as the dtype of its categories.
 
-**The tests** are `test_a_column_that_is_named_like_a_key_level_gets_unmatched_keys` and `test_a_key_may_have_no_categories_at_all`.
+**Categories against a key of another dtype.** Each partition took the dtype of its categories from its own rows, so `compute` could raise. They now get a dtype that holds the keys of both sides.
+
+**The tests** are `test_a_column_that_is_named_like_a_key_level_gets_unmatched_keys`, `test_a_key_may_have_no_categories_at_all` and `test_categories_have_one_dtype_in_all_partitions`.
+
+**What is left.** A join of *ordered* categories with an index or a level of another dtype can still raise, because only some partitions keep the order. Give both keys one dtype first.
 
 **The cost.** The first kind of join carries three more columns.

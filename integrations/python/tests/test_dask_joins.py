@@ -169,6 +169,16 @@ def test_a_key_may_have_no_categories_at_all(exchanges, kind):
     assert sorted(joined.key.compute()) == sorted(RIGHT.key)
 
 
+@pytest.mark.parametrize("how", HOWS)
+@pytest.mark.parametrize("dtype, other", [("int64", float), ("str", "string")])
+def test_categories_have_one_dtype_in_all_partitions(exchanges, dtype, other, how):
+    left = LEFT.astype({"key": other}).set_index("key")
+    right = RIGHT.astype({"key": dtype}).astype({"key": "category"})
+    for keys in dict(on="key"), dict(left_index=True, right_on="key"):
+        joined = merge(exchanges["pool"], lazy(left), lazy(right), how=how, **keys)
+        assert sorted(joined.compute().key) == sorted(left.merge(right, how, **keys).key)
+
+
 def as_times(unit, zone):
     return lambda keys: (
         pd.to_datetime(keys, unit="D", utc=True).dt.as_unit(unit).dt.tz_convert(zone)

@@ -20,11 +20,15 @@ _ROWS = "keelring-left-row", "keelring-right-row"
 
 @dataclass(frozen=True)
 class Join:
-    """`options` are those of `pandas.merge`, and `meta` is the schema of the result."""
+    """`options` are those of `pandas.merge`, and `meta` is the schema of the result.
+
+    `common` has a dtype that holds both sides' values, for each key whose dtypes differ.
+    """
 
     options: dict[str, Any]
     meta: Any
     converts_keys: bool
+    common: dict[Hashable, Any]
 
     @classmethod
     def of(cls, sides: Sequence[tuple[Any, list[Hashable]]], options: dict[str, Any]) -> Self:
@@ -39,7 +43,13 @@ class Join:
             columns = _key_columns(meta.select_dtypes("category"), options)
             meta = clear_known_categories(meta, columns)
         has_categories = any(isinstance(dtype, pd.CategoricalDtype) for dtype in ours)
-        return cls(options, meta, ours != theirs or has_categories)
+        common = {
+            key: pd.concat([_no_values(our), _no_values(their)]).dtype
+            for _, keys in sides
+            for key, our, their in zip(keys, ours, theirs, strict=True)
+            if our != their
+        }
+        return cls(options, meta, ours != theirs or has_categories, common)
 
     def __call__(self, left: Any, right: Any) -> Any:
         joined, names = self._merge(left, right), list(self.meta.index.names)
@@ -86,12 +96,15 @@ class Join:
 
     def _with_declared_keys(self, joined: Any) -> Any:
         for key in _key_columns(self.meta, self.options):
-            joined[key] = _widened(joined[key], self.meta[key]).set_axis(joined.index)
+            values = _widened(joined[key], self.meta[key], self.common.get(key))
+            joined[key] = values.set_axis(joined.index)
         levels = [
             _widened(
-                partitioning.key_values(joined, level), partitioning.key_values(self.meta, level)
+                partitioning.key_values(joined, level),
+                partitioning.key_values(self.meta, level),
+                None if name in self.meta.columns else self.common.get(name),
             )
-            for level in partitioning.levels(joined)
+            for level, name in zip(partitioning.levels(joined), joined.index.names, strict=True)
         ]
         return _with_levels(joined, levels)
 
@@ -147,10 +160,19 @@ def _with_levels(frame: Any, levels: list[Any]) -> Any:
     return frame.set_axis(index.set_names(frame.index.names))
 
 
-def _widened(values: Any, declared: Any) -> Any:
+def _no_values(dtype: Any) -> Any:
+    is_category = isinstance(dtype, pd.CategoricalDtype)
+    return pd.Series([], dtype=dtype.categories.dtype if is_category else dtype)
+
+
+def _widened(values: Any, declared: Any, common: Any) -> Any:
     """Gives the values the dtype of an empty column, or a wider one if they need it."""
     if isinstance(declared.dtype, pd.CategoricalDtype):
-        return values.astype("category")
+        values = values.astype("category")
+        if common is None:
+            return values
+        # Dask can put partitions together only if their categories have one dtype.
+        return values.cat.rename_categories(values.cat.categories.astype(common))
     if isinstance(values.dtype, pd.CategoricalDtype):
         values = pd.Series(values.cat.categories).reindex(values.cat.codes)
     if values.dtype.kind == declared.dtype.kind == "M" and declared.dt.tz:
