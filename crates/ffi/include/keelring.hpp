@@ -65,11 +65,11 @@ class LateReturns {
                 if (current_.compare_exchange_strong(list, fresh.get())) list = fresh.release();
             }
             std::lock_guard<std::mutex> guard(list->mutex_);
-            list->pages_.push_back(page);
+            // Another thread may have collected the completion meanwhile.
+            if (keelring_return(page) == KEELRING_IN_USE) list->pages_.push_back(page);
         } catch (const std::exception&) {
             return;  // Without memory, the page stays with its client until that closes.
         }
-        retry();  // Another thread may have collected the completion meanwhile.
     }
 
     static void retry() noexcept {
