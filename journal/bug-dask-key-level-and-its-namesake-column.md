@@ -14,5 +14,6 @@ Such a key is now sampled as the dtype of its categories.
 **The tests** are `test_a_column_that_is_named_like_a_key_level_gets_unmatched_keys`, `test_a_key_may_have_no_categories_at_all` and `test_categories_have_one_dtype_in_all_partitions`.
 
 **What is left.** A join of *ordered* categories with an index or a level of another dtype can still raise, because only some partitions keep the order. Give both keys one dtype first.
+`test_ordered_categories_join_an_index_of_other_categories` shows that, and is expected to fail.
 
 **The cost.** The first kind of join carries three more columns.

@@ -179,6 +179,15 @@ def test_categories_have_one_dtype_in_all_partitions(exchanges, dtype, other, ho
         assert sorted(joined.compute().key) == sorted(left.merge(right, how, **keys).key)
 
 
+@pytest.mark.xfail(raises=TypeError, strict=True, reason="only some partitions keep the order")
+def test_ordered_categories_join_an_index_of_other_categories(exchanges):
+    left = LEFT.astype({"key": pd.CategoricalDtype(range(9, -1, -1), ordered=True)})
+    right = RIGHT.astype({"key": pd.CategoricalDtype(range(10))}).set_index("key", drop=False)
+    keys = dict(how="right", left_on="key", right_index=True)
+    joined = merge(exchanges["pool"], lazy(left), lazy(right), **keys)
+    assert sorted(joined.compute().key) == sorted(left.merge(right, **keys).key)
+
+
 def as_times(unit, zone):
     return lambda keys: (
         pd.to_datetime(keys, unit="D", utc=True).dt.as_unit(unit).dt.tz_convert(zone)
