@@ -20,9 +20,12 @@ const KEY_POLL: Duration = Duration::from_millis(500);
 pub struct Args {
     #[command(flatten)]
     pool: PoolFile,
-    /// Which of the pool file's servers this is, counted from 0. A node behind a relay or NAT needs it
+    /// Which of the pool file's servers this is, counted from 0
     #[arg(long, value_name = "N", required_unless_present = "listen")]
     server: Option<usize>,
+    /// Clients reach this node through a relay or NAT, so admit them whatever address they dialled
+    #[arg(long, requires = "server")]
+    relayed: bool,
     /// The file that holds the memory, best under /dev/shm. It outlives this process
     #[arg(long, value_name = "PATH")]
     region: PathBuf,
@@ -73,6 +76,7 @@ pub fn run(args: Args) -> Result<()> {
         listen: args.listen.map_or_else(|| loopback(address), Ok)?,
         latency: args.latency_us.map_or(defaults.latency, |us| Duration::from_micros(us.into())),
         atomics_per_s: args.atomics_per_s.unwrap_or(defaults.atomics_per_s),
+        number: ServerNumber::new(args.relayed),
         keep_alive: !args.no_keep_alive,
         threads: args.threads.map_or(defaults.threads, usize::from),
         ..defaults

@@ -45,8 +45,8 @@ pub struct Config {
     pub keyring: Keyring,
     /// Where to listen. The default is a free port on loopback.
     pub listen: SocketAddr,
-    /// Which of the pool's servers this is. A node on the network needs that to admit clients that
-    /// reach it through a relay or NAT.
+    /// Which of the pool's servers this is. A node needs that, from [`ServerNumber::new`], to admit
+    /// clients that reach it through a relay or NAT.
     pub number: ServerNumber,
     /// Added to every round trip.
     pub latency: Duration,

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::Write;
-use std::net::TcpStream;
+use std::net::{Ipv6Addr, SocketAddr, TcpStream};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::PathBuf;
 use std::rc::Rc;
@@ -42,9 +42,12 @@ struct LoneNode {
 impl LoneNode {
     /// It has no keep-alive, so no session ends merely because it is idle.
     fn start() -> Self {
-        let (directory, file, pool) = pool_file("tide");
+        Self::start_on(pool_file("tide"), "")
+    }
+
+    fn start_on((directory, file, pool): (TempDir, PathBuf, Pool), flags: &str) -> Self {
         let line = "memnode --server 0 --region r --size 8 --threads 2 --no-keep-alive";
-        let mut node = command(&file, line);
+        let mut node = command(&file, &format!("{line}{flags}"));
         node.current_dir(&directory).stderr(File::create(directory.path().join("log")).unwrap());
         Self { process: start(node).0, pool, file, directory }
     }
@@ -120,6 +123,72 @@ fn strangers_neither_take_a_nodes_last_files_nor_make_it_count_a_shortage() {
     });
     let log = fs::read_to_string(node.directory.path().join("log")).unwrap();
     assert!(!log.contains("cannot accept"), "{log}");
+}
+
+/// Whoever held the node's port while the node was down has many first messages that the node has
+/// never seen. If the node waited for each to time out, they would keep a client out for 50 s.
+#[test]
+fn first_messages_from_before_a_nodes_start_do_not_take_its_last_files() {
+    run(async {
+        let (site, mut openings) = (pool_file("tide"), Vec::new());
+        for _ in 0..120 {
+            openings.push(recorded_opening(&site.2).await);
+        }
+        sleep(PAUSE).await;
+        let mut node = LoneNode::start_on(site, "");
+        let files = node.files();
+        node.limit_files(files + 4);
+        // The node is stopped meanwhile, so that it finds each connection with its message.
+        node.process.pause();
+        let replay = |opening: &Vec<u8>| {
+            let mut stranger = TcpStream::connect(&node.pool.servers[0]).unwrap();
+            stranger.write_all(opening).map(|()| stranger).unwrap()
+        };
+        let _strangers: Vec<_> = openings.iter().map(replay).collect();
+        node.process.resume();
+        assert_eq!(load(&*node.session().await, 0).await, Ok(0));
+    });
+}
+
+/// The limit is so low that the node cannot find out who is waiting. That may be a client.
+#[test]
+fn a_node_that_cannot_even_shake_hands_tells_its_sessions_that_it_is_behind() {
+    let mut node = LoneNode::start();
+    run(async {
+        let session = node.session().await;
+        node.limit_files(3);
+        let _newcomer = TcpStream::connect(&node.pool.servers[0]).unwrap();
+        let log = node.directory.path().join("log");
+        persistently(async || {
+            load(&*session, 0).await.unwrap();
+            let has_noticed = fs::read_to_string(&log).unwrap().contains("cannot accept");
+            (has_noticed && session.is_node_behind()).then_some(())
+        })
+        .await;
+    });
+}
+
+/// A stranger holds another address by which clients know server 0, and passes their handshakes on.
+/// That address is a removed server's in an old pool file, or the other address of `localhost`.
+#[test]
+fn only_a_node_that_is_told_of_a_relay_admits_a_handshake_for_another_address() {
+    for is_relayed in [false, true] {
+        let node =
+            LoneNode::start_on(pool_file("tide"), if is_relayed { " --relayed" } else { "" });
+        let own: SocketAddr = node.pool.servers[0].parse().unwrap();
+        let others = ["192.0.2.7:7400".parse().unwrap(), (Ipv6Addr::LOCALHOST, own.port()).into()];
+        for (fabric, address) in (1..).zip(others) {
+            let server = ServerName { number: Some(0), address };
+            let session = SessionId { fabric, attempt: 1 };
+            let hello = Hello { purpose: Purpose::TcpControl, session, server };
+            let outcome = run(async {
+                let mut stream = tokio::net::TcpStream::connect(own).await.unwrap();
+                let keyring = node.pool.keyring();
+                timeout(TIMEOUT, handshake::introduce(&mut stream, &keyring, hello)).await.unwrap()
+            });
+            assert_eq!(outcome.is_ok(), is_relayed, "{address}: {outcome:?}");
+        }
+    }
 }
 
 #[test]

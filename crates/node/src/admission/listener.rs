@@ -9,7 +9,7 @@
 //! the files of a [`Reserve`], and is short only while a client that has proved the key has no file.
 
 use std::cell::{Cell, RefCell};
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
@@ -168,8 +168,8 @@ impl Listener {
         let Hello { purpose, server, .. } = proof.hello;
         let Some(recognition) = self.recognise(&proof, local, region) else {
             log::warn!(
-                "refused {peer}: its handshake is for the server at {}; if that address is meant \
-                 to lead here, start this node with the right `--server`",
+                "refused {peer}: its handshake is for another server, at {}; if that address is meant \
+                 to lead here, start this node with `--relayed` and the right `--server`",
                 server.address
             );
             if purpose != Purpose::Report {
@@ -189,8 +189,8 @@ impl Listener {
 
     fn recognise(&self, proof: &Proof, local: SocketAddr, region: &Region) -> Option<Recognition> {
         let (mut naming, name) = (self.handshakes.naming.borrow_mut(), proof.hello.server);
-        if naming.learn(name, local) {
-            region.set_server_name(name);
+        if let Some(learned) = naming.learn(name, local, || region.begins_with_zeros()) {
+            region.set_server_name(learned);
         }
         naming.recognise(name, local)
     }
@@ -226,6 +226,9 @@ struct Handshakes {
     anonymous: RefCell<HandshakeTable<AbortHandle>>,
     /// The handshakes whose first message is new, and was made with a key for this node.
     tagged: RefCell<HandshakeTable<AbortHandle>>,
+    /// Those of the tagged whose first message seems older than the node, by their serial numbers.
+    /// Whoever held the node's port before may have any number of such messages.
+    dated: RefCell<BTreeMap<u64, Network>>,
     /// The nonces of the latest first messages, and of those before.
     nonces: RefCell<[HashSet<u128>; 2]>,
     /// The sources from which somebody has proved a key.
@@ -250,6 +253,7 @@ impl Handshakes {
             since: Instant::now(),
             anonymous: RefCell::new(HandshakeTable::new(capacity)),
             tagged: RefCell::new(HandshakeTable::new(capacity)),
+            dated: RefCell::default(),
             nonces: RefCell::default(),
             known: RefCell::default(),
             reserve: Reserve::new((capacity / 2).clamp(1, RESERVE_MAX)),
@@ -313,7 +317,7 @@ impl Handshakes {
         if self.reserve.tickets() < tickets {
             return;
         }
-        let displaced = self.anonymous.borrow_mut().evict();
+        let displaced = self.anonymous.borrow_mut().evict().or_else(|| self.evict_dated());
         if let Some(displaced) = displaced {
             displaced.abort();
             yield_now().await;
@@ -327,6 +331,14 @@ impl Handshakes {
             self.shortage.note(Instant::now());
             sleep(SHORTAGE_RETRY).await;
         }
+    }
+
+    /// Takes out the oldest handshake whose first message seems older than the node. That may still
+    /// be a client's whose clock is behind, so the node says that clients may be waiting.
+    fn evict_dated(&self) -> Option<AbortHandle> {
+        let (serial, source) = self.dated.borrow_mut().pop_first()?;
+        self.shortage.note_delay();
+        self.tagged.borrow_mut().remove(source, serial)
     }
 
     /// Whether a first message comes from a client, as far as can be told before its proof.
@@ -366,6 +378,7 @@ impl Handshakes {
         ticket: Rc<()>,
     ) {
         let source = peer.ip().into();
+        let _listing = Listing(&self.dated, serial);
         let proof = async {
             let opening = Opening::receive(&mut stream, &self.keyring);
             let opening = timeout(MESSAGE_TIME_MAX, opening).await??;
@@ -378,6 +391,9 @@ impl Handshakes {
                     serial,
                     task.expect("a displaced task does not run"),
                 );
+                if opening.made_at().elapsed().is_ok_and(|age| age > self.since.elapsed()) {
+                    self.dated.borrow_mut().insert(serial, source);
+                }
             }
             tune(&stream)?;
             // Who listens on another port, such as a relay's, has nothing to do with our start.
@@ -401,6 +417,15 @@ impl Handshakes {
         }
         self.anonymous.borrow_mut().remove(source, serial);
         self.tagged.borrow_mut().remove(source, serial);
+    }
+}
+
+/// Takes a handshake out of [`Handshakes::dated`] when its task ends or is aborted.
+struct Listing<'a>(&'a RefCell<BTreeMap<u64, Network>>, u64);
+
+impl Drop for Listing<'_> {
+    fn drop(&mut self) {
+        self.0.borrow_mut().remove(&self.1);
     }
 }
 

@@ -6,21 +6,32 @@ use std::sync::atomic::Ordering::SeqCst;
 use keelring_verbs::handshake::ServerName;
 
 use super::{Region, identity};
+use crate::admission::naming::Learned;
 
-/// The word of the label that is 1 if the next three hold a name. It is in the label's first block,
-/// which has memory behind it from the start.
+/// The word of the label that says whether the next three hold a name, and how that name came. It is
+/// in the label's first block, which has memory behind it from the start.
 const HAS_NAME: usize = 32;
+const DIRECT: u64 = 1;
+const RELAYED: u64 = 2;
 
 impl Region {
-    pub(crate) fn server_name(&self) -> Option<ServerName> {
+    /// Whether the region's first bytes are zeros, as they are until somebody puts it to use.
+    pub(crate) fn begins_with_zeros(&self) -> bool {
+        let mut bytes = vec![0; self.len().min(4096) as usize];
+        self.read(0, &mut bytes);
+        bytes.iter().all(|&byte| byte == 0)
+    }
+
+    pub(crate) fn server_name(&self) -> Option<Learned> {
         let (has_name, words) = self.name_words();
         let bytes = words.each_ref().map(|word| word.load(SeqCst).to_ne_bytes());
         let name = ServerName::decode(*bytes.as_flattened().first_chunk()?);
-        (has_name.load(SeqCst) == 1).then_some(name)
+        let how = has_name.load(SeqCst);
+        matches!(how, DIRECT | RELAYED).then_some(Learned { name, is_direct: how == DIRECT })
     }
 
     /// A crash in here leaves no name, and the next node learns it again.
-    pub(crate) fn set_server_name(&self, name: ServerName) {
+    pub(crate) fn set_server_name(&self, Learned { name, is_direct }: Learned) {
         let (has_name, words) = self.name_words();
         let mut bytes = [[0; 8]; 3];
         bytes.as_flattened_mut()[..ServerName::LEN].copy_from_slice(&name.encode());
@@ -28,7 +39,7 @@ impl Region {
         for (word, bytes) in words.iter().zip(bytes) {
             word.store(u64::from_ne_bytes(bytes), SeqCst);
         }
-        has_name.store(1, SeqCst);
+        has_name.store(if is_direct { DIRECT } else { RELAYED }, SeqCst);
     }
 
     fn name_words(&self) -> (&AtomicU64, &[AtomicU64; 3]) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::join;
 use hmac::{Hmac, Mac};
-use keelring_conformance::{Fixture, KEY, load, run};
+use keelring_conformance::{Fixture, KEY, load, run, store};
 use keelring_verbs::handshake::{Purpose, ServerName};
 use keelring_verbs::tcp::TcpFabric;
 use keelring_verbs::{ConnectError, Dialer, Fabric, Key, Keyring, Keys, random};
@@ -67,6 +67,17 @@ async fn relay_as(number: usize, node: SocketAddr) -> Option<TcpStream> {
     session
 }
 
+async fn persistently<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
+    let attempts = async {
+        loop {
+            if let Some(outcome) = attempt().await {
+                return outcome;
+            }
+        }
+    };
+    timeout(TIMEOUT, attempts).await.unwrap()
+}
+
 async fn connect_as(number: usize, node: SocketAddr) {
     let fabric = TcpFabric::new(node.to_string(), KEY).for_server(number);
     while fabric.connect().await.is_err() {}
@@ -104,6 +115,32 @@ fn a_direct_client_ends_the_session_of_a_relay_that_reached_a_new_node_first() {
         assert_ends(&mut session).await;
         assert!(relay_as(1, node).await.is_none());
     });
+}
+
+/// An operator has tried to add a tunnelled node's own address as another server.
+#[test]
+fn a_direct_client_does_not_rename_a_node_that_is_in_use_through_a_tunnel() {
+    let mut fixture = TcpFixture::start(false);
+    let node = fixture.config.listen;
+    run(async {
+        assert!(relay_as(0, node).await.is_some());
+        let session = persistently(async || fixture.fabric(KEY).connect().await.ok()).await;
+        session.post(store(0, 1)).await.unwrap();
+    });
+    for _ in 0..2 {
+        run(async {
+            let mistaken = TcpFabric::new(node.to_string(), KEY).for_server(1);
+            let is_refused = persistently(async || match mistaken.connect().await {
+                Err(ConnectError::Unreachable(_)) => None,
+                outcome => Some(outcome.is_err()),
+            });
+            assert!(is_refused.await);
+            assert!(relay_as(0, node).await.is_some());
+            timeout(TIMEOUT, connect_as(0, node)).await.unwrap();
+        });
+        fixture.stop();
+        fixture.resume();
+    }
 }
 
 #[test]

@@ -31,7 +31,7 @@ pub(crate) mod report;
 
 use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
@@ -49,6 +49,9 @@ const OPENING_LEN: usize = 1 + 24 + 16 + 16 + ServerName::LEN;
 
 /// The node's nonce and its age.
 const CHALLENGE_LEN: usize = 16 + 8;
+
+/// The random bits of a client's nonce. The others are the client's time, in milliseconds since 1970.
+const NONCE_RANDOM_BITS: u32 = 84;
 
 /// The node's choice when it has none of the client's keys.
 const NO_KEY: u8 = u8::MAX;
@@ -169,7 +172,7 @@ impl Greeting {
             &hello.session.fabric.to_le_bytes(),
             &hello.session.attempt.to_le_bytes(),
             &keyring.id().0.to_le_bytes(),
-            &random::<16>(),
+            &dated_nonce().to_le_bytes(),
             &hello.server.encode(),
         ]
         .concat();
@@ -275,7 +278,7 @@ pub(crate) async fn receive_verdict(
         1 => Err(ConnectError::Unreachable("the memory node has ended this session".into())),
         3 => Err(ConnectError::Unsuitable(
             "this address leads to a memory node that does not know itself as this server; check \
-             the address, and start a node that is behind a relay or NAT with `--server N`"
+             the address, and start a node that is behind a relay or NAT with `--server N --relayed`"
                 .into(),
         )),
         _ => Err(ConnectError::Unsuitable(
@@ -372,6 +375,11 @@ impl Opening {
         self.nonce
     }
 
+    /// When the message was made, by the client's clock, which may be far off.
+    pub fn made_at(&self) -> SystemTime {
+        UNIX_EPOCH + Duration::from_millis((self.nonce >> NONCE_RANDOM_BITS) as u64)
+    }
+
     /// Exchanges the proofs. `age` is for how long nobody but this node can have accepted
     /// connections at the address that the client has dialled. The caller bounds the time, and goes
     /// on with [`answer`].
@@ -423,6 +431,11 @@ pub async fn answer(stream: &mut (impl AsyncWrite + Unpin), verdict: Verdict) ->
         Verdict::WrongServer => [3, 0, 0, 0, 0, 0, 0, 0],
     };
     stream.write_all(words.map(u64::to_le_bytes).as_flattened()).await
+}
+
+fn dated_nonce() -> u128 {
+    let time = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+    time << NONCE_RANDOM_BITS | u128::from_le_bytes(random()) >> (u128::BITS - NONCE_RANDOM_BITS)
 }
 
 /// The role keeps one end's proof from being played back as the other's.
