@@ -291,6 +291,7 @@ async fn old_batch_behind_a_distant_waiter(world: &Rc<World>) {
     add_stopped_waiters(world, 1);
     let trips = world.node.layout.wait_list() + 16;
     world.node.set_word(trips, world.node.word(trips) + 200);
-    // The checker judges a refusal.
+    // The asker sees that waiter at its next renewal. The checker judges a refusal.
+    world.sleep(ms(460)).await;
     _ = asker.grab(1, REFUSAL_LIMIT).await;
 }
