@@ -55,6 +55,9 @@ pub fn run(args: Args) -> Result<()> {
         room.directory.display()
     );
     geometry.check().map_err(|why| anyhow!(why))?;
+    // The allocator's records take their memory at once, and most of that is for the seats.
+    let is_cramped = count * geometry.metadata_len() > room.share();
+    let geometry = if is_cramped { geometry.with_seats(geometry.seats.min(64)) } else { geometry };
     let (pages, bytes) = (count * u64::from(geometry.pages), count * geometry.region_len());
     if let Some(warning) = room.warning(bytes) {
         eprintln!("warning: {warning}");

@@ -119,6 +119,21 @@ fn up_chooses_a_size_at_which_every_page_can_be_written() {
 }
 
 #[test]
+fn up_fits_a_few_pages_into_a_small_container() {
+    if !allows_private_mounts() {
+        return eprintln!("SKIPPED: this machine allows no private mount for a small file system");
+    }
+    let directory = TempDir::new().unwrap();
+    let file = directory.path().join("pool.toml");
+    let script =
+        "mount -t tmpfs -o size=64m none /dev/shm && TMPDIR=/dev/shm exec $0 up --pages 1024";
+    let _up = start(shell(&["unshare", "-Urm"], script, &file));
+    for page in &mut Holder::new(&Pool::load(&file).unwrap(), "holder", 4096).pages {
+        page.write(0, b"rows").unwrap();
+    }
+}
+
+#[test]
 fn a_full_file_system_fails_the_write_and_the_node_serves_on() {
     if !allows_private_mounts() {
         return eprintln!("SKIPPED: this machine allows no private mount for a small file system");
