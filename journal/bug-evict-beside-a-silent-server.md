@@ -4,8 +4,9 @@
 
 **Cause.** It waited until no server showed the client, and a server that does not answer shows nobody.
 
-**Fix.** If a server did not answer that last look, the command says which, and exits with 1. The eviction itself stands.
+**Fix.** If a server did not answer that last look, the command says which, and that the pages there come back later. It still exits with 0, as other commands do whose change is in force although a server has missed it.
+A first version exited with 1. `scripts/outsider changes` then repeated the command, found nobody left to evict, and failed.
 
 **Test.** `evict_does_not_say_that_the_pages_of_a_silent_server_are_back`, in `crates/cli/tests/commands/changing.rs`.
 
-**Cost.** A script sees exit code 1 where it saw 0. With `--no-wait` it still sees 0.
+**Cost.** None.

@@ -96,10 +96,12 @@ pub fn run(args: Args) -> Result<()> {
         let Seated { processes, problems, .. } = Seated::read(&pool);
         if !processes.keys().any(|id| victims.contains_key(id)) {
             let Some(problem) = problems.first() else { break };
-            bail!(
+            // The eviction is in force, and a script that repeated it would find nobody to evict.
+            say(format!(
                 "{problem}. The pages are back only on the servers that answer. On the others, a \
-                 warden or a client takes them back once those servers answer"
-            );
+                 warden or a client takes them back once those servers answer."
+            ));
+            return Ok(());
         }
         let is_overdue = started.elapsed() > longest_lease + RECLAIM_TIMEOUT;
         ensure!(!is_overdue, "the pages are not back yet; run `keelring doctor`");

@@ -201,7 +201,9 @@ fn evict_does_not_say_that_the_pages_of_a_silent_server_are_back() {
     let holder = Holder::new(cluster.pool(), "sleeper", PAGES as usize + 1);
     cluster.kill(1);
     holder.freeze();
-    fails(&file, "evict sleeper --yes", "only on the servers that answer");
+    let said = succeeds(&file, "evict sleeper --yes");
+    assert!(said.contains("only on the servers that answer"), "{said}");
+    assert!(!said.contains("The pages are back."), "{said}");
     assert_eq!(json(&file, "status")["servers"][0]["held"], 0);
 }
 

@@ -39,7 +39,8 @@ fn an_evicted_clients_pages_wait_out_a_lease_and_then_all_come_back() {
     let orders = faults.iter().filter(|fault| matches!(fault.kind, FaultKind::Evict(_)));
     let ordered = orders.map(|fault| fault.possible).max_by(|a, b| a.to.total_cmp(&b.to)).unwrap();
     let absences = events.iter().filter(|event| event.seen.is_absence());
-    let back = absences.filter(|event| event.span.from < ordered.from + terms::LEASE / 2.0);
+    // A command that was killed while it had claimed the settings holds the next one up for a lease.
+    let back = absences.filter(|event| event.span.from < ordered.to + terms::LEASE / 2.0);
     let last_back = back.map(|event| event.span.to).fold(0.0, f64::max);
     let allowed = ordered.from + terms::LEASE..ordered.to + terms::LEASE + terms::RECLAIM;
     assert!(allowed.contains(&last_back), "the last page came back at {last_back} s");
