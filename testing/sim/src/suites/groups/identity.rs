@@ -123,10 +123,10 @@ async fn list_while_a_server_returns(pool: &[Rc<World>]) {
     let (world, writer) = (&pool[0], Runner::start(pool, ms(0)).await);
     start_wardens(pool);
     let runner = Runner::start(pool, ms(60)).await;
-    take_down(&pool[2], ms(5_000)).await;
+    take_down(&pool[2], ms(6_500)).await;
     let parcel = writer.seal(&*writer.join("job", ms(6_000)).await, 1, 1).await;
     world.sleep(ms(2_500)).await;
-    take_down(&pool[1], ms(world.rng.pick(&[3_000, 8_000]))).await;
+    take_down(&pool[1], ms(world.rng.pick(&[5_000, 10_000]))).await;
     let member = runner.join("job", ms(6_000)).await;
     let lists = (0..120).map(async |number| {
         world.sleep(number * ms(25)).await;
