@@ -32,5 +32,7 @@ A reviewer who wrote none of these fixes tried to break them, by reading and wit
 | `device/stopped.rs` | It is stricter, since one more channel is opened, and all are in use at once. |
 | The 64 seats of the pools for examples | These only set the examples up, and no assertion has changed. |
 | `garbage`, seeds 2000 and 2001 | Both were added after the usual seeds, which run as before. |
+| `evict_does_not_say_that_the_pages_of_a_silent_server_are_back` | It now expects exit code 0, and also demands that the false sentence is absent. It is as strict. |
+| `an_evicted_clients_pages_wait_out_a_lease_and_then_all_come_back` | It counts the absences that begin up to half a lease after the order has ended, and not after it has begun. That takes in more pages, and both limits are unchanged. |
 
 The tests in `impostors.rs`, `intruders.rs`, `full_file_system.rs` and `out_of_files.rs` ran 18 to 35 times each on four cores, beside eight busy loops, and never failed.
