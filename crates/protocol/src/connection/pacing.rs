@@ -7,10 +7,13 @@
 //! through at one time.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use keelring_verbs::{Op, Replies, Verb, WorkList};
+use futures_util::future::{Either, select};
+use keelring_verbs::{InDoubt, Op, Pending, Replies, Verb, WorkList};
 
 use super::{CHUNK, Connection, probe};
 use crate::base::turns::Turns;
@@ -73,10 +76,10 @@ impl Connection {
     /// Posts READs as the window allows, in several pieces if need be. They keep their order.
     pub(super) async fn post_paced(&self, work: WorkList, rank: u8) -> Result<Replies, Fault> {
         let (window, position) = (&self.window, self.window.turns.position(rank));
-        let (mut rest, mut pieces) = (Rest { work: &work, verb: 0, offset: 0 }, Vec::new());
+        let (mut rest, mut pieces) = (Rest { work: &work, verb: 0, offset: 0 }, Pieces::default());
         let (turn, last) = loop {
-            let turn = window.turns.wait(position).await;
-            let room = self.make_room(rest.len()).await?;
+            let turn = pieces.beside(window.turns.wait(position)).await?;
+            let room = pieces.beside(self.make_room(rest.len())).await??;
             let piece = rest.split_off(room);
             let len = piece.reply_len() + VERB_LEN * piece.verbs().len();
             window.in_flight.update(|bytes| bytes + len);
@@ -84,22 +87,22 @@ impl Connection {
             if rest.len() == 0 {
                 break (turn, (piece, len));
             }
-            pieces.push(self.session.post(piece));
+            pieces.unanswered.push_back(self.session.post(piece));
         };
 
         // If we are dropped, our bytes count as in flight until the next drain.
         let ((last, len), drains) = (last, window.drains.get());
         drop(turn);
-        let last = self.post_at_once(last).await?;
+        let last = pieces.beside(self.post_at_once(last)).await??;
         if window.drains.get() == drains {
             window.in_flight.update(|bytes| bytes - len);
         }
-        if pieces.is_empty() {
-            return Ok(last);
-        }
-        let mut bytes = Vec::with_capacity(work.reply_len());
-        for piece in pieces {
+        let Pieces { unanswered, mut bytes } = pieces;
+        for piece in unanswered {
             bytes.extend(piece.await?.0);
+        }
+        if bytes.is_empty() {
+            return Ok(last);
         }
         bytes.extend(last.0);
         Ok(Replies(bytes))
@@ -138,6 +141,30 @@ impl Connection {
         window.len.set(carried.clamp(WINDOW_MIN, most));
         window.measured_at.set(self.now());
         Ok(())
+    }
+}
+
+/// The pieces of a work list that have been posted ahead of its last.
+#[derive(Default)]
+struct Pieces<'a> {
+    unanswered: VecDeque<Pending<'a, Result<Replies, InDoubt>>>,
+    /// The replies to the pieces before those.
+    bytes: Vec<u8>,
+}
+
+impl Pieces<'_> {
+    /// Runs `step`, and takes in the pieces' replies meanwhile. A layer around the session may act only
+    /// when a reply is taken, and hold later lists up until then.
+    async fn beside<T>(&mut self, step: impl Future<Output = T>) -> Result<T, Fault> {
+        let mut step = pin!(step);
+        while let Some(oldest) = self.unanswered.front_mut() {
+            match select(oldest, &mut step).await {
+                Either::Left((replies, _)) => self.bytes.extend(replies?.0),
+                Either::Right((outcome, _)) => return Ok(outcome),
+            }
+            self.unanswered.pop_front();
+        }
+        Ok(step.await)
     }
 }
 
@@ -182,7 +209,76 @@ impl Rest<'_> {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+    use keelring_verbs::{KeepAliveToken, ServerHello, Session};
+
     use super::*;
+    use crate::layout::{Geometry, Header};
+    use crate::{Event, Runtime};
+
+    /// A session that fails its first work list and answers no later one, and a clock that stands still.
+    #[derive(Default)]
+    struct Dying {
+        has_posted: Cell<bool>,
+    }
+
+    impl Session for Dying {
+        fn server_hello(&self) -> ServerHello {
+            let (incarnation, boot, place, uptime, keep_alive) = Default::default();
+            ServerHello { region_len: u64::MAX, incarnation, boot, place, uptime, keep_alive }
+        }
+
+        fn post(&self, _: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
+            match self.has_posted.replace(true) {
+                false => Box::pin(async { Err(InDoubt("it has died".into())) }),
+                true => Box::pin(std::future::pending()),
+            }
+        }
+
+        fn token(&self) -> KeepAliveToken {
+            KeepAliveToken::default()
+        }
+
+        fn ack(&self, _: KeepAliveToken) {}
+
+        fn end(&self) {}
+    }
+
+    impl Runtime for Dying {
+        fn now(&self) -> Instant {
+            Instant::default()
+        }
+
+        fn sleep_until(&self, _: Instant) -> Pending<'_, ()> {
+            Box::pin(std::future::pending())
+        }
+
+        fn yield_now(&self) -> Pending<'_, ()> {
+            Box::pin(async {})
+        }
+
+        fn random(&self, _: u64) -> u64 {
+            0
+        }
+
+        fn phase(&self) -> u64 {
+            0
+        }
+
+        fn report(&self, _: Event) {}
+    }
+
+    #[test]
+    fn the_outcome_of_a_piece_is_seen_without_waiting_for_later_replies() {
+        let (pool, pool_id, founding, server, format_id, revision) = Default::default();
+        let geometry = Geometry::new(1024);
+        let header = Header { pool, pool_id, founding, server, format_id, revision, geometry };
+        let dying = Rc::new(Dying::default());
+        let conn = Connection::new(dying.clone(), dying, &header).unwrap();
+        let mut work = WorkList::labelled("adopt.read");
+        work.read(0, 2 * WINDOW_FIRST);
+        assert!(matches!(conn.post(work).now_or_never(), Some(Err(Fault::Unreachable(_)))));
+    }
 
     #[test]
     fn pieces_read_the_same_bytes_in_the_same_order_and_tear_no_word() {
