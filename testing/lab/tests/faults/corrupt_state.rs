@@ -25,7 +25,10 @@ fn a_very_late_commit_corrupts_the_batches_in_its_old_slots() {
     sleeper.ask(Failpoint::freeze(Moment::Before, "give.commit")).unwrap();
     sleeper.tell(Order::Drop(BATCH));
     sleeper.await_freeze();
-    let claimed: Vec<u32> = remote_state.claims().iter().map(|&(slot, _)| slot).collect();
+    // If the give began before the last drop, it also takes a batch to merge with. It writes no body there.
+    let mut claims = remote_state.claims();
+    claims.retain(|(_, slot)| matches!(slot.state, SlotState::Filling(_)));
+    let claimed: Vec<u32> = claims.iter().map(|&(slot, _)| slot).collect();
     assert!(!claimed.is_empty(), "the failpoint missed");
 
     // Its slots are quarantined, then freed, and then get other batches.
