@@ -29,7 +29,7 @@ Two things needed more than those rules.
 
 ## Tests
 
-The suite `groups` has a script for each rule in `groups/identity.rs`, and races in `groups/races.rs`. Each rule has a planted bug.
+The suite `groups` has a script for each rule in `groups/identity.rs`, and races in `groups/races.rs`. Each rule has a planted bug. [A review](runs/review-of-groups.md) found five more gaps, whose scripts are in `groups/unnamed.rs`.
 
 The checker is stricter in two ways. It excuses `GroupEnded` only if every server that is known to have had an entry may have lost it, and excuses a missing parcel only for that parcel's own servers. It is looser in one: `PartlyLost` after an expiry or a close no longer needs a mark, because such a group now lives on.
 

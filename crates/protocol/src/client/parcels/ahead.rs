@@ -20,7 +20,7 @@ use super::survey::Found;
 use super::watcher::Role;
 use crate::base::timing::{PAUSE, with_drift};
 use crate::connection::CasOp;
-use crate::layout::{Deadline, GroupRecord, GroupState, GroupWord, Token};
+use crate::layout::{Deadline, GroupRecord, GroupState, GroupWord};
 use crate::settings::Settings;
 use crate::{Connection, Fault, Instant, SERVERS_MAX, settings};
 
@@ -162,30 +162,39 @@ pub(super) async fn clear_for_ending(
         return Ok(());
     }
     let settings = settings::load(conn).await?.settings;
-    let servers = BTreeSet::from_iter(doubtful.iter().flat_map(others).map(|(server, _)| server));
-    let looks = servers.into_iter().map(async |server| {
+    // A join may have marked only an entry that our record does not name, so every server is asked.
+    let servers = (0..SERVERS_MAX).filter(|&server| server != conn.server);
+    let looks = servers.map(async |server| {
         if is_removed(&settings, server) {
-            return Some((server, BTreeSet::new()));
+            return Some((server, Vec::new()));
         }
         match select(pin!(read_marks(role, server)), pin!(conn.sleep(LOOK_TIME))).await {
             Either::Left((marks, _)) => Some((server, marks?)),
             Either::Right(_) => None,
         }
     });
-    let marks = Vec::from_iter(join_all(looks).await.into_iter().flatten());
-    let is_level =
-        |(server, token)| marks.iter().any(|it| it.0 == server && !it.1.contains(&token));
-    doubtful.iter().filter(|at| others(at).all(is_level)).for_each(clear);
+    let (answered, marked): (Vec<_>, Vec<_>) = join_all(looks).await.into_iter().flatten().unzip();
+    let marks = BTreeSet::from_iter(marked.iter().flatten().flat_map(GroupRecord::tokens));
+    let is_level = |at: &&Namesake| {
+        others(at).all(|(server, _)| answered.contains(&server))
+            && !at.record.tokens().any(|token| marks.contains(&token))
+    };
+    doubtful.iter().filter(is_level).for_each(clear);
     Ok(())
 }
 
-/// The tokens of another server's marked entries, if that server answers.
-async fn read_marks(role: Role<'_>, server: usize) -> Option<BTreeSet<Token>> {
+/// The records of another server's marked entries, if that server answers.
+async fn read_marks(role: Role<'_>, server: usize) -> Option<Vec<GroupRecord>> {
     let peer = role.reach(server).await?;
-    let entries = async { peer.read_counters().await.and(read_entries(&peer).await) }.await;
+    let marked = async {
+        peer.read_counters().await?;
+        let mut entries = read_entries(&peer).await?;
+        entries.retain(|at| at.word.is_ahead);
+        read_records(&peer, &entries).await
+    };
+    let marked = marked.await;
     role.release(&peer);
-    let marked = entries.ok()?.into_iter().filter(|at| at.word.is_ahead);
-    Some(marked.map(|at| peer.layout.token(at.id())).collect())
+    Some(marked.ok()?.iter().map(|at| at.record).collect())
 }
 
 /// A group's live entry on another server.

@@ -29,7 +29,7 @@ use crate::{Outcome, fabric};
 pub(super) const COUNT: u64 = 23;
 
 /// A keep time that is well over a lease.
-const KEEP: Duration = ms(20_000);
+pub(super) const KEEP: Duration = ms(20_000);
 
 pub(super) fn run(seed: u64, case: u64, traced: bool) -> Outcome {
     let (script, variant) = (case % COUNT, (case / COUNT) as usize);
@@ -68,18 +68,18 @@ pub(super) fn run(seed: u64, case: u64, traced: bool) -> Outcome {
     })
 }
 
-async fn start_two(pool: &[Rc<World>]) -> (Runner, Runner) {
+pub(super) async fn start_two(pool: &[Rc<World>]) -> (Runner, Runner) {
     join(Runner::start(pool, ms(0)), Runner::start(pool, ms(0))).await
 }
 
 /// Takes a server down for so long, and waits until everybody has noticed.
-async fn take_down(world: &World, span: Duration) {
+pub(super) async fn take_down(world: &World, span: Duration) {
     world.node.restart(world.now(), span);
     world.sleep(ms(100)).await;
 }
 
 /// A server loses its memory, and is formatted again.
-async fn wipe(pool: &[Rc<World>], server: usize) {
+pub(super) async fn wipe(pool: &[Rc<World>], server: usize) {
     restart_blank(&pool[server], ms(100));
     let shape = admin::Format { force: false, ..lifecycle::shape(&pool[server]) };
     operator::until_done(pool, async move |it: &Operator| {
@@ -89,7 +89,7 @@ async fn wipe(pool: &[Rc<World>], server: usize) {
 }
 
 /// Removes a server in good order, and gives its number to a new one.
-async fn replace(pool: &[Rc<World>], server: usize) {
+pub(super) async fn replace(pool: &[Rc<World>], server: usize) {
     operator::insist(pool, async move |it: &Operator| it.drain(server).await).await;
     pool[0].sleep(ms(1_000)).await;
     operator::insist(pool, async move |it: &Operator| it.remove(server, false).await).await;
