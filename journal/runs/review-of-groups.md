@@ -19,7 +19,7 @@ An independent reviewer attacked [these fixes](../bug-group-identity.md), by rea
 
 | Test | Verdict |
 |---|---|
-| `close_late`, `start_in_a_partition`, `start_beside_a_stranded_member` and `extend_a_longer_group` | The old scripts made a group on a minority, which is now refused. The new ones demand the same of the parcels. But no script merged two groups any more, although a pool that grows still needs that. `outgrow_a_group` and the planted bug `twins-stay-apart` restore the test. |
+| `close_late`, `start_in_a_partition`, `start_beside_a_stranded_member` and `extend_a_longer_group` | The old scripts made a group on a minority, which is now refused. The new ones demand the same of the parcels. But no script merged two groups any more, although a pool that grows still needs that. `outgrow_a_group` restores that, and the planted bug `twins-stay-apart` is back. |
 | `leave_a_remnant` | After an expiry it now demands `PartlyLost`, where it demanded a whole, new group. That follows from the rule that a missing entry is a loss, and is a cost of that rule. |
 | `miss_a_server` and `end_by_name` | They are stricter. |
 | `leave_a_mark_unwatched` | With a watcher in time it is stricter, by 10 s on the missed server. The late watcher now comes 3 s later, and the demand is the same. |
