@@ -33,10 +33,18 @@ enum GroupAction {
 pub fn run(Args { action: GroupAction::End { pool, name, yes } }: Args) -> Result<()> {
     let now = pool.configuration()?;
     let pool = &now.pool;
+    // A region that the pool refuses may be another pool's, with its own group of this name.
+    let servers = || pool.numbers().filter(|&server| now.refusal(server).is_none());
+    let expect_no_refusal = || match pool.numbers().find_map(|at| Some((at, now.refusal(at)?))) {
+        Some((server, why)) => {
+            bail!("the group may still have pages on server {server}: {why}; then run this again")
+        }
+        None => Ok(()),
+    };
     let look =
         |server| Ok::<_, keelring::Error>((server, Observer::connect(pool, server)?.snapshot()?));
     let (mut rows, mut problems) = (Vec::new(), Vec::new());
-    for outcome in at_once(pool.numbers(), look) {
+    for outcome in at_once(servers(), look) {
         let Ok((server, snapshot)) = outcome.map_err(|error| problems.push(error)) else {
             continue;
         };
@@ -44,6 +52,7 @@ pub fn run(Args { action: GroupAction::End { pool, name, yes } }: Args) -> Resul
         rows.extend(shares.map(|it| vec![it.name, server.to_string(), pages_text(it.pages)]));
     }
     if rows.is_empty() {
+        expect_no_refusal()?;
         ensure!(!problems.is_empty(), "there is no such group; see `keelring status`");
         bail!("no server that answers has such a group, but {}", problems[0]);
     }
@@ -53,14 +62,12 @@ pub fn run(Args { action: GroupAction::End { pool, name, yes } }: Args) -> Resul
         "the group was not ended; add --yes to go on without a question"
     );
 
-    for outcome in at_once(pool.numbers(), |server| admin::end_group(pool, server, &name)) {
+    for outcome in at_once(servers(), |server| admin::end_group(pool, server, &name)) {
         if let Err(error) = outcome {
             bail!("{error}. The group has ended on the servers that answer; run this again later");
         }
     }
-    if let Some((server, why)) = pool.numbers().find_map(|at| Some((at, now.refusal(at)?))) {
-        bail!("the group may still have pages on server {server}: {why}; then run this again");
-    }
+    expect_no_refusal()?;
     say("The group has ended, and its pages are back.");
     Ok(())
 }

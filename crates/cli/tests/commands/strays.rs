@@ -2,8 +2,10 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use keelring::Pool;
+use keelring::admin::Observer;
+use keelring::{Client, Options, Pool};
 use keelring_harness::Process;
 use keelring_node::local::{Scratch, free_address};
 
@@ -67,6 +69,25 @@ fn every_view_of_the_pool_refuses_a_region_that_was_replaced() {
 }
 
 #[test]
+fn a_region_that_was_replaced_does_not_answer_for_a_removal() {
+    let machines = Machines::new();
+    let file = machines.init("pool.toml", 2);
+    let (old, _other) = (machines.node(&file, 0, "old"), machines.node(&file, 1, "other"));
+    succeeds(&file, FORMAT);
+    drop(old);
+    let new = machines.node(&file, 0, "new");
+    succeeds(&file, &format!("{FORMAT} --server 0"));
+    let client = Client::connect(&Pool::load(&file).unwrap(), Options::default()).unwrap();
+    drop(eventually(|| client.join_group("job", Duration::from_secs(600)).ok()));
+    drop(client);
+    succeeds(&file, "server drain 1");
+    let _warden = start(command(&file, "warden"));
+    drop(new);
+    let _old = machines.node(&file, 0, "old");
+    fails(&file, "server remove 1 --wait-s 60", "replaced by a later format");
+}
+
+#[test]
 fn a_namesake_is_neither_used_nor_formatted_nor_added() {
     let machines = Machines::new();
     let (trial, file) = (machines.init("trial.toml", 1), machines.init("pool.toml", 2));
@@ -112,6 +133,69 @@ fn a_pool_from_a_copy_of_the_file_is_told_apart_by_its_founding() {
     let add = format!("server add {} --pages 1024", machines.addresses[2]);
     fails(&file, &add, "To destroy what the node holds");
     succeeds(&file, "status");
+}
+
+#[test]
+fn no_pool_is_founded_beside_a_server_that_refuses_the_key() {
+    let machines = Machines::new();
+    let (file, rekeyed) = (machines.init("pool.toml", 2), machines.init("rekeyed.toml", 2));
+    let (first, _other) = (machines.node(&file, 0, "first"), machines.node(&file, 1, "other"));
+    succeeds(&file, FORMAT);
+    drop(first);
+    let _blank = machines.node(&rekeyed, 0, "blank");
+    for force in ["", " --force"] {
+        fails(&rekeyed, &format!("{FORMAT} --server 0{force}"), "has another key");
+    }
+    fails(&rekeyed, "status", "its region is blank");
+}
+
+#[test]
+fn a_founding_from_an_older_file_does_not_hide_a_server_that_was_added() {
+    let machines = Machines::new();
+    let file = machines.init("pool.toml", 1);
+    let (first, _added) = (machines.node(&file, 0, "first"), machines.node(&file, 1, "added"));
+    succeeds(&file, FORMAT);
+    let older = file.with_extension("older");
+    fs::copy(&file, &older).unwrap();
+    succeeds(&file, &format!("server add {} --pages 1024", machines.addresses[1]));
+    drop(first);
+    let _blank = machines.node(&file, 0, "blank");
+    succeeds(&older, FORMAT);
+
+    fails(&file, "status", "another founding");
+    succeeds(&file, &format!("{FORMAT} --server 0 --force"));
+    assert_eq!(json(&older, "status")["servers"][1]["address"], *machines.addresses[1]);
+    succeeds(&older, "status");
+}
+
+#[test]
+fn ending_a_group_spares_a_namesake_in_a_region_that_the_pool_refuses() {
+    let machines = Machines::new();
+    let file = machines.init("pool.toml", 2);
+    let connect = || Client::connect(&Pool::load(&file).unwrap(), Options::default()).unwrap();
+    let nodes = |regions: [&str; 2]| [0, 1].map(|at| machines.node(&file, at, regions[at]));
+    let join = |client: &Client, name| {
+        eventually(|| client.join_group(name, Duration::from_secs(600)).ok())
+    };
+    let has_group = || {
+        let snapshot = Observer::connect(&Pool::load(&file).unwrap(), 0).unwrap().snapshot();
+        snapshot.unwrap().groups.iter().any(|group| group.name == "job")
+    };
+    let found = |regions| {
+        let nodes = nodes(regions);
+        succeeds(&file, FORMAT);
+        let client = connect();
+        let _job = join(&client, "job");
+        eventually(|| has_group().then_some(()));
+        nodes
+    };
+    drop(found(["real-0", "real-1"]));
+    let [own, _other] = found(["trial-0", "trial-1"]);
+    drop(own);
+    let _stray = machines.node(&file, 0, "real-0");
+    fails(&file, "group end job --yes", "may still have pages on server 0");
+    assert!(has_group());
+    fails(&file, "group end job --yes", "another founding");
 }
 
 #[test]

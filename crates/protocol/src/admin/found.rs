@@ -41,7 +41,8 @@ impl PoolSettings {
 
     /// Fails if a format of `own` would rest on the pool file, while another server is silent. That
     /// server may belong to a pool whose list differs from the file's. It may also have holders,
-    /// whom a new founding would cut off from the other servers, so no force allows that.
+    /// whom a new founding would cut off from the other servers, so no force allows that. A node
+    /// that refuses us says as little about its region as one that is silent.
     pub(super) fn expect_answers(&self, own: usize, force: bool) -> Result<(), ChangeError> {
         let is_silent = |copy: &Result<_, _>| matches!(copy, Err(Fault::Unreachable(_)));
         let must_answer = self.is_lost() || !self.is_founded && !force;
@@ -51,7 +52,23 @@ impl PoolSettings {
                  answer; start its node, or stop it for good and put \"\" for it in the pool file",
                 self.addresses[*other]
             ))),
+            _ if self.is_lost() => self.expect_admission(own),
             _ => Ok(()),
+        }
+    }
+
+    fn expect_admission(&self, own: usize) -> Result<(), ChangeError> {
+        let refusal = |server: &usize| match self.copies.get(server)? {
+            Err(Fault::Unusable(Unusable::Refused(why))) => Some((*server, why)),
+            _ => None,
+        };
+        // If `own` refuses us too, its format fails with the plainer error.
+        match self.copies.keys().find_map(refusal).filter(|_| refusal(&own).is_none()) {
+            Some((other, why)) => Err(ChangeError::Refused(format!(
+                "server {other} ({}) may still have the pool's settings, but {why}",
+                self.addresses[other]
+            ))),
+            None => Ok(()),
         }
     }
 }

@@ -3,17 +3,19 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use keelring_protocol::admin::{ChangeError, Format, Operator, PoolSettings};
+use keelring_protocol::client::parcels::end_group;
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, ServerState};
 use keelring_protocol::{Fault, Policy, Server, Unusable};
 use keelring_verbs::{ConnectError, Fabric, Pending, Session};
 
-use crate::Outcome;
 use crate::actors::client::Client;
+use crate::actors::fleet;
 use crate::actors::operator::{self, address, persist, until_done};
 use crate::base::executor::{Signal, ms, us};
 use crate::base::orders::NOTICE;
@@ -22,16 +24,20 @@ use crate::base::scenario::Scenario;
 use crate::run::faults::restart_blank;
 use crate::run::lifecycle::{self, expect};
 use crate::world::World;
+use crate::{Outcome, fabric};
 
 /// The number of scripts.
-pub(super) const COUNT: u64 = 12;
+const COUNT: u64 = 12;
+
+/// The seeds after the turns, in which a job is joined again while a node serves a stray region.
+pub(super) const REJOINS: Range<u64> = 30 * COUNT..30 * COUNT + 24;
 
 /// Ample for clients to find that a server can be used again.
 const PATIENCE: Duration = ms(8_000);
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
-    let scenario = Scenario {
+    let mut scenario = Scenario {
         rdma: rng.percent(30),
         latency: rng.pick(&[us(2), us(20), us(500)]),
         disorder: rng.pick(&[0, 20]),
@@ -39,10 +45,14 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         checked: false,
         ..Scenario::calm(seed, 12, 1, 1, 16)
     };
+    if REJOINS.contains(&seed) {
+        scenario.geometry.parcel_slots = 24;
+    }
     World::run_pool(vec![scenario; rng.within(2..=3)], traced, async move |pool| {
         power_cycle(pool);
         format_all(pool, false).await;
         match seed % COUNT {
+            _ if REJOINS.contains(&seed) => rejoin_beside_a_stray(pool, seed % 2 == 1).await,
             0 => serve_a_region_of_a_trial(pool).await,
             1 => serve_an_abandoned_format(pool).await,
             2 => outlive_a_removal(pool).await,
@@ -159,6 +169,33 @@ async fn serve_a_region_of_a_trial(pool: &[Rc<World>]) {
         serve(world, own, 1);
     })
     .await;
+}
+
+/// A join misses a server whose node serves a region of another founding, or one that was replaced.
+/// Wardens must not take that region's word, or the group's entry in the right region ends early.
+async fn rejoin_beside_a_stray(pool: &[Rc<World>], is_replaced: bool) {
+    let (world, stray, keep) = (&pool[0], memory(&pool[0]), ms(20_000));
+    let wiped = if is_replaced { &pool[..1] } else { pool };
+    power_cycle(wiped);
+    join_all(wiped.iter().map(|world| until_done(pool, format(world, false)))).await;
+    pool.iter().for_each(|world| _ = fleet::start_warden(world));
+    let client = start_client(pool).await;
+    let join = async || drop(client[0].parcels.join("job", keep).await.expect("there is room"));
+    join().await;
+    world.sleep(ms(13_000)).await;
+
+    let (own, place) = (memory(world), world.node.place.get());
+    serve(world, stray, place + 1);
+    world.sleep(ms(100)).await;
+    join().await;
+    client[0].close();
+    world.sleep(ms(3_000)).await;
+    serve(world, own, place);
+    world.sleep(keep - ms(5_000)).await;
+    let conn = fabric::server(world, &world.new_operator()).open().await.expect("it answers");
+    if end_group(&conn, "job").await != Ok(true) {
+        world.fail("parcel_gone", "a group has ended within its keep time".into());
+    }
 }
 
 /// Starts a forced format of each of these servers, and kills them all once they have their claims.

@@ -73,6 +73,7 @@ pub(super) async fn pass_time_on(
     let peers: Vec<_> = peers.into_iter().flatten().collect();
     let steps = async {
         let settings = settings::load(conn).await?.settings;
+        let peers = Vec::from_iter(peers.iter().filter(|peer| !settings.is_stray(peer)).cloned());
         let entries: Vec<_> = marked.iter().map(|at| at.entry).collect();
         let named = marked.iter().zip(read_names(conn, &entries).await?);
         let named = named.filter_map(|(at, name)| Some(Ok((at, name?))));
@@ -167,7 +168,7 @@ pub(super) async fn clear_for_ending(
         if is_removed(&settings, server) {
             return Some((server, BTreeSet::new()));
         }
-        match select(pin!(read_marks(role, server)), pin!(conn.sleep(LOOK_TIME))).await {
+        match select(pin!(read_marks(role, &settings, server)), pin!(conn.sleep(LOOK_TIME))).await {
             Either::Left((marks, _)) => Some((server, marks?)),
             Either::Right(_) => None,
         }
@@ -179,12 +180,13 @@ pub(super) async fn clear_for_ending(
     Ok(())
 }
 
-/// The tokens of another server's marked entries, if that server answers.
-async fn read_marks(role: Role<'_>, server: usize) -> Option<BTreeSet<Token>> {
+/// The tokens of another server's marked entries, if that server answers from its own region.
+async fn read_marks(role: Role<'_>, settings: &Settings, server: usize) -> Option<BTreeSet<Token>> {
     let peer = role.reach(server).await?;
     let entries = async { peer.read_counters().await.and(read_entries(&peer).await) }.await;
     role.release(&peer);
-    let marked = entries.ok()?.into_iter().filter(|at| at.word.is_ahead);
+    let entries = entries.ok().filter(|_| !settings.is_stray(&peer))?;
+    let marked = entries.into_iter().filter(|at| at.word.is_ahead);
     Some(marked.map(|at| peer.layout.token(at.id())).collect())
 }
 
