@@ -73,7 +73,8 @@ pub(super) async fn pass_time_on(
     let peers: Vec<_> = peers.into_iter().flatten().collect();
     let steps = async {
         let settings = settings::load(conn).await?.settings;
-        let peers = Vec::from_iter(peers.iter().filter(|peer| !settings.is_stray(peer)).cloned());
+        let peers =
+            Vec::from_iter(peers.iter().filter(|peer| settings.admit(peer).is_ok()).cloned());
         let entries: Vec<_> = marked.iter().map(|at| at.entry).collect();
         let named = marked.iter().zip(read_names(conn, &entries).await?);
         let named = named.filter_map(|(at, name)| Some(Ok((at, name?))));
@@ -199,7 +200,7 @@ async fn read_marks(
     };
     let marked = marked.await;
     role.release(&peer);
-    let marked = marked.ok().filter(|_| !settings.is_stray(&peer))?;
+    let marked = marked.ok().filter(|_| settings.admit(&peer).is_ok())?;
     Some(marked.iter().map(|at| at.record).collect())
 }
 
