@@ -37,6 +37,17 @@ impl Machines {
         let line = format!("memnode --listen {address} --size 32MiB --region {}", region.display());
         start(command(file, &line)).0
     }
+
+    /// Makes a pool of two, whose server 0 has moved from the region `old` to a new one.
+    fn replace_a_region(&self) -> (PathBuf, [Process; 2]) {
+        let file = self.init("pool.toml", 2);
+        let (old, other) = (self.node(&file, 0, "old"), self.node(&file, 1, "other"));
+        succeeds(&file, FORMAT);
+        drop(old);
+        let new = self.node(&file, 0, "new");
+        succeeds(&file, &format!("{FORMAT} --server 0"));
+        (file, [new, other])
+    }
 }
 
 /// Starts a warden, and waits until its metrics call server 0 down and server 1 up.
@@ -53,12 +64,7 @@ fn warden_that_raises_the_alert(file: &Path) -> Process {
 #[test]
 fn every_view_of_the_pool_refuses_a_region_that_was_replaced() {
     let machines = Machines::new();
-    let file = machines.init("pool.toml", 2);
-    let (old, _other) = (machines.node(&file, 0, "old"), machines.node(&file, 1, "other"));
-    succeeds(&file, FORMAT);
-    drop(old);
-    let new = machines.node(&file, 0, "new");
-    succeeds(&file, &format!("{FORMAT} --server 0"));
+    let (file, [new, _other]) = machines.replace_a_region();
     drop(new);
     let _old = machines.node(&file, 0, "old");
     for line in ["status", "audit", "audit --repair", "doctor"] {
@@ -71,12 +77,7 @@ fn every_view_of_the_pool_refuses_a_region_that_was_replaced() {
 #[test]
 fn a_region_that_was_replaced_does_not_answer_for_a_removal() {
     let machines = Machines::new();
-    let file = machines.init("pool.toml", 2);
-    let (old, _other) = (machines.node(&file, 0, "old"), machines.node(&file, 1, "other"));
-    succeeds(&file, FORMAT);
-    drop(old);
-    let new = machines.node(&file, 0, "new");
-    succeeds(&file, &format!("{FORMAT} --server 0"));
+    let (file, [new, _other]) = machines.replace_a_region();
     let client = Client::connect(&Pool::load(&file).unwrap(), Options::default()).unwrap();
     drop(eventually(|| client.join_group("job", Duration::from_secs(600)).ok()));
     drop(client);
