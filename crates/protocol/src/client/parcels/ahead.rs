@@ -73,6 +73,8 @@ pub(super) async fn pass_time_on(
     let peers: Vec<_> = peers.into_iter().flatten().collect();
     let steps = async {
         let settings = settings::load(conn).await?.settings;
+        let peers =
+            Vec::from_iter(peers.iter().filter(|peer| settings.admit(peer).is_ok()).cloned());
         let entries: Vec<_> = marked.iter().map(|at| at.entry).collect();
         let named = marked.iter().zip(read_names(conn, &entries).await?);
         let named = named.filter_map(|(at, name)| Some(Ok((at, name?))));
@@ -168,7 +170,7 @@ pub(super) async fn clear_for_ending(
         if is_removed(&settings, server) {
             return Some((server, Vec::new()));
         }
-        match select(pin!(read_marks(role, server)), pin!(conn.sleep(LOOK_TIME))).await {
+        match select(pin!(read_marks(role, &settings, server)), pin!(conn.sleep(LOOK_TIME))).await {
             Either::Left((marks, _)) => Some((server, marks?)),
             Either::Right(_) => None,
         }
@@ -183,8 +185,12 @@ pub(super) async fn clear_for_ending(
     Ok(())
 }
 
-/// The records of another server's marked entries, if that server answers.
-async fn read_marks(role: Role<'_>, server: usize) -> Option<Vec<GroupRecord>> {
+/// The records of another server's marked entries, if that server answers from its own region.
+async fn read_marks(
+    role: Role<'_>,
+    settings: &Settings,
+    server: usize,
+) -> Option<Vec<GroupRecord>> {
     let peer = role.reach(server).await?;
     let marked = async {
         peer.read_counters().await?;
@@ -194,7 +200,8 @@ async fn read_marks(role: Role<'_>, server: usize) -> Option<Vec<GroupRecord>> {
     };
     let marked = marked.await;
     role.release(&peer);
-    Some(marked.ok()?.iter().map(|at| at.record).collect())
+    let marked = marked.ok().filter(|_| settings.admit(&peer).is_ok())?;
+    Some(marked.iter().map(|at| at.record).collect())
 }
 
 /// A group's live entry on another server.
