@@ -28,7 +28,7 @@ use crate::world::injection::{Injection, Kind};
 const ROUNDS: u64 = 8;
 
 /// The runs of all scripts together.
-pub(super) const COUNT: u64 = 11 * ROUNDS;
+pub(super) const COUNT: u64 = 12 * ROUNDS;
 
 /// Makes one of those runs.
 pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
@@ -65,7 +65,11 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
                 .await;
         }),
         9 => ordeal(pool(64, 8, 16), traced, caller_that_stays_away),
-        _ => ordeal(pool(64, 8, 16), traced, old_batch_behind_a_distant_waiter),
+        10 => ordeal(pool(64, 8, 16), traced, old_batch_behind_a_distant_waiter),
+        _ => {
+            let scenario = far(ms([1, 2, 5, 20][round / 2]), pool(4_096, 64, 16));
+            World::run(scenario, traced, flush_behind_a_claim)
+        }
     }
 }
 
@@ -215,6 +219,21 @@ async fn grab_beside_flushes(world: &Rc<World>) {
     let pause = Injection { kind: Kind::Pause, span: ms(500) };
     world.failpoints.spring(Failpoint::at_step("give.commit", 0, pause)).await;
     select(pin!(flushes), pin!(wait)).await;
+}
+
+/// A confirmed return begins when a refill has been claimed, and no grab is waiting. The client must
+/// keep that refill. A worker that confirms each return would otherwise be refused in a free pool.
+async fn flush_behind_a_claim(world: &Rc<World>) {
+    let client = Client::start(world, Policy::default());
+    world.sleep(ms(3_000)).await;
+    client.grab_at_once(4_096);
+    let nothing = Injection { kind: Kind::Pause, span: Duration::ZERO };
+    world.failpoints.spring(Failpoint::at_step("take.commit", 0, nothing)).await;
+    client.flush().await;
+    world.sleep(ms(100)).await;
+    if client.grab_at_once(1).is_empty() {
+        world.fail("starved", format!("{} gives its refill back", client.process));
+    }
 }
 
 /// More clients have left the list than have joined it. Four clients see that, and join at the same

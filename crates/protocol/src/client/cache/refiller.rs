@@ -80,6 +80,8 @@ struct ServerSide {
     /// Whether reused pages may have been trimmed, and not have reached the ring yet. No flush ends
     /// before they have.
     has_trimmed_reused: Cell<bool>,
+    /// Whether the pages that arrive next may have been claimed in the pause after a confirmed return.
+    has_claimed_in_pause: Cell<bool>,
     /// When the server becomes suspect, unless its driver hears from it before then.
     answers_until: Cell<Instant>,
     /// When the driver will next post verbs, and when a probe is due to be answered.
@@ -459,6 +461,13 @@ impl Refiller {
         self.room_in_pause(server) == Some(0)
     }
 
+    /// Hears that a driver is about to claim batches, and says whether it must not.
+    pub(crate) fn calls_claims_off(&self, server: ServerId) -> bool {
+        let room = self.room_in_pause(server);
+        self.servers[server].has_claimed_in_pause.update(|has| has || room > Some(0));
+        room == Some(0)
+    }
+
     /// During the pause after a confirmed return, how many of a server's pages the client may keep.
     /// That is what the waiting grabs lack.
     fn room_in_pause(&self, server: ServerId) -> Option<usize> {
@@ -504,7 +513,10 @@ impl Refiller {
         if !arrived.is_empty() {
             let (reserved, allowance) = self.reserved_and_allowed(server);
             let room = allowance.saturating_sub(reserved).min(arrived.len());
-            let room = self.room_in_pause(server).map_or(room, |lacking| lacking.min(room));
+            // A batch that was claimed before the return began has none of the confirmed pages.
+            let is_for_grabs = self.servers[server].has_claimed_in_pause.take();
+            let lacking = self.room_in_pause(server).filter(|_| is_for_grabs);
+            let room = lacking.map_or(room, |lacking| lacking.min(room));
             self.push(server, &arrived[..room]);
             leaving.extend_from_slice(&arrived[room..]);
             arrived.clear();

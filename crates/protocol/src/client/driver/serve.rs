@@ -233,7 +233,7 @@ impl<'a> Service<'a> {
     async fn transact(&mut self, takes: Takes) -> Result<(), Fault> {
         let (conn, batches, leaving) = (self.conn, takes.len(), self.seat.leaving.len());
         let was_by_ticket = takes.by_ticket > 0;
-        let is_paused = || self.refiller.are_takes_paused(self.server);
+        let is_paused = || self.refiller.calls_claims_off(self.server);
         self.seat.transact(conn, takes.by_ticket, takes.skipped, Some(&is_paused)).await?;
         self.planned = self.planned.saturating_sub(leaving - self.seat.leaving.len());
         if leaving > 0 && self.seat.leaving.len() >= leaving {
