@@ -21,16 +21,16 @@ use crate::world::World;
 use crate::world::injection::Kind;
 
 /// The number of scripts.
-pub(super) const COUNT: u64 = 8;
+pub(super) const COUNT: u64 = 10;
 
-pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
     // The checker excuses more than these scripts do, so they make their own demands.
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 1_024, 2, 2, 128) };
-    if seed % COUNT == 1 {
+    if script == 1 {
         scenario.geometry = Geometry::new(1 << 20).with_seats(64);
     }
     scenario.geometry.quarantine = QUARANTINE;
-    World::run(scenario, traced, async move |world| match seed % COUNT {
+    World::run(scenario, traced, async move |world| match script {
         0 => every_seat_loses_a_reclaimer(world).await,
         1 => jobs_exit_without_a_close(world).await,
         2 => restarts_beside_a_distant_client(world, ms(300), ms(1_200)).await,
@@ -38,7 +38,9 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         4 => restarts_beside_a_distant_client(world, ms(300), ms(1_800)).await,
         5 => restarts_beside_a_distant_client(world, ms(100), ms(500)).await,
         6 => death_before_restarts(world, ms(0), ms(1_200)).await,
-        _ => death_before_restarts(world, ms(300), ms(4_000)).await,
+        7 => death_before_restarts(world, ms(300), ms(4_000)).await,
+        8 => death_among_brief_watchers(world).await,
+        _ => restarts_among_brief_watchers(world).await,
     })
 }
 
@@ -107,4 +109,38 @@ async fn death_before_restarts(world: &Rc<World>, round_trip: Duration, up: Dura
     inject(world, Kind::Crash, 0, &start_distant_holder(world, round_trip).await.process);
     faults::crash_loop(world, up, ms(100), ms(60_000));
     expect_recovery(world, LEASE + ms(5_000)).await;
+}
+
+/// Starts a holder that is 500 ms away, and has nobody to watch it.
+async fn start_unwatched_holder(world: &Rc<World>) -> Rc<Client> {
+    let client = start_holder(world).await;
+    faults::slow_link(&client.process, ms(500), ms(600_000));
+    world.sleep(ms(6_000)).await;
+    client
+}
+
+/// Starts so many clients one after another. Each lives for over half a lease, and then closes.
+async fn watch_briefly(world: &Rc<World>, watchers: usize) {
+    for _ in 0..watchers {
+        let watcher = Client::start(world, Policy::PLAIN);
+        world.sleep(ms(2_900)).await;
+        watcher.close();
+    }
+}
+
+/// The watchers' sessions are short only because their lives are. That must not put a reclaim off.
+async fn death_among_brief_watchers(world: &Rc<World>) {
+    inject(world, Kind::Crash, 0, &start_unwatched_holder(world).await.process);
+    watch_briefly(world, 3).await;
+    expect_recovery(world, ms(300)).await;
+}
+
+/// Each life of the node has a new watcher, which knows of the restart only from the node's uptime.
+async fn restarts_among_brief_watchers(world: &Rc<World>) {
+    let client = start_unwatched_holder(world).await;
+    faults::crash_loop(world, ms(2_800), ms(100), ms(58_000));
+    watch_briefly(world, 20).await;
+    world.sleep(ms(10_000)).await;
+    let is_kept = client.cache.counters().leases_lost.get() == 0;
+    require(world, is_kept, "new watchers cost a distant client its lease".into());
 }
