@@ -6,6 +6,7 @@
 Sweeps left a distant waiter's batch alone for at most 225 ms. That waiter also chose its lane a round trip before it drew, and the batch that was left for it moved from lane to lane.
 
 **The fix.** When a client that was idle is refused one page, it fetches one and keeps it for 5 s, or until a grab is served. A caller that keeps trying is forgotten as quickly as before.
+A single page that is served does not end that rest. A review can hear of such a page 0.45 s late, and a caller that asked every 0.6 s then still waited for 1.2 s.
 Sweeps now wait for round trips of up to 350 ms, beyond which a client is refused pages anyway. While a distant waiter runs, givers fill the first lane first, so the batch for that waiter is always there.
 
 **The test.** `seldom_caller` and `far_caller` in [`shortages.rs`](../testing/sim/src/suites/shortages.rs), and the planner's `tests/seldom.rs`.

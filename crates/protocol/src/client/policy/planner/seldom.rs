@@ -13,7 +13,9 @@ use crate::base::tuning::{RATION, RETRY_GAP};
 pub(super) struct SeldomCaller {
     /// The pages that workers had got at the last review.
     served: u64,
-    /// Whether no grab has been served or refused since the client was idle.
+    /// When a review last found that workers had got pages.
+    served_at: Option<Instant>,
+    /// Whether no grab has been refused since the client was idle, and pages were served only singly.
     is_rested: bool,
     /// When any grab was last refused.
     refused_at: Option<Instant>,
@@ -29,8 +31,13 @@ impl SeldomCaller {
 
     /// Hears of the grabs since the last review, before which the client `was_idle` or not.
     pub fn observe(&mut self, now: Instant, demand: &Demand, was_idle: bool, taken: u64) {
-        let is_served = std::mem::replace(&mut self.served, demand.served) != demand.served;
-        self.is_rested = (self.is_rested || was_idle) && !is_served;
+        let served = demand.served.wrapping_sub(std::mem::replace(&mut self.served, demand.served));
+        let is_served = served > 0;
+        // A review hears of a served grab up to a renewal late, so the client may not seem idle yet
+        // when the caller is back.
+        let is_busy = served > 1
+            || is_served && self.served_at.replace(now).is_some_and(|at| now < at + RETRY_GAP);
+        self.is_rested = (self.is_rested || was_idle) && !is_busy;
         self.refusal.take_if(|&mut (at, _)| is_served || now >= at + STARVATION);
         if demand.refused == 0 {
             return;

@@ -28,6 +28,18 @@ fn one_page_is_sought_for_five_seconds_or_until_a_grab_is_served() {
 }
 
 #[test]
+fn a_caller_is_expected_although_its_last_page_was_noticed_only_a_moment_ago() {
+    for (pages, is_expected) in [(1, true), (2, false)] {
+        let mut client = refused_once();
+        (client.demand.asked, client.demand.served) = (1 + pages, pages);
+        client.after(2 * RENEWAL).review();
+        client.demand.refused = 1;
+        client.after(ms(100)).review();
+        assert_eq!(is_looking(client.after(RENEWAL)), is_expected);
+    }
+}
+
+#[test]
 fn a_caller_that_kept_trying_is_soon_forgotten() {
     let mut client = refused_once();
     for _ in 0..5 {
