@@ -3,7 +3,7 @@
 //! ```text
 //! checksum u32, nonce u64, the parcel's length u64
 //! is the root u8, key length u8, runs u16, links u16, pages u16
-//! the key of a root, or in its place the origin of another part: sealer u64, format u64, server u8
+//! the key of a root, or else the part's origin: sealer u64, format u64, revision u64, server u8
 //! runs     (position u32, count u16) each: where the next pages lie in the parcel
 //! links    (server u8, slot u32, stamp u32) each: further parts
 //! pages    a page id u32 each
@@ -12,7 +12,7 @@
 use super::{ByteReader, ClientId, Layout, Slot, SlotState, Stamp, checksum, put_ids};
 
 const HEADER_LEN: usize = 28;
-const ORIGIN_LEN: usize = 17;
+const ORIGIN_LEN: usize = 25;
 const RUN_LEN: usize = 6;
 const LINK_LEN: usize = 9;
 
@@ -69,19 +69,22 @@ pub struct SealedBy {
     pub sealer: ClientId,
     /// The format of the root's server.
     pub format_id: u64,
+    /// That format's revision, or `u64::MAX` if the sealer did not know it.
+    pub revision: u64,
     /// The root's server.
     pub server: u8,
 }
 
 impl SealedBy {
     fn encode(self) -> Vec<u8> {
-        [&self.sealer.0.to_le_bytes()[..], &self.format_id.to_le_bytes(), &[self.server]].concat()
+        let words = [self.sealer.0, self.format_id, self.revision].map(u64::to_le_bytes);
+        [words.as_flattened(), &[self.server]].concat()
     }
 
     fn decode(bytes: &[u8]) -> Option<SealedBy> {
         let mut reader = ByteReader(bytes);
-        let (sealer, format_id) = (ClientId(reader.u64()?), reader.u64()?);
-        Some(SealedBy { sealer, format_id, server: reader.bytes(1)?[0] })
+        let (sealer, format_id, revision) = (ClientId(reader.u64()?), reader.u64()?, reader.u64()?);
+        Some(SealedBy { sealer, format_id, revision, server: reader.bytes(1)?[0] })
     }
 }
 

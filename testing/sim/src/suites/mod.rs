@@ -149,7 +149,7 @@ impl Suite {
             Suite::Distances => 1_000,
             Suite::Leases => leases::RECOVERIES.end,
             Suite::Parcels => 2_000,
-            Suite::Groups => groups::RACES.end,
+            Suite::Groups => groups::USUAL,
             Suite::Handovers => parcels::HANDOVERS.count(),
             Suite::Removals => 500,
             Suite::Operators => operators::SECOND_ADDS.end,

@@ -4,6 +4,9 @@
 //! The root is sealed under the lease that the sealer had there before it sealed any part. So once the
 //! sealer has no seat on that server, the root is either in the table or never will be. A part
 //! without a root is an *orphan*. No reference names it, and a warden frees it.
+//!
+//! A part is also an orphan once the pool's settings say that its root's format has been replaced. No
+//! client uses that format again, so nobody can read the parcel, and no free can find the part.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -14,7 +17,8 @@ use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 use super::ending::free_from_own_seat;
 use crate::layout::{ClientId, Head, HolderWord, SealedBy, SeatState};
 use crate::ring::SlotRef;
-use crate::{Connection, Fault, Server};
+use crate::settings::{self, Revision, Settings};
+use crate::{Connection, Fault, SERVERS_MAX, Server};
 
 /// How often a warden looks whether a client has left.
 const PERIOD: Duration = Duration::from_secs(1);
@@ -57,16 +61,26 @@ pub(crate) async fn free_orphans(
     dial: impl Fn(usize) -> Option<Server>,
 ) -> Result<Infallible, Fault> {
     let (mut seats, mut seen, mut suspects) = (Seats::default(), BTreeMap::new(), Vec::new());
-    let mut rest = PERIOD;
+    let (mut rest, mut known, mut copy_read) = (PERIOD, Settings::default(), None);
     loop {
         conn.runtime.sleep_until(conn.runtime.next_tick(conn.now() + rest, PERIOD)).await;
         if conn.groups_used() == 0 {
             continue;
         }
         let began = conn.now();
-        // A client can leave an orphan only by losing a seat, so the table is read only after that.
+        let formats_before = formats(&known);
+        if copy_read != Some(conn.settings_word().current) {
+            let stored = settings::load(conn).await?;
+            (copy_read, known) = (Some(stored.word.current), stored.settings);
+        }
+        let has_new_format = formats(&known) != formats_before;
+        if has_new_format {
+            seen.clear();
+            suspects.clear();
+        }
+        // Only a lost seat or a new format can leave an orphan, so the table is read only after those.
         let before = std::mem::replace(&mut seats, Seats::read(conn).await?);
-        if before != seats {
+        if before != seats || has_new_format {
             let mut parts = read_table(conn).await?;
             let now: BTreeMap<_, _> = parts.iter().map(|at| (at.slot, at.word.stamp)).collect();
             parts.retain(|at| seen.get(&at.slot) != Some(&at.word.stamp));
@@ -78,6 +92,11 @@ pub(crate) async fn free_orphans(
         }
 
         let gone = seats.absent(suspects.iter().map(|it| it.origin.sealer));
+        let is_lost = |it: &mut Suspect| {
+            known.is_replaced(it.origin.server.into(), Revision(it.origin.revision))
+        };
+        let orphans = Vec::from_iter(suspects.extract_if(.., is_lost));
+        suspects.append(&mut free(conn, orphans).await?);
         let mut by_root = BTreeMap::<usize, Vec<Suspect>>::new();
         for it in suspects.extract_if(.., |it| gone.contains(&it.origin.sealer)) {
             by_root.entry(it.origin.server.into()).or_default().push(it);
@@ -87,17 +106,28 @@ pub(crate) async fn free_orphans(
                 true => judge(conn, &mut doubtful).await?,
                 false => judge_from_afar(conn, dial(server), &mut doubtful).await,
             };
-            let mut left: Vec<_> = orphans.iter().map(|it| it.at.as_full()).collect();
-            match free_from_own_seat(conn, &mut left).await {
-                Ok(()) | Err(Fault::Fenced) => {}
-                Err(fault) => return Err(fault),
-            }
-            let left = BTreeSet::from_iter(left.iter().map(|at| at.slot));
-            suspects.extend(orphans.into_iter().filter(|it| left.contains(&it.at.slot)));
+            suspects.append(&mut free(conn, orphans).await?);
             suspects.append(&mut doubtful);
         }
         rest = REST_FACTOR * (conn.now() - began);
     }
+}
+
+/// The revision of each server's latest format.
+fn formats(settings: &Settings) -> [Option<Revision>; SERVERS_MAX] {
+    std::array::from_fn(|server| Some(settings.latest_format(server)?.revision))
+}
+
+/// Frees orphans, and gives those that may remain.
+async fn free(conn: &Connection, mut orphans: Vec<Suspect>) -> Result<Vec<Suspect>, Fault> {
+    let mut left: Vec<_> = orphans.iter().map(|it| it.at.as_full()).collect();
+    match free_from_own_seat(conn, &mut left).await {
+        Ok(()) | Err(Fault::Fenced) => {}
+        Err(fault) => return Err(fault),
+    }
+    let left = BTreeSet::from_iter(left.iter().map(|at| at.slot));
+    orphans.retain(|it| left.contains(&it.at.slot));
+    Ok(orphans)
 }
 
 /// The same as [`judge`], on another server. One that cannot be used leaves every doubt.

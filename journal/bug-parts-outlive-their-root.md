@@ -1,0 +1,13 @@
+# Parts outlived the server of their root
+
+**How it showed.** A parcel lay on two servers, and the root's server lost its memory. A free then succeeded, but the pages on the other server stayed until the group ended.
+
+**The cause.** Only the root leads to the other parts. The search for orphans ignored a root that was missing under another format, since it could not tell a later format from an out-of-date address.
+
+**The fix.** A part now also records the revision of its root's format. Once the settings on the part's own server name a later format for the root's server, the part is an orphan, whether or not anybody has freed the parcel. Clients refuse a replaced format by the same test, and a format is recorded only after it is published. So no readable parcel is touched. A sealer that has no session with the root's server records a revision that nothing replaces.
+
+**The test** is `lose_a_root` in `suites/groups/delays.rs`. It also demands that a parcel of the new format stays.
+
+**The cost.** A part's origin has 25 bytes in place of 17, in room that was unused. After each format, the search reads the head of every part again.
+
+**What is left.** In a parcel of over 132 parts, the lost server may have held only links. The parts below those links can stay until the group ends.
