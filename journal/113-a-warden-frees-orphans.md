@@ -1,6 +1,6 @@
 # A warden frees the parts of a seal that was cut off
 
-**Status:** adopted, in `parcels/orphans.rs`.
+**Status:** adopted, in `parcels/orphans.rs`. [One client of each server now searches too](bug-dead-sealers-and-freers.md).
 
 ## The problem
 

@@ -93,6 +93,7 @@ impl SealedBy {
 pub(crate) struct Head {
     pub nonce: u64,
     pub is_root: bool,
+    pub has_links: bool,
     pub origin: Option<SealedBy>,
 }
 
@@ -104,9 +105,10 @@ impl Head {
             let mut reader = ByteReader(body);
             let (_sum, nonce, _len) = (reader.u32()?, reader.u64()?, reader.u64()?);
             let &[is_root, key_len] = reader.bytes(2)? else { return None };
+            let (_runs, links) = (reader.u16()?, reader.u16()?);
             let key = body.get(HEADER_LEN..HEADER_LEN + usize::from(key_len));
             let origin = key.filter(|_| is_root == 0).and_then(SealedBy::decode);
-            Some(Head { nonce, is_root: is_root == 1, origin })
+            Some(Head { nonce, is_root: is_root == 1, has_links: links > 0, origin })
         };
         decode().unwrap_or_default()
     }

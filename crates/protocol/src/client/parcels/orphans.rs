@@ -3,7 +3,8 @@
 //! A part that is not a root has a [`SealedBy`]: its sealer, and the server on which the root is to be.
 //! The root is sealed under the lease that the sealer had there before it sealed any part. So once the
 //! sealer has no seat on that server, the root is either in the table or never will be. A part
-//! without a root is an *orphan*. No reference names it, and a warden frees it.
+//! without a root is an *orphan*. No reference names it, and a *searcher* frees it. Each warden
+//! is a searcher, and so is the client with the server's highest seat.
 //!
 //! A part is also an orphan once the pool's settings say that its root's format has been replaced. No
 //! client uses that format again, so nobody can read the parcel, and no free can find the part.
@@ -15,15 +16,17 @@ use std::time::Duration;
 use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
 use super::ending::free_from_own_seat;
+use super::half_freed::{Parent, finish_frees, read_parents};
+use super::watcher::Role;
 use crate::layout::{ClientId, Head, HolderWord, SealedBy, SeatState};
 use crate::ring::SlotRef;
 use crate::settings::{self, Revision, Settings};
-use crate::{Connection, Fault, SERVERS_MAX, Server};
+use crate::{Connection, Fault, SERVERS_MAX};
 
-/// How often a warden looks whether a client has left.
+/// How often a searcher looks whether a client has left.
 const PERIOD: Duration = Duration::from_secs(1);
 
-/// After a search, the warden rests for so many times as long as that took.
+/// After a search, the searcher rests for so many times as long as that took.
 const REST_FACTOR: u32 = 10;
 
 /// Each seat's last client, and whether that seat may still commit a move or have one unfinished.
@@ -54,17 +57,15 @@ struct Suspect {
     origin: SealedBy,
 }
 
-/// Frees one server's orphans until the session fails. `dial` makes the way to another server. A
-/// crash leaves at most a reclaimer's seat, and the next warden begins the search again.
-pub(crate) async fn free_orphans(
-    conn: &Connection,
-    dial: impl Fn(usize) -> Option<Server>,
-) -> Result<Infallible, Fault> {
+/// Frees one server's orphans, and finishes the frees of the dead, until the session fails. A crash
+/// leaves at most a reclaimer's seat, and the next searcher begins again.
+pub(crate) async fn free_orphans(conn: &Connection, role: Role<'_>) -> Result<Infallible, Fault> {
     let (mut seats, mut seen, mut suspects) = (Seats::default(), BTreeMap::new(), Vec::new());
     let (mut rest, mut known, mut copy_read) = (PERIOD, Settings::default(), None);
+    let (mut parents, mut is_unfinished) = (Vec::<Parent>::new(), false);
     loop {
         conn.runtime.sleep_until(conn.runtime.next_tick(conn.now() + rest, PERIOD)).await;
-        if conn.groups_used() == 0 {
+        if conn.groups_used() == 0 || !is_searcher(conn, role).await? {
             continue;
         }
         let began = conn.now();
@@ -77,18 +78,29 @@ pub(crate) async fn free_orphans(
         if has_new_format {
             seen.clear();
             suspects.clear();
+            parents.clear();
         }
         // Only a lost seat or a new format can leave an orphan, so the table is read only after those.
         let before = std::mem::replace(&mut seats, Seats::read(conn).await?);
-        if before != seats || has_new_format {
-            let mut parts = read_table(conn).await?;
+        if before != seats || has_new_format || is_unfinished {
+            let table = read_table(conn).await?;
+            let mut parts = table.clone();
             let now: BTreeMap<_, _> = parts.iter().map(|at| (at.slot, at.word.stamp)).collect();
             parts.retain(|at| seen.get(&at.slot) != Some(&at.word.stamp));
             seen = now;
             suspects.retain(|it: &Suspect| seen.get(&it.at.slot) == Some(&it.at.word.stamp));
-            for (&at, Head { nonce, origin, .. }) in parts.iter().zip(heads(conn, &parts).await?) {
-                suspects.extend(origin.map(|origin| Suspect { at, nonce, origin }));
+            parents.retain(|it| seen.get(&it.at.slot) == Some(&it.at.word.stamp));
+            let mut linking = Vec::new();
+            for (&at, head) in parts.iter().zip(heads(conn, &parts).await?) {
+                suspects.extend(head.origin.map(|origin| Suspect {
+                    at,
+                    nonce: head.nonce,
+                    origin,
+                }));
+                linking.extend(head.has_links.then_some(at));
             }
+            parents.append(&mut read_parents(conn, &linking).await?);
+            is_unfinished = !finish_frees(conn, (role, &known), &table, &parents).await?;
         }
 
         let gone = seats.absent(suspects.iter().map(|it| it.origin.sealer));
@@ -104,13 +116,26 @@ pub(crate) async fn free_orphans(
         for (server, mut doubtful) in by_root {
             let orphans = match server == conn.server {
                 true => judge(conn, &mut doubtful).await?,
-                false => judge_from_afar(conn, dial(server), &mut doubtful).await,
+                false => judge_from_afar(conn, (role, server), &mut doubtful).await,
             };
             suspects.append(&mut free(conn, orphans).await?);
             suspects.append(&mut doubtful);
         }
         rest = REST_FACTOR * (conn.now() - began);
     }
+}
+
+/// Whether we search now. Of the clients, only the few whose failure detectors watch the last seat must
+/// read the seats to know that.
+async fn is_searcher(conn: &Connection, role: Role<'_>) -> Result<bool, Fault> {
+    let (Role::Client(_), Some(own)) = (role, conn.own_seat.get()) else {
+        return Ok(matches!(role, Role::Warden(_)));
+    };
+    if u32::from(own) + 1 + conn.watched_seats.get() < conn.layout.geometry.seats {
+        return Ok(false);
+    }
+    let words = conn.read_lease_words("orphans").await?;
+    Ok(words.iter().rposition(|word| word.state.is_clients()) == Some(own.into()))
 }
 
 /// The revision of each server's latest format.
@@ -133,14 +158,13 @@ async fn free(conn: &Connection, mut orphans: Vec<Suspect>) -> Result<Vec<Suspec
 /// The same as [`judge`], on another server. One that cannot be used leaves every doubt.
 async fn judge_from_afar(
     own: &Connection,
-    server: Option<Server>,
+    (role, server): (Role<'_>, usize),
     doubtful: &mut Vec<Suspect>,
 ) -> Vec<Suspect> {
-    let Some(server) = server else { return Vec::new() };
-    let Ok(conn) = server.open().await else { return Vec::new() };
+    let Some(conn) = role.reach(server).await else { return Vec::new() };
     let orphans =
         if conn.founding == own.founding { judge(&conn, doubtful).await } else { Ok(Vec::new()) };
-    conn.session.end();
+    role.release(&conn);
     orphans.unwrap_or_default()
 }
 

@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use futures_util::future::{join, join_all};
+use keelring_protocol::Runtime;
 use keelring_protocol::base::timing::LEASE;
-use keelring_protocol::layout::GroupState;
+use keelring_protocol::layout::{GroupState, PAGE_SIZE};
 
 use super::{
     HOUR, RECLAIM, Runner, expect_all_back, format_with_draw, sealed_pages, start_wardens,
@@ -15,12 +16,17 @@ use crate::Outcome;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
 use crate::world::World;
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
 
 /// The number of scripts that take turns.
 pub(super) const COUNT: u64 = 3;
 
 /// The seeds of these scripts.
 pub(super) const SEEDS: Range<u64> = super::RACES.end..super::RACES.end + 8 * COUNT;
+
+/// The seeds after those, in which a client dies in a seal or a free.
+pub(super) const DEATHS: Range<u64> = SEEDS.end..SEEDS.end + 160;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let (script, case) = ((seed - SEEDS.start) % COUNT, (seed - SEEDS.start) / COUNT);
@@ -36,6 +42,64 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         1 => end_without_a_seat(pool, case).await,
         _ => lose_a_root(pool, case).await,
     })
+}
+
+pub(super) fn run_death(seed: u64, traced: bool) -> Outcome {
+    // The first cases have so many parts that the root links to further links.
+    let case = seed - DEATHS.start;
+    let (pages, batch, count) = if case < 8 { (40_960, 256, 134 * 256) } else { (64, 2, 1) };
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, pages, batch, 1, 16) };
+    (scenario.geometry.parcel_slots, scenario.drift) = (256, true);
+    World::run_pool(vec![scenario; 2], traced, async move |pool| {
+        die_half_way(pool, case as usize, count).await
+    })
+}
+
+/// A client dies somewhere in the seal or the free of a parcel that has `count` pages on server 0 and one on
+/// server 1. The group lives on, and must soon have only whole parcels, whether a warden or a client watches.
+async fn die_half_way(pool: &[Rc<World>], case: usize, count: usize) {
+    let (world, victim) = (&pool[0], Runner::start(pool, ms(0)).await);
+    let (is_watched_by_warden, is_free) = (case % 2 == 1, count > 1 || case / 2 % 2 == 1);
+    let (server, place) =
+        (case / 4 % 2, if count > 1 { 11 * (1 + case % 4 / 2) } else { case / 8 - 1 });
+    if is_watched_by_warden {
+        start_wardens(pool);
+    } else {
+        Runner::start(pool, ms(0)).await;
+    }
+    let (member, process) = (victim.join("job", HOUR).await, victim.client().process.clone());
+    let whole = victim.seal_pages(&member, &victim.grab_on_both(server).await).await;
+    let pages = [victim.grab(0, count).await, victim.grab(1, 1).await].concat();
+    let steps = match is_free {
+        true => vec!["free.claim", "free.commit", "take.finish"],
+        false => vec!["seal.claim", "seal.commit", "seal.finish"],
+    };
+    let crash = Injection { kind: Kind::Crash, span: ms(0) };
+    let (crash, struck) = (Failpoint::after(place, crash).among(steps), pool[server].clone());
+    let crash = crash.only_for(&victim.0.0[server].process);
+    let runner = victim.clone();
+    process.spawn(async move {
+        if is_free {
+            let parcel = runner.seal_pages(&member, &pages).await;
+            struck.failpoints.arm(crash);
+            let until = runner.client().process.now() + HOUR;
+            _ = runner.client().parcels.free(&[parcel], until).await;
+        } else {
+            struck.failpoints.arm(crash);
+            runner.seal_pages(&member, &pages).await;
+        }
+    });
+    world.sleep(LEASE + RECLAIM).await;
+    let pages: u64 = pool.iter().map(|at| sealed_pages(at)).sum();
+    let reader = Runner::start(pool, ms(0)).await;
+    let member = reader.join("job", HOUR).await;
+    let listed = reader.list(&member).await.expect("both servers answer");
+    if !listed.contains(&whole) {
+        world.fail("parcel_gone", format!("{listed:?} lacks {whole:?}"));
+    } else if pages != listed.iter().map(|at| at.len() / PAGE_SIZE as u64).sum::<u64>() {
+        world.fail("late_reclaim", format!("{pages} pages are sealed for {listed:?}"));
+    }
+    reader.expect(&member, listed).await;
 }
 
 /// A near client keeps creating groups whose names want the same entries as a distant creator's name,

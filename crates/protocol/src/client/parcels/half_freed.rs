@@ -1,0 +1,128 @@
+//! Finishing the frees of clients that died in them.
+//!
+//! The first link of a part leads to a part on the same server. A free begins with the leaf at the end of
+//! the root's first links, and ends with the root. So the root's server alone shows that a free has begun.
+
+use std::collections::BTreeSet;
+
+use super::directory::read_records;
+use super::ending::free_from_own_seat;
+use super::entries::read_range;
+use super::manifest::LEVELS_MAX;
+use super::sessions::READS_MAX;
+use super::watcher::Role;
+use crate::layout::{Link, ServerState, SlotState};
+use crate::ring::{SlotRef, closed_claims};
+use crate::settings::Settings;
+use crate::{Connection, Fault};
+
+/// A part that has links.
+pub(super) struct Parent {
+    pub at: SlotRef,
+    nonce: u64,
+    is_root: bool,
+    first: SlotRef,
+}
+
+/// Reads parts that have links.
+pub(super) async fn read_parents(
+    conn: &Connection,
+    slots: &[SlotRef],
+) -> Result<Vec<Parent>, Fault> {
+    let mut parents = Vec::new();
+    for slots in slots.chunks(READS_MAX) {
+        for (&at, part) in slots.iter().zip(conn.read_parts("orphans", slots).await?) {
+            let Some(part) = part else { continue };
+            let (nonce, is_root) = (part.nonce, part.key.is_some());
+            let first = part.links.first().and_then(|link| slot_of(conn, link));
+            parents.extend(first.map(|first| Parent { at, nonce, is_root, first }));
+        }
+    }
+    Ok(parents)
+}
+
+/// Frees the parts of a `table` that dead freers have claimed, and the parcels that lack their first leaf.
+/// Says whether that is done. Like any free, it leaves the same signs if it is cut off.
+pub(super) async fn finish_frees(
+    conn: &Connection,
+    (role, settings): (Role<'_>, &Settings),
+    table: &[SlotRef],
+    parents: &[Parent],
+) -> Result<bool, Fault> {
+    let claims = Vec::from_iter(table.iter().filter(|at| at.word.owner_tag().is_some()).copied());
+    let mut claimed = closed_claims(conn, &claims).await?;
+    match free_from_own_seat(conn, &mut claimed).await {
+        Ok(()) | Err(Fault::Fenced) => {}
+        Err(fault) => return Err(fault),
+    }
+
+    // A link is written after its part's commit, and these words are read after the links.
+    let firsts = Vec::from_iter(parents.iter().map(|it| it.first));
+    let firsts = parents.iter().zip(conn.reread_slots("orphans", &firsts).await?);
+    let has_gone = |(it, now): &(&Parent, SlotRef)| {
+        now.word.stamp != it.first.word.stamp || now.word.state == SlotState::Empty
+    };
+    let nonces = BTreeSet::from_iter(firsts.filter(has_gone).map(|(it, _)| it.nonce));
+    let mut roots = BTreeSet::new();
+    for Parent { at, .. } in parents.iter().filter(|it| it.is_root && nonces.contains(&it.nonce)) {
+        // A repair also takes parts away, but notes a loss first. The rest of such a parcel stays.
+        let number = u32::from(at.word.stamp.group());
+        let entry = read_range(conn, number..number + 1).await?;
+        let group = read_records(conn, &entry).await?.pop();
+        if group.is_some_and(|it| it.is_live() && it.facts().lost_on.is_none()) {
+            roots.insert(Link { server: conn.server as u8, slot: at.slot, stamp: at.word.stamp.0 });
+        }
+    }
+    let trees = Trees { own: conn, role, settings, nonces };
+    Ok(trees.free(roots, LEVELS_MAX).await.is_some() && claimed.is_empty())
+}
+
+/// The way to the parts of some parcels.
+struct Trees<'a> {
+    own: &'a Connection,
+    role: Role<'a>,
+    settings: &'a Settings,
+    nonces: BTreeSet<u64>,
+}
+
+impl Trees<'_> {
+    /// Frees parts, each after the parts that it links to. `None` means that some may remain.
+    async fn free(&self, links: BTreeSet<Link>, levels: usize) -> Option<()> {
+        for links in Vec::from_iter(links).chunk_by(|one, other| one.server == other.server) {
+            let server = usize::from(links[0].server);
+            if server == self.own.server {
+                self.free_on(self.own, links, levels).await?;
+            } else if self.settings.server_state(server) != ServerState::Removed {
+                let conn = self.role.reach(server).await?;
+                let outcome = self.free_on(&conn, links, levels).await;
+                self.role.release(&conn);
+                outcome?;
+            }
+        }
+        Some(())
+    }
+
+    async fn free_on(&self, conn: &Connection, links: &[Link], levels: usize) -> Option<()> {
+        let slots = Vec::from_iter(links.iter().filter_map(|link| slot_of(conn, link)));
+        let (mut ours, mut below) = (Vec::new(), BTreeSet::new());
+        for slots in slots.chunks(READS_MAX) {
+            for (&at, part) in slots.iter().zip(conn.read_parts("orphans", slots).await.ok()?) {
+                // The nonce tells a part from another parcel's part in the same place.
+                if let Some(part) = part.filter(|part| self.nonces.contains(&part.nonce)) {
+                    ours.push(at);
+                    below.extend(part.links);
+                }
+            }
+        }
+        Box::pin(self.free(below, levels.checked_sub(1)?)).await?;
+        free_from_own_seat(conn, &mut ours).await.ok()?;
+        ours.is_empty().then_some(())
+    }
+}
+
+/// A link's slot, if this server has that.
+fn slot_of(conn: &Connection, link: &Link) -> Option<SlotRef> {
+    let is_here =
+        usize::from(link.server) == conn.server && conn.layout.table().contains(&link.slot);
+    is_here.then(|| SlotRef { slot: link.slot, word: link.sealed() })
+}
