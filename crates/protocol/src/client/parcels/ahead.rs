@@ -143,7 +143,8 @@ pub(super) type Cleared = RefCell<BTreeSet<(u16, u16)>>;
 /// Clears those of some entries, whose time is nearly up, that cannot be behind their groups.
 ///
 /// An entry is cleared if our session has lasted for its keep time. A join that missed it while its server
-/// was away has then had all its time. Otherwise every other entry must answer, and have no mark.
+/// was away has then had all its time. Otherwise every other server must answer, and have no
+/// marked entry of the group.
 pub(super) async fn clear_for_ending(
     conn: &Connection,
     role: Role<'_>,
@@ -177,8 +178,13 @@ pub(super) async fn clear_for_ending(
     });
     let (answered, marked): (Vec<_>, Vec<_>) = join_all(looks).await.into_iter().flatten().unzip();
     let marks = BTreeSet::from_iter(marked.iter().flatten().flat_map(GroupRecord::tokens));
+    // A group may have reached a silent server while ours was away.
+    let is_silent = |server| server != conn.server && !answered.contains(&server);
+    let mut pool = (0..SERVERS_MAX).filter(|&server| settings.lists(server) || role.knows(server));
+    let is_any_silent = pool.any(is_silent);
     let is_level = |at: &&Namesake| {
-        others(at).all(|(server, _)| answered.contains(&server))
+        !is_any_silent
+            && others(at).all(|(server, _)| answered.contains(&server))
             && !at.record.tokens().any(|token| marks.contains(&token))
     };
     doubtful.iter().filter(is_level).for_each(clear);

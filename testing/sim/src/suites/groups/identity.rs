@@ -98,7 +98,7 @@ pub(super) async fn replace(pool: &[Rc<World>], server: usize) {
     pool[0].sleep(ms(2_000)).await;
 }
 
-fn has_ended<T>(outcome: &Result<T, Failure>) -> bool {
+pub(super) fn has_ended<T>(outcome: &Result<T, Failure>) -> bool {
     matches!(outcome, Err(Failure::Parcel(ParcelError::GroupEnded { .. })))
 }
 

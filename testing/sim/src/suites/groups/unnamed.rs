@@ -1,31 +1,32 @@
 //! Scripts about an entry that some record does not name, because it was added while a server was away,
-//! and about the renewals that a member must not put off.
+//! about the renewals that a member must not put off, and about what a removal or a close leaves.
 
 use std::rc::Rc;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use keelring_protocol::admin::Operator;
 use keelring_protocol::base::timing::LEASE;
 
-use super::identity::{KEEP, replace, start_two, take_down, wipe};
-use super::{HOUR, Runner, end_on, sealed_pages, start_wardens};
+use super::identity::{KEEP, has_ended, replace, start_two, take_down, wipe};
+use super::{HOUR, RECLAIM, Runner, end_on, expect_all_back, sealed_pages, start_wardens};
 use crate::Outcome;
 use crate::actors::operator;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
 use crate::suites::operations;
 use crate::world::World;
-use crate::world::injection::Kind;
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
 
 /// The number of scripts. Each has two variants at most.
-pub(super) const COUNT: u64 = 7;
+pub(super) const COUNT: u64 = 10;
 
 pub(super) fn run(seed: u64, case: u64, traced: bool) -> Outcome {
     let (script, is_odd) = (case % COUNT, case / COUNT % 2 == 1);
     let (servers, parcel_slots) = match script {
         2 => (3, 4_096),
         6 => (2, 4_096),
-        3 => (2, 24),
+        3 | 8 => (2, 24),
         _ => (3, 24),
     };
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
@@ -37,7 +38,10 @@ pub(super) fn run(seed: u64, case: u64, traced: bool) -> Outcome {
         3 => mark_a_replacement(pool).await,
         4 => outgrow_a_group(pool, is_odd).await,
         5 => drain_for_long(pool).await,
-        _ => renew_on_a_narrow_link(pool).await,
+        6 => renew_on_a_narrow_link(pool).await,
+        7 => mark_an_unknown_server(pool).await,
+        8 => remove_the_last_entry(pool, is_odd).await,
+        _ => outsleep_a_half_closed_group(pool, is_odd).await,
     })
 }
 
@@ -125,6 +129,80 @@ async fn mark_a_replacement(pool: &[Rc<World>]) {
     world.sleep(KEEP - ms(1_500)).await;
     if sealed_pages(&pool[1]) != 1 {
         world.fail("parcel_gone", "an entry has ended before its group's keep time".into());
+    }
+}
+
+/// A group reaches server 2 while server 0 is down. The job restarts late in its keep time, on server 2 alone,
+/// which then falls silent. Server 0 must keep its parcel, although its record does not name server 2.
+async fn mark_an_unknown_server(pool: &[Rc<World>]) {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    start_wardens(pool);
+    take_down(&pool[2], ms(2_000)).await;
+    let member = runner.join("job", KEEP).await;
+    runner.seal(&member, 0, 1).await;
+    take_down(world, ms(4_000)).await;
+    world.sleep(ms(3_500)).await;
+    drop(member);
+    world.sleep(KEEP - ms(6_000)).await;
+    join_all(pool[..2].iter().map(|at| take_down(at, ms(2_000)))).await;
+    runner.join("job", KEEP).await;
+    let joined_at = world.now();
+    runner.suffer(0, Kind::Crash, ms(0));
+    take_down(&pool[2], HOUR).await;
+    world.executor.sleep_until(joined_at + KEEP - ms(1_500)).await;
+    if sealed_pages(world) != 1 {
+        world.fail("parcel_gone", "an entry has ended before its group's keep time".into());
+    }
+    expect_all_back(&pool[..1], 2 * RECLAIM).await;
+}
+
+/// An idle group loses its parcel on server 0. Its last entry is on server 1, which is then replaced in
+/// good order. The job must still hear of the loss.
+async fn remove_the_last_entry(pool: &[Rc<World>], is_twice: bool) {
+    let writer = Runner::start(pool, ms(0)).await;
+    writer.seal(&*writer.join("job", HOUR).await, 0, 1).await;
+    wipe(pool, 0).await;
+    replace(pool, 1).await;
+    if is_twice {
+        replace(pool, 0).await;
+    }
+    let reader = Runner::start(pool, ms(0)).await;
+    let member = reader.join("job", HOUR).await;
+    reader.expect_loss(&member, &[]).await;
+    reader.close(&member).await.expect("both servers answer");
+    reader.expect(&*reader.join("job", HOUR).await, vec![]).await;
+}
+
+/// A creator finds no group, and its links stall. A group of that name is made meanwhile, and is closed on
+/// one server. The creator must not link what is left of that group to entries of its own.
+///
+/// A long stall ends its sessions, and it may then join before it reaches that server again. Its list must then
+/// say that the group has ended, and its next join must get a new one.
+async fn outsleep_a_half_closed_group(pool: &[Rc<World>], ends_sessions: bool) {
+    let (world, (sleeper, first)) = (&pool[0], start_two(pool).await);
+    first.suffer(2, Kind::CutBoth, HOUR);
+    world.sleep(ms(4_000)).await;
+    let stall = Injection { kind: Kind::Stall, span: ms(if ends_sessions { 1_500 } else { 400 }) };
+    let stalls = (0..3).map(|at| {
+        let stall = Failpoint::at_step("group.claim", 0, stall).only_for(&sleeper.0.0[at].process);
+        pool[at].failpoints.spring(stall)
+    });
+    let meanwhile = async {
+        join_all(stalls).await;
+        first.seal(&*first.join("job", HOUR).await, 0, 1).await;
+        end_on(&pool[1], "job").await;
+    };
+    let ((), member) = join(meanwhile, sleeper.join("job", HOUR)).await;
+    world.sleep(ms(2_000)).await;
+    let outcome = sleeper.client().parcels.list(&member).await;
+    let member = match ends_sessions && has_ended(&outcome) {
+        true => sleeper.join("job", HOUR).await,
+        false => member,
+    };
+    sleeper.expect(&member, vec![]).await;
+    world.sleep(RECLAIM).await;
+    if sealed_pages(world) != 0 {
+        world.fail("late_reclaim", "the parcel of a closed group is still there".into());
     }
 }
 
