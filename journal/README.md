@@ -224,6 +224,99 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 253 | [A campaign of seeds, and one script for the release](253-a-campaign-of-seeds-and-one-release-script.md) | stands |
 | 254 | [What two million seeds found in returns, lossy links and crowds](254-what-two-million-seeds-found.md) | stands |
 
+## Bugs
+
+Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+The bugs that are still open, in whole or in part, are the README's [known issues](../README.md#known-issues).
+
+- [A batch of reads took two deadlines](bug-batch-took-two-deadlines.md)
+- [A C++ page that was destroyed during a submitted transfer was never returned](bug-cpp-page-destroyed-in-a-transfer.md)
+- [A close missed a new entry](bug-close-misses-a-new-entry.md)
+- [A command removed the successor of its server](bug-command-struck-the-next-machine.md)
+- [A confirmed return threw a refill back](bug-flush-threw-a-refill-back.md)
+- [A Dask outer join with a column of categories raised](bug-dask-unknown-categories.md)
+- [A distant creator lost claim after claim](bug-distant-creator-loses.md)
+- [A failed seal in Python said to try again, although its bytes were gone](bug-python-seal-says-to-try-again.md)
+- [A forked child hung on a handle whose client was closing](bug-handle-in-a-forked-child-hangs.md)
+- [A format founded the pool beside a healthy server](bug-founding-beside-a-healthy-server.md)
+- [A full tmpfs stopped grabs, returns and reads](bug-full-tmpfs-stops-the-allocator.md)
+- [A group did not end while every seat was held](bug-group-ends-without-a-seat.md)
+- [A group ended late behind an unwatched mark](bug-late-behind-an-unwatched-mark.md)
+- [A group's identity](bug-group-identity.md)
+- [A group's renewal waited behind paced lookups](bug-renewal-behind-paced-lookups.md)
+- [A late close ended the next run](bug-late-close-ends-the-next-run.md)
+- [A list ended a live group](bug-list-ends-a-live-group.md)
+- [A longer keep time was lost](bug-longer-keep-time-is-lost.md)
+- [A mistaken command shut all clients out of a node behind a tunnel](bug-direct-client-renames-a-node.md)
+- [A new group seemed to have ended](bug-new-group-has-ended.md)
+- [A node served a region that others could read](bug-region-that-others-could-read.md)
+- [A node that kept restarting evicted a distant client](bug-restarts-evict-a-distant-client.md)
+- [A node that knew its number admitted a handshake for any address](bug-number-admits-any-address.md)
+- [A node with stuck threads evicted idle clients](bug-stuck-listener-evicts-clients.md)
+- [A paced read ignored its first pieces until its last was answered](bug-paced-pieces-left-unpolled.md)
+- [A quoted key, terminal escapes, and a lock that anybody could hold](bug-three-small-leaks.md)
+- [A reboot split a job into two groups](bug-reboot-splits-a-job.md)
+- [A removal hid lost parcels](bug-removal-hides-lost-parcels.md)
+- [A removal took the only witness of a loss](bug-removal-took-the-only-witness.md)
+- [A repair hid lost parcels](bug-repair-hides-lost-parcels.md)
+- [A replaced server made parcels seem gone](bug-replaced-server-says-gone.md)
+- [A replaced server was shown as up](bug-replaced-server-was-shown-as-up.md)
+- [A restored server answered from its old state](bug-restored-server-answered.md)
+- [A retired key opened a session, and kept a channel](bug-retired-key-opened-a-session.md)
+- [A retired key's session lived on under another client's name](bug-borrowed-keyring-name.md)
+- [A slow server ended groups](bug-slow-server-ends-groups.md)
+- [A slower server with all the free pages was not kept in reserve](bug-slower-server-not-in-reserve.md)
+- [A Spark driver whose group had ended did not join again](bug-spark-driver-does-not-rejoin.md)
+- [A stranger got a session by passing on a client's handshake](bug-relayed-handshake.md)
+- [A stray region spoke for its server](bug-stray-region-spoke-for-its-server.md)
+- [A stray unfinished format ended leases, and a slow clock spoiled a format](bug-stray-format-ended-leases.md)
+- [A test of the Dask adapter sometimes waited for the loss of a lease that did not exist](bug-dask-test-had-no-lease-to-lose.md)
+- [A watcher overlooked the mark on an entry that replaced a lost one](bug-mark-on-an-unnamed-entry.md)
+- [A write to a page that had memory got `NoSpace`](bug-no-space-for-a-written-page.md)
+- [An empty put failed during a node's restart](bug-empty-put-in-a-restart.md)
+- [An evicted client was told to try again](bug-evicted-client-joins.md)
+- [An idle client kept the last page](bug-idle-client-keeps-the-last-page.md)
+- [`audit --repair` could wait for ever in silence](bug-repair-waits-for-ever.md)
+- [Brief watchers never reclaimed a distant client](bug-brief-watchers-and-a-distant-holder.md)
+- [Callers starved that asked seldom, or from far away](bug-seldom-and-distant-callers-starve.md)
+- [Calls on parcels overran their deadline by up to a second](bug-parcel-calls-overrun-their-deadline.md)
+- [Connections from port 0 took a node down](bug-connections-from-port-zero.md)
+- [Crashes of busy clients used up the ledger space](bug-crashes-fill-the-ledger-space.md)
+- [Dask's fallback left the pool full of useless rows](bug-dask-fallback-keeps-its-rows.md)
+- [Entries that another member had added expired under a running member](bug-unnamed-entries-expired.md)
+- [`evict` said that the pages were back although a server did not answer](bug-evict-beside-a-silent-server.md)
+- [First messages from before a restart kept clients out of a busy node](bug-old-first-messages-fill-a-node.md)
+- [Flushes starved a waiting grab](bug-flushes-starve-a-waiting-grab.md)
+- [Groups that were joined in an outage expired](bug-groups-joined-in-an-outage.md)
+- [`keelring up` wrote its key into another user's file](bug-planted-pool-file.md)
+- [Later steps gave wrong rows after a Dask join of a column with an index](bug-dask-index-of-a-join.md)
+- [Many calls at once cost their client its lease](bug-calls-hold-renewals-back.md)
+- [Old settings came back after a power cycle](bug-settings-that-outlived-a-power-cycle.md)
+- [On a full btrfs, written pages read as zeros](bug-full-btrfs-reads-as-zeros.md)
+- [On a narrow link, a reclaim cost its reclaimer's lease](bug-reclaims-on-a-narrow-link.md)
+- [One cut link split a job](bug-cut-link-splits-a-job.md)
+- [One panic of the application's logger cost a client its pages, and nobody told it](bug-logger-panic-ends-a-driver.md)
+- [One read failed a whole batch](bug-one-read-failed-a-batch.md)
+- [One wrong region destroyed a whole pool](bug-region-of-a-namesake-pool.md)
+- [Pages that were returned singly came one by one](bug-single-returns-come-one-by-one.md)
+- [Parts outlived the server of their root](bug-parts-outlive-their-root.md)
+- [Python's `read_parcels` aborted the interpreter when memory was short](bug-python-aborts-without-memory.md)
+- [Recovery took 30 s when many reclaimers died once](bug-reclaims-wait-behind-resting-ones.md)
+- [Returns waited behind takes and frees](bug-returns-behind-other-pages.md)
+- [Seals went into a closed group](bug-seals-into-a-closed-group.md)
+- [Spark aborted a wide join after all four servers were lost](bug-spark-wide-join-after-pool-loss.md)
+- [Strangers made a nearly full node end its sessions](bug-strangers-filled-a-busy-node.md)
+- [The list of surviving parcels named lost parcels](bug-surviving-list-named-lost-parcels.md)
+- [The pages of a dead sealer or freer stayed until the group ended](bug-dead-sealers-and-freers.md)
+- [The simulator took a client's word that it had poisoned a server](bug-poisoning-was-not-checked.md)
+- [The wait list counted a waiter that never was](bug-waiter-that-never-was.md)
+- [Three kinds of Dask join broke with the fix of a join's index](bug-dask-key-level-and-its-namesake-column.md)
+- [Two additions gave two machines one number](bug-two-machines-got-one-number.md)
+- [Waiters that had stopped held returned pages back](bug-stopped-waiters-hold-pages.md)
+- [Watchers that live for 1.5 s reclaim nothing](bug-short-lived-watchers-reclaim-nothing.md)
+- [With `--batch 4096`, a commit could exceed a work list](bug-largest-batches-break-the-session.md)
+- [Without the keep-alive, some RDMA transfers needed the node's process](bug-rdma-transfers-need-the-node.md)
+
 ## Run logs
 
 These are records of runs, and the throwaway programs that made some of them.
@@ -255,3 +348,11 @@ These are records of runs, and the throwaway programs that made some of them.
 | [rdma/](runs/rdma/) | Loads that were run on the stand-in for a NIC |
 | [starved/](runs/starved/) | The load generator of decision 76 |
 | [tuning/](runs/tuning/) | What the performance model showed when each tuning number was taken out |
+| [history-check-after-the-fixes.md](runs/history-check-after-the-fixes.md) | A check of commit a66b351 by its history |
+| [in-turn-with-5e5ad6e.md](runs/in-turn-with-5e5ad6e.md) | In turn with 5e5ad6e |
+| [main-job-final.md](runs/main-job-final.md) | The main job, final runs |
+| [review-of-engines.md](runs/review-of-engines.md) | A review of the fixes to engines and bindings, and of five changes to the simulator |
+| [review-of-groups.md](runs/review-of-groups.md) | A review of the rules for a group's identity |
+| [review-of-node.md](runs/review-of-node.md) | An independent review of the node's fixes |
+| [review-of-policy-and-leases.md](runs/review-of-policy-and-leases.md) | A review of the fixes to the refill policy and the leases |
+| [review-of-pool-identity.md](runs/review-of-pool-identity.md) | Review of pool identity and settings |

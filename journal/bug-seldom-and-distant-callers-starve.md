@@ -12,3 +12,8 @@ Sweeps now wait for round trips of up to 350 ms, beyond which a client is refuse
 **The test.** `seldom_caller` and `far_caller` in [`shortages.rs`](../testing/sim/src/suites/shortages.rs), and the planner's `tests/seldom.rs`.
 
 **The cost.** Such a client waits on the list, or keeps one page, for up to 5 s after its caller has gone. A distant waiter that stops just after a draw holds skipped batches back for up to 0.48 s, in place of 0.35 s.
+
+## What is still open
+
+A caller that is 300 ms away and keeps asking still waits for over 5 s now and then. [An independent check](runs/history-check-after-the-fixes.md) found that, and the cause has not been traced.
+`distant-caller-starves-now-and-then`, in `testing/known-issues`, shows it.
