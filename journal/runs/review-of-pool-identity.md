@@ -9,7 +9,7 @@ An independent reviewer read the fixes, and attacked them with real processes ov
 | [Settings after a power cycle](../bug-settings-that-outlived-a-power-cycle.md) | Formats that cannot read a healthy server's settings. | [They founded a second pool](../bug-founding-beside-a-healthy-server.md). That is fixed for a node with another key. With an older pool file, commands now show it, and new clients can still be misled. |
 | The same | A founder that dies before it clears the founding word, by reading. | The id is used again only if the first node keeps its memory, is never formatted, and becomes unusable together with all others. This was left. |
 | [A command and a successor](../bug-command-struck-the-next-machine.md) | Reading. | No flaw was found. |
-| [A stray format, and a slow clock](../bug-stray-format-ended-leases.md) | Reading. | No flaw was found. |
+| [A stray format, and a slow clock](../bug-stray-format-ended-leases.md) | Reading, and `format_by_a_slow_clock` alone with the planted bug `foundings-look-alike`. | No flaw was found, and that script fails when foundings are not told apart. |
 | [A replaced server in the views](../bug-replaced-server-was-shown-as-up.md) | `group end` beside a refused region. | It ended a group in that region, which is fixed. |
 | [Two additions](../bug-two-machines-got-one-number.md) | Dead ends of the new refusal, and machines with one machine id and path, by reading. | No loss was found. Such machines share a reservation, so two additions at once can leave the new server refused until it is formatted. |
 
