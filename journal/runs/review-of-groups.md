@@ -19,7 +19,7 @@ An independent reviewer attacked [these fixes](../bug-group-identity.md), by rea
 
 | Test | Verdict |
 |---|---|
-| `close_late`, `start_in_a_partition`, `start_beside_a_stranded_member` and `extend_a_longer_group` | The old scripts made a group on a minority, which is now refused. The new ones demand the same of the parcels. But no script merged two groups any more, although a pool that grows still needs that. `outgrow_a_group` and the planted bug `twins-stay-apart` restore the test. |
+| `close_late`, `start_in_a_partition`, `start_beside_a_stranded_member` and `extend_a_longer_group` | The old scripts made a group on a minority, which is now refused. The new ones demand the same of the parcels. But no script merged two groups any more, although a pool that grows still needs that. `outgrow_a_group` restores that, and the planted bug `twins-stay-apart` is back. |
 | `leave_a_remnant` | After an expiry it now demands `PartlyLost`, where it demanded a whole, new group. That follows from the rule that a missing entry is a loss, and is a cost of that rule. |
 | `miss_a_server` and `end_by_name` | They are stricter. |
 | `leave_a_mark_unwatched` | With a watcher in time it is stricter, by 10 s on the missed server. The late watcher now comes 3 s later, and the demand is the same. |
@@ -31,3 +31,5 @@ An independent reviewer attacked [these fixes](../bug-group-identity.md), by rea
 ## What is left
 
 A run that misses one server while it makes its group gets `PartlyLost` if an earlier run's parcels expired there, even days before. A restart of one node for a second is enough. [The guide](../../docs/parcels.md#joining-while-servers-are-silent) says so, and no data is lost.
+
+Of 10,000 random runs, two were flagged, and neither lost a parcel. In one, both servers of a pool were replaced within two seconds, before a member of an empty group had reached either new one. That member got `GroupEnded`. In the other, a list was empty 16 s after the last member had left a group with a keep time of 4 s.
