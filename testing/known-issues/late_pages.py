@@ -1,14 +1,12 @@
 """Pages that come back later than 5 s after their lease has expired."""
 
-import ctypes, json, threading
-from contextlib import suppress
-from ctypes import byref, c_size_t
-from pathlib import Path
+import json, mmap, os
+from ctypes import c_size_t
 from time import monotonic, sleep
 
 from harness import (Client, Group, Page, Pool, attempt, call, expected_to_fail, in_process,
-                     in_threads, must, once_ready, patiently, processes, read_parcel, require, run,
-                     serve, ticks, write)
+                     in_threads, microseconds, must, once_ready, patiently, processes, read_parcel,
+                     require, serve, ticks, write)
 
 def require_reclaim_by_short_lived_clients(seconds):
     """The pool's pages are all a dead process's. Two clients are running at any time."""
@@ -60,10 +58,18 @@ def wait_until(condition, what):
         raise RuntimeError(f"{what} did not happen in 20 s")
 
 @expected_to_fail(r"the parcel is GONE, and \d+ pages stay away")
-def dead_freers_pages_stay():
-    """A client is killed while it frees a parcel of 1 GiB, and a warden and a member keep running.
-    After the promised 9 s and 1 s more, the parcel must be whole, or else all its pages back."""
-    Pool("--pages", 2**18).far_away(0.02)
+def dead_freer_in_a_partly_lost_group():
+    """A repair has discarded one of a group's parcels. A client is then killed while it frees another,
+    of 1 GiB. After the promised 9 s and 1 s more, that parcel must be whole, or all its pages back."""
+    def first_run():
+        Group(client := Client(), "job", keep_s=600).put_on(0, b"the damaged parcel")
+        client.close()
+
+    Pool("--pages", 2**18, "--seats", 16).far_away(0.02)
+    once_ready(first_run)
+    with open("region0", "r+b") as file, mmap.mmap(file.fileno(), 0) as region:
+        region[region.find(b"the damaged parcel")] ^= 1
+    attempt("audit", "--repair")
     serve("warden")
     references, sender = processes.Pipe(duplex=False)
     process = in_process(lambda: free(Client("far.toml"), references.recv()))
@@ -76,55 +82,47 @@ def dead_freers_pages_stay():
     status = patiently(read_parcel, member, reference)
     require(status == "OK" or not lacking, f"the parcel is {status}, and {lacking} pages stay away")
 
-@expected_to_fail(r"no parcel exists, and \d+ pages are not back")
-def dead_sealers_pages_stay():
-    """A client is killed while it seals a parcel of 1 GiB. No warden runs, but a member does. After
-    the promised 9 s and 1 s more, the parcel must be whole, or else all its pages back."""
-    def sealer():
-        seal_all(Group(client := Client("far.toml"), "job"), client.hold(2**18))
+@expected_to_fail(r"pages of a killed client are not back")
+def crashes_fill_the_ledgers_without_the_keep_alive():
+    """Within 12 s, 40 jobs each grab 100,000 pages, return them, and exit without a close. The node has
+    no keep-alive. The pages that the jobs had in reserve must be back 9 s after the last exit."""
+    def job():
+        client, pages = Client(), (Page * 100_000)()
+        if client.grab_exact(pages, 1) == "OK":
+            call("return_confirmed", client.pointer, microseconds(1), pages, c_size_t(len(pages)))
+        os._exit(0)
 
-    Pool("--pages", 2**18).far_away(0.02)
-    process = in_process(sealer)
-    group = Group(Client(), "job")
-    wait_until(lambda: figure("sealed") > 2**16, "the seal")
-    process.kill()
-    sleep(9)
-    lacking = Client().gather(2**18, 1)
-    require(group.list()[1] or not lacking, f"no parcel exists, and {lacking} pages are not back")
-
-@expected_to_fail(r"after the free succeeded, \d+ pages are not back")
-def freed_parcel_stays_after_a_reboot():
-    """A parcel lies on two servers, and one of them reboots and is formatted. A member then frees
-    the parcel. If that succeeds, the other server's pages must be back within 10 s."""
-    pool = Pool("--pages", 2**16, servers=2)
+    pool, jobs = Pool("--pages", 2**20, "--seats", 64, size="8GiB"), []
+    pool.kill()
+    serve("memnode", "--server", 0, "--size", pool.size, "--region", "region0", "--no-keep-alive")
     serve("warden")
-    group = Group(client := Client(), "job")
-    reference = seal_all(group, client.hold(2**17))
-    must(call("parcel_server", reference, byref(root := ctypes.c_uint32())))
-    pool.kill(root.value)
-    for file in Path().glob(f"region{root.value}*"):
-        file.unlink()
-    pool.start(root.value)
-    run("format", "--server", root.value, "--pages", 2**16)
-    sleep(2)
-    if "OK" in (free(client, reference), free(client, reference)):  # One may say LEASE_LOST.
-        lacking = Client().gather(2**17, 10)
-        require(not lacking, f"10 s after the free succeeded, {lacking} pages are not back")
+    sleep(1)  # Clients wait for a node that has just started.
+    for _ in range(40):
+        jobs.append(in_process(job))
+        sleep(0.3)
+    for process in jobs:
+        process.join()
+    pool.require_all_free_within(9)
 
-@expected_to_fail(r"after the close began, \d+ of 1024 pages are not back")
-def group_ends_with_every_seat_taken():
-    """Running clients hold every seat, and one of them closes a group. Its pages must be back
-    within the promised 5 s, and 1 s more."""
-    Pool("--pages", 1024, "--seats", 4)
-    serve("warden")
-    clients = []
-    for _ in range(4):
-        with suppress(RuntimeError):  # The pool may keep a seat back.
-            clients.append(Client())
-    seal_all(group := Group(clients[0], "job"), clients[0].hold(1024))
-    threading.Thread(target=group.close).start()
-    lacking = clients[1].gather(1024, 6)
-    require(not lacking, f"6 s after the close began, {lacking} of 1024 pages are not back")
+@expected_to_fail(r"no page is back")
+def brief_clients_reclaim_no_distant_client():
+    """A client that holds every page is a round trip of 300 ms away, and is killed. No warden runs, but
+    other clients always do, each for 2.6 s. They must get a page within 15 s."""
+    def come_and_go(delay):
+        sleep(delay)
+        while not served and monotonic() < killed + 15:
+            client = Client()
+            served.extend(1 for _ in ticks(2.6, 0.01) if client.grab_up_to((Page * 1)(), 0.01))
+            client.close()
+
+    round_trip = Pool("--pages", 1024).far_away(0)
+    holder = once_ready(lambda: Client("far.toml").hold(1024))
+    round_trip.value = 0.3
+    sleep(5)
+    holder.kill()
+    killed, served = monotonic(), []
+    in_threads(come_and_go, [0, 1.3])
+    require(served, "no page is back 15 s after the crash")
 
 def keep_restarting(pool, life_s, seconds):
     for _ in ticks(seconds, life_s):

@@ -1,0 +1,26 @@
+"""Races that only seeds of the simulator have reached. A change to the protocol can shift a seed's
+schedule, so a seed that no longer fails does not show that its bug is fixed."""
+
+import subprocess
+from pathlib import Path
+
+import harness
+from harness import (expected_to_fail, require)
+
+def require_seed(suite, seed):
+    lab = Path(harness.command).with_name("keelring-lab")
+    line = lab, "sim", "--suite", suite, "--trace", str(seed)
+    done = subprocess.run(line, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    require(not done.returncode, " ".join(done.stdout.splitlines()[-2:]))
+
+@expected_to_fail(r"stuck: a command keeps failing.*OtherFounding")
+def wipe_splits_a_founding():
+    """Two formats found a pool at once, and the first node loses its memory between their agreements.
+    The servers must end up in one founding."""
+    require_seed("parcels", 6962)
+
+@expected_to_fail(r"a group lists None, and has \[\]")
+def new_group_is_partly_lost_after_a_close():
+    """A join races with the close of a group that has lost an entry. The new group must be whole."""
+    for seed in 1318, 27098:
+        require_seed("groups", seed)
