@@ -1,11 +1,13 @@
-# Brief watchers never reclaimed a distant client
+# Brief watchers do not reclaim a distant client
 
-**How it showed.** An independent reviewer killed a client that was 300 ms away, in a calm pool without a warden whose other clients each lived for 2.6 s. Its pages never came back. They had done so in 5 s before [holders published their distance](bug-restarts-evict-a-distant-client.md).
+This is still open.
 
-**The cause.** A session counted against that holder only after ten of its round trips. A new watcher took its own youth for a recent outage.
+**How it shows.** An independent reviewer killed a client that was 300 ms away, in a calm pool without a warden whose other clients each lived for 2.6 s. Its pages never came back. They had done so in 5 s before [holders published their distance](bug-restarts-evict-a-distant-client.md).
 
-**The fix.** A watcher's first session is taken to be as old as the node, which states its uptime in its hello.
+**The cause.** A session counts against that holder only after ten of its round trips. A new watcher cannot tell its own youth from a recent outage.
 
-**The tests.** Seed 72 of the suite `leases`, in [`recoveries.rs`](../testing/sim/src/suites/recoveries.rs). Seed 73 demands that new watchers still spare a distant client when the node keeps restarting.
+**A fix that was undone.** A watcher's first session was taken to be as old as the node. The pages then came back. But a network that broke every session after 2.3 s, while new clients kept starting, then cost a healthy client that was 500 ms away its lease.
+Lost pages are worse than late ones, and a warden avoids the late ones.
 
-**The cost.** A new watcher knows nothing of outages that left the node running. If the network breaks every session after 2 to 6 s, and new clients keep starting, they can evict a client that is too distant to come back in that time, as they always could.
+**The tests.** Seeds 72 and 73 of the suite `leases`, in [`recoveries.rs`](../testing/sim/src/suites/recoveries.rs), demand that new watchers spare a distant client when sessions keep breaking, and when the node keeps restarting. The first fails with the undone fix.
+`brief-clients-reclaim-no-distant-client`, in `testing/known-issues`, shows the open bug.

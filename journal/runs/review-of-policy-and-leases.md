@@ -13,7 +13,7 @@ The 55 seeds that had failed before the fixes all pass, and so do 96 fresh seeds
 | [A slower server](../bug-slower-server-not-in-reserve.md) | Its unit test, without the fix. | The test fails without the fix. |
 | Returns behind other pages, stopped waiters, single returns, the waiter that never was | Reading, and the seeds. | Nothing was found. |
 | [Calls](../bug-calls-hold-renewals-back.md) and [reclaims](../bug-reclaims-on-a-narrow-link.md) on narrow links | Reading: whether a driver waits for the window without renewing, and whether a turn can be held by a task that is not polled. | Nothing was found. |
-| [Restarts beside a distant client](../bug-restarts-evict-a-distant-client.md) | Dead clients at five distances, with watchers of three lifetimes. | It caused [a new bug](../bug-brief-watchers-and-a-distant-holder.md), which is fixed. |
+| [Restarts beside a distant client](../bug-restarts-evict-a-distant-client.md) | Dead clients at five distances, with watchers of three lifetimes. | It caused [a new bug](../bug-brief-watchers-and-a-distant-holder.md), whose fix was later undone. |
 | [A stuck listener](../bug-stuck-listener-evicts-clients.md), [resting reclaims](../bug-reclaims-wait-behind-resting-ones.md), [spare segments](../bug-crashes-fill-the-ledger-space.md) | Reading: a paused node, borrowed and evicted seats, and a release that lands late. | Nothing was found. |
 
 A caller that never waits, and that flushes straight after each refusal, was not tried. Each of its flushes forbids the take that its grab began, so it can be expected to get no page.

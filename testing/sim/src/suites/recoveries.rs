@@ -39,7 +39,7 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
         5 => restarts_beside_a_distant_client(world, ms(100), ms(500)).await,
         6 => death_before_restarts(world, ms(0), ms(1_200)).await,
         7 => death_before_restarts(world, ms(300), ms(4_000)).await,
-        8 => death_among_brief_watchers(world).await,
+        8 => resets_among_brief_watchers(world).await,
         _ => restarts_among_brief_watchers(world).await,
     })
 }
@@ -128,14 +128,21 @@ async fn watch_briefly(world: &Rc<World>, watchers: usize) {
     }
 }
 
-/// The watchers' sessions are short only because their lives are. That must not put a reclaim off.
-async fn death_among_brief_watchers(world: &Rc<World>) {
-    inject(world, Kind::Crash, 0, &start_unwatched_holder(world).await.process);
-    watch_briefly(world, 3).await;
-    expect_recovery(world, ms(300)).await;
+/// The network breaks every session while the node runs on, so a new watcher knows of no outage.
+async fn resets_among_brief_watchers(world: &Rc<World>) {
+    let client = start_unwatched_holder(world).await;
+    for _ in 0..20 {
+        inject(world, Kind::Reset, 0, &client.process);
+        let watcher = Client::start(world, Policy::PLAIN);
+        world.sleep(ms(2_300)).await;
+        inject(world, Kind::Crash, 0, &watcher.process);
+    }
+    world.sleep(ms(10_000)).await;
+    let is_kept = client.cache.counters().leases_lost.get() == 0;
+    require(world, is_kept, "broken sessions cost a distant client its lease".into());
 }
 
-/// Each life of the node has a new watcher, which knows of the restart only from the node's uptime.
+/// Each life of the node has a new watcher, which has seen no restart.
 async fn restarts_among_brief_watchers(world: &Rc<World>) {
     let client = start_unwatched_holder(world).await;
     faults::crash_loop(world, ms(2_800), ms(100), ms(58_000));

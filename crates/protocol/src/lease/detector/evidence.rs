@@ -39,7 +39,7 @@ pub(crate) struct Evidence {
     pub elapsed: Duration,
     /// The part in which the server is known to have been answering.
     served: Duration,
-    /// For how long the session has lasted. A first session is as old as the node.
+    /// For how long the session has lasted.
     pub session_age: Duration,
     /// How long the scan itself took.
     round_trip: Duration,
@@ -64,8 +64,6 @@ impl Evidence {
 pub(crate) struct ServiceHistory {
     scanned_at: Instant,
     session_began_at: Instant,
-    /// The node's uptime when the session began, if we have had no session before it.
-    earlier_uptime: Duration,
     /// When a session of ours last began, a scan was slow, or the node was behind.
     disturbed_at: Instant,
     /// The server's sum of the absences of clients that have resumed, in milliseconds.
@@ -83,13 +81,7 @@ impl ServiceHistory {
         let was_brief = self.scanned_at - self.session_began_at < BRIEF_SESSION;
         let counted = std::mem::take(&mut self.in_this_session);
         (self.session_began_at, self.disturbed_at) = (now, now);
-        self.earlier_uptime = Duration::ZERO;
         if was_brief { counted - counted.div_f64(ADMISSION_SLOWDOWN) } else { Duration::ZERO }
-    }
-
-    /// Hears that the session is our first. It is young because we are, and not because of an outage.
-    pub fn note_first_session(&mut self, node_uptime: Duration) {
-        self.earlier_uptime = node_uptime;
     }
 
     /// Hears that we have added so many milliseconds to the server's sum of absences ourselves.
@@ -116,7 +108,7 @@ impl ServiceHistory {
         let evidence = Evidence {
             elapsed: now - self.scanned_at,
             served: in_session.min(SCAN_WAIT_MAX + round_trip),
-            session_age: now - self.session_began_at + self.earlier_uptime,
+            session_age: now - self.session_began_at,
             round_trip,
             is_admitting: now < self.admitting_until,
             is_node_behind,
