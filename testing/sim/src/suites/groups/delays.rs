@@ -23,7 +23,7 @@ use crate::world::injection::{Injection, Kind};
 pub(super) const COUNT: u64 = 3;
 
 /// The seeds of these scripts.
-pub(super) const SEEDS: Range<u64> = super::RACES.end..super::RACES.end + 8 * COUNT;
+pub(super) const SEEDS: Range<u64> = super::UNNAMED.end..super::UNNAMED.end + 8 * COUNT;
 
 /// The seeds after those, in which a client dies in a seal or a free.
 pub(super) const DEATHS: Range<u64> = SEEDS.end..SEEDS.end + 160;
