@@ -145,6 +145,10 @@ fn formats(settings: &Settings) -> [Option<Revision>; SERVERS_MAX] {
 
 /// Frees orphans, and gives those that may remain.
 async fn free(conn: &Connection, mut orphans: Vec<Suspect>) -> Result<Vec<Suspect>, Fault> {
+    // We may have seen a part so long ago that its slot's stamp has come round to another part.
+    let slots = Vec::from_iter(orphans.iter().map(|it| it.at));
+    let mut now = heads(conn, &slots).await?.into_iter();
+    orphans.retain(|it| now.next().is_some_and(|head| head.nonce == it.nonce));
     let mut left: Vec<_> = orphans.iter().map(|it| it.at.as_full()).collect();
     match free_from_own_seat(conn, &mut left).await {
         Ok(()) | Err(Fault::Fenced) => {}
