@@ -11,4 +11,4 @@ An independent reviewer tried to make searchers and lenders of seats free a parc
 
 A temporary script sealed and freed parcels on three servers, with short deadlines and dropped frees. Clients crashed, closed, paused and were cut off at the verbs of seals, frees and searches. Servers restarted, paused and started on a wrong region. In 1,500 runs, every parcel that nobody had freed could be opened.
 
-The fixes changed no existing script or rule of the checker. They gave the new scripts seeds beyond the usual ones. The planted bug `renewal-waits` was reworded, and plants the same fault as before.
+The fixes changed no existing script or rule of the checker. They gave the new scripts seeds beyond the usual ones. The planted bug `renewal-waits` was reworded, and plants the same fault as before. It had ceased to compile after another change, and was mended.
