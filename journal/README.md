@@ -257,6 +257,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A quoted key, terminal escapes, and a lock that anybody could hold](bug-three-small-leaks.md)
 - [A reboot split a job into two groups](bug-reboot-splits-a-job.md)
 - [A removal hid lost parcels](bug-removal-hides-lost-parcels.md)
+- [A removal took the last entry of a group that had lost parcels](bug-removal-took-the-last-entry.md)
 - [A removal took the only witness of a loss](bug-removal-took-the-only-witness.md)
 - [A repair hid lost parcels](bug-repair-hides-lost-parcels.md)
 - [A replaced server made parcels seem gone](bug-replaced-server-says-gone.md)
@@ -264,6 +265,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A restored server answered from its old state](bug-restored-server-answered.md)
 - [A retired key opened a session, and kept a channel](bug-retired-key-opened-a-session.md)
 - [A retired key's session lived on under another client's name](bug-borrowed-keyring-name.md)
+- [A searcher could free a live part whose stamp had come round](bug-searcher-trusts-an-old-stamp.md)
 - [A slow server ended groups](bug-slow-server-ends-groups.md)
 - [A slower server with all the free pages was not kept in reserve](bug-slower-server-not-in-reserve.md)
 - [A Spark driver whose group had ended did not join again](bug-spark-driver-does-not-rejoin.md)
@@ -271,13 +273,14 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A stray region spoke for its server](bug-stray-region-spoke-for-its-server.md)
 - [A stray unfinished format ended leases, and a slow clock spoiled a format](bug-stray-format-ended-leases.md)
 - [A test of the Dask adapter sometimes waited for the loss of a lease that did not exist](bug-dask-test-had-no-lease-to-lose.md)
+- [A watcher ended an entry beside a silent server that it had never heard of](bug-mark-on-an-unknown-server.md)
 - [A watcher overlooked the mark on an entry that replaced a lost one](bug-mark-on-an-unnamed-entry.md)
 - [A write to a page that had memory got `NoSpace`](bug-no-space-for-a-written-page.md)
 - [An empty put failed during a node's restart](bug-empty-put-in-a-restart.md)
 - [An evicted client was told to try again](bug-evicted-client-joins.md)
 - [An idle client kept the last page](bug-idle-client-keeps-the-last-page.md)
 - [`audit --repair` could wait for ever in silence](bug-repair-waits-for-ever.md)
-- [Brief watchers never reclaimed a distant client](bug-brief-watchers-and-a-distant-holder.md)
+- [Brief watchers do not reclaim a distant client](bug-brief-watchers-and-a-distant-holder.md)
 - [Callers starved that asked seldom, or from far away](bug-seldom-and-distant-callers-starve.md)
 - [Calls on parcels overran their deadline by up to a second](bug-parcel-calls-overrun-their-deadline.md)
 - [Connections from port 0 took a node down](bug-connections-from-port-zero.md)
@@ -356,3 +359,5 @@ These are records of runs, and the throwaway programs that made some of them.
 | [review-of-node.md](runs/review-of-node.md) | An independent review of the node's fixes |
 | [review-of-policy-and-leases.md](runs/review-of-policy-and-leases.md) | A review of the fixes to the refill policy and the leases |
 | [review-of-pool-identity.md](runs/review-of-pool-identity.md) | Review of pool identity and settings |
+| [review-of-late-parcels.md](runs/review-of-late-parcels.md) | A review of the fixes for late pages of parcels |
+| [second-review.md](runs/second-review.md) | A second review of groups, and of some late changes |

@@ -42,6 +42,29 @@ def list_is_short_after_a_tombstone_has_gone():
     status, keys = group.list()
     require(status != "OK" or keys, "the list is OK, and lacks the parcel")
 
+@expected_to_fail(r"the list is OK, and lacks the parcel")
+def list_is_short_after_a_removal_without_room():
+    """An idle job's parcel is lost with server 0, whose new table of groups then fills up. Server 1, which
+    alone knows of the job, is removed in good order. The job's next list must not be silently empty."""
+    shape = "--pages", 1024, "--seats", 16, "--parcel-slots"
+    pool = Pool(*shape, 128, servers=2, size="16MiB")
+    Group(first_run := Client(), "job", keep_s=600).put_on(0)
+    first_run.close()
+    pool.kill(0)
+    for file in Path().glob("region0*"):
+        file.unlink()
+    pool.start(0)
+    run("format", "--server", 0, *shape, 32)
+    serve("warden")
+    client = Client()
+    others = [Group(client, f"other {number}") for number in range(8)]  # Server 0 has room for so many.
+    run("server", "drain", 1)
+    run("server", "remove", 1, "--wait-s", 20)
+    others[0].close()
+    sleep(3)
+    status, keys = Group(client, "job").list()
+    require(status != "OK" or keys, "the list is OK, and lacks the parcel")
+
 @expected_to_fail(r"no group is open, and join .* gives TABLE_FULL")
 def closed_groups_fill_the_table():
     """A client joins and closes one group again and again. No join may find the table full."""

@@ -9,8 +9,6 @@ from harness import (Client, PRECIOUS, Pool, attempt, expected_to_fail, free_por
 
 SMALL, FEW_SEATS = 32 * 2**20, ("--seats", 16)
 
-SMALL, FEW_SEATS = 32 * 2**20, ("--seats", 16)
-
 def listen(port):
     return socket.create_server(("127.0.0.1", port))
 
