@@ -11,8 +11,18 @@ The pool then had two foundings, and commands believed that of server 0. In the 
 
 **Cost.** After a power cycle, every node must accept the formatter's key and release before any server is formatted.
 
+## A new client missed the healthy server
+
+**How it showed.** A format whose pool file lacks the healthy server cannot know of that server, and still founds the pool. A new client with the latest file was then told that parcels on the healthy server were gone, and found its group empty. The same happened while a node served a region of a smaller pool that was made from a copy of the pool file.
+
+**Cause.** The client follows the founding that answers first. It took a server that this founding had never heard of for one that was removed, whatever that server answered.
+
+**Fix.** Such a server of the pool file now counts as a member until the client's first attempt to reach it has ended. `connect` already waited for that attempt. If the region is of another founding, and does not say that it was removed, the server stays a member that cannot be used. Lists, and reads of its parcels, then fail as they do beside a silent server. That ends when the node answers with a blank region, or with anything else that is no rival.
+
+**Tests.** `found_a_smaller_pool` in the simulator's suite `foundings`, with the planted bug `rival-server-dropped`.
+
+**Cost.** A client whose pool file names a forgotten node, which still serves a region of an earlier founding, cannot list a group. If that node is stopped, the client must connect again. Its pages are not affected.
+
 ## What is still open
 
-A format whose pool file lacks the healthy server cannot know of that server, and still founds the pool. Until an operator mends that, a new client follows the founding that answers first, and the new founding does not list the healthy server.
-Such a client is told that parcels there are gone, and finds its group empty. Nothing is destroyed. The same happens while a node serves a region of a smaller pool that was made from a copy of the pool file.
-A fix would make a new client ask each server of its pool file that the settings have never heard of, before it takes its first seat. That has not been tried.
+The format still founds a second pool. A client still misses the healthy server if its own pool file lacks that server, or if the server does not answer the client's first attempt, or refuses its key. The client cannot tell such a server from the dead address of one that left before the pool was last founded, and to wait for that would stop every list of a client with an older file.

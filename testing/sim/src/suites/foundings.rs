@@ -30,7 +30,10 @@ use crate::{Outcome, fabric};
 const COUNT: u64 = 12;
 
 /// The seeds after the turns, in which a job is joined again while a node serves a stray region.
-pub(super) const REJOINS: Range<u64> = 30 * COUNT..30 * COUNT + 24;
+const REJOINS: Range<u64> = 30 * COUNT..30 * COUNT + 24;
+
+/// The seeds after those, in which the pool is founded from a file that has only server 0.
+pub(super) const SMALLER: Range<u64> = REJOINS.end..REJOINS.end + 48;
 
 /// Ample for clients to find that a server can be used again.
 const PATIENCE: Duration = ms(8_000);
@@ -45,7 +48,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         checked: false,
         ..Scenario::calm(seed, 12, 1, 1, 16)
     };
-    if REJOINS.contains(&seed) {
+    if seed >= REJOINS.start && seed < SMALLER.end {
         scenario.geometry.parcel_slots = 24;
     }
     World::run_pool(vec![scenario; rng.within(2..=3)], traced, async move |pool| {
@@ -53,6 +56,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         format_all(pool, false).await;
         match seed % COUNT {
             _ if REJOINS.contains(&seed) => rejoin_beside_a_stray(pool, seed % 2 == 1).await,
+            _ if SMALLER.contains(&seed) => found_a_smaller_pool(pool, seed % 4).await,
             0 => serve_a_region_of_a_trial(pool).await,
             1 => serve_an_abandoned_format(pool).await,
             2 => outlive_a_removal(pool).await,
@@ -195,6 +199,43 @@ async fn rejoin_beside_a_stray(pool: &[Rc<World>], is_replaced: bool) {
     let conn = fabric::server(world, &world.new_operator()).open().await.expect("it answers");
     if end_group(&conn, "job").await != Ok(true) {
         world.fail("parcel_gone", "a group has ended within its keep time".into());
+    }
+}
+
+/// A new client has the longer pool file, and hears from server 0 first. It may believe that its
+/// group is empty only if the other servers are blank or dead.
+async fn found_a_smaller_pool(pool: &[Rc<World>], variant: u64) {
+    let (world, others, keep) = (&pool[0], &pool[1..], ms(60_000));
+    let earlier = start_client(pool).await;
+    drop(earlier[0].parcels.join("job", keep).await.expect("there is room"));
+    earlier[0].close();
+    world.sleep(NOTICE).await;
+    power_cycle(&pool[..1]);
+    format_all(&pool[..1], false).await;
+    let stop_others = || others.iter().for_each(|it| it.node.restart(it.now(), ms(60_000)));
+    match variant {
+        0 => power_cycle(others),
+        1 => stop_others(),
+        _ => {}
+    }
+
+    let client = Client::start_on(pool, Policy::PLAIN);
+    client[1..].iter().for_each(|facet| facet.process.requests_cut.begin(world.now(), ms(200)));
+    expect_served(&client[..1]).await;
+    if variant == 2 {
+        world.sleep(ms(2_000)).await;
+        stop_others();
+        world.sleep(ms(2_000)).await;
+    }
+    let parcels = &client[0].parcels;
+    let list = async {
+        let member = parcels.join("job", keep).await.ok()?;
+        parcels.list(&member).await.ok()
+    };
+    match (list.await.is_some(), variant < 2) {
+        (true, false) => world.fail("guessed", "a list leaves out a healthy server".into()),
+        (false, true) => world.fail("stuck", "a list fails for a server that has left".into()),
+        _ => {}
     }
 }
 
