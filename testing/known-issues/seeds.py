@@ -11,7 +11,8 @@ def require_seed(suite, seed):
     lab = Path(harness.command).with_name("keelring-lab")
     line = lab, "sim", "--suite", suite, "--trace", str(seed)
     done = subprocess.run(line, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-    require(not done.returncode, " ".join(done.stdout.splitlines()[-2:]))
+    verdict = [line for line in done.stdout.splitlines() if " checker " in line][-1:]
+    require(not done.returncode, " ".join(verdict))
 
 @expected_to_fail(r"stuck: a command keeps failing.*OtherFounding")
 def wipe_splits_a_founding():
@@ -24,3 +25,14 @@ def new_group_is_partly_lost_after_a_close():
     """A join races with the close of a group that has lost an entry. The new group must be whole."""
     for seed in 1318, 27098:
         require_seed("groups", seed)
+
+@expected_to_fail(r"late_reclaim: page .* is still in job")
+def restart_gives_a_group_its_keep_time_again():
+    """A group's last join missed a server, and the server that it reached restarts. The group's pages
+    must still be back 5 s after its keep time."""
+    require_seed("parcels", 5000469)
+
+@expected_to_fail(r"late_return")
+def return_is_late_beside_a_slow_link():
+    """A client's link to one server is slow. It must still get a page that is free on the other."""
+    require_seed("parcels", 5000467)
