@@ -48,7 +48,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         checked: false,
         ..Scenario::calm(seed, 12, 1, 1, 16)
     };
-    if seed >= REJOINS.start && seed < SMALLER.end {
+    if (REJOINS.start..SMALLER.end).contains(&seed) {
         scenario.geometry.parcel_slots = 24;
     }
     World::run_pool(vec![scenario; rng.within(2..=3)], traced, async move |pool| {
