@@ -256,6 +256,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A paced read ignored its first pieces until its last was answered](bug-paced-pieces-left-unpolled.md)
 - [A quoted key, terminal escapes, and a lock that anybody could hold](bug-three-small-leaks.md)
 - [A reboot split a job into two groups](bug-reboot-splits-a-job.md)
+- [A removal can discard a mark, or the proof of a loss](bug-removal-forgets-what-it-knew.md)
 - [A removal hid lost parcels](bug-removal-hides-lost-parcels.md)
 - [A removal took the last entry of a group that had lost parcels](bug-removal-took-the-last-entry.md)
 - [A removal took the only witness of a loss](bug-removal-took-the-only-witness.md)

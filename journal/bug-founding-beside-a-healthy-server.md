@@ -21,7 +21,7 @@ The pool then had two foundings, and commands believed that of server 0. In the 
 
 **Tests.** `found_a_smaller_pool` in the simulator's suite `foundings`, with the planted bug `rival-server-dropped`.
 
-**Cost.** A client whose pool file names a forgotten node, which still serves a region of an earlier founding, cannot list a group. If that node is stopped, the client must connect again. Its pages are not affected.
+**Cost.** A client whose pool file names a forgotten node, which still serves a region of an earlier founding, cannot list or close a group, and that node counts against the majority for a new group. If that node is stopped, the client must connect again. Its pages are not affected.
 
 ## What is still open
 
