@@ -8,4 +8,4 @@
 
 **Test.** `the_surviving_parcels_lack_those_that_had_any_part_on_a_lost_server`.
 
-**Cost.** After a loss, the list READs every part of the group. A list frees nothing, so the remains of a lost parcel stay until somebody frees it by its reference, or until the group ends. Parts whose root was lost stay until then too.
+**Cost.** After a loss, the list READs every part of the group. A list frees nothing, so the remains of a lost parcel stay until somebody frees it by its reference, or until the group ends. Parts whose root was lost [come back sooner](bug-parts-outlive-their-root.md).
