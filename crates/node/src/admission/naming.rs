@@ -20,6 +20,8 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use keelring_verbs::handshake::ServerName;
 
+use crate::region::name::Learned;
+
 /// A node's place in the pool file, which can change while the node runs. Clones share it.
 #[derive(Clone, Debug, Default)]
 pub struct ServerNumber {
@@ -62,14 +64,6 @@ impl Recognition {
             Self::Learned(name) => name.strong_count() == 0,
         }
     }
-}
-
-/// A name that a node has from a client.
-#[derive(Clone, Copy)]
-pub(crate) struct Learned {
-    pub(crate) name: ServerName,
-    /// Whether that client had dialled the node's own address.
-    pub(crate) is_direct: bool,
 }
 
 /// What a node knows of its name.

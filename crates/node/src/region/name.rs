@@ -6,13 +6,20 @@ use std::sync::atomic::Ordering::SeqCst;
 use keelring_verbs::handshake::ServerName;
 
 use super::{Region, identity};
-use crate::admission::naming::Learned;
 
 /// The word of the label that says whether the next three hold a name, and how that name came. It is
 /// in the label's first block, which has memory behind it from the start.
 const HAS_NAME: usize = 32;
 const DIRECT: u64 = 1;
 const RELAYED: u64 = 2;
+
+/// A name that a node has from a client.
+#[derive(Clone, Copy)]
+pub(crate) struct Learned {
+    pub(crate) name: ServerName,
+    /// Whether that client had dialled the node's own address.
+    pub(crate) is_direct: bool,
+}
 
 impl Region {
     /// Whether the region's first bytes are zeros, as they are until somebody puts it to use.
