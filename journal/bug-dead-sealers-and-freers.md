@@ -9,10 +9,12 @@
 - A slot has the claim of a freer whose generation is closed. Only a free makes such a claim.
 - The first link of a part leads to a part that has gone. That link always stays on the part's own server, and a free now begins at the end of the root's first links. So the root's server alone shows that a free has begun. The searcher then frees the tree from the leaves up, and compares each part's nonce.
 
-A repair can also take a first leaf away. So the second sign does not count in a group whose entry has noted a loss.
+A repair can also take a first leaf away, and the rest of that parcel must stay. The repair first notes a loss in the group's entry. At first the second sign therefore did not count in such a group, and a dead freer's pages stayed there. Now the repair also advances the slot's stamp by 4,096 uses, while a free keeps the stamp. In a group with a loss, the sign counts if the stamp has advanced by less than that. The remains of the damaged parcel, which nobody can open, could only be mistaken when that one slot has been used 258,000 times more.
 
-**The test** is `die_half_way` in `suites/groups/delays.rs`. It kills a client at each verb of a seal and of a free, with only a warden or only a client watching. Some of its parcels have two levels of links.
+**The test** is `die_half_way` in `suites/groups/delays.rs`. It kills a client at each verb of a seal and of a free, with only a warden or only a client watching. Some of its parcels have two levels of links. `die_after_a_repair` in `suites/groups/leftovers.rs` does the same beside a damaged parcel, whose remains must stay.
 
 **The cost.** A free of a parcel with several parts takes one more commit for each level of links. On a server that has had a group, about sixteen clients read the lease words once a second. One of them also reads the holder words, reads the table after each change of the seats, and keeps some tens of bytes for each part.
 
-**What is left.** The pages can still be late in three cases: the group has noted a loss, every seat is held, or the searching client cannot reach another server of the parcel. A searcher also rests for ten times as long as its last search took, so a very large table can delay the next one.
+**What is left.** If a repair has discarded a parcel's own first leaf, a free of that parcel leaves no sign on the root's server. If that freer dies, the remains stay until the next free or the group's end. That is a known issue. Without a warden, the searching client must also reach the parcel's other servers.
+
+[Two other delays of the search](bug-searchers-waited.md) have been fixed.

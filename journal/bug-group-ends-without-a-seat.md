@@ -10,4 +10,4 @@
 
 **The cost.** A client that sees an ending group reads that group's word once more. If the ending lasts over 450 ms, it also reads the lease words once in each second or so.
 
-**What is left.** Orphans still wait for a free seat.
+Orphans [no longer wait for a free seat](bug-searchers-waited.md) either.

@@ -10,4 +10,12 @@
 
 **The cost.** A part's origin has 25 bytes in place of 17, in room that was unused. After each format, the search reads the head of every part again.
 
-**What is left.** In a parcel of over 132 parts, the lost server may have held only links. The parts below those links can stay until the group ends.
+## Parts below lost links
+
+**How it showed.** In a parcel of over 132 parts, the lost server may have held a part of links, but not the root. A free then succeeded, and the parts below those links stayed for as long as their sealer or a searcher that knew them ran.
+
+**The fix** is in `parcels/strays.rs`. These parts stay until the parcel is freed, because a reader that has opened the parcel can still use them. A freer that misses a part of links then reads the heads of all parts on every server. It frees those that have the parcel's nonce, and only then the root. A searcher that finishes the free of so large a parcel does the same.
+
+**The test** is `lose_links` in `suites/groups/leftovers.rs`, with a freer that lives and one that dies.
+
+**The cost.** Such a free reads 53 bytes of each part in the pool, and fails with `Busy(Unreachable)` while any server is silent. So does a second free of a large parcel that overlaps the end of the first. Other frees pay nothing.

@@ -27,10 +27,22 @@ def new_group_is_partly_lost_after_a_close():
         require_seed("groups", seed)
 
 @expected_to_fail(r"late_reclaim: page .* is still in job")
-def restart_gives_a_group_its_keep_time_again():
-    """A group's last join missed a server, and the server that it reached restarts. The group's pages
-    must still be back 5 s after its keep time."""
+def undated_mark_gives_a_group_its_keep_time_again():
+    """A join misses a server, and the joiner dies before it has dated its mark on a server that nobody
+    watches. The group's pages must still be back 5 s after its keep time."""
     require_seed("parcels", 5000469)
+
+@expected_to_fail(r"late_reclaim: 1 groups and 1 pages")
+def restart_gives_a_group_its_keep_time_again():
+    """The same, when the server that the join reached restarts before anybody has watched it. This seed
+    runs the script `restart_under_a_mark`."""
+    require_seed("groups", 2000000000)
+
+@expected_to_fail(r"late_reclaim: 1 pages are sealed")
+def dead_freer_of_a_damaged_parcel():
+    """A repair has discarded a parcel's first leaf, and a client dies while it frees the rest. Those pages
+    must come back. This seed runs the script `die_in_the_free_of_a_damaged_parcel`."""
+    require_seed("groups", 2000000001)
 
 @expected_to_fail(r"late_return")
 def return_is_late_beside_a_slow_link():

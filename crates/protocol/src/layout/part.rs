@@ -9,7 +9,7 @@
 //! pages    a page id u32 each
 //! ```
 
-use super::{ByteReader, ClientId, Layout, Slot, SlotState, Stamp, checksum, put_ids};
+use super::{ByteReader, ClientId, Layout, PAGE_SIZE, Slot, SlotState, Stamp, checksum, put_ids};
 
 const HEADER_LEN: usize = 28;
 const ORIGIN_LEN: usize = 25;
@@ -20,6 +20,10 @@ const LINK_LEN: usize = 9;
 /// uses. So the slots' words alone say which parts are a group's, even while they are being sealed.
 const ENTRY_BITS: u32 = 14;
 
+/// A repair counts for so many uses of a slot. That is far more than a slot has between a free and the
+/// next search, and a small share of the uses after which a stamp comes round.
+const DISCARD_USES: u32 = 1 << 12;
+
 impl Stamp {
     /// The most groups that stamps can tell apart.
     pub(super) const GROUPS_MAX: u32 = 1 << ENTRY_BITS;
@@ -27,6 +31,17 @@ impl Stamp {
     /// The stamp under which a table slot that has this stamp takes a part of a group.
     pub(crate) fn next_for_group(self, entry: u16) -> Stamp {
         Stamp(((self.0 >> ENTRY_BITS) + 1) << ENTRY_BITS | u32::from(entry))
+    }
+
+    /// The stamp with which a repair leaves a table slot empty. A free keeps the stamp.
+    pub(crate) fn discarded(self) -> Stamp {
+        Stamp(self.0.wrapping_add(DISCARD_USES << ENTRY_BITS))
+    }
+
+    /// Whether a repair may have discarded the part that had this stamp, if its slot has the stamp `now`.
+    pub(crate) fn may_be_discarded(self, now: Stamp) -> bool {
+        let uses = |stamp: Stamp| stamp.0 >> ENTRY_BITS << ENTRY_BITS;
+        uses(now).wrapping_sub(uses(self)) >> ENTRY_BITS >= DISCARD_USES
     }
 
     /// The entry of the group that a table slot with this stamp was last claimed for.
@@ -148,6 +163,16 @@ impl Part {
     /// A part that has nothing but links.
     pub(crate) fn new(nonce: u64, len: u64, links: &[Link]) -> Part {
         Part { nonce, len, links: links.to_vec(), ..Part::default() }
+    }
+
+    /// Whether the parts that this one links to may have links themselves.
+    pub(crate) fn may_link_to_links(&self) -> bool {
+        // A part that is full has well over 100 pages, however they are scattered.
+        let pages_max = match self.key {
+            Some(_) => Part::PAGES_MAX * self.links.len(),
+            None => 100 * Part::LINKS_MAX.pow(2),
+        };
+        !self.links.is_empty() && self.len > (pages_max * PAGE_SIZE) as u64
     }
 
     /// Adds the page at this position of the parcel, and says whether there was room.

@@ -18,7 +18,7 @@ use super::entries::{Entry, read_entries, read_names, still_in, update};
 use super::removals::is_removed;
 use super::survey::Found;
 use super::watcher::Role;
-use crate::base::timing::{PAUSE, with_drift};
+use crate::base::timing::{PAUSE, SCAN_PERIOD, with_drift};
 use crate::connection::CasOp;
 use crate::layout::{Deadline, GroupRecord, GroupState, GroupWord};
 use crate::settings::Settings;
@@ -29,6 +29,12 @@ const PASSES_MAX: usize = 64;
 
 /// For how long a watcher waits for the other servers. It begins to look so long before an entry's end.
 pub(super) const LOOK_TIME: Duration = PAUSE;
+
+/// In this time a member that has waited for a server can pause, find its entry there, and renew that.
+const COMEBACK: Duration = PAUSE.saturating_add(SCAN_PERIOD.saturating_mul(2));
+
+/// The most by which an entry's word lags behind a watcher's count.
+const UNWRITTEN_MAX: Duration = PAUSE.saturating_add(SCAN_PERIOD);
 
 /// Renews an entry for at least `time` and marks it. Says whether it was still live.
 pub(super) async fn mark(conn: &Connection, entry: Entry, time: Duration) -> Result<bool, Fault> {
@@ -57,15 +63,23 @@ pub(super) async fn date_marks(conn: &Connection, entries: &[Entry]) -> Result<(
     }
 }
 
-/// Passes the time of some marked entries on to the other entries of their groups. Each entry comes with
-/// the instant at which its watcher expects it to run out. A mark goes only when all the other entries
-/// have the time, so a crash leaves the work to the next watcher.
+/// A marked entry, as its watcher has seen it.
+pub(super) struct SeenMark {
+    pub entry: Entry,
+    /// When it runs out by the watcher's count, which stands still while the server is away.
+    pub ends_at: Instant,
+    /// By when its last renewal runs out on the watcher's clock.
+    pub deadline: Instant,
+}
+
+/// Passes the time of some marked entries on to the other entries of their groups. A mark goes only when
+/// all the other entries have the time, so a crash leaves the work to the next watcher.
 pub(super) async fn pass_time_on(
     conn: &Connection,
     role: Role<'_>,
-    seen: Vec<(Entry, Instant)>,
+    seen: Vec<SeenMark>,
 ) -> Result<(), Fault> {
-    let entries = Vec::from_iter(seen.iter().map(|(entry, _)| *entry));
+    let entries = Vec::from_iter(seen.iter().map(|it| it.entry));
     let mut marked = read_records(conn, &entries).await?;
     marked.retain(|at| at.entry.word.is_ahead);
     let others = (0..SERVERS_MAX).filter(|&server| server != conn.server);
@@ -92,7 +106,7 @@ async fn pass_one_on(
     conn: &Connection,
     (peers, settings): (&[Rc<Connection>], &Settings),
     (at, name): (&Namesake, &str),
-    seen: &[(Entry, Instant)],
+    seen: &[SeenMark],
 ) -> Result<(), Fault> {
     let lookups = join_all(peers.iter().map(|peer| find(peer, name, &at.record))).await;
     let (mut missing, found) = (at.record, Vec::from_iter(lookups.iter().flatten().flatten()));
@@ -109,32 +123,54 @@ async fn pass_one_on(
     // A word lags behind its watcher's count, and we may stall. Time that has gone by is not
     // passed on, or each passing would put the group's end off.
     let is_same = |it: &Entry| (it.number, it.word.heartbeat) == (number, ours.heartbeat);
-    let ends_at = seen.iter().find(|(it, _)| is_same(it)).map(|(_, ends_at)| *ends_at);
-    let time = || {
-        let counted = ends_at.unwrap_or(read_at + ours.time_left()) - conn.now();
-        let uptime_min =
-            conn.session.server_hello().uptime + (conn.now() - conn.opened_at) / 101 * 100;
-        at.deadline(ours.heartbeat).map_or(counted, |it| counted.min(it.saturating_sub(uptime_min)))
-    };
+    let seen = seen.iter().find(|it| is_same(&it.entry));
+    let ends_at = seen.map(|it| it.ends_at);
+    let counted = || ends_at.unwrap_or(read_at + ours.time_left()) - conn.now();
+    // Clocks also show the time that nobody has counted. But a member may be running, and may have waited
+    // for both servers. So that time counts only while the others were up, and leaves room to come back.
+    let dated = at.deadline(ours.heartbeat).map(|it| it.saturating_sub(uptime_min(conn)));
+    let by_clocks = dated.into_iter().chain(seen.map(|it| it.deadline - conn.now())).min();
+    let uncounted = counted().saturating_sub(by_clocks.unwrap_or(Duration::MAX).max(COMEBACK));
+    let uncounted = found.iter().map(|it| uptime_min(&it.conn)).fold(uncounted, Duration::min);
+    let time = || counted().saturating_sub(uncounted);
     // While an entry is missing, the mark stays and these steps are repeated. They then spare
     // an entry that has only been aged sooner, or two entries would renew each other for ever.
     let slack = if missing.is_empty() { Duration::ZERO } else { conn.layout.geometry.lease };
     let raised = |word: GroupWord| match word.time_left() + slack < time() {
         true => word.becoming(GroupState::Live, time()).marked(true),
+        // Its watchers may have counted time that they have yet to write. A heartbeat cancels that.
+        false
+            if missing.is_empty()
+                && !word.is_ahead
+                && word.time_left() < time() + UNWRITTEN_MAX =>
+        {
+            word.becoming(GroupState::Live, word.time_left())
+        }
         false => word,
     };
     let raises = found.iter().map(|it| change(&it.conn, it.namesake.entry, raised));
     if join_all(raises).await.iter().all(|it| *it == Ok(true)) && missing.is_empty() {
         // After a stall, a mark may be that of a later join.
         let stall = || conn.now() - (read_at + PAUSE);
-        let unmarked = |word: GroupWord| word.unmarked(ours.time_left().saturating_sub(stall()));
+        let passed = || ours.time_left().saturating_sub(stall());
+        // So may any mark that has more time than we have passed on.
+        let unmarked = |word: GroupWord| word.unmarked(passed().saturating_sub(uncounted));
         join_all(found.iter().map(|it| change(&it.conn, it.namesake.entry, unmarked))).await;
-        change(conn, at.entry, unmarked).await?;
+        let own = |word: GroupWord| match word.heartbeat == ours.heartbeat {
+            true => word.unmarked(passed()),
+            false => unmarked(word),
+        };
+        change(conn, at.entry, own).await?;
     } else {
         join_all(found.iter().map(async |it| date_marks(&it.conn, &[it.namesake.entry]).await))
             .await;
     }
     Ok(())
+}
+
+/// The least that a node's uptime can be now.
+fn uptime_min(conn: &Connection) -> Duration {
+    conn.session.server_hello().uptime + (conn.now() - conn.opened_at) / 101 * 100
 }
 
 /// The entries that a watcher may end in this session, each with the heartbeat for which that holds.

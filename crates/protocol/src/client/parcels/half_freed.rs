@@ -5,16 +5,19 @@
 
 use std::collections::BTreeSet;
 
+use futures_util::future::join_all;
+
 use super::directory::read_records;
-use super::ending::free_from_own_seat;
+use super::ending::free_from_any_seat;
 use super::entries::read_range;
 use super::manifest::LEVELS_MAX;
 use super::sessions::READS_MAX;
+use super::strays::find_strays;
 use super::watcher::Role;
 use crate::layout::{Link, ServerState, SlotState};
 use crate::ring::{SlotRef, closed_claims};
 use crate::settings::Settings;
-use crate::{Connection, Fault};
+use crate::{Connection, Fault, SERVERS_MAX};
 
 /// A part that has links.
 pub(super) struct Parent {
@@ -51,7 +54,7 @@ pub(super) async fn finish_frees(
 ) -> Result<bool, Fault> {
     let claims = Vec::from_iter(table.iter().filter(|at| at.word.owner_tag().is_some()).copied());
     let mut claimed = closed_claims(conn, &claims).await?;
-    match free_from_own_seat(conn, &mut claimed).await {
+    match free_from_any_seat(conn, role, &mut claimed).await {
         Ok(()) | Err(Fault::Fenced) => {}
         Err(fault) => return Err(fault),
     }
@@ -62,14 +65,21 @@ pub(super) async fn finish_frees(
     let has_gone = |(it, now): &(&Parent, SlotRef)| {
         now.word.stamp != it.first.word.stamp || now.word.state == SlotState::Empty
     };
-    let nonces = BTreeSet::from_iter(firsts.filter(has_gone).map(|(it, _)| it.nonce));
-    let mut roots = BTreeSet::new();
-    for Parent { at, .. } in parents.iter().filter(|it| it.is_root && nonces.contains(&it.nonce)) {
-        // A repair also takes parts away, but notes a loss first. The rest of such a parcel stays.
+    let (mut nonces, mut freed, mut roots) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    for (it, now) in firsts.filter(has_gone) {
+        nonces.insert(it.nonce);
+        freed.extend((!it.first.word.stamp.may_be_discarded(now.word.stamp)).then_some(it.nonce));
+    }
+    let begun = parents.iter().filter(|it| it.is_root && nonces.contains(&it.nonce));
+    for Parent { at, nonce, .. } in begun {
+        // A repair also takes parts away, but notes a loss first, and changes the slot's stamp as no free
+        // does. The rest of such a parcel stays.
         let number = u32::from(at.word.stamp.group());
         let entry = read_range(conn, number..number + 1).await?;
         let group = read_records(conn, &entry).await?.pop();
-        if group.is_some_and(|it| it.is_live() && it.facts().lost_on.is_none()) {
+        if group.is_some_and(|it| {
+            it.is_live() && (it.facts().lost_on.is_none() || freed.contains(nonce))
+        }) {
             roots.insert(Link { server: conn.server as u8, slot: at.slot, stamp: at.word.stamp.0 });
         }
     }
@@ -88,35 +98,68 @@ struct Trees<'a> {
 impl Trees<'_> {
     /// Frees parts, each after the parts that it links to. `None` means that some may remain.
     async fn free(&self, links: BTreeSet<Link>, levels: usize) -> Option<()> {
-        for links in Vec::from_iter(links).chunk_by(|one, other| one.server == other.server) {
-            let server = usize::from(links[0].server);
-            if server == self.own.server {
-                self.free_on(self.own, links, levels).await?;
-            } else if self.settings.server_state(server) != ServerState::Removed {
-                let conn = self.role.reach(server).await?;
-                let outcome = self.free_on(&conn, links, levels).await;
-                self.role.release(&conn);
-                outcome?;
-            }
-        }
-        Some(())
+        // A silent server keeps no other from freeing its parts.
+        let links = Vec::from_iter(links);
+        let frees = links.chunk_by(|one, other| one.server == other.server).map(|links| {
+            let free = async move |conn: &Connection| self.free_on(conn, links, levels).await;
+            self.on_server(links[0].server.into(), free)
+        });
+        join_all(frees).await.into_iter().collect()
     }
 
     async fn free_on(&self, conn: &Connection, links: &[Link], levels: usize) -> Option<()> {
         let slots = Vec::from_iter(links.iter().filter_map(|link| slot_of(conn, link)));
-        let (mut ours, mut below) = (Vec::new(), BTreeSet::new());
+        let (mut ours, mut below, mut deep) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for slots in slots.chunks(READS_MAX) {
             for (&at, part) in slots.iter().zip(conn.read_parts("orphans", slots).await.ok()?) {
                 // The nonce tells a part from another parcel's part in the same place.
                 if let Some(part) = part.filter(|part| self.nonces.contains(&part.nonce)) {
                     ours.push(at);
+                    deep.extend(
+                        (part.key.is_some() && part.may_link_to_links()).then_some(part.nonce),
+                    );
                     below.extend(part.links);
                 }
             }
         }
         Box::pin(self.free(below, levels.checked_sub(1)?)).await?;
-        free_from_own_seat(conn, &mut ours).await.ok()?;
-        ours.is_empty().then_some(())
+        if !deep.is_empty() {
+            self.free_strays(&deep).await?;
+        }
+        self.free_all(conn, ours).await
+    }
+
+    /// Frees the parts of some parcels to which no link leads any more.
+    async fn free_strays(&self, nonces: &BTreeSet<u64>) -> Option<()> {
+        let pool = (0..SERVERS_MAX).filter(|&at| self.settings.lists(at) || self.role.knows(at));
+        let frees = pool.map(|server| {
+            self.on_server(server, async |conn| {
+                self.free_all(conn, find_strays(conn, nonces).await.ok()?).await
+            })
+        });
+        join_all(frees).await.into_iter().collect()
+    }
+
+    async fn free_all(&self, conn: &Connection, mut parts: Vec<SlotRef>) -> Option<()> {
+        free_from_any_seat(conn, self.role, &mut parts).await.ok()?;
+        parts.is_empty().then_some(())
+    }
+
+    /// Does some work on a server, unless that has been removed.
+    async fn on_server(
+        &self,
+        server: usize,
+        work: impl AsyncFnOnce(&Connection) -> Option<()>,
+    ) -> Option<()> {
+        if server == self.own.server {
+            return work(self.own).await;
+        } else if self.settings.server_state(server) == ServerState::Removed {
+            return Some(());
+        }
+        let conn = self.role.reach(server).await?;
+        let outcome = work(&conn).await;
+        self.role.release(&conn);
+        outcome
     }
 }
 

@@ -13,21 +13,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
-
-use super::ending::free_from_own_seat;
+use super::ending::free_from_any_seat;
 use super::half_freed::{Parent, finish_frees, read_parents};
+use super::strays::{heads, read_table};
 use super::watcher::Role;
-use crate::layout::{ClientId, Head, HolderWord, SealedBy, SeatState};
+use crate::layout::{ClientId, HolderWord, SealedBy, SeatState};
 use crate::ring::SlotRef;
 use crate::settings::{self, Revision, Settings};
 use crate::{Connection, Fault, SERVERS_MAX};
 
 /// How often a searcher looks whether a client has left.
 const PERIOD: Duration = Duration::from_secs(1);
-
-/// After a search, the searcher rests for so many times as long as that took.
-const REST_FACTOR: u32 = 10;
 
 /// Each seat's last client, and whether that seat may still commit a move or have one unfinished.
 #[derive(Default, PartialEq, Eq)]
@@ -108,7 +104,7 @@ pub(crate) async fn free_orphans(conn: &Connection, role: Role<'_>) -> Result<In
             known.is_replaced(it.origin.server.into(), Revision(it.origin.revision))
         };
         let orphans = Vec::from_iter(suspects.extract_if(.., is_lost));
-        suspects.append(&mut free(conn, orphans).await?);
+        suspects.append(&mut free(conn, role, orphans).await?);
         let mut by_root = BTreeMap::<usize, Vec<Suspect>>::new();
         for it in suspects.extract_if(.., |it| gone.contains(&it.origin.sealer)) {
             by_root.entry(it.origin.server.into()).or_default().push(it);
@@ -118,10 +114,11 @@ pub(crate) async fn free_orphans(conn: &Connection, role: Role<'_>) -> Result<In
                 true => judge(conn, &mut doubtful).await?,
                 false => judge_from_afar(conn, (role, server), &mut doubtful).await,
             };
-            suspects.append(&mut free(conn, orphans).await?);
+            suspects.append(&mut free(conn, role, orphans).await?);
             suspects.append(&mut doubtful);
         }
-        rest = REST_FACTOR * (conn.now() - began);
+        // A slow search leaves half of the time to the link's other users.
+        rest = conn.now() - began;
     }
 }
 
@@ -144,13 +141,17 @@ fn formats(settings: &Settings) -> [Option<Revision>; SERVERS_MAX] {
 }
 
 /// Frees orphans, and gives those that may remain.
-async fn free(conn: &Connection, mut orphans: Vec<Suspect>) -> Result<Vec<Suspect>, Fault> {
+async fn free(
+    conn: &Connection,
+    role: Role<'_>,
+    mut orphans: Vec<Suspect>,
+) -> Result<Vec<Suspect>, Fault> {
     // We may have seen a part so long ago that its slot's stamp has come round to another part.
     let slots = Vec::from_iter(orphans.iter().map(|it| it.at));
     let mut now = heads(conn, &slots).await?.into_iter();
     orphans.retain(|it| now.next().is_some_and(|head| head.nonce == it.nonce));
     let mut left: Vec<_> = orphans.iter().map(|it| it.at.as_full()).collect();
-    match free_from_own_seat(conn, &mut left).await {
+    match free_from_any_seat(conn, role, &mut left).await {
         Ok(()) | Err(Fault::Fenced) => {}
         Err(fault) => return Err(fault),
     }
@@ -186,25 +187,4 @@ async fn judge(conn: &Connection, doubtful: &mut Vec<Suspect>) -> Result<Vec<Sus
     let is_orphan =
         |it: &Suspect| it.origin.format_id == conn.layout.format_id && !roots.contains(&it.nonce);
     Ok(doubtful.extract_if(.., |it| gone.contains(&it.origin.sealer)).filter(is_orphan).collect())
-}
-
-/// The slots that have parts.
-async fn read_table(conn: &Connection) -> Result<Vec<SlotRef>, Fault> {
-    let mut slots = conn.read_table("orphans").await?;
-    slots.retain(|at| !at.word.is_filling());
-    Ok(slots)
-}
-
-/// Reads the heads of parts. If a slot has got another part meanwhile, its head means nothing. That
-/// does no harm, because a free compares the stamp.
-async fn heads(conn: &Connection, parts: &[SlotRef]) -> Result<Vec<Head>, Fault> {
-    let mut heads = Vec::new();
-    for parts in parts.chunks(WORK_LIST_VERBS_MAX) {
-        let mut work = WorkList::labelled("orphans");
-        let reads: Vec<_> =
-            parts.iter().map(|at| work.read(conn.layout.part(at.slot), Head::LEN)).collect();
-        let replies = conn.post(work).await?;
-        heads.extend(reads.into_iter().map(|read| Head::decode(replies.bytes(read))));
-    }
-    Ok(heads)
 }
