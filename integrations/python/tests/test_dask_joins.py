@@ -179,13 +179,21 @@ def test_categories_have_one_dtype_in_all_partitions(exchanges, dtype, other, ho
         assert sorted(joined.compute().key) == sorted(left.merge(right, how, **keys).key)
 
 
-@pytest.mark.xfail(raises=TypeError, strict=True, reason="only some partitions keep the order")
-def test_ordered_categories_join_an_index_of_other_categories(exchanges):
+@pytest.mark.parametrize("how", HOWS)
+def test_ordered_categories_join_an_index_of_other_categories(exchanges, how):
     left = LEFT.astype({"key": pd.CategoricalDtype(range(9, -1, -1), ordered=True)})
     right = RIGHT.astype({"key": pd.CategoricalDtype(range(10))}).set_index("key", drop=False)
-    keys = dict(how="right", left_on="key", right_index=True)
+    keys = dict(how=how, left_on="key", right_index=True)
     joined = merge(exchanges["pool"], lazy(left), lazy(right), **keys)
     assert sorted(joined.compute().key) == sorted(left.merge(right, **keys).key)
+
+
+@pytest.mark.parametrize("how", ["inner", "left", "right"])
+def test_unlike_categories_of_integers_join_beside_a_column_of_times(exchanges, how):
+    left = LEFT.astype({"key": "category"}).assign(time=pd.Timestamp(2020, 1, 1))
+    right = RIGHT.astype({"key": "category"})
+    joined = merge(exchanges["pool"], lazy(left), lazy(right), how=how, on="key")
+    assert_same(joined.compute(), left.merge(right, how, "key"), has_index=False)
 
 
 def as_times(unit, zone):

@@ -122,7 +122,21 @@ def _schema(left: Any, right: Any, options: dict[str, Any]) -> Any:
         return meta.set_axis(sample(options["how"], 1).index)
     # Times are never widened, and get the right zone and unit only from a join that has rows.
     times = [name for name, dtype in meta.dtypes.items() if dtype.kind == "M"]
-    return meta.astype(sample("outer", 2).dtypes[times]) if times else meta
+    if not times:
+        return meta
+    # pandas fails in an outer join of unlike categories of integers.
+    left, right = map(_without_integer_categories, (left, right))
+    return meta.astype(sample("outer", 2).dtypes[times])
+
+
+def _without_integer_categories(meta: Any) -> Any:
+    def plain(values: Any) -> Any:
+        bare = _no_values(values.dtype)
+        return bare if bare.dtype.kind in "iu" else values
+
+    levels = [plain(partitioning.key_values(meta, level)) for level in partitioning.levels(meta)]
+    columns = {name: plain(values).dtype for name, values in meta.items()}
+    return _with_levels(meta.astype(columns), levels)
 
 
 def _sampleable(meta: Any, keys: list[Hashable]) -> Any:
@@ -171,8 +185,8 @@ def _widened(values: Any, declared: Any, common: Any) -> Any:
         values = values.astype("category")
         if common is None:
             return values
-        # Dask can put partitions together only if their categories have one dtype.
-        return values.cat.rename_categories(values.cat.categories.astype(common))
+        # Dask can put partitions together only if their categories have one dtype, and no order.
+        return values.cat.rename_categories(values.cat.categories.astype(common)).cat.as_unordered()
     if isinstance(values.dtype, pd.CategoricalDtype):
         values = pd.Series(values.cat.categories).reindex(values.cat.codes)
     if values.dtype.kind == declared.dtype.kind == "M" and declared.dt.tz:
