@@ -197,8 +197,8 @@ async fn die_after_a_slow_search(pool: &[Rc<World>], has_wardens: bool) {
     };
     world.sleep(ms(2_000)).await;
     // Either client may have the highest seat.
-    slow_link(&searcher, ms(400), ms(2_000));
-    slow_link(&victim.client().process, ms(400), ms(2_000));
+    slow_link(&searcher, ms(650), ms(2_500));
+    slow_link(&victim.client().process, ms(650), ms(2_500));
     world.sleep(ms(3_000)).await;
     die_in_a_free(pool, victim, parcel, 4).await;
     world.sleep(LEASE + RECLAIM).await;
