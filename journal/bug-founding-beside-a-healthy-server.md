@@ -17,12 +17,24 @@ The pool then had two foundings, and commands believed that of server 0. In the 
 
 **Cause.** The client follows the founding that answers first. It took a server that this founding had never heard of for one that was removed, whatever that server answered.
 
-**Fix.** Such a server of the pool file now counts as a member until the client's first attempt to reach it has ended. `connect` already waited for that attempt. If the region is of another founding, and does not say that it was removed, the server stays a member that cannot be used. Lists, and reads of its parcels, then fail as they do beside a silent server. That ends when the node answers with a blank region, or with anything else that is no rival.
+**Fix.** Such a server of the pool file counts as a member until it answers that it is blank, removed or of the client's founding. Lists, and reads of its parcels, fail meanwhile as they do beside a silent server.
+A first fix gave up on the server if it was silent at the first attempt, or refused the key. That left the wrong answer in place whenever the server was paused.
 
-**Tests.** `found_a_smaller_pool` in the simulator's suite `foundings`, with the planted bug `rival-server-dropped`.
+Two more rules cover a client whose own file is of no help. A reference to a server that the founding has never heard of is `Unreachable`, and not `Gone`. And a new founding forgets the removed servers. Its settings can come from a removed server's region, which does not know who has had that number since.
 
-**Cost.** A client whose pool file names a forgotten node, which still serves a region of an earlier founding, cannot list or close a group, and that node counts against the majority for a new group. If that node is stopped, the client must connect again. Its pages are not affected.
+**Tests.** `found_a_smaller_pool`, `ask_for_an_unheard_of_server` and `found_beside_a_removed_server` in the simulator's suite `foundings`, with the planted bugs `rival-server-dropped` and `silent-rival-dropped`.
+
+**Cost.** A client cannot tell such a server from the dead address of one that left before the pool was last founded, or that is yet to be added. So a client whose file lists such an address cannot list or close a group, and that address counts against the majority for a new group. It needs the right file. Its pages are not affected.
+A reference from a larger pool fails only at its deadline.
+
+## What no client can know
+
+Compare two runs. In the first, a pool has only server 0. That server loses its memory, and is formatted. In the second, server 1 was added before the loss, and the format and the client have the pool file from before the addition.
+The pool file is the same in both runs, and so is every byte on server 0, since the loss took its record of the addition. Server 1 could tell, but nobody has its address, and it may be paused, so that it cannot speak up either.
+The first run must give the job a new, empty group. So the second does too. The same holds if server 0 serves a region of a trial pool that was made from a copy of that file. [The promises](../docs/promises.md#what-can-lose-data) list this as a limit.
 
 ## What is still open
 
-The format still founds a second pool. A client still misses the healthy server if its own pool file lacks that server, or if the server does not answer the client's first attempt, or refuses its key. The client cannot tell such a server from the dead address of one that left before the pool was last founded, and to wait for that would stop every list of a client with an older file.
+The second founding may have another machine under the healthy server's number. That takes a `server add` with the outdated file, or a blank node at the address of an earlier server that had been added under that number. A client whose file lists the healthy server then takes it for a removed one, and never asks it.
+
+An ordinary replacement looks the same to the client, unless the old address answers. To wait for that answer would stop the lists of every client with an older file, after every replacement. A fix needs pool files that record their founding, and a second connection for one server number. It was not built.

@@ -18,16 +18,26 @@ The node's proof also says for how long the node has listened. If the client's c
 | Name the server by its number alone. | A node that is about to be added has no number, and the packaged service is given none. |
 | Sign every request. | It slows every verb, and RDMA cannot do it. |
 
-**What remains.** A relay that the operator wants and a relay that a stranger runs send the same bytes. So three ways stay open, if a node has `--relayed` or the client's pool file has loopback addresses:
+**The first tests and their cost.** They are in `crates/node/tests/node/impostors.rs` and `naming.rs`. That fix made the wire version 4. A handshake got 91 more bytes and a few more HMACs, but no more round trips.
+A node that is behind a relay or NAT needs `--server N --relayed`.
 
-- A node on loopback that has no number takes its name from its first client. A stranger on the same machine can get there first while the region is new. That session ends within a second of the first direct client, unless it has written to the region's start. That client is then refused.
-- An older pool file lists a removed server, whose number has gone to another node. A stranger at the old address can pass for a relay to that node.
-- A node behind a relay gives no age, so whoever held its own port during a restart can get a session.
+## Three ways through a relay
 
-Asking for `--relayed` on loopback too would close the first two for nodes that have no relay. It would also refuse every tunnel to which a node is not introduced, and fault tests that treat the node as a black box depend on those.
-Giving the age would close the third. Its price is that a client may dial a new node twice, which the tests that number a relay's connections do not allow yet.
+A relay that the operator wants and a relay that a stranger runs send the same bytes. That left three ways in, on loopback or with `--relayed`.
 
-**The tests.** The first four in `crates/node/tests/node/impostors.rs`, and the one in `naming.rs`.
+| The way in | The fix | The test in `impostors.rs` |
+|---|---|---|
+| An older pool file lists a removed server, whose number has gone to another node. A stranger at the old address passed for a relay to that node. | The hello also names the **machine**, by a hash of the address under which it joined the pool. The pool file keeps those hashes in `machines`, so they survive when somebody edits a route. | `a_handshake_for_a_removed_machine_opens_no_session_on_its_successor` |
+| A node on loopback took any local process for a tunnel. A new node even took its name from that process. | The node asks the kernel who owns the other end of the connection. Only root and the node's own user count, and they can read the region's file anyway. | `another_users_relay_gets_no_session_and_names_no_node` |
+| A node behind a relay gave no age, so whoever held its port during a restart got a session. | The node always gives its age. | `whoever_held_a_nodes_port_behind_a_tunnel_gets_no_session` |
 
-**The cost.** The wire version is now 4, and an older peer is told so. A handshake has 91 more bytes and a few more HMACs, but no more round trips.
-A node that is behind a relay or NAT needs `--server N --relayed`. A client that dials within a round trip of a node's start dials twice.
+**The cost.** The wire version is now 5, and the hello has four more bytes. A tunnel of another user needs `--relayed`. A node keeps one more file open, and asks the kernel once for each tunnelled handshake.
+A client that dials within a round trip of a node's start dials twice, now through a relay too. A pool file that was not written by `keelring init` or `keelring up` has no `machines`, and the number alone must then do.
+
+A proof is now good for one server only. Whoever listens at an address that a client has for that very server, and passes the handshake on to a `--relayed` node or into its tunnel, is a relay in every respect. It is on the path, against which only signed traffic would help.
+
+## What is still open
+
+A new node on loopback that has no `--server` does not know which server it is. If the operator has put a tunnel in front of it, a stranger on a dead server's port can pass a handshake into that tunnel, and so name the node. The node has no pages yet, and the operator's `server add` through the tunnel is then refused.
+
+The node gets the same bytes from the same process as when the operator's tunnel is the dead server's new route, so no check can tell the two apart. The only fix is to demand `--server` of every tunnelled node. Fault tests that treat the node as a black box start it without that flag.

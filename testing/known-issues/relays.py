@@ -1,11 +1,10 @@
-"""A relay that the operator runs and a relay that a stranger runs send the same bytes. So a node that
-admits relayed clients can be fooled. The stranger in these tests does not have the key."""
+"""A node that was told no number takes its name from the first client that comes through a tunnel of
+its own user. The stranger in this test does not have the key, and uses the operator's tunnel."""
 
-import select, shutil, socket, struct, threading
+import select, socket, struct, threading
 from contextlib import suppress
 
-from harness import (Client, PRECIOUS, Pool, attempt, expected_to_fail, free_port, must, patiently,
-                     require, require_data, run, serve, ticks, write)
+from harness import Pool, attempt, expected_to_fail, free_port, require, ticks
 
 SMALL, FEW_SEATS = 32 * 2**20, ("--seats", 16)
 
@@ -34,12 +33,6 @@ class Session:
             raise ConnectionError("the node ended the session")
         return receive(self.peer, count)
 
-    def overwrite(self, old, new):
-        """Reads all of a small region, and writes where it finds the old bytes."""
-        for start in range(0, SMALL, 2**20):
-            if (at := self.post(0, start, 2**20).find(old)) >= 0:
-                self.post(1, start + at, len(new), new)
-
 def connect(port, source="127.0.0.1"):
     return socket.create_connection(("127.0.0.1", port), 3, (source, 0))
 
@@ -57,39 +50,14 @@ def take_over(client, port):
             session.post(0, 0, 8)
             return session
 
-def steal(listener, port, pool_file="pool.toml"):
+def steal(listener, port):
     """Takes over the handshake of a command that dials the listener."""
-    threading.Thread(target=attempt, args=("status", "--pool", pool_file)).start()
+    threading.Thread(target=attempt, args=["status"]).start()
     listener.settimeout(1)
     for _ in ticks(4):
         with suppress(OSError):
             if session := take_over(listener.accept()[0], port):
                 return session
-
-@expected_to_fail(r"wrote b'precious' and reads b'stranger'")
-def stranger_at_a_removed_servers_port():
-    """Server 1 of a pool on loopback is replaced by a node on another port, which gets its number. A
-    local user without the key listens on the old port, which an older pool file still lists. A
-    holder on the new server must keep its data."""
-    pool = Pool(*FEW_SEATS, servers=2, size=SMALL)
-    shutil.copy("pool.toml", "older.toml")
-    run("server", "drain", 1)
-    run("server", "remove", 1, "--wait-s", 10)
-    pool.kill(1)
-    run("server", "add", pool.start_spare(), *FEW_SEATS)
-    must(patiently(write, page := Client().hold_on(1)))
-    if session := steal(listen(pool.ports[1]), pool.ports[2], "older.toml"):
-        session.overwrite(PRECIOUS, b"stranger")
-    require_data(page, "with a stranger at a removed server's port, a holder on the new server")
-
-@expected_to_fail(r"a stranger has a session on the new node")
-def new_node_believes_a_strangers_relay():
-    """A new node listens on loopback, and has no `--server`. A local user without the key listens on
-    a dead server's port, and passes a client's handshake on to that node. That must give no session."""
-    pool = Pool(*FEW_SEATS, servers=2, size=SMALL)
-    pool.start_spare()
-    pool.kill(1)
-    require(not steal(listen(pool.ports[1]), pool.ports[2]), "a stranger has a session on the new node")
 
 def tunnel(front, back):
     """The operator's own relay."""
@@ -111,23 +79,13 @@ def tunnel(front, back):
 
     threading.Thread(target=accept, args=[listen(front)]).start()
 
-def behind_a_tunnel(*flags):
-    """A formatted pool of one server. Gives the node's own port, and a function that starts the node."""
-    tunnel(front := free_port(), back := free_port())
-    run("init", f"127.0.0.1:{front}")
-    line = "memnode", "--listen", f"127.0.0.1:{back}", "--size", SMALL, "--region", "region", *flags
-    node = serve(*line)
-    run("format", *FEW_SEATS)
-    return back, node, lambda: serve(*line)
-
-@expected_to_fail(r"whoever held the node's port has a session")
-def stranger_holds_the_port_behind_a_tunnel():
-    """A node behind a tunnel restarts. Meanwhile a local user without the key accepts a connection on
-    the node's own port, and passes it on once the node is back. That must give no session."""
-    port, node, start = behind_a_tunnel("--server", 0)
-    node.kill(), node.wait()
-    with listen(port) as listener:
-        threading.Thread(target=attempt, args=["status"]).start()
-        held = listener.accept()[0]
-    start()
-    require(not take_over(held, port), "whoever held the node's port has a session")
+@expected_to_fail(r"a stranger has a session on the new node")
+def new_node_behind_a_tunnel_believes_a_stranger():
+    """A new node listens on loopback behind the operator's tunnel, and has no `--server`. A local user
+    without the key listens on a dead server's port, and passes a client's handshake into that tunnel.
+    That must give no session."""
+    pool = Pool(*FEW_SEATS, servers=2, size=SMALL)
+    pool.start_spare()
+    tunnel(front := free_port(), pool.ports[2])
+    pool.kill(1)
+    require(not steal(listen(pool.ports[1]), front), "a stranger has a session on the new node")

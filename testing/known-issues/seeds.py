@@ -14,12 +14,6 @@ def require_seed(suite, seed):
     verdict = [line for line in done.stdout.splitlines() if " checker " in line][-1:]
     require(not done.returncode, " ".join(verdict))
 
-@expected_to_fail(r"stuck: a command keeps failing.*OtherFounding")
-def wipe_splits_a_founding():
-    """Two formats found a pool at once, and the first node loses its memory between their agreements.
-    The servers must end up in one founding."""
-    require_seed("parcels", 6962)
-
 @expected_to_fail(r"a group lists None, and has \[\]")
 def new_group_is_partly_lost_after_a_close():
     """A join races with the close of a group that has lost an entry. The new group must be whole."""

@@ -29,6 +29,7 @@ impl LocalPool {
             children: Vec::new(),
             scratch: Scratch::new(bytes)?,
         };
+        local.pool.name_machines();
         local.pool.save(local.pool_file())?;
         for server in 0..servers {
             local.start_node(server, geometry.region_len())?;

@@ -85,8 +85,8 @@ pub fn run(args: Args) -> Result<()> {
         threads: args.threads.map_or(defaults.threads, usize::from),
         ..defaults
     };
-    let mut entry =
-        Entry { address: address.into(), server: args.server, number: config.number.clone() };
+    let server = args.server.map(|server| (server, pool.machine(server)));
+    let mut entry = Entry { address: address.into(), server, number: config.number.clone() };
     entry.follow(&pool);
     let node = match &pool.transport {
         Transport::Tcp => {
@@ -141,7 +141,8 @@ fn start_rdma(_: Config, _: RdmaDevice, _: IpAddr) -> Result<Node> {
 /// The node's entry in the pool file.
 struct Entry {
     address: String,
-    server: Option<usize>,
+    /// The server's number and its machine.
+    server: Option<(usize, u32)>,
     number: ServerNumber,
 }
 
@@ -150,8 +151,12 @@ impl Entry {
     /// server whose address is merely written in another way keeps its number.
     fn follow(&mut self, pool: &Pool) {
         let listed = pool.numbers().find(|&server| pool.servers[server] == self.address);
-        self.server = listed.or(self.server.filter(|&server| pool.address(server).is_some()));
-        self.number.set(self.server);
+        let is_kept = |&(server, machine): &(usize, u32)| {
+            pool.address(server).is_some() && pool.machine(server) == machine
+        };
+        let listed = listed.map(|server| (server, pool.machine(server)));
+        self.server = listed.or(self.server.filter(is_kept));
+        self.number.set_with_machine(self.server);
     }
 }
 

@@ -46,6 +46,8 @@ extern "C" fn forget_clients() {
 pub(crate) struct Shared {
     /// The pool, with its servers as they are now.
     pub pool: ArcSwap<Pool>,
+    /// The pool as the client was given it.
+    file: Pool,
     pub cache: Arc<Cache<Os>>,
     /// What the drivers have reported, by server.
     pub servers: Box<[Arc<ServerCounters>]>,
@@ -69,6 +71,7 @@ impl Shared {
         let cache = Arc::new(Cache::new(os, returns));
         let shared = Arc::new(Shared {
             pool: ArcSwap::from_pointee(pool.clone()),
+            file: pool.clone(),
             calls: Calls::new(cache.clone(), options.transfer_deadline),
             io: Io::new(&cache, options),
             cache,
@@ -100,7 +103,7 @@ impl Shared {
     /// Hears of servers that were added or removed. What was known of a number is void once that
     /// number has passed to another server.
     pub fn set_addresses(&self, addresses: &[String]) {
-        let (before, now) = (self.pool.load(), self.pool.load().with_servers(addresses.to_vec()));
+        let (before, now) = (self.pool.load(), self.file.with_servers(addresses.to_vec()));
         for server in now.numbers().filter(|&server| now.address(server) != before.address(server))
         {
             self.servers[server].is_tried.store(false, Release);
@@ -165,7 +168,10 @@ impl Shared {
         let is_unusable = |&server: &ServerId| self.servers[server].is_unusable.load(Acquire);
         self.cache.lenders().filter(is_unusable).find_map(|server| {
             let problem = self.servers[server].problem.load_full()?;
-            let is_meant = matches!(&*problem, Fault::Unusable(reason) if matters(reason));
+            // The server lends by now, so these reasons are out of date.
+            let is_stale = |why: &_| matches!(why, Unusable::Draining | Unusable::Removed);
+            let is_meant =
+                matches!(&*problem, Fault::Unusable(why) if !is_stale(why) && matters(why));
             is_meant.then(|| self.pool.load().explain(server.get(), (*problem).clone()))
         })
     }

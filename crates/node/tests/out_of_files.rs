@@ -39,7 +39,7 @@ fn a_node_that_is_out_of_files_tells_its_old_sessions_that_it_is_behind() {
         let hello = Hello {
             purpose: Purpose::TcpControl,
             session: SessionId { fabric: 1, attempt: 1 },
-            server: ServerName { number: None, address: node.address() },
+            server: ServerName { number: None, machine: 0, address: node.address() },
         };
         handshake::prove(&mut newcomer, &KEY.into(), hello).await.unwrap();
         assert!(becomes(true).await);

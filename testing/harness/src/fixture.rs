@@ -59,6 +59,10 @@ impl Fixture {
 
     /// A client that reaches the first server through a relay.
     pub fn relayed_client(&self, intercept: Option<Intercept>) -> (Relay, Client) {
+        // Tests count the relay's connections, and a client dials twice if the node's answer takes
+        // longer than the node has run. So young a node would lend nothing yet anyway.
+        let uptime = admin::greet(&self.pool, 0).unwrap().uptime;
+        std::thread::sleep(Duration::from_millis(700).saturating_sub(uptime));
         let (relay, mut pool) = (Relay::start(&self.pool.servers[0]), self.pool.clone());
         pool.servers[0] = relay.address().into();
         let options = Options::default().with_deadline(TIMEOUT).with_intercept(intercept);

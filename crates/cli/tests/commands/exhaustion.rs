@@ -62,7 +62,7 @@ fn a_flood_of_strangers_does_not_displace_a_distant_client_or_flood_the_log() {
             drop((far, mute));
         };
         let session = SessionId { fabric: 1, attempt: 1 };
-        let server = ServerName { number: Some(0), address: address.parse().unwrap() };
+        let server = ServerName { number: Some(0), machine: 0, address: address.parse().unwrap() };
         let client = async move {
             let (keyring, purpose) = (pool.key.clone().into(), Purpose::TcpControl);
             handshake::introduce(&mut near, &keyring, Hello { purpose, session, server }).await

@@ -84,7 +84,11 @@ async fn recorded_opening(pool: &Pool) -> Vec<u8> {
     let hello = Hello {
         purpose: Purpose::TcpControl,
         session: SessionId { fabric: 1, attempt: 1 },
-        server: ServerName { number: Some(0), address: pool.servers[0].parse().unwrap() },
+        server: ServerName {
+            number: Some(0),
+            machine: 0,
+            address: pool.servers[0].parse().unwrap(),
+        },
     };
     _ = timeout(Duration::ZERO, handshake::prove(&mut ours, &pool.keyring(), hello)).await;
     drop(ours);
@@ -178,7 +182,7 @@ fn only_a_node_that_is_told_of_a_relay_admits_a_handshake_for_another_address() 
         let own: SocketAddr = node.pool.servers[0].parse().unwrap();
         let others = ["192.0.2.7:7400".parse().unwrap(), (Ipv6Addr::LOCALHOST, own.port()).into()];
         for (fabric, address) in (1..).zip(others) {
-            let server = ServerName { number: Some(0), address };
+            let server = ServerName { number: Some(0), machine: 0, address };
             let session = SessionId { fabric, attempt: 1 };
             let hello = Hello { purpose: Purpose::TcpControl, session, server };
             let outcome = run(async {

@@ -68,6 +68,7 @@ pub fn node_report(pool: &Pool, server: usize) -> Result<NodeReport> {
     on_server(pool, server, async |_| {
         Ok(Dialer::new(pool.servers[server].clone(), pool.keyring())
             .for_server(server)
+            .on_machine(pool.machine(server))
             .report()
             .await?)
     })
@@ -95,6 +96,7 @@ pub fn preflight(pool: &Pool, server: usize) -> Result<Preflight> {
             let address = pool.servers[server].clone();
             keelring_verbs::ibverbs::RdmaFabric::new(address, pool.key.clone(), device.clone())
                 .for_server(server)
+                .on_machine(pool.machine(server))
         };
         Ok(fabric().preflight(fabric).await?)
     })

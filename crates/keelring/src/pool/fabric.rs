@@ -15,11 +15,15 @@ impl Pool {
     pub fn fabric(&self, server: usize) -> Box<dyn Fabric> {
         let (address, key) = (self.servers[server].clone(), self.keyring());
         match &self.transport {
-            Transport::Tcp => Box::new(TcpFabric::new(address, key).for_server(server)),
+            Transport::Tcp => Box::new(
+                TcpFabric::new(address, key).for_server(server).on_machine(self.machine(server)),
+            ),
             #[cfg(feature = "rdma")]
-            Transport::Rdma(device) => {
-                Box::new(RdmaFabric::new(address, key, device.clone()).for_server(server))
-            }
+            Transport::Rdma(device) => Box::new(
+                RdmaFabric::new(address, key, device.clone())
+                    .for_server(server)
+                    .on_machine(self.machine(server)),
+            ),
             #[cfg(not(feature = "rdma"))]
             Transport::Rdma(_) => Box::new(RdmaNotBuilt),
         }

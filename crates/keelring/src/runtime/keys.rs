@@ -55,6 +55,7 @@ pub(crate) fn reload(pool: &Pool, was_asked: bool) {
         let show = async |server: usize| {
             Dialer::new(pool.servers[server].clone(), keyring.clone())
                 .for_server(server)
+                .on_machine(pool.machine(server))
                 .report()
                 .await
         };

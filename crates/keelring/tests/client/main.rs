@@ -1,6 +1,7 @@
 //! The library's public calls, against real memory nodes.
 
 mod bad_link;
+mod drains;
 mod heap;
 mod overload;
 mod parcel_deadlines;

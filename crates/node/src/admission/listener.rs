@@ -30,7 +30,8 @@ use tokio::task::{AbortHandle, spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 
 use crate::admission::credentials::Credentials;
-use crate::admission::naming::{Naming, Recognition};
+use crate::admission::naming::{Arrival, Naming, Recognition};
+use crate::admission::owners::Owners;
 use crate::admission::pending::{HandshakeTable, Network};
 use crate::admission::reserve::Reserve;
 use crate::admission::shortage::Shortage;
@@ -73,7 +74,7 @@ pub struct Listener {
 struct Proven {
     stream: TcpStream,
     peer: SocketAddr,
-    local: SocketAddr,
+    arrival: Arrival,
     proof: Proof,
     ticket: Rc<()>,
 }
@@ -112,8 +113,7 @@ impl Listener {
         setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })
             .map_err(io::Error::from)?;
         let capacity = limit.map_or(PENDING_MAX, |files| PENDING_MAX.min(files / 8)) as usize;
-        let (handshakes, proven) =
-            Handshakes::new(keyring.clone(), Naming::new(address, number), capacity);
+        let (handshakes, proven) = Handshakes::new(keyring.clone(), address, number, capacity);
         let accepting = handshakes.clone();
         let accept = async move {
             accepting.accept(&listener, |context| listener.poll_accept(context)).await
@@ -160,13 +160,13 @@ impl Listener {
     /// Answers the client here, unless it is to get a session or a channel. An answer fits the empty
     /// send buffer, so its reader cannot hold up the next client.
     async fn examine(&mut self, proven: Proven, region: &Region) -> Option<(Admitted, Rc<()>)> {
-        let Proven { mut stream, peer, local, proof, ticket } = proven;
+        let Proven { mut stream, peer, arrival, proof, ticket } = proven;
         if !self.keyring.keys().iter().any(|key| *key == proof.key) {
             log::warn!("refused {peer}: its key was retired during the handshake");
             return None;
         }
         let Hello { purpose, server, .. } = proof.hello;
-        let Some(recognition) = self.recognise(&proof, local, region) else {
+        let Some(recognition) = self.recognise(&proof, arrival, region) else {
             log::warn!(
                 "refused {peer}: its handshake is for another server, at {}; if that address is meant \
                  to lead here, start this node with `--relayed` and the right `--server`",
@@ -187,12 +187,12 @@ impl Listener {
         None
     }
 
-    fn recognise(&self, proof: &Proof, local: SocketAddr, region: &Region) -> Option<Recognition> {
+    fn recognise(&self, proof: &Proof, arrival: Arrival, region: &Region) -> Option<Recognition> {
         let (mut naming, name) = (self.handshakes.naming.borrow_mut(), proof.hello.server);
-        if let Some(learned) = naming.learn(name, local, || region.begins_with_zeros()) {
+        if let Some(learned) = naming.learn(name, arrival, || region.begins_with_zeros()) {
             region.set_server_name(learned);
         }
-        naming.recognise(name, local)
+        naming.recognise(name, arrival)
     }
 
     fn report(&self, asker: &Proof, region: &Region) -> NodeReport {
@@ -220,6 +220,7 @@ impl Drop for Listener {
 struct Handshakes {
     keyring: Keyring,
     naming: RefCell<Naming>,
+    owners: Owners,
     /// A time at which the node was listening already.
     since: Instant,
     /// The handshakes whose first message has not come, or may be a stranger's copy.
@@ -243,13 +244,15 @@ struct Handshakes {
 impl Handshakes {
     fn new(
         keyring: Keyring,
-        naming: Naming,
+        address: SocketAddr,
+        number: ServerNumber,
         capacity: usize,
     ) -> (Rc<Self>, mpsc::UnboundedReceiver<Proven>) {
         let (proven, receiver) = mpsc::unbounded_channel();
         let handshakes = Self {
             keyring,
-            naming: RefCell::new(naming),
+            naming: RefCell::new(Naming::new(address, number)),
+            owners: Owners::new(address),
             since: Instant::now(),
             anonymous: RefCell::new(HandshakeTable::new(capacity)),
             tagged: RefCell::new(HandshakeTable::new(capacity)),
@@ -342,12 +345,12 @@ impl Handshakes {
     }
 
     /// Whether a first message comes from a client, as far as can be told before its proof.
-    fn is_credible(&self, opening: &Opening, local: SocketAddr) -> bool {
+    fn is_credible(&self, opening: &Opening, arrival: Arrival) -> bool {
         let [latest, before] = &mut *self.nonces.borrow_mut();
         if latest.len() >= NONCES_MAX {
             *before = std::mem::take(latest);
         }
-        self.naming.borrow().may_recognise(opening.server(), local)
+        self.naming.borrow().may_recognise(opening.server(), arrival)
             && latest.insert(opening.nonce())
             && !before.contains(&opening.nonce())
     }
@@ -383,7 +386,11 @@ impl Handshakes {
             let opening = Opening::receive(&mut stream, &self.keyring);
             let opening = timeout(MESSAGE_TIME_MAX, opening).await??;
             let local = stream.local_addr()?;
-            if self.is_credible(&opening, local) {
+            let dialled = opening.server().address;
+            let may_be_tunnel = dialled.ip().is_loopback() && dialled != local;
+            let is_ours = may_be_tunnel && self.owners.is_ours(peer, local);
+            let arrival = Arrival { local, is_ours };
+            if self.is_credible(&opening, arrival) {
                 let task = self.anonymous.borrow_mut().remove(source, serial);
                 self.enter(
                     &self.tagged,
@@ -396,15 +403,13 @@ impl Handshakes {
                 }
             }
             tune(&stream)?;
-            // Who listens on another port, such as a relay's, has nothing to do with our start.
-            let is_our_port = opening.server().address.port() == local.port();
-            let age = if is_our_port { self.since.elapsed() } else { Duration::MAX };
+            let age = self.since.elapsed();
             let proof = timeout(MESSAGE_TIME_MAX, opening.verify(&mut stream, age)).await??;
-            io::Result::Ok((local, proof))
+            io::Result::Ok((arrival, proof))
         };
         match proof.await {
-            Ok((local, proof)) => {
-                _ = self.proven.send(Proven { stream, peer, local, proof, ticket })
+            Ok((arrival, proof)) => {
+                _ = self.proven.send(Proven { stream, peer, arrival, proof, ticket })
             }
             // A client that dials twice over a slow link hangs up on the loser.
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
@@ -466,8 +471,8 @@ mod tests {
         LocalSet::new().block_on(&runtime, async {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let address = listener.local_addr().unwrap();
-            let naming = Naming::new(address, ServerNumber::default());
-            let (handshakes, _proven) = Handshakes::new(Key::generate().into(), naming, 16);
+            let (keyring, number) = (Key::generate().into(), ServerNumber::default());
+            let (handshakes, _proven) = Handshakes::new(keyring, address, number, 16);
             let shortage = handshakes.shortage.clone();
             let mut next = TcpStream::connect(address).await.unwrap();
             next.write_all(b"KEELWIRE\x03").await.unwrap();

@@ -3,6 +3,7 @@
 pub mod credentials;
 pub mod listener;
 pub mod naming;
+mod owners;
 mod pending;
 mod reserve;
 pub mod shortage;

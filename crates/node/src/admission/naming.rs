@@ -5,10 +5,11 @@
 //!
 //! - the address at which the connection has arrived, which needs no configuration;
 //! - its number in the pool, if it was told that, and also that clients come through a relay or NAT;
-//! - its number, if the client has dialled a tunnel on the client's own machine.
+//! - its number, if the client has dialled a tunnel on this machine that is no other user's.
 //!
 //! A number alone is not enough. A removed server's number goes to another while older pool files
-//! still list the dead address, and a host name may have an address on which the node does not listen.
+//! still list the dead address, so a number comes with the machine that the client means. And a host
+//! name may have an address on which the node does not listen.
 //!
 //! A node on loopback that was told no number may be behind a tunnel that it knows nothing of. It
 //! takes its name from its first client, and keeps that in its region's label. A client that reaches
@@ -22,10 +23,22 @@ use keelring_verbs::handshake::ServerName;
 
 use crate::region::name::Learned;
 
+/// A server's number and its [`machine`](ServerName::machine).
+type Place = (usize, u32);
+
+/// How a connection has reached the node.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    /// The address at which it has arrived.
+    pub(crate) local: SocketAddr,
+    /// Whether its other end is a process of the node's own user, or of root.
+    pub(crate) is_ours: bool,
+}
+
 /// A node's place in the pool file, which can change while the node runs. Clones share it.
 #[derive(Clone, Debug, Default)]
 pub struct ServerNumber {
-    held: Arc<Mutex<Option<Arc<usize>>>>,
+    held: Arc<Mutex<Option<Arc<Place>>>>,
     is_relayed: bool,
 }
 
@@ -38,13 +51,18 @@ impl ServerNumber {
 
     /// Sets the number. The sessions that were admitted by another number end.
     pub fn set(&self, number: Option<usize>) {
+        self.set_with_machine(number.map(|number| (number, 0)));
+    }
+
+    /// Sets the number, and says which of the machines that have had that number this is.
+    pub fn set_with_machine(&self, number: Option<(usize, u32)>) {
         let mut held = self.held.lock().unwrap_or_else(PoisonError::into_inner);
         if held.as_deref() != number.as_ref() {
             *held = number.map(Arc::new);
         }
     }
 
-    fn get(&self) -> Option<Arc<usize>> {
+    fn get(&self) -> Option<Arc<Place>> {
         self.held.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 }
@@ -52,7 +70,7 @@ impl ServerNumber {
 /// Why the node took a handshake to be meant for it.
 pub(crate) enum Recognition {
     Address,
-    Number(Weak<usize>),
+    Number(Weak<Place>),
     Learned(Weak<Learned>),
 }
 
@@ -89,17 +107,24 @@ impl Naming {
     pub(crate) fn learn(
         &mut self,
         name: ServerName,
-        local: SocketAddr,
+        arrival: Arrival,
         is_blank: impl FnOnce() -> bool,
     ) -> Option<Learned> {
-        let is_direct = is_same(name.address, local);
+        let is_direct = is_same(name.address, arrival.local);
+        // From now on a client relies on the name, as if that had come through a tunnel.
+        if let Some(Recognition::Learned(_)) = self.recognise(name, arrival)
+            && let Some(learned) = self.learned.as_mut().filter(|it| it.is_direct)
+        {
+            *learned = Arc::new(Learned { is_direct: false, ..**learned });
+            return Some(**learned);
+        }
         let is_news = self.may_learn
             && match &self.learned {
-                None => is_direct || self.may_guess(name, local),
+                None => is_direct || self.may_guess(name, arrival),
                 Some(learned) => {
                     is_direct
                         && name.number.is_some()
-                        && name.number != learned.name.number
+                        && !place_of(learned.name).is_some_and(|place| means(name, place))
                         && (!self.contradicts_tunnel(name) || is_blank())
                 }
             };
@@ -110,44 +135,54 @@ impl Naming {
     fn contradicts_tunnel(&self, name: ServerName) -> bool {
         let learned =
             self.learned.as_ref().filter(|it| !it.is_direct && self.number.get().is_none());
-        learned
-            .and_then(|it| it.name.number.zip(name.number))
-            .is_some_and(|(one, other)| one != other)
+        let place = learned.and_then(|it| place_of(it.name));
+        place.is_some_and(|place| name.number.is_some() && !means(name, place))
     }
 
     /// Whether the node would recognise the name, once it is proved.
-    pub(crate) fn may_recognise(&self, name: ServerName, local: SocketAddr) -> bool {
-        self.recognise(name, local).is_some()
-            || self.may_learn && self.learned.is_none() && self.may_guess(name, local)
+    pub(crate) fn may_recognise(&self, name: ServerName, arrival: Arrival) -> bool {
+        self.recognise(name, arrival).is_some()
+            || self.may_learn && self.learned.is_none() && self.may_guess(name, arrival)
     }
 
-    fn may_guess(&self, name: ServerName, local: SocketAddr) -> bool {
-        self.number.get().is_none() && is_tunnel(name.address, local)
+    fn may_guess(&self, name: ServerName, arrival: Arrival) -> bool {
+        self.number.get().is_none() && is_tunnel(name.address, arrival)
     }
 
-    /// `local` is the address at which the connection has arrived.
-    pub(crate) fn recognise(&self, name: ServerName, local: SocketAddr) -> Option<Recognition> {
-        if is_same(name.address, local) {
+    pub(crate) fn recognise(&self, name: ServerName, arrival: Arrival) -> Option<Recognition> {
+        if is_same(name.address, arrival.local) {
             return (!self.contradicts_tunnel(name)).then_some(Recognition::Address);
-        } else if !self.number.is_relayed && !is_tunnel(name.address, local) {
+        } else if !self.number.is_relayed && !is_tunnel(name.address, arrival) {
             return None;
         }
         if let Some(number) = self.number.get() {
-            let is_ours = name.number.map(usize::from) == Some(*number);
-            return is_ours.then(|| Recognition::Number(Arc::downgrade(&number)));
+            return means(name, *number).then(|| Recognition::Number(Arc::downgrade(&number)));
         }
         // A server that is removed and added again may get another number at the same address.
         let learned = self.learned.as_ref()?;
-        let is_ours = name.number.is_some() && name.number == learned.name.number
+        let is_ours = place_of(learned.name).is_some_and(|place| means(name, place))
             || is_same(name.address, learned.name.address);
         is_ours.then(|| Recognition::Learned(Arc::downgrade(learned)))
     }
 }
 
-/// Whether a client has dialled its own machine, but not merely the other address of `localhost`.
-fn is_tunnel(dialled: SocketAddr, local: SocketAddr) -> bool {
+fn place_of(name: ServerName) -> Option<Place> {
+    Some((name.number?.into(), name.machine))
+}
+
+/// A pool file that was written by hand has no machines, so the number must do.
+fn means(name: ServerName, (number, machine): Place) -> bool {
+    name.number.map(usize::from) == Some(number)
+        && (name.machine == machine || name.machine == 0 || machine == 0)
+}
+
+/// Whether a client has dialled a relay of ours on its own machine, and not merely the other address
+/// of `localhost`.
+fn is_tunnel(dialled: SocketAddr, Arrival { local, is_ours }: Arrival) -> bool {
     let (ip, ours) = (dialled.ip().to_canonical(), local.ip().to_canonical());
-    ip.is_loopback() && (dialled.port() != local.port() || ip.is_ipv4() == ours.is_ipv4())
+    is_ours
+        && ip.is_loopback()
+        && (dialled.port() != local.port() || ip.is_ipv4() == ours.is_ipv4())
 }
 
 fn is_same(one: SocketAddr, other: SocketAddr) -> bool {
@@ -160,8 +195,10 @@ mod tests {
 
     #[test]
     fn a_node_on_the_network_answers_only_to_its_address_and_to_the_number_that_it_was_told() {
-        let name = |number, at: &str| ServerName { number, address: at.parse().unwrap() };
+        let name =
+            |number, at: &str| ServerName { number, machine: 0, address: at.parse().unwrap() };
         let (number, local) = (ServerNumber::new(true), "[::ffff:10.0.0.1]:7400".parse().unwrap());
+        let local = Arrival { local, is_ours: false };
         let mut naming = Naming::new("[::]:7400".parse().unwrap(), number.clone());
         let mut admit = |name| {
             naming.learn(name, local, || true);
@@ -184,9 +221,10 @@ mod tests {
     fn a_new_node_on_loopback_takes_no_name_from_another_machine_or_from_its_own_other_address() {
         let local = "127.0.0.1:7400".parse().unwrap();
         let mut naming = Naming::new(local, ServerNumber::default());
+        let local = Arrival { local, is_ours: true };
         for (at, is_tunnel) in [("10.0.0.2:7400", false), ("[::1]:7400", false), ("[::1]:7", true)]
         {
-            let name = ServerName { number: Some(1), address: at.parse().unwrap() };
+            let name = ServerName { number: Some(1), machine: 0, address: at.parse().unwrap() };
             assert_eq!(naming.may_recognise(name, local), is_tunnel);
             assert_eq!(naming.learn(name, local, || true).is_some(), is_tunnel);
             assert_eq!(naming.recognise(name, local).is_some(), is_tunnel);

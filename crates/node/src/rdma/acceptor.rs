@@ -294,6 +294,8 @@ impl RdmaAcceptor {
             }
             Some(Err(error)) => {
                 log::warn!("cannot connect a queue pair for {peer}: {error}");
+                // The device may have none only because so many are in quarantine.
+                self.revoker.hurry();
                 session.pairs.borrow_mut().remove(&number);
                 Message::new(MessageKind::Refused, number, error_number(&error) as u64)
             }

@@ -46,6 +46,7 @@ impl Connector {
 
     /// Connects a queue pair to the client's, unless it is no longer wanted when its turn comes.
     /// If the device has none for a new session, that session calls `on_shortage` and keeps its turn.
+    /// A channel fails instead.
     /// The future must run to its end, or a queue pair could be destroyed on this thread.
     pub async fn connect(
         &self,

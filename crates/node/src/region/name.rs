@@ -17,7 +17,7 @@ const RELAYED: u64 = 2;
 #[derive(Clone, Copy)]
 pub(crate) struct Learned {
     pub(crate) name: ServerName,
-    /// Whether that client had dialled the node's own address.
+    /// Whether every client that has used the name had dialled the node's own address.
     pub(crate) is_direct: bool,
 }
 

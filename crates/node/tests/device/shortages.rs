@@ -126,6 +126,22 @@ fn a_node_that_stays_out_of_queue_pairs_lets_its_clients_take_turns() {
     });
 }
 
+/// Closed channels leave their queue pairs in a quarantine of 30 s, unless somebody is waiting.
+#[test]
+fn quarantined_queue_pairs_keep_no_channel_out_for_long() {
+    let node = NodeProcess::with(&[("NODE_KEEP_ALIVE", "true"), ("STAND_IN_QUEUE_PAIRS", "6")]);
+    run(async {
+        let session = node.fabric().connect().await.unwrap();
+        let opens = async || {
+            load(&*session, 0).await.unwrap();
+            session.ack(session.token());
+            put(open(&*session, Class::Small), 0, 1).await.is_ok()
+        };
+        until("the device has run out", async || !opens().await).await;
+        until("a channel opens again", opens).await;
+    });
+}
+
 #[test]
 fn a_node_that_has_no_queue_pair_to_free_refuses_at_once() {
     let node = NodeProcess::with(&[("NODE_KEEP_ALIVE", "true"), ("STAND_IN_QUEUE_PAIRS", "0")]);

@@ -3,6 +3,7 @@
 //! The nodes have no keep-alive, so no session ends merely because it is idle.
 
 use std::net::SocketAddr;
+use std::os::unix::fs::fchown;
 use std::time::Duration;
 
 use futures_util::future::join;
@@ -22,7 +23,7 @@ use crate::TcpFixture;
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The lengths of a handshake's four messages.
-const LENS: [usize; 4] = [149, 66, 96, 64];
+const LENS: [usize; 4] = [153, 66, 96, 64];
 
 async fn receive(stream: &mut TcpStream, len: usize) -> Option<Vec<u8>> {
     let mut bytes = vec![0; len];
@@ -52,13 +53,31 @@ fn is_welcome(messages: &[Vec<u8>]) -> bool {
 /// Listens where a client expects the server of this number, and passes its handshake on to the
 /// node. Gives the connection to the node, if that has become a session.
 async fn relay_as(number: usize, node: SocketAddr) -> Option<TcpStream> {
+    relay(number, 0, None, node).await
+}
+
+/// The same for one of the machines that have had that number. The relay may be another user's.
+async fn relay(
+    number: usize,
+    machine: u32,
+    user: Option<u32>,
+    node: SocketAddr,
+) -> Option<TcpStream> {
     let address = (std::net::Ipv4Addr::new(127, 1, fastrand::u8(..), fastrand::u8(1..255)), 0);
     let listener = TcpListener::bind(address).await.unwrap();
     let fabric = TcpFabric::new(listener.local_addr().unwrap().to_string(), KEY).for_server(number);
+    let fabric = fabric.on_machine(machine);
     let relay = async {
-        let mut client = listener.accept().await.unwrap().0;
-        let mut node = TcpStream::connect(node).await.unwrap();
-        is_welcome(&pass_on(&mut client, &mut node).await).then_some(node)
+        // A client hangs up on a node that has only just started, and dials again.
+        loop {
+            let mut client = listener.accept().await.unwrap().0;
+            let mut node = TcpStream::connect(node).await.unwrap();
+            fchown(&node, user, None).unwrap();
+            let messages = pass_on(&mut client, &mut node).await;
+            if messages.len() != 2 {
+                return is_welcome(&messages).then_some(node);
+            }
+        }
     };
     let (outcome, session) = join(fabric.connect(), relay).await;
     if let Err(ConnectError::Unsuitable(why)) = outcome {
@@ -92,6 +111,32 @@ fn a_handshake_for_one_server_opens_no_session_on_another() {
     });
 }
 
+/// The number has gone to this node, and an older pool file still lists the removed server.
+#[test]
+fn a_handshake_for_a_removed_machine_opens_no_session_on_its_successor() {
+    let told = TcpFixture::with(|config| config.number.set_with_machine(Some((1, 22))));
+    let untold = TcpFixture::start(false);
+    for node in [told.config.listen, untold.config.listen] {
+        assert!(run(relay(1, 22, None, node)).is_some());
+        assert!(run(relay(1, 11, None, node)).is_none());
+    }
+}
+
+#[test]
+fn another_users_relay_gets_no_session_and_names_no_node() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can give a socket to another user");
+    }
+    let told = TcpFixture::with(|config| config.number.set(Some(0)));
+    let untold = TcpFixture::start(false);
+    for node in [told.config.listen, untold.config.listen] {
+        for number in [1, 0] {
+            assert!(run(relay(number, 0, Some(12_345), node)).is_none());
+        }
+        assert!(run(relay_as(0, node)).is_some());
+    }
+}
+
 #[test]
 fn a_node_that_was_told_no_number_keeps_the_one_that_it_has_learned() {
     let mut fixture = TcpFixture::start(false);
@@ -120,9 +165,21 @@ fn a_direct_client_ends_the_session_of_a_relay_that_reached_a_new_node_first() {
 /// An operator has tried to add a tunnelled node's own address as another server.
 #[test]
 fn a_direct_client_does_not_rename_a_node_that_is_in_use_through_a_tunnel() {
+    keeps_its_name(false);
+}
+
+#[test]
+fn nor_does_it_if_the_nodes_first_client_was_direct() {
+    keeps_its_name(true);
+}
+
+fn keeps_its_name(is_first_direct: bool) {
     let mut fixture = TcpFixture::start(false);
     let node = fixture.config.listen;
     run(async {
+        if is_first_direct {
+            timeout(TIMEOUT, connect_as(0, node)).await.unwrap();
+        }
         assert!(relay_as(0, node).await.is_some());
         let session = persistently(async || fixture.fabric(KEY).connect().await.ok()).await;
         session.post(store(0, 1)).await.unwrap();
@@ -160,13 +217,30 @@ fn whoever_held_a_nodes_port_during_its_restart_gets_no_session() {
     });
 }
 
+/// The tunnel's connection has reached whoever held the node's port.
+#[test]
+fn whoever_held_a_nodes_port_behind_a_tunnel_gets_no_session() {
+    let mut fixture = TcpFixture::with(|config| config.number.set(Some(0)));
+    let node = fixture.config.listen;
+    fixture.stop();
+    run(async {
+        let tunnel = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = spawn_local(connect_as(0, tunnel.local_addr().unwrap()));
+        let mut held = tunnel.accept().await.unwrap().0;
+        fixture.resume();
+        let messages = pass_on(&mut held, &mut TcpStream::connect(node).await.unwrap()).await;
+        assert!(messages.len() < 3, "the client has sent its proof");
+        client.abort();
+    });
+}
+
 #[test]
 fn a_client_of_the_previous_wire_version_is_told_the_nodes() {
     let fixture = TcpFixture::start(false);
     run(async {
         let mut stream = TcpStream::connect(fixture.config.listen).await.unwrap();
-        stream.write_all(&[&b"KEELWIRE\x03"[..], &[0; 121]].concat()).await.unwrap();
-        assert_eq!(receive(&mut stream, 9).await.unwrap(), b"KEELWIRE\x04");
+        stream.write_all(&[&b"KEELWIRE\x04"[..], &[0; 140]].concat()).await.unwrap();
+        assert_eq!(receive(&mut stream, 9).await.unwrap(), b"KEELWIRE\x05");
     });
 }
 
@@ -183,7 +257,7 @@ fn sign(parts: &[&[u8]]) -> Vec<u8> {
 
 impl Thief {
     async fn connect(node: SocketAddr, purpose: Purpose, session: &[u8], keyring: &[u8]) -> Self {
-        let server = ServerName { number: None, address: node }.encode();
+        let server = ServerName { number: None, machine: 0, address: node }.encode();
         let opening = [&[purpose as u8], session, keyring, &random::<16>(), &server].concat();
         Self { stream: TcpStream::connect(node).await.unwrap(), opening }
     }
@@ -191,7 +265,7 @@ impl Thief {
     /// Gives the node's nonce and age.
     async fn greet(&mut self) -> Option<Vec<u8>> {
         let tag = sign(&[b"tag", &self.opening]);
-        let message = [&b"KEELWIRE\x04"[..], &self.opening, &tag, &tag].concat();
+        let message = [&b"KEELWIRE\x05"[..], &self.opening, &tag, &tag].concat();
         self.stream.write_all(&message).await.ok()?;
         Some(receive(&mut self.stream, LENS[1]).await?[10..34].into())
     }
@@ -233,11 +307,16 @@ fn ends_with_the_key_although_the_client_goes_on(purpose: Purpose) {
         let (keyring, tap) = (Keyring::from(KEY), TcpListener::bind("127.0.0.1:0").await.unwrap());
         let fabric = TcpFabric::new(tap.local_addr().unwrap().to_string(), keyring.clone());
         let overhear = async {
-            let mut near = tap.accept().await.unwrap().0;
-            let mut far = TcpStream::connect(node).await.unwrap();
-            let messages = pass_on(&mut near, &mut far).await;
-            spawn_local(async move { copy_bidirectional(&mut near, &mut far).await });
-            messages
+            loop {
+                let mut near = tap.accept().await.unwrap().0;
+                let mut far = TcpStream::connect(node).await.unwrap();
+                let messages = pass_on(&mut near, &mut far).await;
+                // A client hangs up on a node that has only just started, and dials again.
+                if messages.len() != 2 {
+                    spawn_local(async move { copy_bidirectional(&mut near, &mut far).await });
+                    break messages;
+                }
+            }
         };
         let (session, heard) = join(fabric.for_server(0).connect(), overhear).await;
         let (session, own_name) = (session.unwrap(), random::<24>());

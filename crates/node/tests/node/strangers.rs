@@ -44,7 +44,7 @@ fn a_write_request() -> Vec<u8> {
 async fn recorded_opening(address: SocketAddr) -> Vec<u8> {
     let (mut ours, mut tap) = tokio::io::duplex(1024);
     let (session, server) =
-        (SessionId { fabric: 1, attempt: 1 }, ServerName { number: None, address });
+        (SessionId { fabric: 1, attempt: 1 }, ServerName { number: None, machine: 0, address });
     let hello = Hello { purpose: Purpose::TcpControl, session, server };
     _ = timeout(Duration::ZERO, handshake::prove(&mut ours, &KEY.into(), hello)).await;
     drop(ours);

@@ -4,11 +4,11 @@
 //! a stray region may still have the old ones, and no clock can say which are later. So each
 //! founding draws an id, which every header carries, and settings merge only within one founding.
 //!
-//! Servers are formatted side by side, so their founders must agree on that id. They do so by a CAS
-//! of the *founding word* on the first node that answers. The word is cleared once a server has the
-//! settings, so that the next founding draws another id.
+//! Servers are formatted side by side, so their founders must agree on that id. Each of them puts it
+//! into the *founding word* of every node, so the agreement outlasts the loss of any node's memory.
+//! A node's word is cleared once that node has the settings, so that the next founding draws another id.
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use keelring_verbs::{Session, WorkList};
 
 use super::format::RegionSurvey;
@@ -17,19 +17,11 @@ use crate::base::timing::{TICK, with_drift};
 use crate::layout::{FORMAT_WORD, Layout};
 use crate::{Fault, Server, Unusable};
 
-/// The id that founders have agreed on, and the node whose founding word has it.
+/// The id that founders have agreed on.
 pub(super) struct Agreement {
-    node: Server,
     founding: u64,
-}
-
-impl Agreement {
-    /// Clears the word. A crash before this leaves it to the next format of that node.
-    pub async fn close(self) {
-        if let Ok(session) = self.node.fabric.connect().await {
-            _ = cas_founding(&*session, self.founding, 0).await;
-        }
-    }
+    /// The run of the founder's own node that has the id. A later run may have lost it.
+    pub incarnation: u64,
 }
 
 impl PoolSettings {
@@ -87,11 +79,13 @@ impl Operator<'_> {
             }
             known.expect_answers(own, true)?;
             let Some(agreement) = self.agree(&known, own).await? else { continue };
-            // The word is cleared only once some server has the settings, so we look again.
+            // A word is cleared only once its server has the settings, so we look again.
             let mut known = self.read().await;
-            if known.is_lost() {
-                known.settings.founding = agreement.founding;
+            if !known.is_lost() {
+                return Ok((known, None));
             }
+            known.settings.founding = agreement.founding;
+            known.settings.forget_removed();
             return Ok((known, Some(agreement)));
         }
     }
@@ -103,39 +97,87 @@ impl Operator<'_> {
         known: &PoolSettings,
         own: usize,
     ) -> Result<Option<Agreement>, ChangeError> {
-        let admits_us = |copy: &Result<_, _>| {
-            !matches!(copy, Err(Fault::Unreachable(_) | Fault::Unusable(Unusable::Refused(_))))
-        };
-        let first = known.copies.iter().find(|(_, copy)| admits_us(copy)).map_or(own, |it| *it.0);
         let dial = |server: usize| (self.dial)(server, &known.addresses[server]);
-        let node = dial(first);
-        let cas = async |to| {
-            let found = async { cas_founding(&*node.fabric.connect().await?, 0, to).await }.await;
-            found.map_err(|fault| known.blame(first, fault))
+        let fault_of = |server: usize| known.copies[&server].as_ref().err();
+        let is_unfinished = |server: usize| {
+            use Unusable::{Reformatted, Unfinished};
+            matches!(fault_of(server), Some(Fault::Unusable(Unfinished | Reformatted)))
         };
-        let is_unfinished = |other: &usize| {
-            let fault = known.copies[other].as_ref().err();
-            *other != own
-                && matches!(
-                    fault,
-                    Some(Fault::Unusable(Unusable::Unfinished | Unusable::Reformatted))
-                )
-        };
-        let unfinished = Vec::from_iter(known.copies.keys().copied().filter(is_unfinished));
-        if !unfinished.is_empty() && cas(0).await? == 0 {
-            let watch = async |other| {
-                is_being_formatted(&dial(other)).await.map_err(|fault| known.blame(other, fault))
+        let servers = || known.copies.keys().copied();
+        let watch = async |other: usize| {
+            let node = dial(other);
+            let is_running = async {
+                let word = cas_founding(&*node.fabric.connect().await?, 0, 0).await?;
+                Ok(word == 0 && is_being_formatted(&node).await?)
             };
-            for is_running in join_all(unfinished.into_iter().map(watch)).await {
-                if is_running? {
-                    return Ok(None);
-                }
+            is_running.await.map_err(|fault| known.blame(other, fault))
+        };
+        let unfinished = servers().filter(|&other| other != own && is_unfinished(other));
+        for is_running in join_all(unfinished.map(watch)).await {
+            if is_running? {
+                return Ok(None);
             }
         }
+
+        // Another region may be somebody else's, so it is left alone unless it is the first.
+        let is_blank = |server| matches!(fault_of(server), Some(Fault::Unusable(Unusable::Blank)));
+        let first = servers().find(|&server| {
+            !matches!(
+                fault_of(server),
+                Some(Fault::Unreachable(_) | Fault::Unusable(Unusable::Refused(_)))
+            )
+        });
+        let voters = servers()
+            .filter(|&at| at == own || Some(at) == first || is_blank(at) || is_unfinished(at));
+        // All sessions begin before the first CAS, so no id reaches a node that was wiped since.
+        let connect = async |server: usize| match dial(server).fabric.connect().await {
+            Ok(session) => Ok((server, session)),
+            Err(error) => Err(known.blame(server, error.into())),
+        };
+        let sessions = try_join_all(voters.map(connect)).await?;
+        let cas = async |at: usize, from, to| {
+            let (server, session) = &sessions[at];
+            cas_founding(&**session, from, to).await.map_err(|fault| known.blame(*server, fault))
+        };
+
         // Found 1. A crash from here on leaves an id, which the next founder uses.
-        let drawn = 1 + node.runtime.random(u64::MAX);
-        let found = cas(drawn).await?;
-        Ok(Some(Agreement { node, founding: if found == 0 { drawn } else { found } }))
+        let mut founding = 1 + dial(own).runtime.random(u64::MAX);
+        loop {
+            let mut words = Vec::new();
+            for at in 0..sessions.len() {
+                let found = cas(at, 0, founding).await?;
+                founding = if found == 0 { founding } else { found };
+                words.push(founding);
+            }
+            if words.iter().all(|&word| word == founding) {
+                break;
+            }
+            // An earlier node had lost the id that a later one has, and a founder may rely on that id.
+            for (at, word) in words.into_iter().enumerate() {
+                cas(at, word, founding).await?;
+            }
+        }
+        let (_, session) = sessions.iter().find(|it| it.0 == own).expect("our node is asked");
+        Ok(Some(Agreement { founding, incarnation: session.server_hello().incarnation }))
+    }
+
+    /// Clears the founding words of the servers that have the settings. A crash before this leaves
+    /// that to the next format.
+    pub(super) async fn close_founding(&self, known: &PoolSettings) {
+        let clear = async |server: usize| {
+            let conn = (self.dial)(server, &known.addresses[server]).open().await?;
+            clear_founding(&*conn.session).await
+        };
+        let usable = known.copies.iter().filter(|(_, copy)| copy.is_ok());
+        join_all(usable.map(|(&server, _)| clear(server))).await;
+    }
+}
+
+/// Clears the founding word of a node that has the settings.
+pub(super) async fn clear_founding(session: &dyn Session) -> Result<(), Fault> {
+    match cas_founding(session, 0, 0).await? {
+        0 => Ok(()),
+        word => cas_founding(session, word, 0).await.map(drop),
     }
 }
 
@@ -165,7 +207,7 @@ async fn is_being_formatted(node: &Server) -> Result<bool, Fault> {
 
 /// A CAS of a node's founding word. Gives what the word was. A region that is too small to have
 /// the word is too small to be formatted.
-pub(super) async fn cas_founding(session: &dyn Session, from: u64, to: u64) -> Result<u64, Fault> {
+async fn cas_founding(session: &dyn Session, from: u64, to: u64) -> Result<u64, Fault> {
     if session.server_hello().region_len < Layout::FOUNDING_WORD + 8 {
         return Ok(0);
     }

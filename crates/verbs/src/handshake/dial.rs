@@ -37,6 +37,7 @@ type Lookup = oneshot::Receiver<io::Result<Vec<SocketAddr>>>;
 pub struct Dialer {
     address: String,
     number: Option<u8>,
+    machine: u32,
     keyring: Keyring,
     newest: Cell<SessionId>,
     /// A name lookup that outlasts one attempt to connect also serves the next attempt. So a
@@ -89,6 +90,7 @@ impl Dialer {
         Self {
             address,
             number: None,
+            machine: 0,
             keyring: keyring.into(),
             newest: Cell::new(newest),
             lookup: Mutex::default(),
@@ -103,13 +105,19 @@ impl Dialer {
         Self { number: number.try_into().ok(), ..self }
     }
 
+    /// Tells the node which of the machines that have had that number is meant.
+    #[must_use]
+    pub fn on_machine(self, machine: u32) -> Self {
+        Self { machine, ..self }
+    }
+
     /// How a handshake names the server at the other end of this stream.
     ///
     /// # Errors
     ///
     /// Fails if the stream has broken.
     pub fn server_name(&self, stream: &TcpStream) -> io::Result<ServerName> {
-        Ok(ServerName { number: self.number, address: stream.peer_addr()? })
+        Ok(ServerName { number: self.number, machine: self.machine, address: stream.peer_addr()? })
     }
 
     /// The keys that the dialer proves.

@@ -42,7 +42,7 @@ use crate::{ConnectError, KeepAliveToken, Key, Keyring, KeyringId, ServerHello};
 pub use mark::{Mark, MarkSecret};
 
 const MAGIC: [u8; 8] = *b"KEELWIRE";
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 /// The purpose, the session's name, the keyring's name, the client's nonce and the server's name.
 const OPENING_LEN: usize = 1 + 24 + 16 + 16 + ServerName::LEN;
@@ -87,13 +87,15 @@ pub struct Hello {
 pub struct ServerName {
     /// The server's place in the pool file, if the client has one.
     pub number: Option<u8>,
+    /// Tells apart the machines that have had this number. It is zero if the client cannot.
+    pub machine: u32,
     /// The address to which the client has connected, which may be a relay's.
     pub address: SocketAddr,
 }
 
 impl ServerName {
     /// The length of a name on the wire.
-    pub const LEN: usize = 1 + 2 + 16;
+    pub const LEN: usize = 1 + 2 + 16 + 4;
 
     /// The name's bytes. They hold no scope of an IPv6 address, since that differs by machine.
     pub fn encode(&self) -> [u8; Self::LEN] {
@@ -103,14 +105,16 @@ impl ServerName {
         };
         let mut bytes = [self.number.unwrap_or(u8::MAX); Self::LEN];
         bytes[1..3].copy_from_slice(&self.address.port().to_le_bytes());
-        bytes[3..].copy_from_slice(&ip.octets());
+        bytes[3..19].copy_from_slice(&ip.octets());
+        bytes[19..].copy_from_slice(&self.machine.to_le_bytes());
         bytes
     }
 
     /// The name that has these bytes.
-    pub fn decode([number, low, high, ip @ ..]: [u8; Self::LEN]) -> Self {
+    pub fn decode([number, low, high, ip @ .., a, b, c, d]: [u8; Self::LEN]) -> Self {
         let address = (Ipv6Addr::from(ip).to_canonical(), u16::from_le_bytes([low, high])).into();
-        Self { number: (number != u8::MAX).then_some(number), address }
+        let machine = u32::from_le_bytes([a, b, c, d]);
+        Self { number: (number != u8::MAX).then_some(number), machine, address }
     }
 }
 
@@ -380,9 +384,8 @@ impl Opening {
         UNIX_EPOCH + Duration::from_millis((self.nonce >> NONCE_RANDOM_BITS) as u64)
     }
 
-    /// Exchanges the proofs. `age` is for how long nobody but this node can have accepted
-    /// connections at the address that the client has dialled. The caller bounds the time, and goes
-    /// on with [`answer`].
+    /// Exchanges the proofs. `age` is for how long the node has listened. The caller bounds the time,
+    /// and goes on with [`answer`].
     ///
     /// # Errors
     ///

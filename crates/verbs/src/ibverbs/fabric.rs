@@ -63,6 +63,12 @@ impl RdmaFabric {
         Self { dialer: self.dialer.for_server(number), ..self }
     }
 
+    /// See [`Dialer::on_machine`].
+    #[must_use]
+    pub fn on_machine(self, machine: u32) -> Self {
+        Self { dialer: self.dialer.on_machine(machine), ..self }
+    }
+
     pub(super) async fn open(&self) -> Result<RdmaSession, ConnectError> {
         // A missing device matters more than a node that is down. Later on, a device may be missing
         // for a moment while its driver is reloaded.

@@ -47,6 +47,12 @@ impl TcpFabric {
     pub fn for_server(self, number: usize) -> Self {
         Self(self.0.for_server(number))
     }
+
+    /// See [`Dialer::on_machine`].
+    #[must_use]
+    pub fn on_machine(self, machine: u32) -> Self {
+        Self(self.0.on_machine(machine))
+    }
 }
 
 impl Fabric for TcpFabric {

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use keelring_protocol::admin::{ChangeError, Format, Operator, PoolSettings};
 use keelring_protocol::client::parcels::end_group;
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, ServerState};
@@ -33,7 +33,13 @@ const COUNT: u64 = 12;
 const REJOINS: Range<u64> = 30 * COUNT..30 * COUNT + 24;
 
 /// The seeds after those, in which the pool is founded from a file that has only server 0.
-pub(super) const SMALLER: Range<u64> = REJOINS.end..REJOINS.end + 48;
+const SMALLER: Range<u64> = REJOINS.end..REJOINS.end + 60;
+
+/// The seeds after those, in which a pool file, the settings or a region is out of date.
+const OUTDATED: Range<u64> = SMALLER.end..SMALLER.end + 12;
+
+/// The last seeds, in which nodes lose their memory while several formats found the pool.
+pub(super) const WIPES: Range<u64> = OUTDATED.end..OUTDATED.end + 400;
 
 /// Ample for clients to find that a server can be used again.
 const PATIENCE: Duration = ms(8_000);
@@ -48,7 +54,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         checked: false,
         ..Scenario::calm(seed, 12, 1, 1, 16)
     };
-    if (REJOINS.start..SMALLER.end).contains(&seed) {
+    if (REJOINS.start..OUTDATED.end).contains(&seed) {
         scenario.geometry.parcel_slots = 24;
     }
     World::run_pool(vec![scenario; rng.within(2..=3)], traced, async move |pool| {
@@ -56,7 +62,13 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         format_all(pool, false).await;
         match seed % COUNT {
             _ if REJOINS.contains(&seed) => rejoin_beside_a_stray(pool, seed % 2 == 1).await,
-            _ if SMALLER.contains(&seed) => found_a_smaller_pool(pool, seed % 4).await,
+            _ if SMALLER.contains(&seed) => found_a_smaller_pool(pool, seed % 5).await,
+            _ if OUTDATED.contains(&seed) => match seed % 3 {
+                0 => ask_for_an_unheard_of_server(pool).await,
+                1 => found_beside_a_removed_server(pool).await,
+                _ => ask_a_node_that_has_not_caught_up(pool).await,
+            },
+            _ if WIPES.contains(&seed) => wipe_during_a_founding(pool).await,
             0 => serve_a_region_of_a_trial(pool).await,
             1 => serve_an_abandoned_format(pool).await,
             2 => outlive_a_removal(pool).await,
@@ -203,7 +215,7 @@ async fn rejoin_beside_a_stray(pool: &[Rc<World>], is_replaced: bool) {
 }
 
 /// A new client has the longer pool file, and hears from server 0 first. It may believe that its
-/// group is empty only if the other servers are blank or dead.
+/// group is empty only if the other servers are blank. One that is silent may have parcels.
 async fn found_a_smaller_pool(pool: &[Rc<World>], variant: u64) {
     let (world, others, keep) = (&pool[0], &pool[1..], ms(60_000));
     let earlier = start_client(pool).await;
@@ -220,9 +232,12 @@ async fn found_a_smaller_pool(pool: &[Rc<World>], variant: u64) {
     }
 
     let client = Client::start_on(pool, Policy::PLAIN);
-    client[1..].iter().for_each(|facet| facet.process.requests_cut.begin(world.now(), ms(200)));
+    let cut = if variant == 4 { ms(3_000) } else { ms(200) };
+    client[1..].iter().for_each(|facet| facet.process.requests_cut.begin(world.now(), cut));
     expect_served(&client[..1]).await;
-    if variant == 2 {
+    if variant == 4 {
+        world.sleep(ms(5_000)).await;
+    } else if variant == 2 {
         world.sleep(ms(2_000)).await;
         stop_others();
         world.sleep(ms(2_000)).await;
@@ -232,11 +247,93 @@ async fn found_a_smaller_pool(pool: &[Rc<World>], variant: u64) {
         let member = parcels.join("job", keep).await.ok()?;
         parcels.list(&member).await.ok()
     };
-    match (list.await.is_some(), variant < 2) {
+    match (list.await.is_some(), variant == 0) {
         (true, false) => world.fail("guessed", "a list leaves out a healthy server".into()),
-        (false, true) => world.fail("stuck", "a list fails for a server that has left".into()),
+        (false, true) => world.fail("stuck", "a list fails for a server that is blank".into()),
         _ => {}
     }
+}
+
+/// The client's own pool file has only server 0, but it gets a reference to a parcel on server 1.
+async fn ask_for_an_unheard_of_server(pool: &[Rc<World>]) {
+    power_cycle(&pool[..1]);
+    format_all(&pool[..1], false).await;
+    if start_client(&pool[..1]).await[0].parcels.is_absent(1).await == Ok(true) {
+        pool[0].fail("parcel_gone", "a healthy server's parcels are said to be gone".into());
+    }
+}
+
+/// Only a removed server still has settings. They cannot say who has had its number since.
+async fn found_beside_a_removed_server(pool: &[Rc<World>]) {
+    remove(pool, 1).await;
+    pool.iter().filter(|it| it.index != 1).for_each(|it| restart_blank(it, ms(0)));
+    until_done(pool, format(&pool[0], false)).await;
+    if read(pool).await.settings.has_heard_of(1) {
+        pool[0].fail("guessed", "a new founding vouches that a number is unused".into());
+    }
+}
+
+/// A node is started on an earlier region, which has a group that was closed since. No other server
+/// answers, so a new client cannot know that.
+async fn ask_a_node_that_has_not_caught_up(pool: &[Rc<World>]) {
+    let (world, keep, earlier) = (&pool[0], ms(60_000), start_client(pool).await);
+    let member = earlier[0].parcels.join("job", keep).await.expect("there is room");
+    let old = memory(world);
+    earlier[0].parcels.close(&member).await.expect("all servers answer");
+    earlier[0].close();
+    world.sleep(NOTICE).await;
+    restart_blank(world, ms(0));
+    until_done(pool, format(world, false)).await;
+    pool[1..].iter().for_each(|it| it.node.restart(it.now(), ms(60_000)));
+    serve(world, old, 2);
+
+    let client = Client::start_on(pool, Policy::PLAIN);
+    world.sleep(ms(1_000)).await;
+    if client[0].parcels.join("job", keep).await.is_ok() {
+        world.fail("guessed", "a join believes a node that has not caught up".into());
+    }
+}
+
+/// Founders begin at different times, and are held up between their sessions. Meanwhile one node
+/// loses its memory. Whatever is blank afterwards is formatted, and no force may be needed.
+async fn wipe_during_a_founding(pool: &[Rc<World>]) {
+    let (world, rng) = (&pool[0], &pool[0].rng);
+    let span = 80 * world.scenario.latency;
+    power_cycle(pool);
+    let founders = pool.iter().map(async |at| {
+        world.sleep(rng.up_to(span)).await;
+        let (format, resume) = (format(at, false), Rc::<Signal>::default());
+        let (signal, held) = (resume.clone(), rng.within(0..=4 * pool.len()));
+        let founder = operator::start(pool, async move |it: &Operator| {
+            let dials = Cell::new(0);
+            let dial = |server, address: &str| {
+                let node = (it.dial)(server, address);
+                if dials.replace(dials.get() + 1) != held {
+                    return node;
+                }
+                let fabric = Box::new(HeldUp { fabric: node.fabric, resume: signal.clone() });
+                Server { fabric, ..node }
+            };
+            format(&Operator { dial: &dial, ..*it }).await
+        });
+        world.sleep(rng.up_to(4 * span)).await;
+        while !founder.has_ended() {
+            resume.raise();
+            world.sleep(span).await;
+        }
+        founder.kill();
+    });
+    let wipe = async {
+        world.sleep(rng.up_to(3 * span)).await;
+        restart_blank(&pool[rng.within(0..=pool.len() - 1)], ms(0));
+    };
+    join(join_all(founders), wipe).await;
+    for at in pool {
+        if at.node.header().is_err() || FormatWord(at.node.word(FORMAT_WORD)).is_claim() {
+            until_done(pool, format(at, false)).await;
+        }
+    }
+    founding(pool);
 }
 
 /// Starts a forced format of each of these servers, and kills them all once they have their claims.

@@ -8,7 +8,8 @@ use crate::client::cache::Refusal;
 #[non_exhaustive]
 pub enum ParcelError {
     /// The pool has no such parcel. Somebody has freed it, or has begun to, or its group has ended,
-    /// or a server has lost its memory, or the reference is of another pool.
+    /// or a server has lost its memory, or the reference is of another pool and names a server that
+    /// this pool has had.
     #[error(
         "the parcel is gone: it was freed, its group ended, or a server lost its memory; \
          make it again"

@@ -34,9 +34,12 @@ impl Sessions {
         self.known.settings.borrow()
     }
 
-    /// The session of a server's driver, while it has one.
+    /// The session of a server's driver, while it has one. A restarted node may have been removed or
+    /// replaced, so only a client that has a seat there believes it before it has caught up.
     pub fn conn(&self, server: usize) -> Option<Rc<Connection>> {
-        self.known.session(server)
+        let is_member =
+            |conn: &Rc<Connection>| conn.has_caught_up() || conn.own_seat.get().is_some();
+        self.known.session(server).filter(is_member)
     }
 
     /// The numbers of the pool's servers.
@@ -136,6 +139,10 @@ impl Remote for Sessions {
         let mut known = self.settings().clone();
         for copy in copies {
             known.merge(&copy?.settings);
+        }
+        // The pool may have been founded from a file that lacks a healthy server.
+        if known.is_founded() && !known.has_heard_of(server) {
+            return Err(Failure::unreachable(server));
         }
         Ok(known.addresses(&[]).get(server).is_none_or(String::is_empty))
     }

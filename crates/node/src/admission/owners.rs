@@ -1,0 +1,124 @@
+//! Which user of this machine has the other end of a connection.
+//!
+//! A stranger's relay sends the same bytes as the operator's, but the kernel knows whose socket it
+//! is. Root and the node's own user can read the region's file, so they are no strangers.
+
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::OwnedFd;
+
+use rustix::net::{
+    AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink, recv, send, socket_with,
+};
+use rustix::process::geteuid;
+
+const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const NLM_F_REQUEST: u16 = 1;
+const IPPROTO_TCP: u8 = 6;
+const TCP_LISTEN: u8 = 10;
+
+/// Asks the kernel about sockets. It keeps its own socket, so that a full node can ask too.
+pub(super) struct Owners(Option<OwnedFd>);
+
+impl Owners {
+    /// `listener` is the node's own address, on which the kernel's answers are tried out.
+    pub fn new(listener: SocketAddr) -> Self {
+        let (family, kind) = (AddressFamily::NETLINK, SocketType::DGRAM);
+        let diag = socket_with(family, kind, SocketFlags::CLOEXEC, Some(netlink::SOCK_DIAG)).ok();
+        let listener = canonical(listener);
+        Self(diag.filter(|diag| ask(diag, listener, (listener.ip(), 0).into()).is_some()))
+    }
+
+    /// Whether the connection from `peer` to `local` is open in a process of root or of our own user.
+    pub fn is_ours(&self, peer: SocketAddr, local: SocketAddr) -> bool {
+        let (peer, local) = (canonical(peer), canonical(local));
+        let found = match &self.0 {
+            Some(diag) => ask(diag, peer, local),
+            None => look_in_proc(peer, local),
+        };
+        // A socket that its process has closed has no inode, and may be shown as root's.
+        found.is_some_and(|Socket { state, user, inode }| {
+            state != TCP_LISTEN && inode != 0 && [0, geteuid().as_raw()].contains(&user)
+        })
+    }
+}
+
+struct Socket {
+    state: u8,
+    user: u32,
+    inode: u64,
+}
+
+fn canonical(address: SocketAddr) -> SocketAddr {
+    (address.ip().to_canonical(), address.port()).into()
+}
+
+fn octets(ip: IpAddr) -> Vec<u8> {
+    match ip {
+        IpAddr::V4(ip) => ip.octets().into(),
+        IpAddr::V6(ip) => ip.octets().into(),
+    }
+}
+
+/// Finds a socket as `sock_diag(7)` describes. The kernel has answered when `send` returns.
+fn ask(diag: &OwnedFd, from: SocketAddr, to: SocketAddr) -> Option<Socket> {
+    let family = if from.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let mut request = [0; 72];
+    let mut put = |at: usize, bytes: &[u8]| request[at..][..bytes.len()].copy_from_slice(bytes);
+    put(0, &72_u32.to_ne_bytes());
+    put(4, [SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST].map(u16::to_ne_bytes).as_flattened());
+    put(16, &[family.as_raw() as u8, IPPROTO_TCP]);
+    put(24, [from.port(), to.port()].map(u16::to_be_bytes).as_flattened());
+    put(28, &octets(from.ip()));
+    put(44, &octets(to.ip()));
+    // This says that we have no cookie for the socket.
+    put(64, &[u8::MAX; 8]);
+    send(diag, &request, SendFlags::DONTWAIT).ok()?;
+
+    let mut reply = [0; 88];
+    let (len, _) = recv(diag, &mut reply, RecvFlags::DONTWAIT).ok()?;
+    let word = |at: usize| u32::from_ne_bytes(reply.as_chunks().0[at / 4]);
+    let is_found = len == reply.len() && reply[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes();
+    is_found.then(|| Socket { state: reply[17], user: word(80), inode: word(84).into() })
+}
+
+/// The slow way, for a kernel that has no `sock_diag`.
+fn look_in_proc(from: SocketAddr, to: SocketAddr) -> Option<Socket> {
+    let text = |at: SocketAddr| {
+        let bytes = octets(at.ip());
+        let words = bytes.as_chunks().0.iter().map(|&it| format!("{:08X}", u32::from_ne_bytes(it)));
+        format!("{}:{:04X}", String::from_iter(words), at.port())
+    };
+    let path = if from.is_ipv4() { "/proc/net/tcp" } else { "/proc/net/tcp6" };
+    let (table, ends) =
+        (std::fs::read_to_string(path).ok()?, format!(" {} {} ", text(from), text(to)));
+    let line = table.lines().find(|line| line.contains(&ends))?;
+    let field = |at| line.split_whitespace().nth(at);
+    let state = u8::from_str_radix(field(3)?, 16).ok()?;
+    Some(Socket { state, user: field(7)?.parse().ok()?, inode: field(9)?.parse().ok()? })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+    use std::os::unix::fs::fchown;
+
+    use super::*;
+
+    #[test]
+    fn only_an_open_connection_of_our_own_user_is_ours() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let local = listener.local_addr().unwrap();
+        for owners in [Owners::new(local), Owners(None)] {
+            let stream = TcpStream::connect(local).unwrap();
+            let (_accepted, peer) = listener.accept().unwrap();
+            assert!(owners.is_ours(peer, local));
+            assert!(!owners.is_ours(local, "192.0.2.1:7".parse().unwrap()));
+            // Only root can give a socket away.
+            if fchown(&stream, Some(12_345), None).is_ok() {
+                assert!(!owners.is_ours(peer, local));
+            }
+            drop(stream);
+            assert!(!owners.is_ours(peer, local));
+        }
+    }
+}
