@@ -1,7 +1,7 @@
 """A client believes a founding that says which machine has a server's number. It does not ask the
 machine that its own pool file has for that number, since that is usually a removed server."""
 
-import shutil
+import shutil, signal
 from pathlib import Path
 
 from harness import Client, Group, Pool, expected_to_fail, read_parcel, require, run
@@ -12,7 +12,8 @@ SMALL = "--pages", 1024, "--seats", 16
 def second_founding_gives_a_healthy_servers_number_away():
     """A pool of one server has grown to two. The first loses its memory, and is formatted with the pool
     file from before. A third machine is added with that file too, and gets the second's number. A client
-    whose file lists the second may get an error, but must not find that server's group empty."""
+    whose file lists the second connects while that is paused. It may get an error, but must not find
+    that server's group empty."""
     pool = Pool(*SMALL, size="16MiB")
     shutil.copy("pool.toml", "older.toml")
     run("server", "add", pool.start_spare(), *SMALL)
@@ -24,7 +25,10 @@ def second_founding_gives_a_healthy_servers_number_away():
     pool.start(0)
     run("format", *SMALL, "--pool", "older.toml")
     run("server", "add", pool.start_spare(), *SMALL, "--pool", "older.toml")
-    if (group := Group(client := Client(), "job", keep_s=600, may_fail=True)).status == "OK":
+    pool.nodes[1].send_signal(signal.SIGSTOP)
+    client = Client()
+    pool.nodes[1].send_signal(signal.SIGCONT)
+    if (group := Group(client, "job", keep_s=600, may_fail=True)).status == "OK":
         status, keys = group.list()
         seen = f"the list is {keys} and a read gets {read_parcel(client, parcel)}"
         require(status != "OK" or keys, f"a healthy server has the parcel, but {seen}")
