@@ -70,7 +70,7 @@ async fn relay(
     let relay = async {
         // A client hangs up on a node that has only just started, and dials again.
         loop {
-            let mut client = listener.accept().await.unwrap().0;
+            let mut client = timeout(TIMEOUT, listener.accept()).await.unwrap().unwrap().0;
             let mut node = TcpStream::connect(node).await.unwrap();
             fchown(&node, user, None).unwrap();
             let messages = pass_on(&mut client, &mut node).await;
@@ -308,7 +308,7 @@ fn ends_with_the_key_although_the_client_goes_on(purpose: Purpose) {
         let fabric = TcpFabric::new(tap.local_addr().unwrap().to_string(), keyring.clone());
         let overhear = async {
             loop {
-                let mut near = tap.accept().await.unwrap().0;
+                let mut near = timeout(TIMEOUT, tap.accept()).await.unwrap().unwrap().0;
                 let mut far = TcpStream::connect(node).await.unwrap();
                 let messages = pass_on(&mut near, &mut far).await;
                 // A client hangs up on a node that has only just started, and dials again.
