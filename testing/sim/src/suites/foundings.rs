@@ -38,8 +38,11 @@ const SMALLER: Range<u64> = REJOINS.end..REJOINS.end + 60;
 /// The seeds after those, in which a pool file, the settings or a region is out of date.
 const OUTDATED: Range<u64> = SMALLER.end..SMALLER.end + 12;
 
-/// The last seeds, in which nodes lose their memory while several formats found the pool.
-pub(super) const WIPES: Range<u64> = OUTDATED.end..OUTDATED.end + 400;
+/// The seeds after those, in which nodes lose their memory while several formats found the pool.
+const WIPES: Range<u64> = OUTDATED.end..OUTDATED.end + 400;
+
+/// The last seeds, in which a command hears only from servers that may have missed a change.
+pub(super) const MINORITIES: Range<u64> = WIPES.end..WIPES.end + 16;
 
 /// Ample for clients to find that a server can be used again.
 const PATIENCE: Duration = ms(8_000);
@@ -57,7 +60,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     if (REJOINS.start..OUTDATED.end).contains(&seed) {
         scenario.geometry.parcel_slots = 24;
     }
-    World::run_pool(vec![scenario; rng.within(2..=3)], traced, async move |pool| {
+    let servers = if MINORITIES.contains(&seed) { 3 } else { rng.within(2..=3) };
+    World::run_pool(vec![scenario; servers], traced, async move |pool| {
         power_cycle(pool);
         format_all(pool, false).await;
         match seed % COUNT {
@@ -69,6 +73,12 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
                 _ => ask_a_node_that_has_not_caught_up(pool).await,
             },
             _ if WIPES.contains(&seed) => wipe_during_a_founding(pool).await,
+            _ if MINORITIES.contains(&seed) => match seed % 4 {
+                0 => format_beside_a_removed_node(pool).await,
+                1 => command_a_removed_node(pool).await,
+                2 => remove_beside_a_silent_lender(pool).await,
+                _ => limit_one_server(pool).await,
+            },
             0 => serve_a_region_of_a_trial(pool).await,
             1 => serve_an_abandoned_format(pool).await,
             2 => outlive_a_removal(pool).await,
@@ -363,6 +373,58 @@ async fn serve_an_abandoned_format(pool: &[Rc<World>]) {
 async fn remove(pool: &[Rc<World>], server: usize) {
     until_done(pool, async move |it: &Operator| it.drain(server).await).await;
     until_done(pool, async move |it: &Operator| it.remove(server, true).await).await;
+}
+
+fn silence(world: &World) {
+    world.node.restart(world.now(), ms(60_000));
+}
+
+/// Removes server 2 by force while its node is down, and waits until that node is back.
+async fn bring_a_removed_node_back(pool: &[Rc<World>]) {
+    silence(&pool[2]);
+    remove(pool, 2).await;
+    pool[0].sleep(ms(60_000)).await;
+}
+
+async fn expect_failure(pool: &[Rc<World>], command: impl AsyncFn(&Operator) -> Changed + 'static) {
+    if operator::start(pool, command).outcome().await.is_ok() {
+        pool[0].fail("guessed", "a command confirms a change that the pool may never get".into());
+    }
+}
+
+/// The format takes its settings from the removed node, and must not then vouch for that node.
+async fn format_beside_a_removed_node(pool: &[Rc<World>]) {
+    bring_a_removed_node_back(pool).await;
+    silence(&pool[0]);
+    restart_blank(&pool[1], ms(0));
+    until_done(pool, format(&pool[1], false)).await;
+    let client = Client::start_on(pool, Policy::PLAIN);
+    pool[0].sleep(PATIENCE).await;
+    if client[2].is_served.get() {
+        pool[0].fail("guessed", "a new client has a seat on a removed server".into());
+    }
+}
+
+async fn command_a_removed_node(pool: &[Rc<World>]) {
+    bring_a_removed_node_back(pool).await;
+    pool[..2].iter().for_each(|world| silence(world));
+    expect_failure(pool, async |it: &Operator| it.drain(1).await).await;
+}
+
+/// Server 1 would go on saying that server 2 lends pages.
+async fn remove_beside_a_silent_lender(pool: &[Rc<World>]) {
+    silence(&pool[1]);
+    until_done(pool, async |it: &Operator| it.drain(2).await).await;
+    expect_failure(pool, async |it: &Operator| it.remove(2, false).await).await;
+    if read(pool).await.settings.server_state(2) == ServerState::Removed {
+        pool[0].fail("guessed", "a server is removed, and a lender lacks even its drain".into());
+    }
+}
+
+/// The limit would go with the memory of server 0.
+async fn limit_one_server(pool: &[Rc<World>]) {
+    pool[1..].iter().for_each(|world| silence(world));
+    expect_failure(pool, async |it: &Operator| it.set_limit("*", None).await).await;
 }
 
 /// A client has heard of a removal. The pool is then founded anew, with that server.

@@ -253,10 +253,11 @@ async fn set_limits_together(pool: &[Rc<World>]) {
     insist(pool, set("unset".into(), limit)).await;
     let old = read(pool).await;
 
-    // This limit is stored on one server only, which is then down while the others change.
+    // This limit is stored on one server only, which is then down while the others change. It must
+    // last, although the command confirms it only if that server is half of the pool.
     let (lonely, others) = pool.split_last().expect("the pool has servers");
     others.iter().for_each(|other| other.node.restart(world.now(), ms(3_000)));
-    let is_stored = operator::start(pool, set("lonely".into(), limit)).outcome().await.is_ok();
+    let is_confirmed = operator::start(pool, set("lonely".into(), limit)).outcome().await.is_ok();
     lonely.node.restart(world.now(), ms(3_000) + world.rng.up_to(ms(20_000)));
     world.sleep(ms(3_000)).await;
     persist(pool, 0, set("unset".into(), None)).await;
@@ -275,7 +276,7 @@ async fn set_limits_together(pool: &[Rc<World>]) {
     let mut settings = read(pool).await;
     settings.merge(&old);
     let found: Vec<_> = settings.limits().map(|(name, _)| name).collect();
-    if found != ["kept-0", "kept-1", "kept-2", "lonely"] || !is_stored {
+    if found != ["kept-0", "kept-1", "kept-2", "lonely"] || is_confirmed != (pool.len() == 2) {
         world.fail("over_limit", format!("the limits are {found:?}"));
     }
     pool.iter().for_each(|world| _ = fleet::start_warden(world));
