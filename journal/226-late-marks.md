@@ -37,4 +37,4 @@ In the first case, passing the time on keeps server 1's pages 6 s too long (2260
 | **Keep the parcels.** | The delay is at most the time that the missed entry had left. A fault may cost time, but no data. |
 
 A close that dies half-way, beside a join that marks, can still leave a partly lost group, as [200](200-an-attack-on-groups-and-operations.md) says. A closed entry that rested for its whole keep time would tell the two ends apart, but would fill the table.
-While a third entry is missing, a watcher still spares an entry that is less than a lease behind. And the token of a server that was formatted keeps a mark until a member joins. Both were found by reading, and no seed has shown either.
+While a third entry is missing, a watcher still spares an entry that is less than a lease behind. And the token of a server that was formatted keeps a mark until a member joins. Both were found by reading. The first has since been [shown and fixed](bug-entry-a-little-behind.md).

@@ -1,6 +1,6 @@
 # A group's identity
 
-**Status:** adopted, in `client/parcels`. [The guide](../docs/parcels.md#a-groups-identity) has the six rules. One gap is [left](#what-is-left).
+**Status:** adopted, in `client/parcels`. [The guide](../docs/parcels.md#a-groups-identity) has the six rules. Two limits are [left](#what-is-left).
 
 ## How it showed
 
@@ -25,7 +25,7 @@ Two things needed more than those rules.
 | Never end an entry while another is silent. | One dead server would keep every crashed job's pages on all servers. |
 | **Mark the entries that the join reached, and look at the others before ending one.** | Watchers pass a mark's time on. A watcher whose session is younger than the keep time also waits while another entry is silent or marked, since its own server may have been away. That wait is bounded. |
 
-**A namesake on a silent server.** A group can survive on a minority alone, after wipes or expiries. A new group of its name is then made, and the old parcels may expire before any new member reaches them. So an entry that expires with parcels leaves a tombstone. A member that finds one, on a server where its group has never been, notes a loss.
+**A namesake on a silent server.** A group can survive on a minority alone, after wipes or expiries. A new group of its name is then made, and the old parcels may expire before any new member reaches them. So an entry that expires with parcels leaves a tombstone. A member that finds one, on a server where its group has never been, notes a loss. So does [whoever clears the tombstone away](bug-tombstone-went-untold.md).
 
 ## Tests
 
@@ -45,6 +45,6 @@ The checker is stricter in two ways. It excuses `GroupEnded` only if every serve
 
 ## What is left
 
-A tombstone goes after seven days, or when its server has no other room for a new group. A member that first reaches the server after that gets no error for its namesake's parcels. Evidence that never goes would need unbounded room, or would in time give every late member an error. Needing every server for a new group would close the gap, but one dead server would then stop all new jobs.
+A group that has lost its memory on a majority, and had no parcel on the silent rest, leaves no tombstone there. If it expires before the job's next run reaches those servers, that run is a new group with a whole list, as after the loss of every server.
 
 A member that is cut off from one server for a whole keep time, while watchers reach that server, still loses its parcels there. Its lists say so.

@@ -1,11 +1,23 @@
-# A removal can discard a mark, or the proof of a loss
+# A removal discarded a mark, or the proof of a loss
 
-Both bugs are still open. An independent reviewer found them by reading, and `testing/known-issues/removals.py` shows them with real processes.
+**How it showed.** An independent reviewer found two cases by reading, and showed them with real processes. A job rejoined while its parcel's server was down, the server with its mark was removed, and the parcel ended within its keep time. And after both servers of a pool were replaced, a list lacked an expired parcel without an error.
 
-**A parcel ends within its keep time.** A job rejoins while the server with its parcel is down, which marks its entry on another server. That other server is removed before any watcher has passed the mark's time on. The parcel's entry then ends on its old time.
-The cause is that `keep_losses`, in `client/parcels/removals.rs`, does not look at marks. It should mark the group's other live entries with the time of the entry that leaves.
+**The cause.** A removal passed on only an entry's tokens and noted facts. A leaving entry knows more than that.
 
-**A list is short without an error.** A parcel expires on one server, where the group later gets a new entry. The job goes idle, and both servers are replaced, that one last.
-The likely cause is that `pass_on` notes only the losses that were noted before. The record's token for the leaving server differs from the live entry's, which proves a loss, and that token is then retired. `pass_on` should note that loss.
+| What only the leaving server knew | What the removal does now | Script in `groups/leaving.rs` |
+|---|---|---|
+| A join that missed another entry. | It gives the other entries that time. | `remove_a_mark` |
+| The renewals of a member that reached no other server. | The same, although there is no mark. | `remove_the_last_renewals` |
+| That its entry replaces a lost one. | It notes the loss in the entry that it makes elsewhere. | `replace_a_replacement_last` |
+| A loss, while no other server has room for the group. | It refuses, and names the group. | `remove_without_room` |
+| A close. | It finishes the close. | `remove_half_a_close` |
+| A mark that lands after the operator has read the entries. | The joiner stores a draining server's settings again. The removal's CAS then loses, and it starts over. If the removal came first, the mark does not count. | `rejoin_during_a_removal` |
+| A new entry, made after that read. | While one of a group's entries is silent, the group does not grow from draining servers alone. | `extend_during_a_removal` |
 
-Neither remedy has been tried.
+A removal by force cannot read the server. Its tokens stay, so lists give an error, and [watchers allow for a mark](bug-mark-lost-with-its-server.md) that it may have had.
+
+**The tests.** Each script failed before the fix.
+
+**The cost.** A join that misses an entry takes one more round trip, and about five on a draining server. A removal can put a group's end off by about 2 s, or by the time for which the leaving server had no watcher. During an outage, a group whose other servers all drain cannot seal on a server that it has not reached before.
+
+**What was only read.** A member decides to grow its group from the state that it saw in its survey. One that stalls through a whole drain and removal, while it cannot reach the group's other servers, could still add an entry that those do not name. That hides a loss only if the new entry is lost too before any member links it.

@@ -10,6 +10,6 @@
 
 **The cost.** A removal takes about ten more round trips for each such group.
 
-**What is left.** If no other server has room for the entry, the removal goes on without it.
+If no other server has room for the entry, [the removal refuses](bug-removal-forgets-what-it-knew.md).
 
 [A group's identity](bug-group-identity.md) explains the design.

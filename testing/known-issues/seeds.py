@@ -20,12 +20,6 @@ def wipe_splits_a_founding():
     The servers must end up in one founding."""
     require_seed("parcels", 6962)
 
-@expected_to_fail(r"a group lists None, and has \[\]")
-def new_group_is_partly_lost_after_a_close():
-    """A join races with the close of a group that has lost an entry. The new group must be whole."""
-    for seed in 1318, 27098:
-        require_seed("groups", seed)
-
 @expected_to_fail(r"late_reclaim: page .* is still in job")
 def restart_gives_a_group_its_keep_time_again():
     """A group's last join missed a server, and the server that it reached restarts. The group's pages

@@ -73,6 +73,18 @@ impl Remote for ChannelReader<'_> {
         }
     }
 
+    async fn expect_caught_up(&self, server: usize) -> Attempt<()> {
+        let answer = self
+            .shared
+            .calls
+            .run_until(self.until, async move |at| at.parcels.expect_caught_up(server).await);
+        let answer = answer.map_err(|why| match why {
+            Failure::Refused(Refusal::Closed) => why,
+            _ => Failure::Refused(Refusal::Unreachable(ServerSet::only(server))),
+        });
+        Ok(answer??)
+    }
+
     async fn layout(&self, server: usize) -> Attempt<Layout> {
         self.server(server).map(|(_, layout)| layout)
     }

@@ -18,9 +18,9 @@ use super::entries::{Entry, read_entries, read_names, still_in, update};
 use super::removals::is_removed;
 use super::survey::Found;
 use super::watcher::Role;
-use crate::base::timing::{PAUSE, with_drift};
+use crate::base::timing::{PAUSE, RENEWAL, with_drift};
 use crate::connection::CasOp;
-use crate::layout::{Deadline, GroupRecord, GroupState, GroupWord};
+use crate::layout::{Deadline, GroupRecord, GroupState, GroupWord, Token};
 use crate::settings::Settings;
 use crate::{Connection, Fault, Instant, SERVERS_MAX, settings};
 
@@ -29,6 +29,9 @@ const PASSES_MAX: usize = 64;
 
 /// For how long a watcher waits for the other servers. It begins to look so long before an entry's end.
 pub(super) const LOOK_TIME: Duration = PAUSE;
+
+/// A watcher writes its count into a word so often, so a word can show this much more time than is left.
+const LAG_MAX: Duration = PAUSE.saturating_add(RENEWAL);
 
 /// Renews an entry for at least `time` and marks it. Says whether it was still live.
 pub(super) async fn mark(conn: &Connection, entry: Entry, time: Duration) -> Result<bool, Fault> {
@@ -118,9 +121,17 @@ async fn pass_one_on(
     };
     // While an entry is missing, the mark stays and these steps are repeated. They then spare
     // an entry that has only been aged sooner, or two entries would renew each other for ever.
-    let slack = if missing.is_empty() { Duration::ZERO } else { conn.layout.geometry.lease };
-    let raised = |word: GroupWord| match word.time_left() + slack < time() {
+    // That cannot go on for long in an entry's last moments, so it gets the rest of its time then.
+    let slack = |word: GroupWord| match missing.is_empty() || word.time_left() <= LAG_MAX + RENEWAL
+    {
+        true => Duration::ZERO,
+        false => conn.layout.geometry.lease,
+    };
+    // Before the mark goes, an entry that may be behind although its word is not gets a new heartbeat.
+    let may_lag = |word: GroupWord| missing.is_empty() && word.time_left() < time() + LAG_MAX;
+    let raised = |word: GroupWord| match word.time_left() + slack(word) < time() {
         true => word.becoming(GroupState::Live, time()).marked(true),
+        false if may_lag(word) => word.becoming(GroupState::Live, word.time_left()),
         false => word,
     };
     let raises = found.iter().map(|it| change(&it.conn, it.namesake.entry, raised));
@@ -137,6 +148,11 @@ async fn pass_one_on(
     Ok(())
 }
 
+/// The least that a node's uptime can be now.
+fn uptime_min(conn: &Connection) -> Duration {
+    conn.session.server_hello().uptime + (conn.now() - conn.opened_at) / 101 * 100
+}
+
 /// The entries that a watcher may end in this session, each with the heartbeat for which that holds.
 pub(super) type Cleared = RefCell<BTreeSet<(u16, u16)>>;
 
@@ -144,7 +160,7 @@ pub(super) type Cleared = RefCell<BTreeSet<(u16, u16)>>;
 ///
 /// An entry is cleared if our session has lasted for its keep time. A join that missed it while its server
 /// was away has then had all its time. Otherwise every other server must answer, and have no
-/// marked entry of the group.
+/// marked entry of the group. Nor may a mark that still matters have been lost with a server's memory.
 pub(super) async fn clear_for_ending(
     conn: &Connection,
     role: Role<'_>,
@@ -155,8 +171,9 @@ pub(super) async fn clear_for_ending(
         cleared.borrow_mut().insert((at.entry.number, at.entry.word.heartbeat));
     };
     let others = |at: &Namesake| at.record.tokens().filter(|(server, _)| *server != conn.server);
+    let keep_time = |at: &Namesake| at.facts().keep.max(conn.layout.geometry.lease);
     let is_safe = |at: &mut Namesake| {
-        let keep = at.facts().keep.max(conn.layout.geometry.lease);
+        let keep = keep_time(at);
         conn.now() - conn.opened_at >= with_drift(keep) || others(at).next().is_none()
     };
     let mut doubtful = read_records(conn, &entries).await?;
@@ -169,15 +186,25 @@ pub(super) async fn clear_for_ending(
     let servers = (0..SERVERS_MAX).filter(|&server| server != conn.server);
     let looks = servers.map(async |server| {
         if is_removed(&settings, server) {
-            return Some((server, Vec::new()));
+            return Some((server, Peer::default()));
         }
         match select(pin!(read_marks(role, &settings, server)), pin!(conn.sleep(LOOK_TIME))).await {
             Either::Left((marks, _)) => Some((server, marks?)),
             Either::Right(_) => None,
         }
     });
-    let (answered, marked): (Vec<_>, Vec<_>) = join_all(looks).await.into_iter().flatten().unzip();
-    let marks = BTreeSet::from_iter(marked.iter().flatten().flat_map(GroupRecord::tokens));
+    let (answered, peers): (Vec<_>, Vec<_>) = join_all(looks).await.into_iter().flatten().unzip();
+    let marks = peers.iter().flat_map(|peer| &peer.marked).flat_map(GroupRecord::tokens);
+    let marks = BTreeSet::from_iter(marks);
+    // A mark that went with a server's memory is older than that server's node, and a join that missed our
+    // server's restart is older than ours. A server that was removed by force is as good as silent.
+    let may_have_lost_a_mark = |at: &Namesake, (server, token): (usize, Token)| {
+        let mut peer = answered.iter().zip(&peers).filter(|it| *it.0 == server).map(|it| it.1);
+        let Some(Peer { format_id, uptime, .. }) = peer.next() else { return false };
+        let mut sound = format_id.iter().chain(settings.retired_formats(server));
+        !sound.any(|id| token.is_of_format(*id))
+            && uptime_min(conn).min(*uptime) < with_drift(keep_time(at))
+    };
     // A group may have reached a silent server while ours was away.
     let is_silent = |server| server != conn.server && !answered.contains(&server);
     let mut pool = (0..SERVERS_MAX).filter(|&server| settings.lists(server) || role.knows(server));
@@ -186,17 +213,23 @@ pub(super) async fn clear_for_ending(
         !is_any_silent
             && others(at).all(|(server, _)| answered.contains(&server))
             && !at.record.tokens().any(|token| marks.contains(&token))
+            && !others(at).any(|token| may_have_lost_a_mark(at, token))
     };
     doubtful.iter().filter(is_level).for_each(clear);
     Ok(())
 }
 
-/// The records of another server's marked entries, if that server answers from its own region.
-async fn read_marks(
-    role: Role<'_>,
-    settings: &Settings,
-    server: usize,
-) -> Option<Vec<GroupRecord>> {
+/// What a look at another server has shown. One that was removed has no format and no uptime.
+#[derive(Default)]
+struct Peer {
+    format_id: Option<u64>,
+    uptime: Duration,
+    /// The records of its marked entries.
+    marked: Vec<GroupRecord>,
+}
+
+/// Looks at another server, if that server answers from its own region.
+async fn read_marks(role: Role<'_>, settings: &Settings, server: usize) -> Option<Peer> {
     let peer = role.reach(server).await?;
     let marked = async {
         peer.read_counters().await?;
@@ -207,7 +240,8 @@ async fn read_marks(
     let marked = marked.await;
     role.release(&peer);
     let marked = marked.ok().filter(|_| settings.admit(&peer).is_ok())?;
-    Some(marked.iter().map(|at| at.record).collect())
+    let marked = marked.iter().map(|at| at.record).collect();
+    Some(Peer { format_id: Some(peer.layout.format_id), uptime: uptime_min(&peer), marked })
 }
 
 /// A group's live entry on another server.

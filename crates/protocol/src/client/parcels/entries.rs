@@ -83,7 +83,9 @@ pub(crate) async fn read_names(
         let read = |at: &Entry| work.read(layout.group_name(at.number), GROUP_NAME_LEN);
         let reads: Vec<_> = entries.iter().map(read).collect();
         let replies = conn.post(work).await?;
-        let name = |(at, read): (&Entry, _)| layout.decode_group_name(at.id(), replies.bytes(read));
+        let name = |(at, read): (&Entry, _)| {
+            layout.decode_group_name(at.id(), replies.bytes(read)).map(|(name, _)| name)
+        };
         names.extend(entries.iter().zip(reads).map(name));
     }
     Ok(names)

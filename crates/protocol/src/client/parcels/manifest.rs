@@ -51,6 +51,11 @@ pub trait Remote {
     /// Whether no part is on a server, because the pool has no such server or has drained it.
     fn is_absent(&self, server: usize) -> impl Future<Output = Result<bool, Self::Error>>;
 
+    /// Fails unless a server's node may say that a part is gone. One that has restarted must catch up first.
+    fn expect_caught_up(&self, _server: usize) -> impl Future<Output = Result<(), Self::Error>> {
+        async { Ok(()) }
+    }
+
     /// The layout that a server has now.
     fn layout(&self, server: usize) -> impl Future<Output = Result<Layout, Self::Error>>;
 
@@ -395,9 +400,9 @@ pub(super) async fn read_parts<R: Remote>(
     // The READs may have waited for a session with a later format, under which the parts do exist.
     let failed = wanted.iter().zip(&found).filter(|(_, found)| found.is_err());
     for server in BTreeSet::from_iter(failed.map(|(at, _)| usize::from(at.root.server))) {
-        if let Some(Some(used)) = layouts.get(&server)
-            && layout_of(remote, server).await?.is_none_or(|now| now.format_id != used.format_id)
-        {
+        let Some(Some(used)) = layouts.get(&server) else { continue };
+        remote.expect_caught_up(server).await?;
+        if layout_of(remote, server).await?.is_none_or(|now| now.format_id != used.format_id) {
             return Box::pin(read_parts(remote, wanted)).await;
         }
     }

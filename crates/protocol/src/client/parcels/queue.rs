@@ -10,6 +10,7 @@ use futures_util::future::{Either, select};
 
 use super::Failure;
 use super::moves::{self, parts_per_commit};
+use super::recount::Recounts;
 use super::sessions::Sessions;
 use crate::base::notify::Notify;
 use crate::base::timing::TICK;
@@ -93,6 +94,7 @@ pub(crate) struct PartQueue {
     work: Notify,
     /// Each seal whose root is yet to go to this server has a clone.
     awaited_roots: Rc<()>,
+    pub(super) recounts: Recounts,
 }
 
 /// The calls of the callers' tasks.
@@ -175,6 +177,7 @@ impl PartQueue {
         refiller: &Refiller,
     ) -> Result<(), Fault> {
         // If a broken session has left requests, the resume has decided them.
+        self.doubt_counts();
         self.settle(conn, seat, refiller);
         self.begin(conn, refiller);
         let begun = self.begun.borrow().clone();
@@ -193,11 +196,22 @@ impl PartQueue {
     /// Hears that the seat is lost. A seal that was in doubt may have been committed all the same,
     /// so its pages are left alone. The cache has forgotten them.
     pub fn lose_lease(&self) {
+        self.doubt_counts();
         for request in self.begun.take().into_iter().chain(self.waiting.take()) {
             match request.work {
                 PartMove::Seal { lease, .. } => request.refuse(Refusal::LeaseLost(lease)),
                 PartMove::Free(_) => request.end(None),
             }
+        }
+    }
+
+    /// Has the groups counted whose requests a broken session has left.
+    fn doubt_counts(&self) {
+        for request in self.begun.borrow().iter() {
+            self.recounts.add(match request.work {
+                PartMove::Seal { group, .. } => group.entry,
+                PartMove::Free((_, link)) => link.sealed().stamp.group(),
+            });
         }
     }
 

@@ -8,6 +8,8 @@ use std::cell::RefCell;
 use std::convert::Infallible;
 use std::rc::Rc;
 
+use futures_util::future::try_join;
+
 use super::manifest::read_parts;
 use super::queue::{PartRequest, Placed};
 use super::sessions::{READS_MAX, SILENCE_MAX};
@@ -51,8 +53,13 @@ impl Parcels {
         self.leftovers[server].work.notify();
     }
 
-    /// Frees what failed seals have left on one server, until the session fails.
+    /// Frees what failed seals have left on one server, and sets counts right, until the session fails.
     pub(crate) async fn roll_back(&self, conn: &Connection) -> Result<Infallible, Fault> {
+        let recounts = self.queues[conn.server].recounts.run(conn);
+        try_join(self.free_leftovers(conn), recounts).await.map(|(never, _)| never)
+    }
+
+    async fn free_leftovers(&self, conn: &Connection) -> Result<Infallible, Fault> {
         let left = &self.leftovers[conn.server];
         loop {
             while left.doubts.borrow().is_empty() && left.parts.borrow().is_empty() {

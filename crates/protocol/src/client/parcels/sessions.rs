@@ -34,9 +34,12 @@ impl Sessions {
         self.known.settings.borrow()
     }
 
-    /// The session of a server's driver, while it has one.
+    /// The session of a server's driver, while it has one. A restarted node may have been removed, or may
+    /// serve an earlier region. So it gives no answers until it has caught up, unless we have a seat there.
     pub fn conn(&self, server: usize) -> Option<Rc<Connection>> {
-        self.known.session(server)
+        let is_known =
+            |conn: &Rc<Connection>| conn.has_caught_up() || conn.own_seat.get().is_some();
+        self.known.session(server).filter(is_known)
     }
 
     /// The numbers of the pool's servers.
@@ -111,6 +114,12 @@ impl Sessions {
     }
 }
 
+/// Fails while a node has not caught up. Even our own seat does not show that its server is still in the pool.
+pub(super) fn has_caught_up(conn: &Connection) -> Result<(), Fault> {
+    let behind = || Fault::Unreachable("its node has not caught up".into());
+    conn.has_caught_up().then_some(()).ok_or_else(behind)
+}
+
 impl Remote for Sessions {
     type Error = Failure;
 
@@ -138,6 +147,10 @@ impl Remote for Sessions {
             known.merge(&copy?.settings);
         }
         Ok(known.addresses(&[]).get(server).is_none_or(String::is_empty))
+    }
+
+    async fn expect_caught_up(&self, server: usize) -> Result<(), Failure> {
+        self.on_server(server, SILENCE_MAX, async |conn| has_caught_up(conn)).await
     }
 
     async fn layout(&self, server: usize) -> Result<Layout, Failure> {

@@ -1,0 +1,84 @@
+//! Setting a group's count of pages right after a session has broken in a seal or a free.
+//!
+//! An FAA that was never answered may have landed or not, and is not harmless to repeat. So the client
+//! counts the pages in the group's parts, which costs as much as a list of that server.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use super::entries::{Entry, read_range};
+use super::sessions::READS_MAX;
+use crate::base::notify::Notify;
+use crate::base::timing::PAUSE;
+use crate::connection::CasOp;
+use crate::layout::{GroupState, SlotState};
+use crate::{Connection, Fault};
+
+/// The longest pause before a group that was busy is counted again.
+const RETRY_MAX: Duration = Duration::from_secs(60);
+
+/// The entries of one server whose counts are in doubt.
+#[derive(Default)]
+pub(super) struct Recounts {
+    entries: RefCell<BTreeSet<u16>>,
+    work: Notify,
+}
+
+impl Recounts {
+    pub fn add(&self, entry: u16) {
+        self.entries.borrow_mut().insert(entry);
+        self.work.notify();
+    }
+
+    /// Counts until the session fails. A crash leaves the counts as they are.
+    pub async fn run(&self, conn: &Connection) -> Result<Infallible, Fault> {
+        let mut pause = PAUSE;
+        loop {
+            while self.entries.borrow().is_empty() {
+                pause = PAUSE;
+                self.work.notified().await;
+            }
+            conn.sleep(pause).await;
+            pause = RETRY_MAX.min(2 * pause);
+            let entries = self.entries.borrow().clone();
+            for entry in entries {
+                if u32::from(entry) >= conn.layout.groups || recount(conn, entry).await? {
+                    self.entries.borrow_mut().remove(&entry);
+                }
+            }
+        }
+    }
+}
+
+/// Says whether the count needs no more work. It can be set only while no part of the group moves.
+async fn recount(conn: &Connection, number: u16) -> Result<bool, Fault> {
+    let read_entry = async || -> Result<Entry, Fault> {
+        Ok(read_range(conn, number.into()..u32::from(number) + 1).await?[0])
+    };
+    let read_slots = async || {
+        let mut slots = conn.read_table("group.read").await?;
+        slots.retain(|at| at.word.stamp.group() == number);
+        Ok::<_, Fault>(slots)
+    };
+    let entry = read_entry().await?;
+    if entry.word.state != GroupState::Live {
+        return Ok(true);
+    }
+    let (slots, mut pages) = (read_slots().await?, 0);
+    if slots.iter().any(|at| at.word.state != SlotState::Full) {
+        return Ok(false);
+    }
+    let _turn = conn.listers.take().await;
+    for slots in slots.chunks(READS_MAX) {
+        let parts = conn.read_parts("group.read", slots).await?;
+        pages += parts.iter().flatten().map(|part| part.pages.len() as u64).sum::<u64>();
+    }
+    if read_slots().await? != slots || read_entry().await?.id() != entry.id() {
+        return Ok(false);
+    }
+    // A count changes only while a slot is claimed. So the CAS loses if a move has come between.
+    let (address, from) = (conn.layout.group_pages(number), entry.count as u64);
+    Ok(conn.cas_all(&[CasOp { step: "group.count", address, from, to: pages }]).await? == 1)
+}

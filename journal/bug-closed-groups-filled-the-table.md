@@ -1,0 +1,11 @@
+# Closed groups filled the table
+
+**How it showed.** A client that joined and closed groups hundreds of times a second got `TooManyGroups`, although no group was open.
+
+**The cause.** An entry rests for a second after its group's end, so that its generation cannot wrap soon. A creator counted resting entries as taken.
+
+**The fix.** A creator that finds nothing but resting entries waits for that second, and frees them itself.
+
+**The test.** `join_and_close_often` in the simulator's suite `groups`, which failed before the fix.
+
+**The cost.** Such a join takes a second, where it used to fail.

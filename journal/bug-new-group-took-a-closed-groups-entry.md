@@ -1,0 +1,11 @@
+# A new group counted on a closed group's entry
+
+**How it showed.** A join raced with the close of a partly lost group, and got a new group whose lists gave `PartlyLost`. That was about one simulated race in 10,000.
+
+**The cause.** A member of the old group had made an entry, had found its group live, and was about to link the two. The new group's creator took that empty entry for the work of a fellow creator, and named it in its record. The old member's link won, so the new record named an entry that was never its own.
+
+**The fix.** An entry that is made for an existing group gets a label beside its name, which is a part of one of that group's tokens. Nobody else takes an empty entry whose label is that of a closed group. The close leaves its tombstones whenever the old member can still link, because the record then names an entry that the closer has not met.
+
+**The test.** `create_beside_a_late_link` in the simulator's suite `groups` failed before the fix, with and without a lost entry. An empty entry that a dead creator left has no label, so both groups could still want that one. They would get the same needless error, and lose nothing.
+
+**The cost.** The format is version 6. The label uses four bytes that were zero, and takes no further verb.
