@@ -14,12 +14,6 @@ def require_seed(suite, seed):
     verdict = [line for line in done.stdout.splitlines() if " checker " in line][-1:]
     require(not done.returncode, " ".join(verdict))
 
-@expected_to_fail(r"stuck: a command keeps failing.*OtherFounding")
-def wipe_splits_a_founding():
-    """Two formats found a pool at once, and the first node loses its memory between their agreements.
-    The servers must end up in one founding."""
-    require_seed("parcels", 6962)
-
 @expected_to_fail(r"late_reclaim: page .* is still in job")
 def restart_gives_a_group_its_keep_time_again():
     """A group's last join missed a server, and the server that it reached restarts. The group's pages
