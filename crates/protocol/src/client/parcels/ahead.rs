@@ -128,7 +128,10 @@ async fn pass_one_on(
         false => conn.layout.geometry.lease,
     };
     // Before the mark goes, an entry that may be behind although its word is not gets a new heartbeat.
-    let may_lag = |word: GroupWord| missing.is_empty() && word.time_left() < time() + LAG_MAX;
+    // A join dates its mark before it returns, and gives two scans more than the keep time.
+    let is_last_look = missing.is_empty() && at.deadline(ours.heartbeat).is_some();
+    let may_lag =
+        |word: GroupWord| is_last_look && word.time_left() + 2 * RENEWAL < time() + LAG_MAX;
     let raised = |word: GroupWord| match word.time_left() + slack(word) < time() {
         true => word.becoming(GroupState::Live, time()).marked(true),
         false if may_lag(word) => word.becoming(GroupState::Live, word.time_left()),
