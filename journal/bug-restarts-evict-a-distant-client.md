@@ -13,6 +13,12 @@ A detector reads the word of a holder that has fallen silent. Its session then c
 **The cost.** The sequence number has 56 bits instead of 64, and clients of older commits must not share a server with newer ones.
 A dead client that was far away keeps its pages while no session lasts for ten of its round trips.
 
-**What is still open.** Lives of under 1 s still count at a sixteenth against a near client, so its reclaim takes about a minute of them.
-That rule also protects a client that the node is slow to let in, and one whose link turns slow as the restarts begin. The detector cannot tell those from a dead client.
-Seeds 8, 9, 40 and 41 of `leases` demand that they keep their leases through lives of 0.4 s and 0.7 s. To count in full would trade a late reclaim for lost pages.
+## Why a reclaim must wait
+
+Lives of under 1 s count at a sixteenth against a near client, so its reclaim takes about a minute of them. No rule can shorten that without costing a healthy client its lease.
+
+Take two runs in which the node dies 0.8 s after each start. In the first, a near client dies as the restarts begin. In the second, that client is healthy, and its round trip grows to 0.5 s at the same moment.
+A handshake takes three round trips, so it never finishes one. The region then has the same bytes in both runs, and the node has the same sessions, so nothing that either of them counts can tell the runs apart.
+The node might see a connection that never shows the key, but with lives shorter than a round trip it does not even see that. Whatever reclaims the dead client at some time evicts the healthy one at the same time.
+
+Seeds 8, 9, 40, 41 and 86 of `leases` demand that such clients keep their leases. Seed 86 is the second run, and lasts for 30 s. Seeds 16 and 17 demand that the dead are reclaimed in the end.

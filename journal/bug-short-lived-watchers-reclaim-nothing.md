@@ -1,13 +1,19 @@
-# Watchers that live for 1.5 s reclaim nothing
+# Watchers that lived for 1.5 s reclaimed nothing
 
-This is still open.
+**How it showed.** No warden ran, and every client closed after 1.5 s. A dead client's pages never came back, and its group never ended.
 
-**How it shows.** No warden runs, and every client closes after 1.5 s. A dead client's pages then never come back.
+**The cause.** A detector's count outlived it only as the suspected bit, which stands for half a lease. A group's word was aged only after 2 s.
 
-**The cause.** A detector's count outlives it only as the suspected bit, which stands for half a lease. A watcher that lives for under 2 s never sets that bit.
+**The fix.** Each seat has a new word, its [tally](../crates/protocol/src/layout/watch_words.rs), in which detectors keep their count. They raise it as they scan, once their session has lasted for a second, and when their client closes.
+A quarantine is tallied too, at a close, or the dead client's seat would never be free again.
 
-**Why it is not fixed.** A finer count must lie in the lease word itself, because only there does the holder's next CAS clear it in the same step.
-The sequence number's word has room, but a holder's CAS can land without the FAA behind it. A count that was kept there could then exceed the real silence, and give a page two holders.
-The lease word is full. Two bits could come from the heartbeat, which would then wrap after 8,192 commits, and that needs its own proof. These designs were only reasoned through, and none was built.
+A count that exceeded the real silence could give a page two holders, and the holder never touches the tally. So the tally has a 40-bit digest of the lease word, the sequence number and the holder word, and counts only while those are the same.
+The lease word alone could wrap, and the sequence number alone can miss a CAS that landed without its FAA. Together they never repeat.
 
-**What to do meanwhile.** Run a warden. The pages are late, and not lost.
+A watcher in its first 3 s now ages a group's word after one second. That could come between the READ and the CAS of a distant member every time, so a member repeats a CAS at once if it has lost only to ageing.
+
+**The tests.** Seeds 75 to 78, 80 and 81 of the suite `leases`, in [`watchers.rs`](../testing/sim/src/suites/watchers.rs), demand the recovery. Seeds 82, 85 and 87 demand that brief watchers spare the living.
+
+**The cost.** The format is now version 6, with 8 more bytes for each seat. A session's first scan takes one more round trip if there are other clients. A close takes two more, for at most 150 ms, unless every other seat was seen renewing.
+
+**What is still open.** A group has no tally. Its count is kept in its own word, and to age that more than once a second could starve a distant member. So clients that live for under a second end no group, even if their lives overlap.

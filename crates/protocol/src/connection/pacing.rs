@@ -15,6 +15,7 @@ use std::time::Duration;
 use futures_util::future::{Either, select};
 use keelring_verbs::{InDoubt, Op, Pending, Replies, Verb, WorkList};
 
+use super::link::{GROWTH_MAX, VERB_LEN};
 use super::{CHUNK, Connection, probe};
 use crate::base::turns::Turns;
 use crate::{Fault, Instant};
@@ -22,29 +23,25 @@ use crate::{Fault, Instant};
 /// For how long a full window keeps the link busy.
 const WINDOW_TIME: Duration = Duration::from_millis(50);
 
-/// The window while nothing is known of the link. At 1 Mbit/s it takes a quarter of a second.
+/// The window while nothing is known against the link. At 1 Mbit/s it takes a quarter of a second.
 const WINDOW_FIRST: usize = 32 << 10;
 const WINDOW_MIN: usize = 4 << 10;
 /// A whole [`CHUNK`] fits in this, with its verbs.
 const WINDOW_MAX: usize = CHUNK + CHUNK / 8;
 
-/// A shaped link lets a short burst through at once, so a measurement justifies a window of only so
-/// many times its bytes.
-const GROWTH_MAX: usize = 8;
-
 /// After this long, a measurement says nothing about the link.
 const MEASUREMENT_AGE_MAX: Duration = Duration::from_secs(3);
 
-/// About what a verb itself takes on the wire.
-const VERB_LEN: usize = 32;
-
 /// The rank with which a work list waits for the window, if it must. Recovery has a deadline, so it
-/// goes before the callers. A seat's own steps do not wait: a seat takes one step at a time.
-pub(super) fn rank(work: &WorkList) -> Option<u8> {
+/// goes before the callers. A seat's own steps do not wait: a seat takes one step at a time. But on a
+/// narrow link even one scan or sweep is too long, so there all READs wait.
+pub(super) fn rank(work: &WorkList, is_narrow: bool) -> Option<u8> {
     let rank = match work.labels() {
         ["adopt.read" | "clean"] => 0,
         ["group.read" | "orphans"] => 1,
         ["parcel.read"] => 2,
+        ["watch"] if is_narrow => 1,
+        [step] if is_narrow && *step != "probe" && work.reply_len() > WINDOW_MIN / 4 => 0,
         _ => return None,
     };
     work.verbs().iter().all(|verb| matches!(verb.op, Op::Read { .. })).then_some(rank)
@@ -55,7 +52,7 @@ pub(super) struct Window {
     /// Whoever has the turn may post.
     turns: Rc<Turns>,
     len: Cell<usize>,
-    measured_at: Cell<Instant>,
+    measured_at: Cell<Option<Instant>>,
     /// The bytes that have been posted and are not known to have arrived.
     in_flight: Cell<usize>,
     /// Since when some have been in flight, and how many have been posted since then.
@@ -87,6 +84,7 @@ impl Connection {
             if rest.len() == 0 {
                 break (turn, (piece, len));
             }
+            self.link.count(&piece, self.now());
             pieces.unanswered.push_back(self.session.post(piece));
         };
 
@@ -116,8 +114,10 @@ impl Connection {
         }
         if window.in_flight.get() == 0 {
             window.busy.set((self.now(), 0));
-            if self.now() - window.measured_at.get() > MEASUREMENT_AGE_MAX {
-                window.len.set(WINDOW_FIRST);
+            let age = window.measured_at.get().map(|at| self.now() - at);
+            if age.is_none_or(|age| age > MEASUREMENT_AGE_MAX) {
+                let allowed = self.link.allowance.get().bytes() / 4;
+                window.len.set(allowed.clamp(WINDOW_MIN, WINDOW_FIRST));
             }
         }
         Ok(window.len.get() - window.in_flight.get())
@@ -134,12 +134,17 @@ impl Connection {
             // The link may have become longer, and not narrower. An empty round trip tells which.
             self.post_at_once(probe()).await?;
             distance = self.now() - drained_at;
+            if self.link.allowance.get().is_narrow() {
+                // That probe may have waited behind a commit.
+                distance = distance.min(self.link.distance());
+            }
         }
         let took = (drained_at - since).saturating_sub(distance).max(Duration::from_nanos(1));
         let carried = (bytes as f64 * WINDOW_TIME.div_duration_f64(took)) as usize;
         let most = WINDOW_MAX.min(window.len.get().max(GROWTH_MAX * bytes));
         window.len.set(carried.clamp(WINDOW_MIN, most));
-        window.measured_at.set(self.now());
+        window.measured_at.set(Some(self.now()));
+        self.link.has_carried(bytes, took);
         Ok(())
     }
 }

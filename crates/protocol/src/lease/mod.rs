@@ -30,6 +30,8 @@ mod seat;
 mod transaction;
 mod word;
 
-pub(crate) use detector::{Evidence, FailureDetector, Jobs, Scan, ServiceHistory, alongside};
+pub(crate) use detector::{
+    Doubt, Evidence, FailureDetector, Jobs, Scan, ServiceHistory, alongside,
+};
 pub use reclaim::free_stray_claims;
 pub(crate) use seat::Seat;

@@ -9,10 +9,12 @@
 //!
 //! Workers may have a taken page after step 3. A return is confirmed after step 4.
 //!
-//! While the ring is deep, each transaction of a series needs only two round trips. Step 1 goes
-//! along with the previous commit, and step 4 goes along with the next claim or renewal.
+//! In a series of transactions, step 4 goes along with the next draw or renewal. A distant seat that
+//! gives everything back needs only two round trips for each, since step 1 goes along with the previous claim.
 
 use std::borrow::Cow;
+use std::ops::Range;
+use std::time::Duration;
 
 use keelring_verbs::WorkList;
 
@@ -21,6 +23,14 @@ use crate::layout::{ClientInfo, Layout, LeaseWord, MOVES_MAX, SeatState};
 use crate::ledger::{Draft, Ledger};
 use crate::ring::{Claims, SlotRef, WantedSlots};
 use crate::{Branch, Connection, Fault};
+
+/// The most pages that a client moves each way while the ledger space is tight. Their record takes about
+/// three segments.
+const PAGES_WHEN_TIGHT: usize = 4096;
+
+/// Between these round trips, a seat that gives everything back draws its tickets a transaction ahead.
+/// Nearer seats gain little, and a sweep would close the slots of further ones before they came.
+const DRAWS_AHEAD: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(110);
 
 /// The ledger's record of one commit, and how many pages that moves each way.
 pub(super) struct Commit {
@@ -67,9 +77,14 @@ impl Seat {
         }
         let gives = batch_lens(self.leaving.len(), geometry.batch as usize);
         let most = self.flight.pages_max(conn.now()).div_ceil(geometry.batch as usize);
+        let most = most.min(self.pages_allowed(conn).div_ceil(geometry.batch as usize));
         let gives_max = conn.layout.gives_max().min(self.quarantine.gives_max());
         let gives = gives.take(gives_max.min(most)).count();
+        let draws_ahead =
+            self.is_emptying && DRAWS_AHEAD.contains(&conn.round_trips.get().shortest());
+        let left = (self.held() / geometry.batch as usize).saturating_sub(gives);
         let request = WantedSlots {
+            next_gives: if draws_ahead { left.min(gives_max).min(2 * gives) } else { 0 },
             takes: takes.min(most),
             is_called_off,
             waiting: self.wait_list.view(conn),
@@ -80,6 +95,13 @@ impl Seat {
         };
         self.claim_by_ticket(conn, request).await?;
         Ok(self.transaction.has_claims() && self.commit(conn, &[]).await? || has_merged)
+    }
+
+    /// The most pages that the link and the ledger space allow in a transaction, each way.
+    fn pages_allowed(&self, conn: &Connection) -> usize {
+        // The records of a seat that gives everything back list hardly any ids.
+        let is_tight = conn.is_ledger_space_tight() && !self.is_emptying;
+        conn.pages_allowed().min(if is_tight { PAGES_WHEN_TIGHT } else { usize::MAX })
     }
 
     /// Gives a short batch together with the pages of a batch from the ring. The result is either two
@@ -235,6 +257,9 @@ impl Seat {
     }
 
     fn note_what_is_due(&mut self, conn: &Connection) {
+        if conn.is_ledger_space_tight() {
+            self.segment_cache.expect_small_records();
+        }
         let surplus = self.segment_cache.surplus().into_iter().map(|at| at.release(&conn.layout));
         self.transaction.due.extend(self.quarantine.expired(conn.now()).chain(surplus));
     }
@@ -247,6 +272,7 @@ impl Seat {
             return self.finish(conn).await;
         }
         if self.is_finished() {
+            self.ledger.compacting_max = self.pages_allowed(conn).saturating_mul(2);
             if self.ledger.is_bloated(&conn.layout) && self.commit(conn, &[]).await? {
                 conn.took(Branch::LedgerCompacted);
             }

@@ -51,6 +51,7 @@ impl Seat {
     pub(crate) async fn give_pages(&mut self, conn: &Connection) -> Result<(), Fault> {
         self.arrived.clear();
         self.has_spare = true;
+        self.is_emptying = true;
         let round = (MOVES_MAX + 1) * conn.layout.geometry.batch as usize;
         let quarantine = conn.layout.geometry.quarantine;
         let mut quiet_at = conn.now() + with_drift(WRITE_AGE_MAX + quarantine);

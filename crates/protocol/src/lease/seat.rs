@@ -29,6 +29,8 @@ pub(crate) struct Seat {
     pub(super) flight: Flight,
     /// Whether the seat was taken over from a holder whose WRITEs may still land.
     pub(super) is_inherited: bool,
+    /// Whether the seat is giving all its pages back.
+    pub(super) is_emptying: bool,
     yielded_at: Instant,
 
     /// What the lease word should say about pages that no worker is using.
@@ -61,6 +63,7 @@ impl Seat {
             introduction: ClientInfo::default(),
             name_checked_at: conn.now(),
             flight: Flight::default(),
+            is_emptying: false,
             yielded_at: conn.now(),
             has_spare: false,
             wait_list: WaitList::default(),

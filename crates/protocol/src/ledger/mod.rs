@@ -96,6 +96,8 @@ pub(crate) struct Ledger {
     dropped: u64,
     /// Where the next fragment goes in the last segment, if more may be written there.
     offset: Option<usize>,
+    /// The most ids that the link allows in a record that only shortens the ledger.
+    pub compacting_max: usize,
 }
 
 impl Ledger {
@@ -109,6 +111,7 @@ impl Ledger {
             chain: VecDeque::new(),
             dropped: 0,
             offset: None,
+            compacting_max: usize::MAX,
         }
     }
 
@@ -176,7 +179,7 @@ impl Ledger {
         }
         let toggles = [took, &[rest]].concat();
         let budget = match taken + gave.len() {
-            0 => CHECKPOINT_WHEN_COMPACTING,
+            0 => CHECKPOINT_WHEN_COMPACTING.min(self.compacting_max),
             _ if self.is_bloated(layout) => 2 * (taken + rest.len() + CHECKPOINT_MIN),
             _ => taken + rest.len() + CHECKPOINT_MIN,
         };

@@ -79,6 +79,11 @@ impl SegmentCache {
         self.claim(conn, owner, until, SPARE_MIN.max(total)).await
     }
 
+    /// Keeps only a few spare segments from now on, however large the last records were.
+    pub fn expect_small_records(&mut self) {
+        self.recent_need = self.recent_need.min(1.0);
+    }
+
     /// Hands over the segments that the next records are unlikely to need, to be freed.
     pub fn surplus(&mut self) -> Vec<Segment> {
         let most = SPARE_MIN + (3.0 * self.recent_need) as usize;

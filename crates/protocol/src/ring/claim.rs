@@ -25,6 +25,8 @@ pub(crate) struct WantedSlots<'a> {
     pub skipped_batches: Vec<SlotRef>,
     /// How many EMPTY slots to find by ticket.
     pub gives: usize,
+    /// How many tickets for giving to have at hand for the next transaction.
+    pub next_gives: usize,
     /// Whether the batch to give is short.
     pub short: bool,
     /// No claim is posted after this time.
@@ -169,6 +171,13 @@ impl Claims {
         let mut attempts: Vec<Attempt> =
             skipped_batches.chain(pending.into_iter().map(retry)).collect();
 
+        // Tickets that are not used leave holes, as a crash after any draw does.
+        let drawn = if request.short { 0 } else { request.gives.min(at_hand.for_giving.len()) };
+        attempts.extend(at_hand.for_giving.drain(..drawn).map(give));
+        if drawn > 0 {
+            lacking.1 = 0;
+        }
+
         let (mut own, mut has_reached_givers) = (None, false);
         for trip in 1..=TRIPS_MAX {
             if conn.now() > request.until {
@@ -192,11 +201,15 @@ impl Claims {
             if work.is_empty() {
                 break;
             }
+            let wanted = request.next_gives.saturating_sub(at_hand.for_giving.len());
+            let next = (wanted > 0 && gives.is_none())
+                .then(|| TicketRequest::from_tail(conn, &mut work, wanted, false, request.waiting));
 
             self.in_doubt = attempts.iter().map(|attempt| attempt.claim).collect();
             let replies = conn.post_and_read_counters(work).await?;
             self.in_doubt.clear();
             due.clear();
+            at_hand.for_giving.extend(next.iter().flat_map(|next| next.tickets(conn, &replies)));
 
             let unreadable = self.unreadable.len();
             attempts = (attempts.into_iter().zip(posted))

@@ -40,6 +40,8 @@ impl PendingTicket {
 pub(crate) struct Tickets {
     /// Tickets for taking that came too early for their givers.
     pending: Vec<PendingTicket>,
+    /// Tickets for giving that were drawn for the next transaction.
+    pub(super) for_giving: Vec<Ticket>,
     /// Whether every ticket of the last attempt to give led to an occupied slot.
     pub(super) found_no_room: bool,
 }

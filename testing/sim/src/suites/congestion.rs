@@ -158,7 +158,7 @@ async fn many_closes(world: &Rc<World>) {
 }
 
 /// Starts clients that each hold so many pages, and kills them.
-async fn kill_holders(world: &Rc<World>, clients: usize, pages: usize) {
+pub(super) async fn kill_holders(world: &Rc<World>, clients: usize, pages: usize) {
     let hold = async |_| {
         let (client, mut held) = (Client::start(world, Policy::PLAIN), 0);
         while held < pages {
@@ -173,7 +173,7 @@ async fn kill_holders(world: &Rc<World>, clients: usize, pages: usize) {
 }
 
 /// Waits until hardly a page is held.
-async fn require_recovery(world: &Rc<World>, limit: Duration) {
+pub(super) async fn require_recovery(world: &Rc<World>, limit: Duration) {
     let conn = at_once(Direct(world.env.clone()).server().open()).expect("it is formatted");
     let (began, pages) = (world.now(), u64::from(world.scenario.geometry.pages));
     let free = || at_once(keelring_protocol::admin::snapshot(&conn)).expect("direct").free;

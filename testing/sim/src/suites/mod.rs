@@ -14,6 +14,7 @@ mod groups;
 mod hiccups;
 mod leases;
 mod links;
+mod narrow;
 mod operations;
 mod operators;
 mod ordeals;
@@ -26,6 +27,7 @@ mod shortages;
 mod stores;
 mod storms;
 mod turns;
+mod watchers;
 
 use std::ops::Range;
 
@@ -147,7 +149,7 @@ impl Suite {
             Suite::Garbage => garbage::CRAMPED_REPAIRS.end,
             Suite::Delays => 2_000,
             Suite::Distances => 1_000,
-            Suite::Leases => leases::RECOVERIES.end,
+            Suite::Leases => leases::NARROW.end,
             Suite::Parcels => 2_000,
             Suite::Groups => groups::USUAL,
             Suite::Handovers => parcels::HANDOVERS.count(),

@@ -85,6 +85,7 @@ impl Search {
             conn.took(Branch::SweepSkipped);
         }
         let count = plan.takes.min(self.found(conn.now(), seat.wait_list.view(conn)));
+        let count = count.min(conn.pages_allowed().div_ceil(conn.layout.geometry.batch as usize));
         let by_ticket = if count == 0 && seat.batches_in_sight(conn) > 0 { plan.takes } else { 0 };
         Ok((Takes { by_ticket, skipped: self.untried.drain(..count).collect() }, availability))
     }

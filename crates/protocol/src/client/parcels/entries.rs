@@ -106,7 +106,13 @@ impl Change {
 
 /// Makes any number of changes in a round trip or two, and says of each whether it won.
 pub(super) async fn change_all(conn: &Connection, changes: &[Change]) -> Result<Vec<bool>, Fault> {
-    let mut won = Vec::new();
+    let found = changes.iter().zip(try_all(conn, changes).await?);
+    Ok(found.map(|(at, found)| found == at.entry.word.word()).collect())
+}
+
+/// The same, but gives the word that each CAS found.
+pub(super) async fn try_all(conn: &Connection, changes: &[Change]) -> Result<Vec<u64>, Fault> {
+    let mut words = Vec::new();
     for changes in changes.chunks(WORK_LIST_VERBS_MAX) {
         let mut work = WorkList::new();
         let cas = |Change { step, entry, to }: &Change| {
@@ -115,10 +121,9 @@ pub(super) async fn change_all(conn: &Connection, changes: &[Change]) -> Result<
         };
         let found: Vec<_> = changes.iter().map(cas).collect();
         let replies = conn.post(work).await?;
-        let has_won = |(at, found): (&Change, _)| replies.word(found) == at.entry.word.word();
-        won.extend(changes.iter().zip(found).map(has_won));
+        words.extend(found.into_iter().map(|found| replies.word(found)));
     }
-    Ok(won)
+    Ok(words)
 }
 
 /// Changes the words of those entries that are in the state `from`, and gives their ids.

@@ -27,6 +27,7 @@ const SLOTS_READ: u32 = 64;
 pub(super) fn parts_per_commit(conn: &Connection) -> usize {
     let geometry = conn.layout.geometry;
     let by_record = MOVES_MAX * geometry.batch as usize / Part::PAGES_MAX;
+    let by_record = by_record.min(conn.pages_allowed() / Part::PAGES_MAX);
     by_record.min(geometry.parcel_slots as usize / 8).clamp(2, MOVES_MAX)
 }
 

@@ -6,13 +6,15 @@
 //! a holder could have done all that it needs, connecting again included, well within its lease.
 //!
 //! Time in a working session always counts for something, unless the holder has said that it is too
-//! far away to come back within so short a session.
+//! far away to come back within so short a session, or a client gets in that has waited as long.
 
 use std::time::Duration;
 
 use crate::base::timing::{
     ADMISSION_GAP_MAX, ADMISSION_SLOWDOWN, BRIEF_SESSION, LEASE_ROUND_TRIPS, SCAN_WAIT_MAX, TICK,
+    with_drift,
 };
+use crate::layout::RelayWord;
 use crate::{Connection, Instant};
 
 /// What the reply to one scan says about the server.
@@ -39,7 +41,7 @@ pub(crate) struct Evidence {
     pub elapsed: Duration,
     /// The part in which the server is known to have been answering.
     served: Duration,
-    /// For how long the session has lasted.
+    /// For how long our session has lasted, with those of the watchers that we have relieved.
     pub session_age: Duration,
     /// How long the scan itself took.
     round_trip: Duration,
@@ -47,6 +49,35 @@ pub(crate) struct Evidence {
     pub is_admitting: bool,
     /// Whether the node said that it was keeping some of its clients waiting.
     is_node_behind: bool,
+    /// For how long, in all, the clients that came back in that time had been away.
+    absent: Duration,
+}
+
+/// The part of one holder's silence in which that holder may have been waiting to get in.
+///
+/// A client that gets in after it has been away for as long shows that the queue is still that long,
+/// so that part is forgiven. A slow queue then costs no lease, however long it is. It must end for a
+/// dead holder, because a client that has got in has no longer been away since that holder's death.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Doubt {
+    /// All the time for which we have seen the holder's word stand still.
+    still_for: Duration,
+    /// The silence that has been counted while clients were being kept out.
+    pub silence: Duration,
+}
+
+impl Doubt {
+    /// Takes in a scan that found the word unchanged, and says how much silence to take back.
+    pub fn forgive(&mut self, evidence: &Evidence, lease: Duration) -> Duration {
+        self.still_for += evidence.elapsed;
+        if evidence.is_admitting || evidence.is_node_behind {
+            self.silence += evidence.silence(lease);
+        }
+        // The holder may have been paused for most of a lease before the trouble began.
+        let is_as_long = with_drift(evidence.absent) + lease >= self.still_for;
+        let is_forgiven = is_as_long && !evidence.absent.is_zero();
+        if is_forgiven { std::mem::take(&mut self.silence) } else { Duration::ZERO }
+    }
 }
 
 impl Evidence {
@@ -72,6 +103,12 @@ pub(crate) struct ServiceHistory {
     admitting_until: Instant,
     /// The silence that has been counted in this session.
     in_this_session: Duration,
+    /// The relay word, if this session has read it.
+    relay: Option<RelayWord>,
+    /// What the watchers that we have relieved add to the age of our session.
+    relieved: Duration,
+    /// Whether any client has come back from a broken session during ours.
+    has_seen_a_break: bool,
 }
 
 impl ServiceHistory {
@@ -81,7 +118,30 @@ impl ServiceHistory {
         let was_brief = self.scanned_at - self.session_began_at < BRIEF_SESSION;
         let counted = std::mem::take(&mut self.in_this_session);
         (self.session_began_at, self.disturbed_at) = (now, now);
+        (self.relay, self.relieved) = (None, Duration::ZERO);
+        self.has_seen_a_break = self.absences.is_some();
         if was_brief { counted - counted.div_f64(ADMISSION_SLOWDOWN) } else { Duration::ZERO }
+    }
+
+    /// Takes in the relay word of a scan, ahead of [`record_scan`](Self::record_scan). `uptime` is the
+    /// node's at the start of our session.
+    ///
+    /// A new watcher cannot tell its own youth from a recent outage. But if the word changes, a client
+    /// has closed of its own accord during our session, and its session reaches back further. Sessions
+    /// that overlap in this way show as much as one long session, unless others have broken meanwhile.
+    pub fn relieve(&mut self, relay: RelayWord, uptime: Duration) {
+        if self.relay.replace(relay).is_some_and(|before| before != relay) {
+            self.relieved = self.relieved.max(uptime.saturating_sub(relay.unbroken_since()));
+        }
+    }
+
+    /// The relay word as last read, and what we make of it if we close now.
+    pub fn hand_over(&self, uptime: Duration) -> Option<(RelayWord, RelayWord)> {
+        self.relay.map(|relay| (relay, relay.next(uptime.saturating_sub(self.relieved()))))
+    }
+
+    fn relieved(&self) -> Duration {
+        if self.has_seen_a_break { Duration::ZERO } else { self.relieved }
     }
 
     /// Hears that we have added so many milliseconds to the server's sum of absences ourselves.
@@ -104,14 +164,16 @@ impl ServiceHistory {
         if has_lasted && Duration::from_millis(absent) > self.scanned_at - self.disturbed_at {
             self.admitting_until = now + ADMISSION_GAP_MAX;
         }
+        self.has_seen_a_break |= absent > 0;
         let in_session = now - self.scanned_at.max(self.session_began_at);
         let evidence = Evidence {
             elapsed: now - self.scanned_at,
             served: in_session.min(SCAN_WAIT_MAX + round_trip),
-            session_age: now - self.session_began_at,
+            session_age: now - self.session_began_at + self.relieved(),
             round_trip,
             is_admitting: now < self.admitting_until,
             is_node_behind,
+            absent: Duration::from_millis(absent.min(u32::MAX.into())),
         };
         self.scanned_at = now;
         self.in_this_session += evidence.silence(lease);
@@ -170,6 +232,26 @@ mod tests {
             watcher.scan_after(ms(400), Scan { absences: returned * 40_000, ..Scan::default() });
         }
         assert_eq!(watcher.silence, ms(44_000) / 16);
+    }
+
+    /// A node that is behind lets one client in every 20 s, for an hour. They have all waited since the
+    /// start. Later arrivals have waited for only 20 s, and excuse nobody.
+    #[test]
+    fn a_slow_queue_of_any_length_costs_no_lease_and_its_end_lets_the_count_run() {
+        let (mut watcher, mut doubt, mut absences) = (Watcher::default(), Doubt::default(), 0);
+        watcher.begin_session();
+        let is_expired = |&scan: &u64| {
+            if scan % 50 == 0 {
+                absences += if scan <= 9_000 { 400 * scan } else { 20_000 };
+            }
+            let scan = Scan { absences, is_node_behind: true, ..Scan::default() };
+            watcher.now = watcher.now + ms(400);
+            let evidence = watcher.history.record_scan(scan, watcher.now, LEASE);
+            watcher.silence += evidence.silence(LEASE);
+            watcher.silence -= doubt.forgive(&evidence, LEASE);
+            watcher.silence >= LEASE
+        };
+        assert_eq!((1..20_000).find(is_expired), Some(9_000 + 160));
     }
 
     /// A client that is 150 ms away needs the reconnection delay and six round trips to come back.

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use super::evidence::Evidence;
+use super::evidence::{Doubt, Evidence};
 use crate::Instant;
 use crate::base::timing::{
-    COMEBACK_ROUND_TRIPS, OBSERVATION_AGE_MAX, RECLAIMER_LEASE, VALIDITY_WINDOW, with_drift,
+    BRIEF_SESSION, COMEBACK_ROUND_TRIPS, OBSERVATION_AGE_MAX, RECLAIMER_LEASE, VALIDITY_WINDOW,
+    with_drift,
 };
-use crate::layout::{Geometry, HolderWord, LeaseWord, SeatState};
+use crate::layout::{Geometry, HolderWord, LeaseWord, SeatState, TallyWord};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Observation {
@@ -23,6 +24,9 @@ pub(super) struct Observation {
     /// Further silence, which counts once our session has lasted long enough for the holder to
     /// come back from its distance.
     unproven: Duration,
+    doubt: Doubt,
+    /// If the last scan read the seat's tally: that word, and a tally for the seat's present words.
+    tallies: Option<(TallyWord, TallyWord)>,
     /// Whether we have ever seen the holder renew.
     has_renewed: bool,
     /// From when we rely on the holder to watch the seats after its own.
@@ -39,18 +43,22 @@ impl Observation {
             holder: None,
             distance,
             unproven,
+            doubt: Doubt::default(),
+            tallies: None,
             has_renewed: false,
             trusted_from,
         }
     }
 
     /// This observation, brought up to date after a scan that found `word`.
-    pub fn after(self, word: LeaseWord, evidence: &Evidence, geometry: &Geometry) -> Observation {
+    pub fn after(mut self, word: LeaseWord, evidence: &Evidence, geometry: &Geometry) -> Self {
+        self.tallies = None;
         let silence = match self.allowed(geometry) {
             // A quarantine only waits for time to pass, whoever was running.
             _ if self.word.state == SeatState::Quarantined => self.silence + evidence.elapsed,
             Some(lease) if evidence.elapsed < OBSERVATION_AGE_MAX => {
-                self.silence + self.unproven + evidence.silence(lease)
+                let counted = self.silence + self.unproven + evidence.silence(lease);
+                counted.saturating_sub(self.doubt.forgive(evidence, lease))
             }
             _ => Duration::ZERO,
         };
@@ -71,6 +79,7 @@ impl Observation {
             silence,
             holder: None,
             unproven: Duration::ZERO,
+            doubt: Doubt::default(),
             has_renewed: true,
             ..self
         }
@@ -82,9 +91,37 @@ impl Observation {
         self.holder == holder && self.word.under_suspicion() == word.under_suspicion()
     }
 
-    /// Whether the silence is worth keeping across sessions, and we lack the holder word for that.
-    pub fn needs_holder(&self) -> bool {
-        self.holder.is_none() && self.silence >= VALIDITY_WINDOW
+    /// Whether the word may have stood still since before we came, and we have yet to read its tally.
+    pub fn is_unknown(&self) -> bool {
+        self.holder.is_none() && !self.has_renewed
+    }
+
+    /// Whether the next scan must read the seat's other words too. A silence that is worth keeping
+    /// needs the holder word to outlast our session, and the tally to outlast us.
+    pub fn needs_details(&self) -> bool {
+        let is_tallied = self.word.state != SeatState::Quarantined;
+        self.is_unknown()
+            || self.silence + self.unproven >= VALIDITY_WINDOW
+                && (is_tallied || self.holder.is_none())
+    }
+
+    /// Counts on from the seat's tally. `current` is a tally for the words that were read with it.
+    pub fn inherit_tally(&mut self, found: TallyWord, current: TallyWord) {
+        let added = found.silence(current).saturating_sub(self.silence);
+        // What we have counted ourselves may be the same time.
+        self.unproven = self.unproven.saturating_sub(added);
+        self.silence += added;
+        self.tallies = Some((found, current));
+    }
+
+    /// The seat's tally and our own, if ours has at least `gain` more. It has no time that we may yet
+    /// take back, as we would if our session turned out to be brief.
+    pub fn better_tally(&self, session_age: Duration, gain: Duration) -> Option<[TallyWord; 2]> {
+        let ((found, current), state) = (self.tallies?, self.word.state);
+        let is_final = session_age >= BRIEF_SESSION || !state.is_clients();
+        let ours = current.with(self.silence.saturating_sub(self.doubt.silence));
+        let is_better = ours.silence(current) >= found.silence(current) + gain;
+        (is_final && is_better).then_some([found, ours])
     }
 
     /// Takes back some of the silence that the last session has counted against a client.

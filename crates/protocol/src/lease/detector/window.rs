@@ -8,16 +8,23 @@
 //! client left in its window reads every seat at once, so a mass failure is timed in one lease.
 //! Clients that do so are at least a window apart, so they are few whatever happens to the fleet.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use super::evidence::Evidence;
 use super::observation::Observation;
-use crate::layout::{HolderWord, LeaseWord, SeatState, SequenceWord};
+use crate::layout::{HolderWord, LeaseWord, SeatState, SequenceWord, TallyWord};
 use crate::{Branch, Connection, Instant};
 
 /// How many running clients a window should reach. It grows when it has fewer than half as many.
 const SUCCESSORS: usize = 16;
+
+/// The details of seats whose numbers differ only within so many are fetched together.
+const NEIGHBOURS: u16 = 64;
+
+/// A seat's words other than its lease word.
+pub(super) type Details = (HolderWord, SequenceWord, TallyWord);
 
 #[derive(Default)]
 pub(super) struct SeatWindow {
@@ -48,19 +55,24 @@ impl SeatWindow {
         [0..end.saturating_sub(seats), first..end.min(seats)]
     }
 
-    /// Whether the next scan must read the holder words too.
-    pub fn needs_holders(&self) -> bool {
-        self.is_inherited || self.observations.iter().any(Observation::needs_holder)
+    /// The seats whose details the next scan must read too. The last scan of a client that closes also
+    /// reads those that it tallies only then.
+    pub fn needs_details(&self, is_last: bool) -> Vec<Range<u32>> {
+        let is_needed = |seen: &&Observation| {
+            self.is_inherited || seen.needs_details() || is_last && !seen.is_running()
+        };
+        let seats = Vec::from_iter(self.observations.iter().filter(is_needed).map(|at| at.seat));
+        let runs = seats.chunk_by(|one, next| one / NEIGHBOURS == next / NEIGHBOURS);
+        runs.map(|run| u32::from(run[0])..u32::from(run[run.len() - 1]) + 1).collect()
     }
 
-    /// Takes in the lease words of a scan of `ranges`, and its holder words and sequence numbers if it
-    /// read those.
+    /// Takes in the lease words of a scan of `ranges`, and the details that it read.
     pub fn observe(
         &mut self,
         conn: &Connection,
         ranges: [Range<u32>; 2],
         words: impl Iterator<Item = u64>,
-        mut holders: impl Iterator<Item = (HolderWord, SequenceWord)>,
+        details: BTreeMap<u32, Details>,
         evidence: &Evidence,
     ) {
         let (geometry, now) = (&conn.layout.geometry, conn.now());
@@ -69,12 +81,13 @@ impl SeatWindow {
         let mut earlier = self.earlier.iter().peekable();
         for (seat, word) in ranges.iter().cloned().flatten().zip(words) {
             let (word, index) = (LeaseWord::from_word(word), seat as u16);
-            let (holder, sequence) = holders.next().unzip();
             if word.state == SeatState::Free || conn.own_seat.get() == Some(index) {
                 continue;
             }
             while earlier.next_if(|before| before.seat < index).is_some() {}
             let before = earlier.next_if(|before| before.seat == index);
+            let details = details.get(&seat).copied();
+            let holder = details.map(|(holder, ..)| holder);
             let mut observation = match before {
                 Some(before) => before.after(word, evidence, geometry),
                 None => Observation::first(index, word, Instant(0)),
@@ -83,7 +96,11 @@ impl SeatWindow {
                 observation.silence = Duration::ZERO;
             }
             observation.holder = holder.or(observation.holder);
-            observation.distance = sequence.map_or(observation.distance, SequenceWord::distance);
+            if let Some((holder, sequence, tally)) = details {
+                observation.distance = sequence.distance();
+                let current = TallyWord::of(conn.layout.format_id, word, sequence, holder);
+                observation.inherit_tally(tally, current);
+            }
             // Clients that come and go may never live to see a reclaim and a quarantine through.
             // So we do not rely on a client that has joined since we began to read its seat,
             // until it has stayed for that long.
@@ -105,6 +122,12 @@ impl SeatWindow {
         let seen = self.observations.iter().filter(|seen| seen.word.state.is_clients()).count();
         let scanned: usize = self.scanned.iter().map(ExactSizeIterator::len).sum();
         1 + seen * conn.layout.geometry.seats as usize / scanned.max(1)
+    }
+
+    /// The same for all seats that are not free.
+    pub fn estimate_seats_in_use(&self, conn: &Connection) -> usize {
+        let scanned: usize = self.scanned.iter().map(ExactSizeIterator::len).sum();
+        1 + self.observations.len() * conn.layout.geometry.seats as usize / scanned.max(1)
     }
 
     /// Fits the window to the clients that are running, and says whether it has grown.

@@ -1,0 +1,158 @@
+//! Scripts in which a link, a distance or the ledger space is what limits a client.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{Either, join_all, select};
+use keelring_protocol::Policy;
+use keelring_protocol::base::timing::{LEASE, QUARANTINE};
+use keelring_protocol::client::cache::Handle;
+use keelring_protocol::layout::{Geometry, SeatState};
+
+use super::congestion::{kill_holders, require_recovery};
+use super::leases::{count_seats, inject};
+use super::links::require;
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::fleet;
+use crate::base::executor::ms;
+use crate::base::scenario::Scenario;
+use crate::checker::REFUSAL_LIMIT;
+use crate::run::{faults, lifecycle};
+use crate::world::World;
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
+
+/// The narrow links' rates, in kbit/s, and the number of scripts for each.
+const RATES: [u64; 4] = [1_000, 500, 250, 125];
+const SCRIPTS: u64 = 6;
+const ON_NARROW_LINKS: u64 = SCRIPTS * RATES.len() as u64;
+
+/// The number of scripts.
+pub(super) const COUNT: u64 = ON_NARROW_LINKS + 3;
+
+const PAGES: u32 = 1 << 20;
+
+pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
+    let geometry = Geometry::new(PAGES).with_parcel_slots(1 << 15).with_quarantine(QUARANTINE);
+    // The checker takes time in proportion to the pool.
+    let mut scenario = Scenario { geometry, checked: false, ..Scenario::calm(seed, 1, 1, 1, 1) };
+    if script > ON_NARROW_LINKS {
+        (scenario.geometry.seats, scenario.keep_alive) = (64, false);
+    }
+    World::run(scenario, traced, async move |world| match script.checked_sub(ON_NARROW_LINKS) {
+        None => on_a_narrow_link(world, RATES[(script / SCRIPTS) as usize], script % SCRIPTS).await,
+        Some(0) => distant_warden(world).await,
+        Some(1) => crashes_without_the_keep_alive(world, None).await,
+        Some(_) => crashes_without_the_keep_alive(world, Some("give.commit")).await,
+    })
+}
+
+/// A client's work must end, and must not cost it its lease, beside a warden whose link is wide.
+async fn on_a_narrow_link(world: &Rc<World>, kbit_per_s: u64, script: u64) {
+    let client = Client::start(world, if script == 3 { Policy::default() } else { Policy::PLAIN });
+    client.process.own_link.bytes_per_s.set(Some(125 * kbit_per_s));
+    let work = async {
+        grab(&client, 1).await;
+        if script != 4 {
+            fleet::start_warden(world);
+        }
+        match script {
+            0 => world.sleep(ms(30_000)).await,
+            1 => many_lists(&client).await,
+            2 | 3 => take_and_return(&client, 50_000).await,
+            4 => reclaims(world).await,
+            _ => many_joins(&client).await,
+        }
+    };
+    let has_ended =
+        matches!(select(Box::pin(work), Box::pin(world.sleep(ms(600_000)))).await, Either::Left(_));
+    world.sleep(ms(10_000)).await;
+    let is_kept = client.cache.counters().leases_lost.get() == 0;
+    require(world, is_kept, format!("its own work has cost a lease at {kbit_per_s} kbit/s"));
+    require(world, has_ended, format!("the work never ends at {kbit_per_s} kbit/s"));
+}
+
+async fn many_lists(client: &Client) {
+    let member = client.parcels.join("job", Duration::from_secs(60)).await;
+    let Ok(member) = member else { return require(client.world(), false, "no group".into()) };
+    let lists = join_all((0..8).map(|_| client.parcels.list(&member))).await;
+    require(client.world(), lists.iter().all(Result::is_ok), "a list failed".into());
+}
+
+/// So many joins may wait for each other without end, but the lease must not wait for them.
+async fn many_joins(client: &Client) {
+    let join = async |n| client.parcels.join(&format!("job {n}"), Duration::ZERO).await;
+    select(Box::pin(join_all((0..400).map(join))), Box::pin(client.world().sleep(ms(60_000))))
+        .await;
+}
+
+async fn grab(client: &Rc<Client>, count: usize) -> Vec<Handle> {
+    let mut pages = Vec::new();
+    while pages.len() < count {
+        let grabbed = client.grab_anywhere(1..=count - pages.len(), REFUSAL_LIMIT).await;
+        if grabbed.map(|grabbed| pages.extend(grabbed)).is_err() {
+            client.world().sleep(ms(1)).await;
+        }
+    }
+    pages
+}
+
+/// Takes pages, and returns them in another order.
+async fn take_and_return(client: &Rc<Client>, count: usize) {
+    let mut pages = grab(client, count).await;
+    client.world().rng.shuffle(&mut pages);
+    client.give_back_anywhere(&pages);
+    client.flush().await;
+}
+
+/// The client has eight ledgers to reclaim. The warden comes only when it has begun.
+async fn reclaims(world: &Rc<World>) {
+    kill_holders(world, 8, 30_000).await;
+    let has_begun = || count_seats(world, SeatState::Reclaiming) > 0;
+    // A lease lasts for 24 scans, and at 125 kbit/s a scan and the rest after it take over 4 s.
+    lifecycle::expect(world, "a reclaim has begun", ms(300_000), has_begun).await;
+    world.sleep(ms(2_000)).await;
+    fleet::start_warden(world);
+    require_recovery(world, ms(60_000)).await;
+}
+
+/// The only warden is 50 ms away from a dead client's 4 GiB.
+async fn distant_warden(world: &Rc<World>) {
+    faults::slow_link(&fleet::start_warden(world), ms(50), ms(60_000));
+    kill_holders(world, 1, PAGES as usize).await;
+    let is_back = || count_seats(world, SeatState::Quarantined) == 1;
+    lifecycle::expect(world, "the pages are back", LEASE + ms(5_000), is_back).await;
+}
+
+/// Within one quarantine, 60 busy jobs die after their last return, or in the middle of a step of it.
+async fn crashes_without_the_keep_alive(world: &Rc<World>, step: Option<&'static str>) {
+    fleet::start_warden(world);
+    for _ in 0..60 {
+        let client = Client::start(world, Policy::default());
+        let job = async {
+            let crash = Injection { kind: Kind::Crash, span: ms(0) };
+            let mut pages = grab(&client, 80_000).await;
+            world.rng.shuffle(&mut pages);
+            client.give_back_anywhere(&pages[..60_000]);
+            client.flush().await;
+            client.give_back_anywhere(&pages[60_000..]);
+            match step.map(|step| Failpoint::at_step(step, 0, crash).only_for(&client.process)) {
+                Some(failpoint) => world.failpoints.spring(failpoint).await,
+                None => client.flush().await,
+            }
+        };
+        let has_ended = matches!(
+            select(Box::pin(job), Box::pin(world.sleep(ms(5_000)))).await,
+            Either::Left(_)
+        );
+        require(world, has_ended, "a job cannot move its pages".into());
+        inject(world, Kind::Crash, 0, &client.process);
+        world.sleep(ms(300)).await;
+    }
+    let is_back = || {
+        [SeatState::Live, SeatState::Fenced, SeatState::Reclaiming].map(|at| count_seats(world, at))
+            == [0; 3]
+    };
+    lifecycle::expect(world, "every seat is reclaimed", LEASE + ms(5_000), is_back).await;
+}
