@@ -15,7 +15,7 @@ It does not do so after another reclaimer, whose session outlives its short leas
 It took that for a full ring, and began every further attempt with a search for room, which used the time up again. A giver that has run out of time now concludes nothing.
 
 **Without the keep-alive,** a late WRITE can still land, so the segments must wait. There a client makes do with about what the layout has for each seat: it moves at most 4,096 pages at a time, and keeps at most five spare segments.
-It does so once more seats are in use or in quarantine than the ledger space has room for at full size, which is one for each 8 GiB of pages. Seeds 113 and 114 of `leases`, in [`narrow.rs`](../testing/sim/src/suites/narrow.rs), test that.
+It does so once more seats are in use or in quarantine than the ledger space has room for at full size, which is one for each 8 GiB of pages. Seeds 114 and 115 of `leases`, in [`narrow.rs`](../testing/sim/src/suites/narrow.rs), test that.
 The cost is speed, on such servers only: a large grab or return takes up to eight times as many transactions.
 
 **What remains.** With the keep-alive, the spare segments wait if the first reclaimer dies before it has freed them.

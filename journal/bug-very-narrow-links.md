@@ -8,7 +8,7 @@ One that took over a second ended the session, and the next session knew nothing
 **The fix.** [A client times each round trip](../crates/protocol/src/connection/link.rs) against the bytes ahead of it, even one that fails. It remembers across sessions what the link carries in 200 ms.
 Its transactions and those of its reclaims share that allowance. Below about 5 Mbit/s, long READs of every kind go through the window, seats are reclaimed one at a time, and scans leave half of the link to other work.
 
-**The tests.** Seeds 88 to 111 of the suite `leases`, in [`narrow.rs`](../testing/sim/src/suites/narrow.rs), run six kinds of work at 1,000, 500, 250 and 125 kbit/s. Real links this narrow were not tried.
+**The tests.** Seeds 89 to 112 of the suite `leases`, in [`narrow.rs`](../testing/sim/src/suites/narrow.rs), run six kinds of work at 1,000, 500, 250 and 125 kbit/s. Real links this narrow were not tried.
 
 **The cost.** A stall of over 200 ms looks like a narrow link, so the next one or two transactions are smaller. A watcher on a narrow link is late, because a lease lasts for 24 of its scans.
 

@@ -41,7 +41,9 @@ impl Flight {
         self.shortest = Some(shortest);
         if pages > 0 {
             // A few round trips may come between two transactions of a series.
-            let is_prompt = now - posted_at <= shortest + QUEUEING_MAX;
+            // A long route varies more, by up to its own length.
+            let queueing_max = shortest.clamp(QUEUEING_MAX, 4 * QUEUEING_MAX);
+            let is_prompt = now - posted_at <= shortest + queueing_max;
             let until = now + 4 * shortest + QUEUEING_MAX;
             self.earned = (if is_prompt { 2 * pages } else { 0 }, until);
         }

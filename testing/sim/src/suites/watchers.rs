@@ -21,7 +21,7 @@ use crate::world::World;
 use crate::world::injection::Kind;
 
 /// The number of scripts.
-pub(super) const COUNT: u64 = 14;
+pub(super) const COUNT: u64 = 15;
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -43,7 +43,8 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
         10 => sessions_of_limited_age(world, true).await,
         11 => pauses(world).await,
         12 => turns_slow_as_restarts_begin(world, true).await,
-        _ => turns_slow_as_restarts_begin(world, false).await,
+        13 => turns_slow_as_restarts_begin(world, false).await,
+        _ => one_stays(world).await,
     })
 }
 
@@ -119,6 +120,32 @@ async fn death(
     let is_back = || lease_word(world, seat).state == SeatState::Quarantined;
     lifecycle::expect(world, "the seat is reclaimed", limit, is_back).await;
     world.sleep(limit).await;
+}
+
+/// One client stays, among many that are too brief to count anything. Sessions keep breaking, so they
+/// cannot make up one long watch either. The client that stays must not rely on them.
+async fn one_stays(world: &Rc<World>) {
+    let _stays = start_holder(world).await;
+    come_and_go(world, (ms(950), ms(10), Kind::Close), ms(12_000));
+    world.sleep(ms(2_000)).await;
+    for _ in 0..8 {
+        let victim = start_holder(world).await;
+        inject(world, Kind::Crash, 0, &victim.process);
+    }
+    let (layout, until) = (world.node.layout, world.now() + ms(9_000));
+    let seats = Vec::from_iter(
+        (0..layout.geometry.seats as u16).map(|seat| (seat, lease_word(world, seat))),
+    );
+    while world.now() < until {
+        world.node.set_word(layout.absences(), world.node.word(layout.absences()) + 1);
+        world.sleep(ms(100)).await;
+    }
+    let is_stuck = |&(seat, word): &(u16, LeaseWord)| {
+        word.state.is_clients()
+            && word.under_suspicion() == lease_word(world, seat).under_suspicion()
+    };
+    require(world, !seats.iter().any(is_stuck), "nobody reclaims a seat".into());
+    world.sleep(ms(3_000)).await;
 }
 
 /// Brief clients must also free the dead client's seat, or the seats would run out in the end.
