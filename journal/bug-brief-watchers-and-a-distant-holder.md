@@ -7,7 +7,7 @@
 **A fix that was undone.** A watcher's first session was taken to be as old as the node. But a network that broke every session after 2.3 s, while new clients kept starting, then cost a healthy client that was 500 ms away its lease.
 
 **The fix.** Sessions that overlap show as much as one long session. A client that closes of its own accord says in the server's relay word since when it has watched, by the node's clock. A watcher that sees that word change takes that start for its own.
-A session that breaks passes nothing on. Neither does a watcher that has had a broken session, or has seen another client come back from one.
+A session that breaks passes nothing on. A watcher that has had a broken session, or has seen another client come back from one, goes only by its own session.
 
 **The tests.** Seed 79 of the suite `leases`, in [`watchers.rs`](../testing/sim/src/suites/watchers.rs), demands the reclaim. Seeds 72, 73, 83 and 84 demand that a healthy distant client is spared when sessions keep breaking, or the node keeps restarting.
 

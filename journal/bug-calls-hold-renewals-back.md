@@ -20,6 +20,6 @@ A lock around each read of the table was tried first. It left 1 MiB ahead of a r
 Seed 63 demands that a long link is not taken for a narrow one. `lists_that_have_timed_out_read_no_more` is in [`overload.rs`](../crates/keelring/tests/client/overload.rs).
 
 **The cost.** The window starts at 32 KiB, so a long read after 3 s without one takes two more round trips. Each full window costs a probe, and a second on a slow link.
-Grabs and returns are not paced. Neither the format nor the wire has changed.
+Grabs and returns are not paced, but [shrink on a narrow link](bug-very-narrow-links.md). Neither the format nor the wire has changed.
 
 **What remains.** A link that suddenly narrows still has up to 1.1 MiB of one session ahead of one renewal. The small lists of calls, of about 100 bytes each, and reads of the settings are not paced.

@@ -11,4 +11,4 @@ Eight reclaims together put 8 MiB ahead of the client's own renewal.
 
 **The cost.** The read of a large ledger takes two more round trips while the window grows.
 
-**What remains.** Each of eight reclaims may have a commit of about 48 KiB in flight. That is 0.3 s at 10 Mbit/s, and too much for a link of 1 Mbit/s.
+The commits of reclaims now [follow the link's rate](bug-very-narrow-links.md) too.

@@ -10,7 +10,7 @@ Its transactions and those of its reclaims share that allowance. Below about 5 M
 
 **The tests.** Seeds 89 to 112 of the suite `leases`, in [`narrow.rs`](../testing/sim/src/suites/narrow.rs), run six kinds of work at 1,000, 500, 250 and 125 kbit/s. Real links this narrow were not tried.
 
-**The cost.** A stall of over 200 ms looks like a narrow link, so the next one or two transactions are smaller. A watcher on a narrow link is late, because a lease lasts for 24 of its scans.
+**The cost.** A stall of over 200 ms looks like a narrow link, so the next one or two transactions are smaller, and seats are reclaimed one at a time until a long READ has been prompt. A watcher on a narrow link is late, because a lease lasts for 24 of its scans.
 
 **The limits.** A commit cannot be smaller than one batch and one bucket of the ledger's checkpoint. That bucket has up to 2 KiB on a server of 4 GiB, and up to 128 KiB from 256 GiB, which is a second at 1 Mbit/s.
 Nothing is known of a link before it has been used, so the first scan can cost one session. A link that narrows all at once must first carry what was already sent.

@@ -1,11 +1,11 @@
 """Pages that come back later than 5 s after their lease has expired."""
 
-import json, mmap, os
+import json, mmap
 from ctypes import c_size_t
 from time import monotonic, sleep
 
 from harness import (Client, Group, Page, Pool, attempt, call, expected_to_fail, in_process,
-                     in_threads, microseconds, must, once_ready, patiently, processes, read_parcel,
+                     in_threads, must, once_ready, patiently, processes, read_parcel,
                      require, serve, ticks, write)
 
 def require_reclaim_by_short_lived_clients(seconds):
