@@ -276,6 +276,15 @@ fn handovers_break_no_promise_in_any_step() {
 }
 
 #[test]
+fn hazards_of_links_regions_waiters_and_joins_break_no_promise() {
+    let report = passes("hazards");
+    for fault in ["narrow_link", "stray_region_reached", "join_beside_trouble"] {
+        assert!(report.faults.contains_key(fault), "no seed had {fault}");
+    }
+    assert!(report.steps_struck.contains_key("wait"), "no waiter was struck");
+}
+
+#[test]
 fn groups_keep_their_identity_and_end_in_time_near_and_far() {
     passes("groups");
 }

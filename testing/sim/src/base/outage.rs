@@ -35,11 +35,18 @@ impl Outage {
 pub(crate) struct Slowness {
     /// When each stretch ends, and its delay.
     stretches: RefCell<Vec<(Time, Duration)>>,
+    began_at: Cell<Time>,
 }
 
 impl Slowness {
     pub fn begin(&self, now: Time, delay: Duration, span: Duration) {
         self.stretches.borrow_mut().push((now + span, delay));
+        self.began_at.set(now);
+    }
+
+    /// Whether no stretch has begun after `time`.
+    pub fn is_steady_since(&self, time: Time) -> bool {
+        self.began_at.get() <= time
     }
 
     /// The longest delay that has held since `time`. Since now, that is the present delay.

@@ -46,6 +46,8 @@ impl ClientView {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Refusal {
     Empty,
+    /// Fewer pages are free than the grab needs, which is this many.
+    TooFew(usize),
     Corrupt,
     /// The grab would have been content with one page.
     Busy,

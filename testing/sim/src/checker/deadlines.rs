@@ -19,14 +19,10 @@ use crate::machines::environment::Environment;
 pub(crate) const REFUSAL_LIMIT: Duration = ms(300);
 
 /// From a return, or from the end of an outage, until the page is grabbable.
-pub(super) const RETURN: Duration = ms(1_000);
+pub(crate) const RETURN: Duration = ms(1_000);
 
 /// From the end of a lease until its pages are back.
 pub(super) const RECLAIM: Duration = ms(5_000);
-
-/// So many of a seat's reclaimers may be struck in a row within [`RECLAIM`]. Each further reclaimer
-/// has to be noticed in its turn, and adds a second.
-const SETBACKS_FREE: usize = 2;
 
 /// When a page must be grabbable, and the promise that says so.
 struct Due {
@@ -49,11 +45,15 @@ impl Checker {
                     is_reserved: false,
                 });
             }
-            Ownership::Orphaned => served_since,
+            Ownership::Orphaned => page.since,
             Ownership::Claimed(by) => {
+                // A client that sleeps through its lease is as good as dead.
+                if let Some(since) = self.silent_since(by, page) {
+                    return self.reclaim_due(env, page, since);
+                }
                 let running_since = served_since.max(by.troubled_until());
                 match page.hands.iter().find(|hand| Rc::ptr_eq(&hand.client.process, by)) {
-                    None => running_since,
+                    None => page.since.max(by.troubled_until()),
                     Some(hand) => {
                         let promise = match hand.stage {
                             Stage::Held | Stage::Offered => return None,
@@ -73,16 +73,12 @@ impl Checker {
                 }
             }
         };
-        let watched_since = self.processes.borrow().iter().map(|at| at.troubled_until()).min()?;
-        let extra = self.setback_time(stopped_at);
-        let at = stopped_at.max(watched_since) + env.scenario.geometry.lease + RECLAIM + extra;
-        Some(Due { at, promise: "late_reclaim", is_reserved: false })
+        self.reclaim_due(env, page, stopped_at)
     }
 
-    /// How much longer than [`RECLAIM`] a recovery may take, given the reclaimers struck `since`.
-    pub(super) fn setback_time(&self, since: Time) -> Duration {
-        let setbacks = self.setbacks.iter().rev().take_while(|&&at| at >= since).count();
-        ms(1_000) * setbacks.saturating_sub(SETBACKS_FREE) as u32
+    fn reclaim_due(&self, env: &Environment, page: &Page, stopped_at: Time) -> Option<Due> {
+        let at = self.recovery_due(env, page, stopped_at)?;
+        Some(Due { at, promise: "late_reclaim", is_reserved: false })
     }
 
     /// The pages that were due before `time`.
@@ -104,6 +100,7 @@ impl Checker {
             env.count_fault("ring_choked");
             self.choked_at = env.now();
         }
+        self.note_watchers(env);
         let processes = self.processes.borrow();
         for process in processes.iter().filter(|at| at.has_broken_many_commits()) {
             if is_short_of_room(env) {
@@ -131,6 +128,13 @@ impl Checker {
                 }
                 None => Ok(()),
             },
+            Refusal::TooFew(least) => match self.overdue(env, client.looked_at()).nth(least - 1) {
+                Some((id, page, due)) => {
+                    let what = describe(id, page, &due);
+                    Err(("false_empty", format!("{who} is told that {least} are too many; {what}")))
+                }
+                None => Ok(()),
+            },
             Refusal::Corrupt if !self.corruptible => {
                 Err(("unsound", format!("{who} was told of a corrupt batch")))
             }
@@ -143,7 +147,7 @@ impl Checker {
                         let what = describe(id, page, &due);
                         Err((
                             due.promise,
-                            format!("{who} asked in vain for {REFUSAL_LIMIT:?}; {what}"),
+                            format!("{who} asked in vain for {:.3?}; {what}", env.now() - began),
                         ))
                     }
                     None => Ok(()),
@@ -151,12 +155,6 @@ impl Checker {
             }
             _ => Ok(()),
         }
-    }
-
-    /// Hears that a fault struck a reclaimer at work.
-    pub fn reclaimer_struck(&mut self, now: Time) -> Verdict {
-        self.setbacks.push(now);
-        Ok(())
     }
 
     /// Whether the pages of every process that has stopped are back, or in a slot.

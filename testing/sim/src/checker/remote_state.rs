@@ -96,7 +96,8 @@ impl Checker {
         let overdue = !env.scenario.keep_alive && delay > env.scenario.quarantine_min();
         self.overdue |= overdue;
         let is_write = matches!(verb.op, Op::Write { .. });
-        self.corruptible |= overdue && is_write;
+        // A page's contents are under no checksum, and `written` judges those.
+        self.corruptible |= overdue && is_write && env.node.page(verb.address).is_none();
         // Whether it then does harm is a matter of luck, which a run should not need.
         if is_write && !overdue && self.is_timely() && env.node.is_unclaimed(verb.address) {
             return Err((

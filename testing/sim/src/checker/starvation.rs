@@ -20,6 +20,9 @@ const STARVATION: Duration = ms(5_000);
 /// A client keeps asking if it never lets more than this pass between two grabs.
 const ASKING_GAP: Duration = ms(250);
 
+/// A caller that asks more seldom, but at least this often, must be served when it next asks.
+const SELDOM_GAP: Duration = ms(2_500);
+
 /// The least time between two judgements of one hungry client.
 const STEP: Duration = ms(50);
 
@@ -44,6 +47,8 @@ struct Asker {
     refused_at: Option<Time>,
     /// Since when it has kept asking for one page, and has got none.
     hungry_since: Time,
+    /// The same for a caller that may ask seldom.
+    unserved_since: Time,
     judged_at: Time,
 }
 
@@ -62,9 +67,14 @@ impl DemandLog {
     pub fn asks(&mut self, who: &Process, least: usize) {
         let (asker, now) = (self.askers.entry(who.id()).or_default(), who.time());
         if least == 1 {
-            let has_paused = asker.asked_for_one_at.is_none_or(|at| now > at + ASKING_GAP);
-            if has_paused && (asker.waiting_for_one == 0 || asker.waiting == asker.preempted) {
+            let is_idle = asker.waiting_for_one == 0 || asker.waiting == asker.preempted;
+            let has_paused =
+                |gap| is_idle && asker.asked_for_one_at.is_none_or(|at| now > at + gap);
+            if has_paused(ASKING_GAP) {
                 asker.hungry_since = now;
+            }
+            if has_paused(SELDOM_GAP) {
+                asker.unserved_since = now;
             }
             asker.waiting_for_one += 1;
         }
@@ -91,7 +101,14 @@ impl DemandLog {
             (asker.waiting_for_one, asker.asked_for_one_at) =
                 (asker.waiting_for_one - 1, Some(now));
         }
-        let waited = now.saturating_sub(asker.hungry_since);
+        let since = match answer {
+            Answer::Refused => asker.unserved_since,
+            _ => asker.hungry_since,
+        };
+        let waited = now.saturating_sub(since);
+        if answer != Answer::Refused {
+            asker.unserved_since = now;
+        }
         match answer {
             Answer::Served => asker.hungry_since = now,
             Answer::Refused => asker.refused_at = Some(now),
@@ -105,6 +122,11 @@ impl DemandLog {
         let facets = facets();
         self.judge(who, &facets, RETURN, 1)?;
         if waited < STARVATION { Ok(()) } else { self.judge(who, &facets, STARVATION, usize::MAX) }
+    }
+
+    /// Whether a client has kept asking for one page, and has got none, for all of the last [`RETURN`].
+    pub fn is_hungry(&self, who: &Process) -> bool {
+        self.askers.get(&who.id()).is_some_and(|it| it.hungry_since + RETURN <= who.time())
     }
 
     /// Hears that a worker returns pages to the server that sees its client as `who`.

@@ -5,5 +5,6 @@ mod connection;
 mod endpoints;
 mod pipeline;
 mod port;
+mod stray;
 
 pub(crate) use port::server;

@@ -352,7 +352,7 @@ impl Sent {
             world.checker(|checker| checker.claim_won(*at));
         }
         if let (Op::Write { .. }, Some(page)) = (self.verb.op, world.node.page(self.verb.address)) {
-            world.checker(|checker| checker.written(&ends.process, *at, page));
+            world.checker(|checker| checker.written(&ends.process, (*at, ends.is_open()), page));
         }
         trace!(
             world,

@@ -41,7 +41,7 @@ fn land(world: &Rc<World>, injection: Injection, victim: &Rc<Process>) {
     let now = world.now();
     if victim.reclaimed_at.get().is_some_and(|at| now < at + ms(50)) {
         world.count_fault(if kind == Kind::Crash { "adopter_death" } else { "adopter_struck" });
-        world.checker(|checker| checker.reclaimer_struck(now));
+        world.checker(|checker| checker.reclaimer_struck(victim));
     }
     match kind {
         Kind::Crash => victim.kill(),

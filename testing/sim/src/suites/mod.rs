@@ -11,6 +11,7 @@ mod foundings;
 mod garbage;
 mod grabs;
 mod groups;
+mod hazards;
 mod hiccups;
 mod leases;
 mod links;
@@ -79,6 +80,8 @@ pub enum Suite {
     Parcels,
     /// One small script of those, with each fault between each two of its verbs.
     Handovers,
+    /// Those storms with narrow links, stray regions, dying waiters, and joins beside troubled servers.
+    Hazards,
     /// Namesakes, lost servers and distant members, and hundreds of groups at once.
     Groups,
     /// Nodes that come back after their servers were removed by force, and clients with old pool files.
@@ -99,7 +102,7 @@ pub enum Suite {
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 29] = [
+    pub const ALL: [(&str, Suite); 30] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("coincidences", Suite::Coincidences),
@@ -121,6 +124,7 @@ impl Suite {
         ("turns", Suite::Turns),
         ("parcels", Suite::Parcels),
         ("handovers", Suite::Handovers),
+        ("hazards", Suite::Hazards),
         ("groups", Suite::Groups),
         ("removals", Suite::Removals),
         ("operators", Suite::Operators),
@@ -151,6 +155,7 @@ impl Suite {
             Suite::Parcels => 2_000,
             Suite::Groups => groups::USUAL,
             Suite::Handovers => parcels::HANDOVERS.count(),
+            Suite::Hazards => 400,
             Suite::Removals => 500,
             Suite::Operators => operators::SECOND_ADDS.end,
             Suite::Reboots => reboots::HELD_UP.end,
@@ -178,6 +183,7 @@ impl Suite {
             Suite::Transfers => storms::run_with_stalled_workers(seed, traced),
             Suite::Parcels => parcels::run(seed, traced),
             Suite::Handovers => parcels::HANDOVERS.run(seed, traced),
+            Suite::Hazards => hazards::run(seed, traced),
             Suite::Groups => groups::run(seed, traced),
             Suite::Crowds => crowds::run(seed, traced),
             Suite::Operations => operations::run(seed, traced),

@@ -34,12 +34,17 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         return World::run(scenario, traced, outsleep_an_entry);
     }
     let rng = Rng::new(seed);
-    let fleet = storms::scenario(seed, &rng);
+    storms::run_beside(scenarios(seed, &rng, &[1, 1, 2, 3]), &rng, traced, harass)
+}
+
+/// A pool with tables of parcels, and with one of these numbers of servers.
+pub(super) fn scenarios(seed: u64, rng: &Rng, sizes: &[usize]) -> Vec<Scenario> {
+    let fleet = storms::scenario(seed, rng);
     let (clients, worker_stalls) = (rng.within(2..=4), rng.pick(&[0, 0, 5]));
     // The end of a group needs a seat that no running client has.
     let seats = rng.pick(&[clients as u32 + 2, 16]);
     let server = |_| {
-        let own = storms::scenario(seed, &rng);
+        let own = storms::scenario(seed, rng);
         let geometry = Geometry {
             pages: rng.within(6..=24) as u32,
             batch: rng.within(1..=4) as u32,
@@ -59,8 +64,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             ..own
         }
     };
-    let scenarios = (0..rng.pick(&[1, 1, 2, 3])).map(server).collect();
-    storms::run_beside(scenarios, &rng, traced, harass)
+    (0..rng.pick(sizes)).map(server).collect()
 }
 
 async fn harass(pool: &[Rc<World>], length: Duration) {

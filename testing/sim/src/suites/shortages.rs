@@ -254,7 +254,11 @@ async fn joiners_with_one_old_view(world: &Rc<World>) {
 }
 
 /// Runs a script while so many clients keep grabbing and returning all of the pool's few pages.
-async fn among_busy_clients(world: &Rc<World>, count: usize, script: impl Future<Output = ()>) {
+pub(super) async fn among_busy_clients(
+    world: &Rc<World>,
+    count: usize,
+    script: impl Future<Output = ()>,
+) {
     let churn = async |client: Rc<Client>| loop {
         let pages = client.grab(256, ms(5)).await.unwrap_or_default();
         world.sleep(us(2_000)).await;

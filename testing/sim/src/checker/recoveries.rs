@@ -1,0 +1,146 @@
+//! When the pages of a client that has stopped are due back.
+//!
+//! A fault of the server or of the watchers stops the clock of a recovery. It does not set that clock
+//! back, except for a watcher that is new.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_protocol::admin::Holder;
+use keelring_protocol::layout::{ClientId, LeaseWord, SeatState};
+
+use super::deadlines::RECLAIM;
+use super::{Checker, Page, Verdict};
+use crate::base::executor::{Time, ms};
+use crate::machines::environment::Environment;
+use crate::machines::process::Process;
+
+/// So many of a seat's reclaimers may be struck in a row within [`RECLAIM`]. Each further reclaimer
+/// has to be noticed in its turn, and adds a second.
+const SETBACKS_FREE: usize = 2;
+
+/// After a fault, a watcher is given this long to connect again and to take up its work.
+const SETTLING: Duration = ms(1_500);
+
+#[derive(Default)]
+pub(super) struct Recoveries {
+    seats: BTreeMap<u16, SeatHistory>,
+    /// When faults struck reclaimers at work, and which.
+    setbacks: Vec<(Time, ClientId)>,
+    /// For each watcher, the times in which it and the server had settled.
+    watched: BTreeMap<ClientId, Vec<Range<Time>>>,
+}
+
+/// What has happened to a seat since it was last free.
+#[derive(Default)]
+struct SeatHistory {
+    /// When its client's last CAS landed.
+    renewed_at: Time,
+    /// Whether that client was ever far away. Only a long session counts against such a client.
+    is_distant: bool,
+    fenced_at: Option<Time>,
+    reclaimers: Vec<ClientId>,
+}
+
+impl Recoveries {
+    pub(super) fn lease_word_changed(&mut self, by: &Process, seat: u16, new: LeaseWord) {
+        let history = self.seats.entry(seat).or_default();
+        match new.state {
+            SeatState::Fenced => {
+                history.fenced_at.get_or_insert(by.env.now());
+                history.reclaimers.push(by.id());
+            }
+            SeatState::Live | SeatState::Resuming => {
+                let is_distant = !by.delay_at(Time::ZERO).is_zero();
+                *history =
+                    SeatHistory { renewed_at: by.env.now(), is_distant, ..SeatHistory::default() };
+            }
+            SeatState::Free => *history = SeatHistory::default(),
+            _ => {}
+        }
+    }
+
+    /// Hears that a process has ended, or has lost its lease and begins afresh.
+    pub(super) fn forget_watcher(&mut self, process: &Process) {
+        self.watched.remove(&process.id());
+    }
+}
+
+impl Checker {
+    /// Hears that a fault struck a reclaimer at work.
+    pub fn reclaimer_struck(&mut self, reclaimer: &Process) -> Verdict {
+        self.recoveries.setbacks.push((reclaimer.env.now(), reclaimer.id()));
+        Ok(())
+    }
+
+    /// Notes for how long each watcher has been at work.
+    pub(super) fn note_watchers(&mut self, env: &Environment) {
+        let served_since = env.node.troubled_until().max(self.choked_at);
+        for process in self.processes.borrow().iter() {
+            let settled_at = process.troubled_until().max(served_since) + SETTLING;
+            if settled_at < env.now() {
+                let spans = self.recoveries.watched.entry(process.id()).or_default();
+                spans.pop_if(|last| last.end >= settled_at);
+                spans.push(settled_at..env.now());
+            }
+        }
+    }
+
+    /// Since when the holder of a page has not renewed, if it is paused or cut off now.
+    pub(super) fn silent_since(&self, holder: &Rc<Process>, page: &Page) -> Option<Time> {
+        let Some(Holder::Seat(seat)) = page.holder else { return None };
+        let silent_until = holder.life.frozen_until.get().max(holder.requests_cut.until());
+        let history = self.recoveries.seats.get(&seat).filter(|it| !it.is_distant)?;
+        (holder.env.now() < silent_until).then_some(history.renewed_at.max(page.since))
+    }
+
+    /// When a page is due whose holder stopped at `stopped_at`, if anybody is there to recover it.
+    pub(super) fn recovery_due(
+        &self,
+        env: &Environment,
+        page: &Page,
+        stopped_at: Time,
+    ) -> Option<Time> {
+        let (lease, since) = (env.scenario.geometry.lease, self.watched_since(env)?);
+        let afresh = since.max(stopped_at);
+        let seat = match page.holder {
+            Some(Holder::Seat(seat)) => self.recoveries.seats.get(&seat),
+            _ => None,
+        };
+        let Some(seat) = seat else {
+            return Some(afresh + lease + RECLAIM + self.setback_time(stopped_at));
+        };
+        let extra = self.setback_time_of(stopped_at, |by| seat.reclaimers.contains(&by));
+        // A lease that is known to have expired need not be waited for again.
+        let expiry = seat.fenced_at.map_or(afresh + lease, |at| at.clamp(afresh, afresh + lease));
+        let watchers = self.recoveries.watched.values().filter(|_| !seat.is_distant);
+        let counted_out =
+            watchers.filter_map(|spans| end_of(spans, stopped_at, lease + RECLAIM + extra));
+        Some(counted_out.fold(expiry + RECLAIM + extra, Time::min))
+    }
+
+    /// How much longer than [`RECLAIM`] a recovery may take, given the reclaimers struck `since`.
+    pub(super) fn setback_time(&self, since: Time) -> Duration {
+        self.setback_time_of(since, |_| true)
+    }
+
+    fn setback_time_of(&self, since: Time, counts: impl Fn(ClientId) -> bool) -> Duration {
+        let recent = self.recoveries.setbacks.iter().rev().take_while(|(at, _)| *at >= since);
+        let setbacks = recent.filter(|(_, by)| counts(*by)).count();
+        ms(1_000) * setbacks.saturating_sub(SETBACKS_FREE) as u32
+    }
+}
+
+/// When the parts of `spans` after `from` had added up to `length`, if they have.
+fn end_of(spans: &[Range<Time>], from: Time, mut length: Duration) -> Option<Time> {
+    for span in spans.iter().filter(|span| span.end > from) {
+        let start = span.start.max(from);
+        match length.checked_sub(span.end - start) {
+            Some(left) => length = left,
+            None => return Some(start + length),
+        }
+    }
+    None
+}
