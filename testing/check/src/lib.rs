@@ -54,6 +54,8 @@ pub mod terms {
     pub const RETURNS_PER_ASKER: u64 = 256;
     /// A client keeps asking if it never lets more than this pass between two grabs.
     pub const ASKING_GAP: f64 = 0.25;
+    /// A caller that lets up to this pass must not be refused for all of [`STARVATION`] either.
+    pub const SELDOM_GAP: f64 = 2.5;
 }
 
 /// Checks a history against every violation.

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::terms::{ASKING_GAP, OUTAGE, RETURN, RETURNS_PER_ASKER, STARVATION};
+use crate::terms::{ASKING_GAP, OUTAGE, RETURN, RETURNS_PER_ASKER, SELDOM_GAP, STARVATION};
 use crate::{ClientId, FaultKind, History, Span, Traffic, Verdict, Violation};
 
 /// The parts of a wait that are tried begin this far apart.
@@ -23,7 +23,8 @@ pub(crate) fn check(history: &History, verdict: &mut Verdict) {
     let clients = by_client.into_iter().map(|(id, traffic)| (id, Calls::of(&traffic))).collect();
     let fleet = Fleet { history, clients };
     for (&client, calls) in &fleet.clients {
-        for wait in calls.waits() {
+        let mut is_found = false;
+        for wait in calls.waits(ASKING_GAP) {
             let parts = |limit: f64| {
                 let starts = (0..).map(move |step| wait.from + STEP * f64::from(step));
                 starts
@@ -37,7 +38,18 @@ pub(crate) fn check(history: &History, verdict: &mut Verdict) {
                 short.chain(long).filter_map(|(it, most)| fleet.judge(client, it, most));
             if let Some(finding) = found.next() {
                 verdict.found(Violation::Starved, 1, format_args!("{finding}"));
+                is_found = true;
             }
+        }
+        // A caller that asks seldom may have had a page waiting for it, unless it is refused again.
+        let refusals = |wait: Span| {
+            let ends = overlapping(&calls.hungry, wait).map(|refusals| refusals.to);
+            ends.filter(move |&to| wait.from + STARVATION <= to && to <= wait.to)
+        };
+        let ends = calls.waits(SELDOM_GAP).into_iter().flat_map(refusals).filter(|_| !is_found);
+        let mut parts = ends.map(|to| Span::new(to - STARVATION, to));
+        if let Some(finding) = parts.find_map(|part| fleet.judge(client, part, usize::MAX)) {
+            verdict.found(Violation::Starved, 1, format_args!("{finding}"));
         }
     }
 }
@@ -66,9 +78,10 @@ impl<'a> Calls<'a> {
         }
     }
 
-    fn waits(&self) -> Vec<Span> {
+    /// The times without a page in which the client never let more than `gap` pass between two grabs.
+    fn waits(&self, gap: f64) -> Vec<Span> {
         let mut waits = Vec::new();
-        for hungry in &self.hungry {
+        for hungry in &Span::union(self.hungry.iter().copied(), gap) {
             let mut from = hungry.from;
             for served in overlapping(&self.served, *hungry) {
                 waits.push(Span::new(from, served.from));

@@ -484,6 +484,18 @@ fn a_client_starves_in_five_seconds_among_any_number_of_rivals() {
 }
 
 #[test]
+fn a_client_that_asks_every_two_seconds_starves_too() {
+    let seldom = |times: &[f64]| {
+        let ask = |timeline: Timeline, &at: &f64| timeline.asks(0, at, at + 0.15);
+        times.iter().fold(timeline().gets(1, 0.0, 12.0), ask).returns(1, 3.0, 512)
+    };
+    seldom(&[1.0, 3.0, 5.0, 7.0]).shows(&[Starved]);
+    seldom(&[1.0, 3.0, 5.0]).gets(0, 7.0, 7.1).shows(&[]);
+    seldom(&[1.0, 3.0, 7.0]).gets(0, 5.0, 5.1).shows(&[]);
+    seldom(&[1.0, 4.0, 7.0]).shows(&[]);
+}
+
+#[test]
 fn only_a_fault_between_the_returner_and_the_hungry_client_excuses_starvation() {
     let starved =
         |kind| timeline().asks(0, 1.0, 2.1).returns(1, 1.2, 512).suspected(1.5, 1.6, kind);

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use keelring_protocol::Policy;
 use keelring_protocol::admin::format_alone;
-use keelring_protocol::layout::Header;
+use keelring_protocol::layout::{Geometry, Header};
 
 use super::leases::{inject, start_holder};
+use super::recoveries::kill_holders_and_reclaimers;
 use super::shortages::among_busy_clients;
 use super::{parcels, storms};
 use crate::Outcome;
@@ -19,6 +20,7 @@ use crate::base::executor::{Time, extend, ms};
 use crate::base::rng::Rng;
 use crate::base::scenario::Scenario;
 use crate::base::trace::trace;
+use crate::checker::Checker;
 use crate::machines::direct::{Direct, at_once};
 use crate::machines::node::Node;
 use crate::run::faults::slow_link;
@@ -30,9 +32,6 @@ use crate::world::injection::{Injection, Kind};
 /// The speeds of narrow links, in bytes a second. These pools are tiny, and so are their tables.
 const RATES: [u64; 3] = [50_000, 200_000, 1_250_000];
 
-/// A wiped server beside one on a blank region looks like a power cycle, so a format would found a new pool.
-const LEFT_OUT: [Kind; 3] = [Kind::ServerBlank, Kind::ServerRollback, Kind::ServerMisplaced];
-
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let calm = Scenario::calm(seed, 8, 2, 1, 8);
     match seed {
@@ -40,10 +39,15 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         1 => World::run(calm, traced, distant_holder_between_restarts),
         2 => World::run(calm, traced, impatient_caller),
         3 => World::run(Scenario::calm(seed, 256, 256, 1, 32), traced, seldom_caller),
+        4 => {
+            let geometry = Geometry { parcel_slots: 4, ..calm.geometry };
+            World::run(Scenario { geometry, ..calm }, traced, damaged_parcel)
+        }
+        5 => World::run(Scenario::calm(seed, 256, 2, 2, 128), traced, many_reclaimers_die_once),
         _ => {
             let rng = Rng::new(seed);
             let scenarios = parcels::scenarios(seed, &rng, &[1, 2, 2, 3]);
-            storms::run_without(&LEFT_OUT, scenarios, &rng, traced, harass)
+            storms::run_beside(scenarios, &rng, traced, harass)
         }
     }
 }
@@ -198,4 +202,27 @@ async fn impatient_caller(world: &Rc<World>) {
 async fn seldom_caller(world: &Rc<World>) {
     lifecycle::supervise(world);
     among_busy_clients(world, 3, ask_without_waiting(world, ms(2_100), 4)).await;
+}
+
+/// A part is spoilt, as by an overdue WRITE. Its parcel has not been freed, so it must not be called gone.
+async fn damaged_parcel(world: &Rc<World>) {
+    let (node, shipper) = (&world.node, Shipper(vec![start_holder(world).await]));
+    let job = world.parcels.borrow_mut().new_job(world, ms(60_000));
+    world.sleep(ms(2_000)).await;
+    let group = shipper.join(job).await.expect("there is room");
+    shipper.seal(&group, 1).await.expect("nothing is in its way");
+    world.checker(Checker::expect_corruption);
+    // The checksum is the first half of a body's first word.
+    for address in node.layout.table().map(|slot| node.layout.part(slot)) {
+        node.set_word(address, node.word(address) ^ 1);
+    }
+    shipper.read(0).await;
+}
+
+/// No seat loses more than two reclaimers, so the deaths of the others put no page off.
+async fn many_reclaimers_die_once(world: &Rc<World>) {
+    lifecycle::supervise(world);
+    kill_holders_and_reclaimers(world).await;
+    fleet::start_warden(world);
+    world.sleep(ms(10_000)).await;
 }

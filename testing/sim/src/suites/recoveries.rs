@@ -54,6 +54,12 @@ async fn expect_recovery(world: &World, limit: Duration) {
 
 /// Distant wardens fence 96 seats and die. A near warden has the promised 5 s for all of them.
 async fn every_seat_loses_a_reclaimer(world: &Rc<World>) {
+    kill_holders_and_reclaimers(world).await;
+    fleet::start_warden(world);
+    expect_recovery(world, ms(5_000)).await;
+}
+
+pub(super) async fn kill_holders_and_reclaimers(world: &Rc<World>) {
     let clients = join_all((0..96).map(|_| start_holder(world))).await;
     clients.iter().for_each(|client| inject(world, Kind::Crash, 0, &client.process));
     let wardens = Vec::from_iter((0..24).map(|_| fleet::start_warden(world)));
@@ -62,8 +68,6 @@ async fn every_seat_loses_a_reclaimer(world: &Rc<World>) {
     lifecycle::expect(world, "the reclaims have begun", ms(10_000), is_begun).await;
     wardens.iter().for_each(|warden| inject(world, Kind::Crash, 0, warden));
     require(world, count_seats(world, SeatState::Quarantined) < 32, "too few are left".into());
-    fleet::start_warden(world);
-    expect_recovery(world, ms(5_000)).await;
 }
 
 /// Each job dies with the spare segments of its last large commits. Fewer die than there are seats.

@@ -133,22 +133,13 @@ pub(super) fn run_beside(
     traced: bool,
     operate: impl AsyncFnOnce(&[Rc<World>], Duration) + 'static,
 ) -> Outcome {
-    run_without(&[Kind::ServerBlank, Kind::ServerRollback], scenarios, rng, traced, operate)
-}
-
-/// The same without these kinds of fault.
-pub(super) fn run_without(
-    kinds: &[Kind],
-    scenarios: Vec<Scenario>,
-    rng: &Rng,
-    traced: bool,
-    operate: impl AsyncFnOnce(&[Rc<World>], Duration) + 'static,
-) -> Outcome {
     let length = ms(4_000) + rng.up_to(ms(12_000));
     let mut storms: Vec<_> = scenarios.iter().map(|_| Storm { length, ..storm(rng) }).collect();
     for storm in &mut storms {
         let is_calm = rng.percent(30);
-        storm.kinds.retain(|kind| !is_calm && !kinds.contains(kind));
+        storm
+            .kinds
+            .retain(|kind| !is_calm && !matches!(kind, Kind::ServerBlank | Kind::ServerRollback));
     }
     World::run_pool(scenarios, traced, async move |pool| {
         trace!(pool[0], "", "{storms:?}");
