@@ -39,7 +39,7 @@ struct Asker {
     /// Its grabs that have not ended, and those of them that need only one page.
     waiting: usize,
     waiting_for_one: usize,
-    /// Its grabs whose workers are preempted, and so are not asking.
+    /// Its grabs for one page whose workers are preempted, and so are not asking.
     preempted: usize,
     /// When its last grab ended, and its last grab for one page.
     asked_at: Time,
@@ -67,7 +67,7 @@ impl DemandLog {
     pub fn asks(&mut self, who: &Process, least: usize) {
         let (asker, now) = (self.askers.entry(who.id()).or_default(), who.time());
         if least == 1 {
-            let is_idle = asker.waiting_for_one == 0 || asker.waiting == asker.preempted;
+            let is_idle = asker.waiting_for_one == asker.preempted;
             let has_paused =
                 |gap| is_idle && asker.asked_for_one_at.is_none_or(|at| now > at + gap);
             if has_paused(ASKING_GAP) {
@@ -81,7 +81,7 @@ impl DemandLog {
         asker.waiting += 1;
     }
 
-    /// Hears that one more, or one fewer, of a client's grabs is preempted.
+    /// Hears that one more, or one fewer, of a client's grabs for one page is preempted.
     pub fn preempts(&mut self, who: ClientId, change: isize) {
         let asker = self.askers.entry(who).or_default();
         asker.preempted = asker.preempted.strict_add_signed(change);
