@@ -11,7 +11,7 @@ use keelring_protocol::layout::{Geometry, Header};
 use super::leases::{inject, start_holder};
 use super::recoveries::kill_holders_and_reclaimers;
 use super::shortages::among_busy_clients;
-use super::{parcels, storms};
+use super::{parcels, stores, storms};
 use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::fleet;
@@ -44,6 +44,10 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             World::run(Scenario { geometry, ..calm }, traced, damaged_parcel)
         }
         5 => World::run(Scenario::calm(seed, 256, 2, 2, 128), traced, many_reclaimers_die_once),
+        6 => {
+            let scenario = Scenario::calm(seed, 64, 8, 1, 8);
+            World::run_pool(vec![scenario], traced, stores::store_after_a_refused_store)
+        }
         _ => {
             let rng = Rng::new(seed);
             let scenarios = parcels::scenarios(seed, &rng, &[1, 2, 2, 3]);

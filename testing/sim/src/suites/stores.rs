@@ -106,6 +106,24 @@ async fn crowd_at_the_last_pages(pool: &[Rc<World>]) {
     succeeds(world, 2_000, storer.write(4 * FEW, StoreOptions::default(), None)).await;
 }
 
+/// An idle client's store is refused, and many pages then pass through the ring. That client must keep
+/// none of them from a store that needs the whole pool.
+pub(super) async fn store_after_a_refused_store(pool: &[Rc<World>]) {
+    let world = &pool[0];
+    let [holder, idle] = [(); 2].map(|()| Storer::new(&Client::start_on(pool, Policy::PLAIN)));
+    let patient = StoreOptions::default().with_full_wait(ms(5_000));
+    let (all, _) = succeeds(world, 6_000, holder.write(PAGES, patient, None)).await;
+    world.sleep(ms(2_000)).await;
+    is_refused(&idle, PAGES / 2, hasty().with_one_server(true), ms(300)).await;
+    holder.release(all);
+    for _ in 0..8 {
+        world.sleep(ms(100)).await;
+        holder.release(succeeds(world, 500, holder.write(PAGES / 2, patient, None)).await.0);
+    }
+    world.sleep(ms(1_000)).await;
+    succeeds(world, 2_000, holder.write(PAGES, StoreOptions::default(), None)).await;
+}
+
 /// The only server with room is silent for a moment. Even a hasty call waits for that server.
 async fn room_on_a_silent_server(pool: &[Rc<World>], roomy: usize) {
     let (world, storer) = (&pool[0], Storer::new(&Client::start_on(pool, Policy::default())));

@@ -268,6 +268,8 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         shortage.note_refusal(began);
         // A caller that repeats a large grab is not asking for more each time.
         shortage.refused.add(pages.min(POP_MAX));
+        // A page is kept for seconds for a caller that needs only one. A store needs all of its pages.
+        let pages = if pages == 1 && self.only.is_some() { self.most.min(2) } else { pages };
         // Only the largest refusal is heard of, so one beyond the limit would hide all others.
         let pages = if pages > self.cache.allowance() { 1 } else { pages };
         let waiters = &shortage.waiters;
