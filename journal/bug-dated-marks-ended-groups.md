@@ -11,10 +11,9 @@
 
 - A watcher takes another mark away only if it has passed on that mark's time.
 - A clock shortens the time by no more than the receiving nodes' uptime, so time in which they were down does not count. A paused node's uptime runs on, so a clock also never shortens the time to below 2.9 s.
-- An entry's word can lag behind its watcher's count by 2.45 s. An entry that has the time only by so narrow a margin now gets a new heartbeat, which cancels that count.
 
 **The tests** are `pass_on_an_older_mark` and `wait_for_both_servers` in `suites/groups/leftovers.rs`.
 
-**The cost.** A group whose last join missed a server can end up to 2.45 s later there. If the marked entry's first watcher comes at the very end of the keep time, that can be 2.9 s more.
+**The cost.** If a marked entry's first watcher comes at the very end of the keep time, the group can end up to 2.9 s later on the other servers.
 
 **What is left.** Suppose that every server of such a group is paused or cut off for the whole keep time. Its member then has only 2.9 s to reach the server that it missed, before the usual rule for a member that was cut off applies. Its lists then report the loss.

@@ -1,0 +1,11 @@
+# A join took over an old entry, and did not renew it
+
+**How it showed.** In seed 5005378 of `parcels`, a parcel was gone 3.4 s after its group's join, although the keep time was 4 s.
+
+**The cause.** A failed join had left an unlinked entry 2 s earlier. The next join took that entry over, and treated it like one that it had just created. So the keep time counted from the failed join until the member's first renewal, and the member was paused before one had won.
+
+**The fix.** A joiner renews such an entry before it links it.
+
+**The test** is `take_over_unlinked_entries` in `suites/groups/leftovers.rs`.
+
+**The cost.** Such a join takes one more round trip.
