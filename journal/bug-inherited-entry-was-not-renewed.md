@@ -4,8 +4,4 @@
 
 **The cause.** A failed join had left an unlinked entry 2 s earlier. The next join took that entry over, and treated it like one that it had just created. So the keep time counted from the failed join until the member's first renewal, and the member was paused before one had won.
 
-**The fix.** A joiner renews such an entry before it links it.
-
-**The test** is `take_over_unlinked_entries` in `suites/groups/leftovers.rs`.
-
-**The cost.** Such a join takes one more round trip.
+**This is still open.** One attempt made the joiner renew such an entry before it links it. That seed then passed, but seeds 27 and 1472 of `parcels` failed, for reasons that are not known yet. So the change was taken back.

@@ -36,3 +36,8 @@ def dead_freer_of_a_damaged_parcel():
 def return_is_late_beside_a_slow_link():
     """A client's link to one server is slow. It must still get a page that is free on the other."""
     require_seed("parcels", 5000467)
+
+@expected_to_fail(r"parcel_gone")
+def inherited_entry_is_not_renewed():
+    """A join takes over the entry of a failed join, and its client is paused. Its parcel must stay."""
+    require_seed("parcels", 5005378)

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
@@ -25,7 +24,7 @@ use crate::world::injection::{Injection, Kind};
 use crate::{Outcome, fabric};
 
 /// The seeds of these scripts.
-pub(super) const SEEDS: Range<u64> = super::doubts::SEEDS.end..super::doubts::SEEDS.end + 42;
+pub(super) const SEEDS: Range<u64> = super::doubts::SEEDS.end..super::doubts::SEEDS.end + 38;
 
 /// The seeds that show bugs which are still open. The known issues' tests run these.
 pub(super) const OPEN: Range<u64> = 2_000_000_000..2_000_000_002;
@@ -51,7 +50,6 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         34 => restart_under_a_mark(pool, true).await,
         35 => pass_on_an_older_mark(pool).await,
         36..38 => wait_for_both_servers(pool, case == 37).await,
-        38..42 => take_over_unlinked_entries(pool, ms(1_850 + 100 * (case - 38))).await,
         100 => restart_under_a_mark(pool, false).await,
         _ => die_in_the_free_of_a_damaged_parcel(pool).await,
     })
@@ -291,19 +289,4 @@ async fn wait_for_both_servers(pool: &[Rc<World>], is_restarted: bool) {
     runner.suffer(0, Kind::Pause, if is_restarted { keep / 2 } else { PAUSE });
     world.sleep(keep).await;
     runner.expect(&member, vec![parcel]).await;
-}
-
-/// A joiner dies before it has linked its new entries. A later joiner takes them over, seals a parcel and dies.
-/// The keep time must count from that later join.
-async fn take_over_unlinked_entries(pool: &[Rc<World>], wait: Duration) {
-    let (world, runners) = (&pool[0], join_all([(); 2].map(|()| Runner::start(pool, ms(0)))).await);
-    let (first, crash) = (runners[0].clone(), Injection { kind: Kind::Crash, span: ms(0) });
-    start_wardens(pool);
-    runners[0].client().process.spawn(async move { _ = first.join("job", LEASE).await });
-    world.failpoints.spring(Failpoint::at_step("group.link", 0, crash)).await;
-    world.sleep(wait).await;
-    runners[1].seal(&*runners[1].join("job", LEASE).await, 0, 1).await;
-    runners[1].suffer(0, Kind::Crash, ms(0));
-    world.sleep(LEASE - ms(100)).await;
-    expect_sealed(pool, 1);
 }
