@@ -12,9 +12,9 @@
 
 ## What is still open
 
-Pages can still be up to a keep time late in two cases. Both have a test among the known issues.
+Pages can still be up to a keep time late in two cases. The first has a test among the known issues.
 
 - **The marked entry's node restarts, and no watcher that saw the mark is back within a minute.** No clock then spans the outage. The node could tell its machine's uptime, which would change the handshake.
-- **The renewer dies between its mark and the date, and nobody watches that server.** This is seed 5000469 of `parcels`, in which a restart was at first taken for the cause. The mark and the date are two words, so one CAS cannot change both. A date that is written first could attach itself to another member's later renewal. That would end a group early, so we kept the order that can only end it late.
+- **The renewer dies between its mark and the date, and nobody watches that server.** This was seed 5000469 of `parcels` at commit 216e394, in which a restart was at first taken for the cause. The mark and the date are two words, so one CAS cannot change both. A date that is written first could attach itself to another member's later renewal. That would end a group early, so we kept the order that can only end it late.
 
 [A group's identity](bug-group-identity.md) explains the design, and what it costs.

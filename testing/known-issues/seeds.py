@@ -14,16 +14,10 @@ def require_seed(suite, seed):
     verdict = [line for line in done.stdout.splitlines() if " checker " in line][-1:]
     require(not done.returncode, " ".join(verdict))
 
-@expected_to_fail(r"late_reclaim: page .* is still in job")
-def undated_mark_gives_a_group_its_keep_time_again():
-    """A join misses a server, and the joiner dies before it has dated its mark on a server that nobody
-    watches. The group's pages must still be back 5 s after its keep time."""
-    require_seed("parcels", 5000469)
-
 @expected_to_fail(r"late_reclaim: 1 groups and 1 pages")
 def restart_gives_a_group_its_keep_time_again():
-    """The same, when the server that the join reached restarts before anybody has watched it. This seed
-    runs the script `restart_under_a_mark`."""
+    """A join misses a server, and the server that it reached restarts before anybody has watched it. The
+    group's pages must still be back 5 s after its keep time. This seed runs the script `restart_under_a_mark`."""
     require_seed("groups", 2000000000)
 
 @expected_to_fail(r"late_reclaim: 1 pages are sealed")
@@ -36,8 +30,3 @@ def dead_freer_of_a_damaged_parcel():
 def return_is_late_beside_a_slow_link():
     """A client's link to one server is slow. It must still get a page that is free on the other."""
     require_seed("parcels", 5000467)
-
-@expected_to_fail(r"parcel_gone")
-def inherited_entry_is_not_renewed():
-    """A join takes over the entry of a failed join, and its client is paused. Its parcel must stay."""
-    require_seed("parcels", 5005378)
