@@ -24,7 +24,7 @@ const COUNT: u64 = 9;
 
 /// The seeds of these scripts. Each has two variants at most.
 pub(super) const SEEDS: Range<u64> =
-    super::searchers::SEEDS.end..super::searchers::SEEDS.end + 2 * COUNT;
+    super::leftovers::SEEDS.end..super::leftovers::SEEDS.end + 2 * COUNT;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let (script, is_odd) = ((seed - SEEDS.start) % COUNT, seed - SEEDS.start >= COUNT);
