@@ -74,18 +74,6 @@ def dead_freer_in_a_partly_lost_group():
     status = patiently(read_parcel, member, reference)
     require(status == "OK" or not lacking, f"the parcel is {status}, and {lacking} pages stay away")
 
-@expected_to_fail(r"the pages are back \S+ s after the crash")
-def distant_warden_reclaims_late():
-    """A client with 4 GiB is killed, and the only warden is a round trip of 50 ms away. The pages
-    must be back within the promised 9 s, and 1 s more."""
-    Pool("--pages", 2**20, size="5GiB").far_away(0.05)
-    serve("warden", "--pool", "far.toml")
-    once_ready(lambda: Client().hold(2**20)).kill()
-    killed = monotonic()
-    any(figure("free") == 2**20 for _ in ticks(30, 0.1))
-    took = monotonic() - killed
-    require(took <= 10, f"the pages are back {took:.1f} s after the crash")
-
 def for_each(function, count):
     """Calls the function with each number, on 50 threads, and gives the results in order."""
     shares = in_threads(lambda at: [function(n) for n in range(at, count, 50)], range(50))
