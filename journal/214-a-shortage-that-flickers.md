@@ -37,7 +37,8 @@ A reviewer then saw that a running waiter behind 600 stopped waiters would seldo
 
 The two tests of that figure used seed 1 only. With the longer shortage, seed 1 gave 25 MB a second and seven other seeds gave 15 to 16. With the shorter shortage, seed 6 gave 24 and the others 14 to 18.
 In the runs that we looked at, the extra bytes fall in the second in which the ring runs dry. We guess that several clients then read the whole ring before any has shared where sweeps may start, but **we have not shown that**.
-Remembering a failed proof of emptiness made no difference. The tests now judge the median of five seeds, against the same limits.
+Remembering a failed proof of emptiness made no difference. The tests then judged the median of five seeds, against the same limits.
+That guess was right. [The burst has been fixed since](bug-crowd-read-the-whole-ring.md), and the tests judge seed 1 again.
 
 **A second reader judged the new tests weaker, and did not accept that the old tests were wrong.** Two of the five seeds may now exceed the limits without bound, and seed 1 does exceed them.
 These tests measure a figure of the model and inject no fault. The burst is still unexplained. Its cause must be fixed, and the assertions on seed 1 must then come back.

@@ -13,7 +13,27 @@ Sweeps now wait for round trips of up to 350 ms, beyond which a client is refuse
 
 **The cost.** Such a client waits on the list, or keeps one page, for up to 5 s after its caller has gone. A distant waiter that stops just after a draw holds skipped batches back for up to 0.48 s, in place of 0.35 s.
 
+## Distant callers that kept asking
+
+**How it showed.** [An independent check](runs/history-check-after-the-fixes.md) found that a caller 300 ms away still waited for over 5 s now and then. In the simulator, three such callers beside five busy clients waited for 10 to 34 s.
+
+**The cause.** Five seconds are only 16 of that caller's round trips, and traces showed five ways of losing them.
+
+1. The wait list counts departures from any place, and near waiters leave and skip all the time. So they soon took themselves for the front, and took the batch that was left for the distant waiter.
+2. The distant waiter drew by CAS unless it was at the front, and chose its lane from counters that were out of date. It lost every such race.
+3. After a failed draw it swept the ring, which took four round trips and found nothing that was still there.
+4. It gave its returns in transactions of five round trips that took nothing. Its unfilled slots also passed for the batch that was left for it.
+5. Near clients took its batch by a sweep, or on the next lap of a small ring.
+
+**The fix.** While a distant waiter runs, every near client counts it as being ahead, whatever the list shows. The rule for overdue batches still bounds that wait.
+A client that is over 112 ms from a ring whose first lane keeps getting batches is *outrun*. It does not sweep or wait for a turn, and draws by FAA from the first lane in every transaction while it is hungry. It gives to the last lane, and finishes its moves together with a renewal.
+Our first version took any move of a tail for a busy ring. Eight distant clients then ran the head ever further past the tail, and nobody could give. So a client is outrun only while that tail keeps up with its head.
+
+**The test.** `far_callers_that_keep_asking`, in `shortages.rs`. In 14 simulated runs of a minute, the longest wait was 4.3 s, and in all rings of 1,024 seats or more it was 3.9 s.
+
+**The cost.** For up to 1.5 s after a distant waiter's last step, near clients leave the ring's last batch alone until it is overdue. A far client's first refusal as `Empty` can come four round trips later. The format is unchanged.
+
 ## What is still open
 
-A caller that is 300 ms away and keeps asking still waits for over 5 s now and then. [An independent check](runs/history-check-after-the-fixes.md) found that, and the cause has not been traced.
-`distant-caller-starves-now-and-then`, in `testing/known-issues`, shows it.
+Distant callers do not take turns among themselves, and each keeps a batch out of the ring for about seven of its round trips. With eight of them and 200 free pages, the simulator had waits of up to 12 s.
+`crowd-of-distant-callers-starves`, in `testing/known-issues`, shows it.

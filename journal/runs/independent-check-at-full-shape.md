@@ -110,3 +110,17 @@ Only the last 14 lines of each run were kept, cut to 220 characters, and they sh
 Run 1 was stopped before those lines were copied, so it is not known whether it hung or was slow. The Rust build had been made beforehand.
 Run 6 passed on a disturbed machine: 1,118 of 194,625 runs were cut short before the faults, and 1.6% of the time was excused as stalled, against at most 0.4% in the others.
 The causes of the failures were not looked into.
+
+## At 216e394, on one machine
+
+Both runs went through the Rust API, had the machine to themselves, and had an exact census. Every check that is not named counted 0.
+
+| Run | Violations | Cause |
+|---|---|---|
+| `--seed 4 --acts storm,lull` | **`late_return` 308** | [Idle clients kept a part of each flood of pages.](../bug-idle-clients-kept-a-flood.md) |
+| `--seed 1` | **`late_return` 9** | [Paused clients looked like callers that ask seldom.](../bug-pause-looked-like-a-seldom-caller.md) |
+
+Neither had `not_serving`. We replayed the faults before run 5's `not_serving` in the model, with 160 clients. An outage of 5 s moves nearly all free pages to the absent server, since its returns collect in the clients' outboxes while the other rings are used up.
+The next outage begins 2 s after that server is back, so nearly every grab then depends on it. With round trips of 40 ms to that server, no grab was refused in the next outage. With 200 ms, up to 87% were.
+A seat then moves only 8,192 pages in a second, and a client does not reuse its returns while an earlier flush still waits for them.
+That is a way to the symptom, but run 5 kept no record of its nodes' round trips. **So its cause is not shown,** and neither is that of the other runs' `not_serving`, of the timeout or of the abort.

@@ -31,8 +31,3 @@ def restart_gives_a_group_its_keep_time_again():
     """A group's last join missed a server, and the server that it reached restarts. The group's pages
     must still be back 5 s after its keep time."""
     require_seed("parcels", 5000469)
-
-@expected_to_fail(r"late_return")
-def return_is_late_beside_a_slow_link():
-    """A client's link to one server is slow. It must still get a page that is free on the other."""
-    require_seed("parcels", 5000467)

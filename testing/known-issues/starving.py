@@ -46,8 +46,8 @@ def require_served(ask, gap_s, seconds, returned):
         sleep(gap_s)
 
 @expected_to_fail(r"the caller got nothing in 5 s")
-def distant_caller_starves_now_and_then():
-    """Five busy clients share a pool's last 200 pages. Three callers that are a round trip of 300 ms
+def crowd_of_distant_callers_starves():
+    """Five busy clients share a pool's last 200 pages. Twelve callers that are a round trip of 300 ms
     away ask for one page after another for a minute. Each must get every page within 5 s."""
     def keep_asking(client):
         for _ in ticks(60, 0.1):
@@ -56,7 +56,7 @@ def distant_caller_starves_now_and_then():
             call("return_pages", page, c_size_t(1))
 
     round_trip, returned = busy_clients(5)
-    clients = [Client("far.toml") for _ in range(3)]
+    clients = [Client("far.toml") for _ in range(12)]
     round_trip.value = 0.3
     sleep(4)
     in_threads(keep_asking, clients)

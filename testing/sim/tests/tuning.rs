@@ -17,15 +17,9 @@ static DRY_AND_UNEVEN: LazyLock<Figures> =
     LazyLock::new(|| measure(Model { jitter: Duration::from_millis(2), ..crowd_at_a_dry_ring() }));
 
 /// The same with round trips of 10 ms, so that many batches are being given at any moment.
-///
-/// About one seed in eight has a burst of reading as the ring runs dry, which adds half to the bytes.
-/// So these are the figures of the median seed of five.
 static DRY_AND_FAR: LazyLock<Figures> = LazyLock::new(|| {
     let (round_trip, length) = (Duration::from_millis(10), Duration::from_secs(3));
-    let run = |seed| measure(Model { round_trip, length, seed, ..crowd_at_a_dry_ring() });
-    let mut runs = [1, 2, 3, 4, 5].map(run);
-    runs.sort_by(|one, other| one.bytes_per_s.total_cmp(&other.bytes_per_s));
-    runs[2].clone()
+    measure(Model { round_trip, length, ..crowd_at_a_dry_ring() })
 });
 
 fn case(name: &str) -> Model {

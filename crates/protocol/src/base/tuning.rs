@@ -42,6 +42,10 @@ pub const RATE_MEMORY: Duration = Duration::from_millis(300);
 /// pass from reserve to reserve at a dry ring, and reach no worker.
 pub const UNUSED_AGE: Duration = Duration::from_nanos(RENEWAL.as_nanos() as u64 / 2);
 
+/// A grab this soon after a shortage is no sign that the shortage is over. The rings may only have had
+/// a flood of pages, from a reclaim or from the end of an outage.
+pub const AFTERMATH: Duration = Duration::from_secs(2);
+
 /// A refill of so many batches is worth its round trips in a fleet of any size. Clients with
 /// smaller refills reuse their own returns, unless their refills keep to the [`VISIT_GAP`].
 pub const REFILL_BATCHES_MIN: usize = 4;
@@ -107,6 +111,9 @@ pub const TICKET_KEPT_FOR: Duration = Duration::from_millis(400);
 /// A giver has this long to use its ticket before a sweep may close the slot. A near client that
 /// is hungry would otherwise close every slot of a distant giver.
 pub const HOLE_AGE: Duration = Duration::from_millis(250);
+
+/// A sweep of more slots than this is left to one client at a time, which tells the others where to start.
+pub const LONG_SWEEP: u64 = 8192;
 
 /// For how long a scan of all the lease words is reused, if the scan found no spare pages and no
 /// counter has moved since. Each refusal at an empty pool would otherwise need its own scan.

@@ -3,8 +3,9 @@
 use keelring_verbs::{Bytes, Replies, Word, WorkList};
 
 use super::ticket::{PendingTicket, Ticket, TicketRequest, Tickets, pass_occupied_slots};
+use super::wait_list::distance;
 use super::{SlotRef, Waiting};
-use crate::base::tuning::{EXTRA_TRIES, TICKET_TRIPS_MAX};
+use crate::base::tuning::{DEEP_LANE, EXTRA_TRIES, TICKET_TRIPS_MAX};
 use crate::connection::CasOp;
 use crate::layout::{MOVES_MAX, OwnerTag, Slot, SlotState};
 use crate::{Branch, Connection, Fault, Instant};
@@ -169,6 +170,11 @@ impl Claims {
         let mut attempts: Vec<Attempt> =
             skipped_batches.chain(pending.into_iter().map(retry)).collect();
 
+        let is_outrun = request.waiting.is_raced && conn.depth() < DEEP_LANE;
+        // A small ring can make a lap before a distant waiter has claimed the batch that it has drawn.
+        let leaves_other_laps = conn.now() < request.waiting.claimed_by
+            && conn.now() < request.waiting.overdue_at()
+            && distance(conn).is_none();
         let (mut own, mut has_reached_givers) = (None, false);
         for trip in 1..=TRIPS_MAX {
             if conn.now() > request.until {
@@ -203,6 +209,9 @@ impl Claims {
                 .filter_map(|(attempt, posted)| {
                     let found = self.apply(conn, attempt, posted, &replies)?;
                     has_reached_givers |= attempt.extra_tries > 0 && found.is_filling();
+                    if leaves_other_laps && attempt.is_take() && found.state == SlotState::Full {
+                        return None;
+                    }
                     attempt.retry(conn, found, owner_tag, at_hand)
                 })
                 .collect();
@@ -232,10 +241,16 @@ impl Claims {
                 again(true, self.taking.is_empty() && !has_reached_givers, request.takes),
                 again(false, self.filling.len() == filled, request.gives),
             );
+            // Near givers can lap a small ring within a distant one's round trip. Its waiting grabs
+            // must not wait for one try after another.
+            if is_outrun && lacking.0 == 0 {
+                lacking.1 = 0;
+            }
         }
         at_hand.found_no_room = request.gives > 0 && self.filling.len() == filled;
         // A distant giver that ran out of time would do so for ever, if it next looked for room first.
         at_hand.found_no_room &= conn.now() <= request.until;
+        at_hand.found_no_room &= !is_outrun;
         assert!(self.filling.len() <= filled + request.gives, "more slots than can be filled");
         debug_assert!(self.moves().all(|claim| claim.word.owner_tag() == Some(owner_tag)));
         Ok(())

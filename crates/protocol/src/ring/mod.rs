@@ -17,8 +17,8 @@ mod wait_list;
 pub(crate) use claim::{Claims, WantedSlots};
 pub(crate) use sweep::{Finding, Sweeper, closed_claims};
 pub(crate) use ticket::Tickets;
-pub(crate) use wait_list::WaitList;
 pub use wait_list::Waiting;
+pub(crate) use wait_list::{WaitList, is_outrun};
 
 use crate::connection::CasOp;
 use crate::layout::{Layout, Slot, SlotState};

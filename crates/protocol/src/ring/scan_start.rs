@@ -49,6 +49,16 @@ impl SharedStart {
     }
 }
 
+/// Raises the count of long sweeps by a READ and a CAS, so that at most one client wins in a round
+/// trip. The count means nothing, and a crash here leaves nothing.
+pub(super) async fn wins_long_sweep(conn: &Connection) -> Result<bool, Fault> {
+    let (address, mut work) = (conn.layout.long_sweeps(), WorkList::labelled("sweep"));
+    let read = work.read_word(address);
+    let from = conn.post(work).await?.word(read);
+    let raise = CasOp { step: "sweep", address, from, to: from.wrapping_add(1) };
+    Ok(conn.cas_all(&[raise]).await? == 1)
+}
+
 /// A ticket that has outgrown the word loses its high bits. It then names an earlier start, which
 /// is still true.
 fn encode(layout: &Layout, lane: u32, ticket: u64) -> u64 {

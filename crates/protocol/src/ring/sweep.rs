@@ -11,8 +11,8 @@ use std::ops::Range;
 use keelring_verbs::WorkList;
 
 use super::SlotRef;
-use super::scan_start::SharedStart;
-use crate::base::tuning::{BARE_SCAN_AGE, HOLE_AGE};
+use super::scan_start::{SharedStart, wins_long_sweep};
+use crate::base::tuning::{BACKOFF_MAX, BARE_SCAN_AGE, HOLE_AGE, LONG_SWEEP};
 use crate::connection::{CHUNK, CasOp, Lane};
 use crate::layout::{LeaseWord, MOVES_MAX, SeatState, Slot, SlotState};
 use crate::{Branch, Connection, Fault, Instant};
@@ -49,6 +49,10 @@ pub(crate) struct Sweeper {
     aged: Vec<Lane>,
     /// Until when the last finding that no seat has spare pages holds, if the lanes are still these.
     bare_scan: Option<(Instant, Vec<Lane>)>,
+    /// Since when we have left a long sweep to other clients.
+    deferred_at: Option<Instant>,
+    /// Whether batches that are ahead of their heads are left alone, for a distant waiter's sake.
+    pub leaves_ahead: bool,
     /// FULL slots that are known to fail their checksums.
     pub corrupt: Vec<SlotRef>,
 }
@@ -80,6 +84,9 @@ impl Sweeper {
         }
 
         let shared = self.skip_to_shared_starts(conn, &lanes).await?;
+        if self.defers(conn, &lanes).await? {
+            return Ok(Finding::Unsure);
+        }
 
         let mut notes = Notes::default();
         let mut stretches = self.stretches(conn, &lanes).into_iter().peekable();
@@ -124,6 +131,19 @@ impl Sweeper {
             *scan_from = start.ticket(&conn.layout).max(*scan_from);
         }
         Ok(shared)
+    }
+
+    /// Whether to leave a long sweep to another client for now. When a pool runs dry, dozens of
+    /// clients would otherwise read a whole lap before the first has published where to start.
+    async fn defers(&mut self, conn: &Connection, lanes: &[Lane]) -> Result<bool, Fault> {
+        let len = u64::from(conn.layout.lane_len);
+        let unread = |(lane, &from): (&Lane, &u64)| lane.tail.saturating_sub(from).min(len);
+        let is_long = lanes.iter().zip(&self.scan_from).map(unread).sum::<u64>() > LONG_SWEEP;
+        let since = self.deferred_at.take().unwrap_or(conn.now());
+        if is_long && conn.now() < since + 2 * BACKOFF_MAX && !wins_long_sweep(conn).await? {
+            self.deferred_at = Some(since);
+        }
+        Ok(self.deferred_at.is_some())
     }
 
     /// The ticket below which every slot of a lane is known to be settled.
@@ -237,6 +257,7 @@ impl Sweeper {
             .full
             .extend(stuck.map(|&slot_ref| SlotRef { word: slot_ref.word.undone(), ..slot_ref }));
         // A batch that is ahead of its head is left to a ticket, unless stale tickets could come first.
+        notes.first_ahead.take_if(|_| self.leaves_ahead);
         notes.full.extend(notes.first_ahead.filter(|_| conn.depth() > notes.ahead));
 
         if !notes.full.is_empty() {

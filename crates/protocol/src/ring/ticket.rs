@@ -5,7 +5,7 @@
 
 use keelring_verbs::{Replies, Word, WorkList};
 
-use super::wait_list::{Waiting, announce_distance, distance};
+use super::wait_list::{Waiting, announce_distance, distance, is_outrun};
 use crate::base::tuning::{DEEP_LANE, TICKET_KEPT_FOR};
 use crate::connection::Lane;
 use crate::layout::Slot;
@@ -112,6 +112,7 @@ impl TicketRequest {
     ///
     /// A distant client at the front of the wait list draws from the first lane that has a batch, by
     /// FAA. The others leave one batch there, so that draw succeeds however far they move the head.
+    /// A client that is [outrun](is_outrun) draws from lane 0 whatever it saw, since givers fill that first.
     pub fn from_head(
         conn: &Connection,
         work: &mut WorkList,
@@ -129,6 +130,12 @@ impl TicketRequest {
             (lanes[lane].depth() - kept).min(own.saturating_sub(lanes[lane].head))
         };
         let ours = first.filter(|lane| is_distant_front && (1..DEEP_LANE).contains(&depth(lane)));
+        if count > 0 && waiting.is_raced && is_outrun(conn) && conn.depth() < DEEP_LANE {
+            work.label("take.draw");
+            announce_distance(conn, work, true);
+            let old = work.faa(conn.layout.head(0), 1);
+            return Some(TicketRequest { lane: 0, count: 1, old, kind: TicketKind::Head });
+        }
         let count = if ours.is_some() { count.min(1) } else { count };
         let pair = [conn.pick(lanes.len()), conn.pick(lanes.len())];
         let deeper = pair.into_iter().max_by_key(depth).filter(|lane| depth(lane) > 0);
@@ -175,7 +182,10 @@ impl TicketRequest {
         if short && depth(&lane) >= conn.layout.shallow.into() {
             lane = (0..lanes.len()).min_by_key(depth).unwrap_or(lane);
         }
-        if conn.now() < waiting.distant_until && depth(&0) == 0 {
+        if is_outrun(conn) && conn.depth() < DEEP_LANE.min(conn.layout.shallow.into()) {
+            // A ticket that stays unfilled for so long must not pass for the batch that is left there.
+            lane = lanes.len() - 1;
+        } else if conn.now() < waiting.distant_until && depth(&0) == 0 {
             lane = 0;
         }
         work.label("give.draw");

@@ -16,7 +16,7 @@ use super::turns::{ask, skip_every_batch};
 use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::shipper::Shipper;
-use crate::base::executor::{ms, us};
+use crate::base::executor::{extend, ms, us};
 use crate::base::scenario::Scenario;
 use crate::checker::REFUSAL_LIMIT;
 use crate::run::faults::slow_link;
@@ -28,7 +28,7 @@ use crate::world::injection::{Injection, Kind};
 const ROUNDS: u64 = 8;
 
 /// The runs of all scripts together.
-pub(super) const COUNT: u64 = 12 * ROUNDS;
+pub(super) const COUNT: u64 = 17 * ROUNDS;
 
 /// Makes one of those runs.
 pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
@@ -66,6 +66,17 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
         }),
         9 => ordeal(pool(64, 8, 16), traced, caller_that_stays_away),
         10 => ordeal(pool(64, 8, 16), traced, old_batch_behind_a_distant_waiter),
+        12 => {
+            let seats = [32, 256, 1_024, 4_096][round / 2];
+            World::run(unchecked(pool(256, 256, seats)), traced, far_callers_that_keep_asking)
+        }
+        13 => World::run(unchecked(pool(4_096, 16, 64)), traced, flood_past_idle_clients),
+        14 => World::run(unchecked(pool(4_096, 16, 64)), traced, flood_behind_stopped_waiters),
+        15 => World::run(unchecked(pool(1_024, 256, 64)), traced, grab_across_a_pause),
+        16 => {
+            let scenarios = [32, 4_096].map(|pages| unchecked(pool(pages, 8, 16)));
+            World::run_pool(scenarios.into(), traced, near_page_beside_a_slow_link)
+        }
         _ => {
             let scenario = far(ms([1, 2, 5, 20][round / 2]), pool(4_096, 64, 16));
             World::run(scenario, traced, flush_behind_a_claim)
@@ -284,6 +295,114 @@ async fn far_caller(world: &Rc<World>, round_trip: Duration) {
     slow_link(&client.process, round_trip, ms(60_000));
     world.sleep(ms(4_000)).await;
     ask(&client, ms(5_000)).await;
+}
+
+/// Three distant callers ask for one page after another, while five near clients keep grabbing and
+/// returning the pool's last 200 pages.
+async fn far_callers_that_keep_asking(world: &Rc<World>) {
+    let holder = Client::start(world, Policy::PLAIN);
+    holder.give_back(&grab_all(&holder).await[..200]);
+    let near = [(); 5].map(|()| Client::start(world, Policy::default()));
+    let churn = async |client: &Rc<Client>| loop {
+        let pages = client.grab(64, ms(5)).await.unwrap_or_default();
+        world
+            .sleep(us(if pages.is_empty() { 1_000 } else { 200 }) + world.rng.up_to(us(200)))
+            .await;
+        client.give_back(&pages);
+    };
+    let keep_asking = async || {
+        let client = Client::start(world, Policy::default());
+        world.sleep(ms(1_000)).await;
+        slow_link(&client.process, ms(300), ms(100_000));
+        world.sleep(ms(4_000) + world.rng.up_to(ms(500))).await;
+        while world.now() < ms(15_000) {
+            let until = world.now() + ms(5_000);
+            let page = loop {
+                if let Ok(page) = client.grab(1, ms(100)).await {
+                    break page;
+                } else if world.now() > until {
+                    return world.fail("starved", format!("{} got no page in 5 s", client.process));
+                }
+                world.sleep(ms(100)).await;
+            };
+            client.give_back(&page);
+            world.sleep(ms(100)).await;
+        }
+    };
+    let callers = join_all([(); 3].map(|()| keep_asking()));
+    select(join_all(near.iter().flat_map(|client| [client; 4]).map(churn)), callers).await;
+}
+
+/// Grabs a batch every so often until it has all of a flood. It may be refused only for a moment.
+async fn drain_flood(client: &Client, mut pages: usize, gap: Duration) {
+    let (world, mut served_at) = (client.world(), None);
+    while pages > 0 {
+        if let Ok(got) = client.grab(16, ms(5)).await {
+            (pages, served_at) = (pages - got.len(), Some(world.now()));
+        } else if served_at.is_some_and(|at| world.now() > at + ms(50)) {
+            return world.fail("late_return", format!("the only asker lacks {pages} free pages"));
+        }
+        world.sleep(gap).await;
+    }
+}
+
+/// One client keeps asking in an empty pool, beside eight idle ones. Then pages come back all at once,
+/// as they do after an outage. The idle clients must leave them to the asker.
+async fn flood_past_idle_clients(world: &Rc<World>) {
+    let holder = Client::start(world, Policy::PLAIN);
+    let pages = grab_all(&holder).await;
+    let [asker, _idle @ ..] = [(); 9].map(|()| Client::start(world, Policy::default()));
+    let flood = async {
+        world.sleep(ms(2_000) + world.rng.up_to(ms(500))).await;
+        holder.give_back(&pages);
+    };
+    join(drain_flood(&asker, pages.len(), ms(2)), flood).await;
+}
+
+/// The same, with 20 stopped waiters in place of the idle clients. They let their turns pass during the
+/// flood, so the asker must not wait for them again when only their batches are left.
+async fn flood_behind_stopped_waiters(world: &Rc<World>) {
+    let [holder, asker] = [(); 2].map(|()| Client::start(world, Policy::PLAIN));
+    let pages = grab_all(&holder).await;
+    add_stopped_waiters(world, 20);
+    holder.give_back(&pages);
+    holder.flush().await;
+    drain_flood(&asker, pages.len(), ms(1)).await;
+}
+
+/// A busy client is paused, and one last grab is refused as it wakes. That is no caller who asks
+/// seldom, so the client must keep no page from one who is asking.
+async fn grab_across_a_pause(world: &Rc<World>) {
+    let holder = Client::start(world, Policy::PLAIN);
+    let pages = grab_all(&holder).await;
+    let [paused, asker] = [(); 2].map(|()| Client::start(world, Policy::default()));
+    for _ in 0..100 {
+        paused.grab_at_once(1);
+        world.sleep(ms(10)).await;
+    }
+    let pause = world.now()..world.now() + ms(1_900);
+    extend(&paused.process.life.frozen_until, pause.end);
+    paused.process.pauses.borrow_mut().push(pause);
+    world.sleep(ms(1_910)).await;
+    paused.grab_at_once(1);
+    world.sleep(ms(500)).await;
+    holder.give_back(&pages);
+    world.sleep(ms(1_000)).await;
+    if asker.grab_anywhere(pages.len()..=pages.len(), ms(1_000)).await.is_err() {
+        world.fail("late_return", format!("{} keeps a page for nobody", paused.process));
+    }
+}
+
+/// The near server has a few free batches, and only the far one has any to spare. A grab must not
+/// wait for the far server.
+async fn near_page_beside_a_slow_link(pool: &[Rc<World>]) {
+    let (world, facets) = (&pool[0], Client::start_on(pool, Policy::PLAIN));
+    world.sleep(ms(1_000)).await;
+    slow_link(&facets[1].process, ms(200), ms(60_000));
+    world.sleep(ms(3_000) + world.rng.up_to(ms(500))).await;
+    if let Err(refusal) = facets[0].grab_anywhere(1..=1, ms(100)).await {
+        world.fail("late_return", format!("{refusal:?}, although the near ring has batches"));
+    }
 }
 
 /// A slow caller is refused twice, and never comes back. The only page that is returned afterwards

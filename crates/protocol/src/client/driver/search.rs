@@ -3,7 +3,7 @@
 use crate::base::tuning::{BACKOFF_MAX, TICKET_KEPT_FOR};
 use crate::client::cache::{Availability, Plan};
 use crate::lease::Seat;
-use crate::ring::{Finding, SlotRef, Sweeper, Waiting};
+use crate::ring::{Finding, SlotRef, Sweeper, Waiting, is_outrun};
 use crate::{Branch, Connection, Fault, Instant};
 
 /// The batches that the next transaction tries to take.
@@ -31,8 +31,9 @@ pub(super) struct Search {
     untried: Vec<SlotRef>,
     /// Whether other clients have taken a batch of that list before us.
     is_untried_stale: bool,
-    /// When the sweep found those batches.
+    /// When the sweep found those batches, and when no distant waiter can be about to claim them.
     found_at: Instant,
+    free_at: Instant,
     /// The wait list's [`departures`](Waiting::departures) at that time.
     departures: u64,
     /// The ring's count of taken batches at the last search, and when a search first saw that count.
@@ -69,13 +70,17 @@ impl Search {
                 let mut found = found.into_iter();
                 self.untried.retain(|slot_ref| found.next() == Some(*slot_ref));
             }
+        } else if is_outrun(conn) {
+            conn.took(Branch::SweepSkipped);
         } else if (plan.may_sweep || must_look) && (distrusts_counters || shows_none) {
             self.sweeper.corrupt.append(&mut seat.corrupt);
+            self.sweeper.leaves_ahead = waiting.must_yield(began);
             match seat.keep_during(conn, self.sweeper.sweep(conn, plan.may_sweep)).await? {
                 Finding::SkippedBatches(skipped) => {
                     self.is_untried_stale = false;
                     (self.untried, self.found_at) = (skipped, conn.now());
-                    self.departures = seat.wait_list.view(conn).departures;
+                    let waiting = seat.wait_list.view(conn);
+                    (self.departures, self.free_at) = (waiting.departures, waiting.claimed_by);
                 }
                 Finding::Unsure => {}
                 Finding::Empty => availability = Availability::Empty(began),
@@ -84,27 +89,30 @@ impl Search {
         } else if seat.batches_in_sight(conn) == 0 {
             conn.took(Branch::SweepSkipped);
         }
-        let count = plan.takes.min(self.found(conn.now(), seat.wait_list.view(conn)));
-        let by_ticket = if count == 0 && seat.batches_in_sight(conn) > 0 { plan.takes } else { 0 };
+        let count = plan.takes.min(self.found(conn.now()));
+        let may_draw = seat.batches_in_sight(conn) > 0 || is_outrun(conn);
+        // An outrun client must not spend a whole transaction on a give while its grabs wait.
+        let draws = plan.takes.max((plan.polls && is_outrun(conn)).into());
+        let by_ticket = if count == 0 && may_draw { draws } else { 0 };
         Ok((Takes { by_ticket, skipped: self.untried.drain(..count).collect() }, availability))
     }
 
     /// Whether the last sweep's batches are no longer in sight. An idle client would otherwise take
     /// a dry ring for stocked, and keep its reserve for ever.
     fn has_expired(&self, now: Instant) -> bool {
-        now >= self.found_at + TICKET_KEPT_FOR
+        now >= self.found_at.max(self.free_at) + TICKET_KEPT_FOR
     }
 
     /// How many batches of the last sweep are worth a try. A batch behind a head may belong to a
     /// distant waiter that has drawn its ticket and is about to claim it.
-    pub fn found(&self, now: Instant, waiting: Waiting) -> usize {
-        let are_free = now >= waiting.claimed_by;
+    pub fn found(&self, now: Instant) -> usize {
+        let are_free = now >= self.free_at;
         if are_free && !self.has_expired(now) { self.untried.len() } else { 0 }
     }
 
     /// Whether some of those batches have lain there for as long as a near waiter's turn lasts.
-    pub fn has_found_unclaimed(&self, now: Instant, waiting: Waiting) -> bool {
-        now >= self.found_at + 2 * BACKOFF_MAX && self.found(now, waiting) > 0
+    pub fn has_found_unclaimed(&self, now: Instant) -> bool {
+        now >= self.found_at + 2 * BACKOFF_MAX && self.found(now) > 0
     }
 
     /// Whether the waiters ahead of us have let that turn pass, and so must have stopped. A finder that
@@ -112,7 +120,7 @@ impl Search {
     pub fn has_outwaited(&self, now: Instant, waiting: Waiting) -> bool {
         let has_stood_still = waiting.ahead > Some(0) && waiting.departures == self.departures;
         let has_left_a_batch = waiting.ahead > Some(0) && now >= waiting.overdue_at();
-        has_left_a_batch || has_stood_still && self.has_found_unclaimed(now, waiting)
+        has_left_a_batch || has_stood_still && self.has_found_unclaimed(now)
     }
 
     /// Hears that a transaction got none of the batches that it tried for.

@@ -13,6 +13,7 @@ use crate::client::parcels::PartQueue;
 use crate::client::policy::Backoff;
 use crate::client::transfer::DataPath;
 use crate::lease::Seat;
+use crate::ring::is_outrun;
 use crate::{Branch, Connection, Fault, Instant, RingView, ServerId};
 
 /// A seat at work under one session.
@@ -165,9 +166,10 @@ impl<'a> Service<'a> {
         let (conn, waiting) = (self.conn, self.seat.wait_list.view(self.conn));
         RingView {
             geometry: conn.layout.geometry,
-            depth: self.seat.batches_in_sight(conn) + self.search.found(conn.now(), waiting),
-            has_found: self.search.has_found_unclaimed(conn.now(), waiting),
+            depth: self.seat.batches_in_sight(conn) + self.search.found(conn.now()),
+            has_found: self.search.has_found_unclaimed(conn.now()),
             has_overdue: conn.now() >= waiting.overdue_at(),
+            is_outrun: is_outrun(conn),
             has_shallow_lane: conn.has_shallow_lane(),
             clients: conn.clients.get(),
             taken: conn.taken(),
@@ -246,7 +248,7 @@ impl<'a> Service<'a> {
             self.search.failed(was_by_ticket);
         }
         // Further batches of the last sweep are worth a look before the client backs off.
-        let has_more = self.search.found(conn.now(), self.seat.wait_list.view(conn)) > 0;
+        let has_more = self.search.found(conn.now()) > 0;
         if batches > 0 && !(has_failed && has_more) {
             self.refiller.took(
                 self.server,
@@ -257,6 +259,11 @@ impl<'a> Service<'a> {
         }
         // The commit has won, so workers need not wait for the last round trip.
         self.hand_over();
+        if is_outrun(conn) {
+            // A renewal would be due after the finish, and keep waiting grabs for one more round trip.
+            self.seat.finish_later(conn).await?;
+            return self.seat.renew(conn).await;
+        }
         self.seat.finish(conn).await
     }
 

@@ -32,6 +32,8 @@ pub(super) struct Load {
     pub allowance: usize,
     /// Whether workers have asked for nothing for as long as a page may lie unused.
     pub is_idle: bool,
+    /// Whether workers have asked for nothing since the aftermath of the last shortage.
+    pub is_after_shortage: bool,
 }
 
 /// Levels for the reserves of all prompt servers together, in pages.
@@ -89,7 +91,10 @@ impl Window {
         // What it remembers of its demand is no reason, since a whole fleet may remember the same.
         // The last batches would then pass from one idle reserve to the next, and reach no worker.
         let has_batch_for_all = spare >= clients * batch;
-        if policy.reserve.is_zero() || load.is_idle && !has_batch_for_all {
+        // Nor does it take any after a shortage. Those who went without may drain a flood of pages
+        // within one tick, and would then be refused while the idle fleet keeps a part of that flood.
+        let is_stocked = has_batch_for_all && !load.is_after_shortage;
+        if policy.reserve.is_zero() || load.is_idle && !is_stocked {
             return window;
         }
         let budget = |share: f64| (pool * share).min(spare as f64 * SHARE_OF_SPARE);

@@ -11,6 +11,8 @@ mod tests;
 mod trims;
 mod waits;
 
+use std::time::Duration;
+
 use self::retry::Retry;
 use self::rotation::ROTATION;
 use self::seldom::SeldomCaller;
@@ -20,7 +22,7 @@ use super::source::{RingView, Source};
 use super::window::{Load, Window};
 use crate::Instant;
 use crate::base::timing::RENEWAL;
-use crate::base::tuning::{LARGEST_MEMORY, OVERDUE_AFTER, UNUSED_AGE};
+use crate::base::tuning::{AFTERMATH, LARGEST_MEMORY, OVERDUE_AFTER, UNUSED_AGE};
 
 /// What the workers have asked for.
 #[derive(Clone, Copy, Debug, Default)]
@@ -104,6 +106,10 @@ pub(crate) struct Planner {
     demand: Rate,
     /// The pages that workers had ever asked for when a review last found them asking, and that time.
     asked: (u64, Instant),
+    /// When a review last found clients waiting at rings that had no batch for everybody.
+    short_at: Option<Instant>,
+    /// For how long workers have asked for nothing while the client was running.
+    rest: Duration,
     /// The largest recent grab.
     largest: Remembered,
     refused: Retry,
@@ -136,6 +142,8 @@ impl Planner {
             sources: Vec::new(),
             demand: Rate::default(),
             asked: Default::default(),
+            short_at: None,
+            rest: UNUSED_AGE,
             largest: Remembered::default(),
             refused: Retry::default(),
             seldom: SeldomCaller::default(),
@@ -192,11 +200,22 @@ impl Planner {
             self.largest = Remembered { pages: demand.largest, until: now + LARGEST_MEMORY };
         }
         self.find_prompt_servers();
-        self.seldom.observe(now, &demand, self.is_idle(now), self.taken);
+        // Reviews come at every tick, so a much longer gap was a pause of the whole client. The grabs
+        // that it held up are not those of a caller that asks seldom, for which pages would be kept.
+        match now - self.reviewed_at {
+            gap if gap > 2 * RENEWAL => self.refused.forget_caller(),
+            gap => self.rest += gap,
+        }
+        self.seldom.observe(now, &demand, self.rest >= UNUSED_AGE, self.taken);
         if demand.asked != self.asked.0 || demand.waiting > 0 {
-            self.asked = (demand.asked, now);
+            (self.asked, self.rest) = ((demand.asked, now), Duration::ZERO);
         }
         let window = self.window(now, demand.allowance);
+        // A few spare batches come and go in any shortage, and few of the fleet's grabs get those.
+        let is_short = window.spare < window.clients * window.batch;
+        if is_short && self.sources().any(|source| source.ring.has_waiters()) {
+            self.short_at = Some(now);
+        }
         let is_tick = now >= self.tick_at;
         self.rotates = self.should_rotate(&window);
         self.tick_at =
@@ -223,8 +242,7 @@ impl Planner {
         if is_over_limit && demand.waiting > 0 {
             outlook.wake_after_returns = 0;
         }
-        // A few spare batches come and go in any shortage, and few of the fleet's grabs get those.
-        outlook.is_dry = window.spare < window.clients * window.batch || is_over_limit;
+        outlook.is_dry = is_short || is_over_limit;
         outlook.has_unmet_demand = demand.waiting > 0 || now < self.refused.until;
         outlook.deferral = self.deferral;
         outlook
@@ -232,7 +250,9 @@ impl Planner {
 
     fn window(&self, now: Instant, allowance: usize) -> Window {
         let (pages_per_s, largest) = (self.demand.per_second(), self.largest.pages);
-        let load = Load { pages_per_s, largest, allowance, is_idle: self.is_idle(now) };
+        let is_after_shortage = self.short_at.is_some_and(|at| self.asked.1 < at + AFTERMATH);
+        let is_idle = self.is_idle(now);
+        let load = Load { pages_per_s, largest, allowance, is_idle, is_after_shortage };
         Window::new(&self.policy, load, self.sources())
     }
 

@@ -31,6 +31,11 @@ impl Retry {
         self.is_slow && self.pages > 0
     }
 
+    /// Hears that the time since the last refusal says nothing of how often its caller tries.
+    pub fn forget_caller(&mut self) {
+        self.last = None;
+    }
+
     /// Hears of the refusals since the last review.
     pub fn observe(&mut self, now: Instant, demand: &Demand, reserved: usize) {
         let unserved_since = self.last.filter(|last| last.1 == demand.served).map(|last| last.0);

@@ -93,7 +93,7 @@ impl Planner {
         if pages == 0 {
             source.work.quota = 0;
             // A hungry client may lose every race for a ring that never looks empty.
-            source.work.polls |= source.ring.waiting.ahead.is_none();
+            source.work.polls |= source.ring.waiting.ahead.is_none() && !source.ring.is_outrun;
             source.backoff.fail(now, phase, source.ring.waiting.ahead.unwrap_or(0));
             return 0;
         }

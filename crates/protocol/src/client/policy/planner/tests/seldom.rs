@@ -61,3 +61,16 @@ fn the_page_goes_on_to_another_waiter_unless_plenty_have_been_returned() {
         assert_eq!(client.trims()[0], trimmed);
     }
 }
+
+#[test]
+fn a_pause_of_the_whole_client_does_not_make_its_caller_seem_slow() {
+    let mut client = Client::new(0);
+    for gap in [100, 100, 1_500] {
+        if gap > 100 {
+            client.after(ms(gap)).review();
+        }
+        (client.demand.asked, client.demand.refused) = (client.demand.asked + 1, 1);
+        client.after(ms(100)).review();
+    }
+    assert!(!is_looking(client.after(RENEWAL)));
+}

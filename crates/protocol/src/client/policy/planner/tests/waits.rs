@@ -192,3 +192,23 @@ fn a_hungry_client_that_loses_a_race_joins_the_list_although_the_ring_has_batche
         assert_eq!(client.source(0).work.polls, joins);
     }
 }
+
+#[test]
+fn waiters_that_let_a_flood_pass_are_skipped_at_once_although_we_were_served_meanwhile() {
+    let mut client = Client::hungry(0);
+    client.see_list(0, 100, 5, Some(5));
+    client.after(RENEWAL).see(0, |ring| {
+        (ring.waiting.ahead, ring.waiting.departures, ring.taken) = (None, 1, 1);
+    });
+    client.see_list(0, 5, 5, Some(5));
+    assert!(client.source(0).skips_at() < client.now);
+}
+
+#[test]
+fn a_grab_does_not_wait_for_a_slow_stocked_ring_while_a_near_one_has_a_batch() {
+    let mut client = Client::hungry(1);
+    client.see_list(1, STOCKED, 0, None);
+    client.stock(1).refill_time = ms(700);
+    client.review();
+    assert!(client.quotas()[1] > 0 && client.takes() > client.quotas()[1]);
+}

@@ -192,3 +192,22 @@ fn a_window_for_recent_demand_stays_while_workers_ask_or_the_rings_have_a_batch_
     }
     assert!(lately_busy(SCARCE).after(RENEWAL).window().size >= 3 * 64);
 }
+
+#[test]
+fn an_idle_client_leaves_a_flood_after_a_shortage_until_its_workers_ask_well_after_that() {
+    let flooded = |depth, others| {
+        let mut client = Client::new(depth);
+        client.see_list(0, depth, others, None);
+        client.review();
+        (0..4).for_each(|server| client.see_list(server, STOCKED, 0, None));
+        client
+    };
+    assert!(flooded(0, 0).window().size > 0, "nobody went without");
+    assert!(flooded(STOCKED, 1).window().size > 0, "there was a batch for everybody");
+    let mut client = flooded(0, 1);
+    for has_window in [false, false, true] {
+        client.demand.asked += 1;
+        client.review();
+        assert_eq!(client.after(ms(1_100)).window().size > 0, has_window);
+    }
+}
