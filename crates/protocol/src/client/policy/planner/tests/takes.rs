@@ -209,6 +209,14 @@ fn a_grab_that_was_waiting_gets_its_batch_in_the_pause_and_the_window_gets_none(
 }
 
 #[test]
+fn a_large_grab_that_was_waiting_gets_all_its_batches_at_once_in_the_pause() {
+    let mut client = Client::new(STOCKED);
+    (client.demand.waiting, client.demand.takes_from) = (3 * BATCH, client.now + ms(100));
+    client.review();
+    assert_eq!(client.takes(), 3);
+}
+
+#[test]
 fn a_caller_keeps_its_place_between_two_tries_in_the_pause() {
     let mut client = Client::new(0);
     client.see_list(0, 1, 0, Some(0));
