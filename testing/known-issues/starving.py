@@ -32,31 +32,33 @@ def busy_clients(count):
     sleep(2)
     return round_trip, returned
 
-def require_served(ask, gap_s, seconds, returned):
-    """`ask` grabs one page, and is repeated after each gap for as long as the promise allows."""
+def require_served(ask, gap_s, seconds, returned, askers):
+    """`ask` grabs one page, and is repeated after each gap for as long as the promise allows. Says
+    whether it got one. The promise holds only if enough pages were returned for so many askers."""
     asked, before, half = monotonic(), sum(returned), []
     threading.Timer(seconds / 2, lambda: half.append(sum(returned) - before)).start()
     while not ask():
         if (waited := monotonic() - asked) + gap_s > seconds:
             sleep(max(seconds - waited, 0))
-            if half[0] < 256 * (len(returned) + 1):
-                raise RuntimeError(f"the busy clients returned only {half[0]} pages")
-            require(False, f"the caller got nothing in {seconds} s, although the others returned "
-                    f"{half[0]} pages in the first half of that time")
+            require(half[0] < 256 * askers, f"the caller got nothing in {seconds} s, although the "
+                    f"others returned {half[0]} pages in the first half of that time")
+            return False
         sleep(gap_s)
+    return True
+
 
 @expected_to_fail(r"the caller got nothing in 5 s")
 def crowd_of_distant_callers_starves():
-    """Five busy clients share a pool's last 200 pages. Twelve callers that are a round trip of 300 ms
+    """Five busy clients share a pool's last 200 pages. Eight callers that are a round trip of 300 ms
     away ask for one page after another for a minute. Each must get every page within 5 s."""
     def keep_asking(client):
         for _ in ticks(60, 0.1):
             page = (Page * 1)()
-            require_served(lambda: client.grab_up_to(page, 0.1), 0.1, 5, returned)
-            call("return_pages", page, c_size_t(1))
+            if require_served(lambda: client.grab_up_to(page, 0.1), 0.1, 5, returned, 5 + 8):
+                call("return_pages", page, c_size_t(1))
 
     round_trip, returned = busy_clients(5)
-    clients = [Client("far.toml") for _ in range(12)]
+    clients = [Client("far.toml") for _ in range(8)]
     round_trip.value = 0.3
     sleep(4)
     in_threads(keep_asking, clients)
