@@ -124,3 +124,10 @@ Neither had `not_serving`. We replayed the faults before run 5's `not_serving` i
 The next outage begins 2 s after that server is back, so nearly every grab then depends on it. With round trips of 40 ms to that server, no grab was refused in the next outage. With 200 ms, up to 87% were.
 A seat then moves only 8,192 pages in a second, and a client does not reuse its returns while an earlier flush still waits for them.
 That is a way to the symptom, but run 5 kept no record of its nodes' round trips. **So its cause is not shown,** and neither is that of the other runs' `not_serving`, of the timeout or of the abort.
+
+### A fault of the judge
+
+After those two fixes, `tenth --seed 4 --acts storm,lull` on four cores had no late return, but **`not_serving` 1**, from 23.3 s, while everybody hoarded.
+The judge accepts refusals unless the servers within reach have 850,000 free pages, and it counted a dead client's pages as free 9 s after the death.
+Seven clients had been killed at 13.9 s, with about 1.2 million pages on the two servers within reach. But those servers had had outages until 21.4 and 21.8 s, so no reclaim there could begin before 25.4 s.
+The judge of `late_reclaim` has always allowed for such outages, and the count of free pages now does so by the same rule. This does not explain run 5, in which the last kills were only 7 s old.

@@ -173,12 +173,24 @@ fn is_stocked(record: &Record, holds: &[Hold], client: Option<u16>, time: Time) 
         }
     }
     let is_taken = |hold: &&Hold| {
-        let back = hold.freed + if hold.is_returned { 0 } else { RECLAIM };
-        is_up[shape.server(hold.page)] && hold.got < time && time < back
+        let server = shape.server(hold.page);
+        let back =
+            || if hold.is_returned { hold.freed } else { reclaimed_by(record, server, hold.freed) };
+        is_up[server] && hold.got < time && time < back()
     };
     let taken: HashSet<_> = holds.iter().filter(is_taken).map(|hold| hold.page).collect();
     let pages = is_up.iter().filter(|&&is_up| is_up).count() * shape.pages as usize;
     pages.saturating_sub(taken.len() << shape.follow_bits) as f64 > shape.pages_per_s / 3.0
+}
+
+/// When a server has the pages back of a holder that fell silent at `silent_at`. After an outage,
+/// watchers must see a seat stand still for a whole lease again, as for `late_reclaim`.
+fn reclaimed_by(record: &Record, server: usize, silent_at: Time) -> Time {
+    let outages = record.faults.iter().filter(|fault| fault.harm == Harm::Outage { server });
+    outages.fold(silent_at + RECLAIM, |by, outage| {
+        let is_in_the_way = outage.began < by && outage.ended > silent_at;
+        if is_in_the_way { by.max(outage.ended + RECLAIM) } else { by }
+    })
 }
 
 #[cfg(test)]
@@ -239,6 +251,20 @@ mod tests {
         assert!(!is_excused(6, &[0], &[]), "server 3 could confirm it");
         assert!(!is_excused(2, &[], &[]), "it was only paused");
         assert!(!is_excused(2, &[0], &[hold]), "a holder");
+    }
+
+    #[test]
+    fn only_an_outage_of_their_own_server_puts_off_a_dead_clients_pages() {
+        let outage = |server, began: Time, ended: Time| Fault {
+            harm: Harm::Outage { server },
+            began: began * SECOND,
+            lifting: ended * SECOND,
+            ended: ended * SECOND,
+        };
+        let faults = vec![outage(1, 1, 2), outage(0, 5, 8), outage(1, 13, 14)];
+        let record = Record { faults, ..Record::blank() };
+        assert_eq!(reclaimed_by(&record, 0, 3 * SECOND), 8 * SECOND + RECLAIM);
+        assert_eq!(reclaimed_by(&record, 1, 3 * SECOND), 3 * SECOND + RECLAIM);
     }
 
     #[test]
