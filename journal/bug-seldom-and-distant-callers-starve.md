@@ -29,7 +29,9 @@ Sweeps now wait for round trips of up to 350 ms, beyond which a client is refuse
 A client that is over 112 ms from a ring whose first lane keeps getting batches is *outrun*. It does not sweep or wait for a turn, and draws by FAA from the first lane in every transaction while it is hungry. It gives to the last lane, and finishes its moves together with a renewal.
 Our first version took any move of a tail for a busy ring. Eight distant clients then ran the head ever further past the tail, and nobody could give. So a client is outrun only while that tail keeps up with its head.
 
-**The test.** `far_callers_that_keep_asking`, in `shortages.rs`. In 14 simulated runs of a minute, the longest wait was 4.3 s, and in all rings of 1,024 seats or more it was 3.9 s.
+Seed 1001833 of `delays` then showed a near client that waited for the claim of a waiter 500 ms away, for which no sweep waits long enough. A waiter beyond 350 ms now asks for no such wait, which `batch_drawn_from_too_far` shows.
+
+**The test.** `far_callers_that_keep_asking`, in `shortages.rs`. In 14 simulated runs of a minute, the longest wait was 4.3 s. In the 12 with 1,024 seats or more, it was 3.9 s.
 
 **The cost.** For up to 1.5 s after a distant waiter's last step, near clients leave the ring's last batch alone until it is overdue. A far client's first refusal as `Empty` can come four round trips later. The format is unchanged.
 

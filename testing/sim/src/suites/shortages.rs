@@ -28,7 +28,7 @@ use crate::world::injection::{Injection, Kind};
 const ROUNDS: u64 = 8;
 
 /// The runs of all scripts together.
-pub(super) const COUNT: u64 = 17 * ROUNDS;
+pub(super) const COUNT: u64 = 18 * ROUNDS;
 
 /// Makes one of those runs.
 pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
@@ -77,6 +77,7 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
             let scenarios = [32, 4_096].map(|pages| unchecked(pool(pages, 8, 16)));
             World::run_pool(scenarios.into(), traced, near_page_beside_a_slow_link)
         }
+        17 => World::run(unchecked(pool(64, 8, 16)), traced, batch_drawn_from_too_far),
         _ => {
             let scenario = far(ms([1, 2, 5, 20][round / 2]), pool(4_096, 64, 16));
             World::run(scenario, traced, flush_behind_a_claim)
@@ -403,6 +404,32 @@ async fn near_page_beside_a_slow_link(pool: &[Rc<World>]) {
     if let Err(refusal) = facets[0].grab_anywhere(1..=1, ms(100)).await {
         world.fail("late_return", format!("{refusal:?}, although the near ring has batches"));
     }
+}
+
+/// A waiter that is too far away to be waited for has drawn the ticket of the only batch. A near client
+/// must not leave that batch alone, since the claim would come too late anyway.
+async fn batch_drawn_from_too_far(world: &Rc<World>) {
+    let [holder, far, near] = [(); 3].map(|()| Client::start(world, Policy::PLAIN));
+    let pages = grab_all(&holder).await;
+    slow_link(&far.process, ms(500), ms(60_000));
+    world.sleep(ms(4_000)).await;
+    let race = async {
+        world.sleep(ms(3_000)).await;
+        holder.give_back(&pages[..1]);
+        holder.flush().await;
+        let heads = || {
+            let lanes = 0..world.scenario.geometry.lanes;
+            lanes.map(|lane| world.node.word(world.node.layout.head(lane))).sum::<u64>()
+        };
+        let before = heads();
+        while heads() == before {
+            world.sleep(ms(1)).await;
+        }
+        if near.grab(1, ms(200)).await.is_err() {
+            world.fail("late_return", format!("{} is kept from a batch in vain", near.process));
+        }
+    };
+    select(pin!(far.grab(1, ms(20_000))), pin!(race)).await;
 }
 
 /// A slow caller is refused twice, and never comes back. The only page that is returned afterwards
