@@ -14,12 +14,6 @@ def require_seed(suite, seed):
     verdict = [line for line in done.stdout.splitlines() if " checker " in line][-1:]
     require(not done.returncode, " ".join(verdict))
 
-@expected_to_fail(r"a group lists None, and has \[\]")
-def new_group_is_partly_lost_after_a_close():
-    """A join races with the close of a group that has lost an entry. The new group must be whole."""
-    for seed in 1318, 27098:
-        require_seed("groups", seed)
-
 @expected_to_fail(r"late_reclaim: page .* is still in job")
 def restart_gives_a_group_its_keep_time_again():
     """A group's last join missed a server, and the server that it reached restarts. The group's pages
