@@ -1,10 +1,9 @@
 """Pages that come back later than 5 s after their lease has expired."""
 
-import json
 from time import monotonic, sleep
 
-from harness import (Client, Group, Page, Pool, attempt, expected_to_fail, in_threads, must,
-                     once_ready, patiently, require, serve, ticks, write)
+from harness import (Client, Group, Page, Pool, expected_to_fail, in_threads, must,
+                     once_ready, patiently, require, ticks, write)
 
 def require_reclaim_by_short_lived_clients(seconds):
     """The pool's pages are all a dead process's. Two clients are running at any time."""
@@ -34,9 +33,3 @@ def short_lived_clients_end_no_group():
     Pool("--pages", 1024)
     once_ready(lambda: seal_all(Group(client := Client(), "job"), client.hold(1024))).kill()
     require_reclaim_by_short_lived_clients(11)
-
-def figure(name, server=0, command="status"):
-    """One of a server's figures. The command reclaims nothing."""
-    line = next(line for line in attempt(command, "--json")[1].splitlines() if "{" in line)
-    return json.loads(line)["servers"][server].get(name)
-

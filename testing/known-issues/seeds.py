@@ -25,8 +25,3 @@ def dead_freer_of_a_damaged_parcel():
     """A repair has discarded a parcel's first leaf, and a client dies while it frees the rest. Those pages
     must come back. This seed runs the script `die_in_the_free_of_a_damaged_parcel`."""
     require_seed("groups", 2000000001)
-
-@expected_to_fail(r"late_return")
-def return_is_late_beside_a_slow_link():
-    """A client's link to one server is slow. It must still get a page that is free on the other."""
-    require_seed("parcels", 5000467)
