@@ -188,6 +188,16 @@ def test_ordered_categories_join_an_index_of_other_categories(exchanges, how):
     assert sorted(joined.compute().key) == sorted(left.merge(right, **keys).key)
 
 
+@pytest.mark.parametrize("how", HOWS)
+def test_ordered_categories_of_two_widths_join(exchanges, how):
+    def ordered(side, dtype):
+        return side.astype({"key": pd.CategoricalDtype(pd.Index(range(10), dtype), ordered=True)})
+
+    left, right = ordered(LEFT, "int64"), ordered(RIGHT, "int32")
+    joined = merge(exchanges["pool"], lazy(left), lazy(right), how=how, on="key")
+    assert sorted(joined.compute().key) == sorted(left.merge(right, how, "key").key)
+
+
 @pytest.mark.parametrize("how", ["inner", "left", "right"])
 def test_unlike_categories_of_integers_join_beside_a_column_of_times(exchanges, how):
     left = LEFT.astype({"key": "category"}).assign(time=pd.Timestamp(2020, 1, 1))

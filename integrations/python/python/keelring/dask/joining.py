@@ -36,9 +36,10 @@ class Join:
         ours, theirs = (
             [partitioning.key_values(side, key).dtype for key in keys] for side, keys in sides
         )
-        left, right = (side if ours == theirs else _sampleable(side, keys) for side, keys in sides)
+        are_alike = all(map(_are_alike, ours, theirs))
+        left, right = (side if are_alike else _sampleable(side, keys) for side, keys in sides)
         meta = _schema(left, right, options)
-        if ours != theirs:
+        if not are_alike:
             # The other side's keys may be new categories.
             columns = _key_columns(meta.select_dtypes("category"), options)
             meta = clear_known_categories(meta, columns)
@@ -47,9 +48,9 @@ class Join:
             key: pd.concat([_no_values(our), _no_values(their)]).dtype
             for _, keys in sides
             for key, our, their in zip(keys, ours, theirs, strict=True)
-            if our != their
+            if not _are_alike(our, their)
         }
-        return cls(options, meta, ours != theirs or has_categories, common)
+        return cls(options, meta, not are_alike or has_categories, common)
 
     def __call__(self, left: Any, right: Any) -> Any:
         joined, names = self._merge(left, right), list(self.meta.index.names)
@@ -172,6 +173,11 @@ def _with_levels(frame: Any, levels: list[Any]) -> Any:
     indexes = [pd.Index(level, dtype=level.dtype) for level in levels]
     index = pd.MultiIndex.from_arrays(indexes) if len(indexes) > 1 else indexes[0]
     return frame.set_axis(index.set_names(frame.index.names))
+
+
+def _are_alike(one: Any, other: Any) -> bool:
+    """pandas calls ordered categories equal even if their values have different widths."""
+    return bool(one == other and _no_values(one).dtype == _no_values(other).dtype)
 
 
 def _no_values(dtype: Any) -> Any:
