@@ -221,6 +221,8 @@ struct Handshakes {
     keyring: Keyring,
     naming: RefCell<Naming>,
     owners: Owners,
+    /// The nonces of the latest first messages for which `owners` was asked before a proof.
+    asked: RefCell<HashSet<u128>>,
     /// A time at which the node was listening already.
     since: Instant,
     /// The handshakes whose first message has not come, or may be a stranger's copy.
@@ -253,6 +255,7 @@ impl Handshakes {
             keyring,
             naming: RefCell::new(Naming::new(address, number)),
             owners: Owners::new(address),
+            asked: RefCell::default(),
             since: Instant::now(),
             anonymous: RefCell::new(HandshakeTable::new(capacity)),
             tagged: RefCell::new(HandshakeTable::new(capacity)),
@@ -344,6 +347,16 @@ impl Handshakes {
         self.tagged.borrow_mut().remove(source, serial)
     }
 
+    /// Whether the kernel may be asked about a first message before its proof. A question can take
+    /// many milliseconds, and a stranger can repeat a client's message at will.
+    fn may_ask_about(&self, opening: &Opening) -> bool {
+        let mut asked = self.asked.borrow_mut();
+        if asked.len() >= NONCES_MAX {
+            asked.clear();
+        }
+        asked.insert(opening.nonce())
+    }
+
     /// Whether a first message comes from a client, as far as can be told before its proof.
     fn is_credible(&self, opening: &Opening, arrival: Arrival) -> bool {
         let [latest, before] = &mut *self.nonces.borrow_mut();
@@ -388,8 +401,9 @@ impl Handshakes {
             let local = stream.local_addr()?;
             let dialled = opening.server().address;
             let may_be_tunnel = dialled.ip().is_loopback() && dialled != local;
-            let is_ours = may_be_tunnel && self.owners.is_ours(peer, local);
-            let arrival = Arrival { local, is_ours };
+            let must_prove_first = may_be_tunnel && !self.may_ask_about(&opening);
+            let is_ours = may_be_tunnel && !must_prove_first && self.owners.is_ours(peer, local);
+            let mut arrival = Arrival { local, is_ours };
             if self.is_credible(&opening, arrival) {
                 let task = self.anonymous.borrow_mut().remove(source, serial);
                 self.enter(
@@ -405,6 +419,7 @@ impl Handshakes {
             tune(&stream)?;
             let age = self.since.elapsed();
             let proof = timeout(MESSAGE_TIME_MAX, opening.verify(&mut stream, age)).await??;
+            arrival.is_ours |= must_prove_first && self.owners.is_ours(peer, local);
             io::Result::Ok((arrival, proof))
         };
         match proof.await {
@@ -458,11 +473,40 @@ fn tune(stream: &TcpStream) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use keelring_verbs::Key;
+    use keelring_verbs::{Dialer, Key};
     use tokio::io::AsyncReadExt;
     use tokio::task::LocalSet;
 
     use super::*;
+    use crate::admission::owners::QUESTIONS;
+
+    #[test]
+    fn copies_of_a_first_message_make_the_node_ask_the_kernel_once() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let test = async {
+            let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let (listener, tap, key) = (bind().await, bind().await, Key::generate());
+            let address = listener.local_addr().unwrap();
+            let dialer = Dialer::new(tap.local_addr().unwrap().to_string(), key.clone());
+            spawn_local(async move { while dialer.report().await.is_err() {} });
+            let mut message = [0; 153];
+            tap.accept().await.unwrap().0.read_exact(&mut message).await.unwrap();
+
+            let (handshakes, _proven) =
+                Handshakes::new(key.into(), address, ServerNumber::default(), 16);
+            spawn_local(async move {
+                handshakes.accept(&listener, |at| listener.poll_accept(at)).await
+            });
+            for _ in 0..10 {
+                let mut stranger = TcpStream::connect(address).await.unwrap();
+                stranger.write_all(&message).await.unwrap();
+                stranger.read_u8().await.unwrap();
+            }
+            assert_eq!(QUESTIONS.get(), 1);
+        };
+        LocalSet::new()
+            .block_on(&runtime, async { timeout(Duration::from_secs(20), test).await.unwrap() });
+    }
 
     /// Linux fails an `accept` in this way for each connection from port 0.
     #[test]

@@ -16,6 +16,12 @@ const NLM_F_REQUEST: u16 = 1;
 const IPPROTO_TCP: u8 = 6;
 const TCP_LISTEN: u8 = 10;
 
+#[cfg(test)]
+thread_local! {
+    /// How often this thread has asked who owns a connection.
+    pub(super) static QUESTIONS: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 /// Asks the kernel about sockets. It keeps its own socket, so that a full node can ask too.
 pub(super) struct Owners(Option<OwnedFd>);
 
@@ -30,10 +36,15 @@ impl Owners {
 
     /// Whether the connection from `peer` to `local` is open in a process of root or of our own user.
     pub fn is_ours(&self, peer: SocketAddr, local: SocketAddr) -> bool {
+        #[cfg(test)]
+        QUESTIONS.set(QUESTIONS.get() + 1);
         let (peer, local) = (canonical(peer), canonical(local));
         let found = match &self.0 {
             Some(diag) => ask(diag, peer, local),
-            None => look_in_proc(peer, local),
+            // An IPv6 socket, such as Java's, is listed as one even if its connection is over IPv4.
+            None => {
+                look_in_proc(peer, local).or_else(|| look_in_proc(mapped(peer)?, mapped(local)?))
+            }
         };
         // A socket that its process has closed has no inode, and may be shown as root's.
         found.is_some_and(|Socket { state, user, inode }| {
@@ -50,6 +61,11 @@ struct Socket {
 
 fn canonical(address: SocketAddr) -> SocketAddr {
     (address.ip().to_canonical(), address.port()).into()
+}
+
+fn mapped(address: SocketAddr) -> Option<SocketAddr> {
+    let SocketAddr::V4(address) = address else { return None };
+    Some((address.ip().to_ipv6_mapped(), address.port()).into())
 }
 
 fn octets(ip: IpAddr) -> Vec<u8> {
@@ -103,6 +119,24 @@ mod tests {
     use std::os::unix::fs::fchown;
 
     use super::*;
+
+    #[test]
+    fn a_connection_of_an_ipv6_socket_is_found() {
+        for (listen, dial) in [("[::1]:0", "::1"), ("127.0.0.1:0", "::ffff:127.0.0.1")] {
+            let connect = || {
+                let listener = TcpListener::bind(listen)?;
+                let stream = TcpStream::connect((dial, listener.local_addr()?.port()))?;
+                std::io::Result::Ok((listener, stream))
+            };
+            let Ok((listener, _stream)) = connect() else {
+                return eprintln!("skipped: this machine has no IPv6");
+            };
+            let (local, (_accepted, peer)) =
+                (listener.local_addr().unwrap(), listener.accept().unwrap());
+            assert!(Owners::new(local).is_ours(peer, local), "{dial}");
+            assert!(Owners(None).is_ours(peer, local), "{dial}");
+        }
+    }
 
     #[test]
     fn only_an_open_connection_of_our_own_user_is_ours() {
