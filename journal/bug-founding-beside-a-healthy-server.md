@@ -33,8 +33,17 @@ Compare two runs. In the first, a pool has only server 0. That server loses its 
 The pool file is the same in both runs, and so is every byte on server 0, since the loss took its record of the addition. Server 1 could tell, but nobody has its address, and it may be paused, so that it cannot speak up either.
 The first run must give the job a new, empty group. So the second does too. The same holds if server 0 serves a region of a trial pool that was made from a copy of that file. [The promises](../docs/promises.md#what-can-lose-data) list this as a limit.
 
-## What is still open
+## Another machine had the healthy server's number
 
-The second founding may have another machine under the healthy server's number. That takes a `server add` with the outdated file, or a blank node at the address of an earlier server that had been added under that number. A client whose file lists the healthy server then takes it for a removed one, and never asks it.
+**How it showed.** After such a founding, a `server add` with the outdated file gave the healthy server's number to a third machine. A client with the latest file found the group empty, and was told that its parcels were gone.
 
-An ordinary replacement looks the same to the client, unless the old address answers. To wait for that answer would stop the lists of every client with an older file, after every replacement. A fix needs pool files that record their founding, and a second connection for one server number. It was not built.
+**Cause.** The settings said only which machine has a number now. So the client could not tell this from an ordinary replacement, after which it must not wait for the old address.
+
+**Fix.** The settings now remember the last 16 earlier machines of each number, by the hashes of their addresses. After an ordinary replacement, the machine in the client's file is among them.
+If that file says that a server was added, and the founding has had only other machines under its number, the number is *disputed*. Lists and closes then fail with `Unreachable`, and so does a read that would have said `Gone` of a parcel under that number. The client needs no connection to the healthy server for this.
+Only an added server can be disputed, since no outdated file lacks one of the pool's first servers.
+
+**Tests.** `a_founding_that_gives_a_healthy_servers_number_away_does_not_answer_for_that_server` and the test after it, in `crates/cli/tests/commands/strays.rs`.
+
+**Cost.** The settings grow by up to 65 bytes for each server, as part of format 6. A new client cannot list or close a group if its file has an added server that was replaced before the pool was last founded, or more than 16 replacements ago. It needs the right file. Its pages are not affected.
+The fix relies on the file's key `added`, which `keelring server add` writes. Somebody who copies a server's address into another file by hand must copy that key too.

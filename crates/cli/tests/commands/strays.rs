@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use keelring::admin::Observer;
-use keelring::{Client, Options, Pool};
+use keelring::{Busy, Client, Error, Options, Pool};
 use keelring_harness::Process;
 use keelring_node::local::{Scratch, free_address};
 
@@ -167,6 +167,63 @@ fn a_founding_from_an_older_file_does_not_hide_a_server_that_was_added() {
     succeeds(&file, &format!("{FORMAT} --server 0 --force"));
     assert_eq!(json(&older, "status")["servers"][1]["address"], *machines.addresses[1]);
     succeeds(&older, "status");
+}
+
+/// A client that waits for a second at most, and its membership of the group `job`.
+fn member_of_the_job(file: &Path) -> (Client, keelring::Group) {
+    let options = Options::default().with_transfer_deadline(Duration::from_secs(1));
+    let client = Client::connect(&Pool::load(file).unwrap(), options).unwrap();
+    let job = eventually(|| client.join_group("job", Duration::from_secs(600)).ok());
+    (client, job)
+}
+
+#[test]
+fn a_founding_that_gives_a_healthy_servers_number_away_does_not_answer_for_that_server() {
+    let machines = Machines::new();
+    let (file, [_, healthy, third]) = (machines.init("pool.toml", 1), &machines.addresses);
+    let [first, added, _third] = [0, 1, 2].map(|at| machines.node(&file, at, &at.to_string()));
+    succeeds(&file, FORMAT);
+    let older = file.with_extension("older");
+    fs::copy(&file, &older).unwrap();
+    succeeds(&file, &format!("server add {healthy} --pages 1024"));
+    succeeds(&file, "server drain 0");
+    let (writer, job) = member_of_the_job(&file);
+    let parcel = eventually(|| job.put(b"", b"kept").ok());
+    drop((job, writer, first, added));
+    let _blank = machines.node(&file, 0, "blank");
+    succeeds(&older, FORMAT);
+    succeeds(&older, &format!("server add {third} --pages 1024"));
+
+    let expect_no_answer = || {
+        let (client, job) = member_of_the_job(&file);
+        // By then the client uses every server that the new founding has.
+        std::thread::sleep(Duration::from_secs(1));
+        let read = client.read_parcel(&parcel, 0, &mut [0; 4]).map(drop);
+        for outcome in [job.list().map(drop), read, job.close()] {
+            assert!(matches!(outcome, Err(Error::Busy(Busy::Unreachable(_)))), "{outcome:?}");
+        }
+    };
+    expect_no_answer();
+    succeeds(&older, "server drain 1");
+    succeeds(&older, "server remove 1 --wait-s 25");
+    expect_no_answer();
+}
+
+#[test]
+fn a_client_whose_file_has_an_added_server_lists_after_that_server_was_replaced() {
+    let machines = Machines::new();
+    let (file, [_, second, third]) = (machines.init("pool.toml", 1), &machines.addresses);
+    let [_first, added, _third] = [0, 1, 2].map(|at| machines.node(&file, at, &at.to_string()));
+    succeeds(&file, FORMAT);
+    succeeds(&file, &format!("server add {second} --pages 1024"));
+    let older = file.with_extension("older");
+    fs::copy(&file, &older).unwrap();
+    for line in ["drain 1", "remove 1", &format!("add {third} --pages 1024")] {
+        succeeds(&file, &format!("server {line}"));
+    }
+    drop(added);
+    let (_client, job) = member_of_the_job(&older);
+    assert!(eventually(|| job.list().ok()).is_empty());
 }
 
 #[test]

@@ -60,6 +60,7 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
         name: options.name.clone(),
         id: ClientId(random()),
         addresses: shared.pool.load().servers.clone(),
+        added: shared.pool.load().added_machines(),
         policy: options.policy,
         cache: shared.cache.clone(),
         runtime: machine(0, phase, Arc::default()),

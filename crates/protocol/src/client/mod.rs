@@ -37,6 +37,9 @@ pub struct ClientConfig {
     pub id: ClientId,
     /// The pool file's addresses, by server number. An unused number has an empty address.
     pub addresses: Vec<String>,
+    /// The number and the machine of each server that the pool file says was added. A machine may be
+    /// zero, if the file does not name it.
+    pub added: Vec<(usize, u32)>,
     /// How the client keeps its reserves.
     pub policy: Policy,
     /// The cache that the client's workers use. No other client may have had it.
@@ -64,11 +67,23 @@ pub struct Background {
 impl Background {
     /// Builds a client. It posts no verb until its drivers run.
     pub fn new(config: ClientConfig) -> Background {
-        let ClientConfig { name, id, addresses, policy, cache, runtime, on_pages, on_addresses } =
-            config;
+        let ClientConfig {
+            name,
+            id,
+            addresses,
+            added,
+            policy,
+            cache,
+            runtime,
+            on_pages,
+            on_addresses,
+        } = config;
         let (phase, seed) = (runtime.phase(), runtime.random(u64::MAX));
         let refiller = Rc::new(Refiller::new(cache, on_pages, policy, phase, seed));
         let pool = Rc::<KnownPool>::default();
+        for (server, machine) in added {
+            pool.servers[server].added_in_file.set(Some(machine));
+        }
         let parcels = Rc::new(Parcels::new(id, pool.clone(), refiller.clone(), runtime.clone()));
         let membership = Membership::new(
             name,

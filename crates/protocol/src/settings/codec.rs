@@ -1,8 +1,8 @@
 //! The bytes of one copy of the settings: four counted lists, three revisions, and a checksum.
 
 use super::{
-    ADDRESS_LEN_MAX, EVICTIONS_MAX, FormatRecord, LIMIT_ENTRIES_MAX, Limit, RETIRED_FORMATS_MAX,
-    Revision, ServerEntry, Settings,
+    ADDRESS_LEN_MAX, EARLIER_MACHINES_MAX, EVICTIONS_MAX, FormatRecord, LIMIT_ENTRIES_MAX, Limit,
+    RETIRED_FORMATS_MAX, Revision, ServerEntry, Settings,
 };
 use crate::SERVERS_MAX;
 use crate::layout::{ByteReader, ClientId, HEADER_LEN, NAME_LEN_MAX, SettingsWord, checksum};
@@ -11,6 +11,7 @@ use crate::layout::{ByteReader, ClientId, HEADER_LEN, NAME_LEN_MAX, SettingsWord
 const _: () = assert!(
     4 * 2
         + SERVERS_MAX * (20 + 8 * RETIRED_FORMATS_MAX + ADDRESS_LEN_MAX + 25 + HEADER_LEN)
+        + SERVERS_MAX * (1 + 4 * EARLIER_MACHINES_MAX)
         + LIMIT_ENTRIES_MAX * (18 + NAME_LEN_MAX)
         + EVICTIONS_MAX * 16
         + 3 * 8
@@ -29,6 +30,8 @@ impl Settings {
             put_text(&mut out, &entry.address);
             out.push(entry.retired_formats.len() as u8);
             out.extend(entry.retired_formats.iter().flat_map(|id| id.to_le_bytes()));
+            out.push(entry.earlier_machines.len() as u8);
+            out.extend(entry.earlier_machines.iter().flat_map(|machine| machine.to_le_bytes()));
         }
         out.extend((self.formats.len() as u16).to_le_bytes());
         for (&server, FormatRecord { revision, boot, place, header }) in &self.formats {
@@ -74,6 +77,10 @@ impl Settings {
                 revised: Revision(reader.u64()?),
                 address: text(reader, ADDRESS_LEN_MAX)?,
                 retired_formats: (0..byte(reader)?).map(|_| reader.u64()).collect::<Option<_>>()?,
+                earlier_machines: (0..byte(reader)
+                    .filter(|&len| usize::from(len) <= EARLIER_MACHINES_MAX)?)
+                    .map(|_| reader.u32())
+                    .collect::<Option<_>>()?,
             };
             settings.servers.insert((usize::from(server) < SERVERS_MAX).then_some(server)?, entry);
         }

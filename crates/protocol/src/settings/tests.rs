@@ -83,6 +83,18 @@ fn only_a_later_addition_undoes_a_removal() {
 }
 
 #[test]
+fn a_number_remembers_its_last_machines_through_any_removal() {
+    let (mut settings, address) = (Settings::default(), |machine| format!("{machine}:1"));
+    for machine in 0..=EARLIER_MACHINES_MAX + 1 {
+        settings.add_server(1, &address(machine), settings.next_revision(0));
+        settings.set_server_state(1, ServerState::Removed, settings.next_revision(0));
+    }
+    let settings = Settings::decode(&settings.encode([1, 2]), [1, 2]).unwrap();
+    let has_had = |machine| settings.has_had(1, machine_at(&address(machine)));
+    assert!(!has_had(0) && (1..=EARLIER_MACHINES_MAX + 1).all(has_had));
+}
+
+#[test]
 fn months_of_changes_forget_no_limit_that_is_set() {
     let mut settings = Settings::default();
     settings.set_limit("*", Some(Limit::Pages(7)), Revision(1)).unwrap();

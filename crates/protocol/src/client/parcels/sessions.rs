@@ -47,6 +47,19 @@ impl Sessions {
         (0..SERVERS_MAX).filter(|&server| self.known.has(server))
     }
 
+    /// Fails if the pool file's machine of this number may have parcels of which our founding knows nothing.
+    pub fn expect_undisputed(&self, server: usize) -> Result<(), Failure> {
+        match self.known.servers.get(server).is_some_and(|member| member.is_disputed.get()) {
+            true => Err(self.refusal(server)),
+            false => Ok(()),
+        }
+    }
+
+    /// The same for all numbers.
+    pub fn expect_no_dispute(&self) -> Result<(), Failure> {
+        (0..SERVERS_MAX).try_for_each(|server| self.expect_undisputed(server))
+    }
+
     /// Runs round trips that are harmless to repeat, in as many sessions as that takes. It waits for
     /// a session for as long as `patience`.
     pub async fn on_server<T>(
@@ -132,7 +145,8 @@ impl Remote for Sessions {
                 |conn: Rc<Connection>| conn.settings_word().state() == ServerState::Removed;
             return match self.conn(server).is_some_and(is_removed) {
                 true => Err(Failure::unreachable(server)),
-                false => Ok(is_drained),
+                false if is_drained => self.expect_undisputed(server).map(|()| true),
+                false => Ok(false),
             };
         }
         let copies = self.pool().map(|other| {
@@ -147,6 +161,7 @@ impl Remote for Sessions {
             known.merge(&copy?.settings);
         }
         // The pool may have been founded from a file that lacks a healthy server.
+        self.expect_undisputed(server)?;
         if known.is_founded() && !known.has_heard_of(server) {
             return Err(Failure::unreachable(server));
         }
@@ -154,7 +169,8 @@ impl Remote for Sessions {
     }
 
     async fn expect_caught_up(&self, server: usize) -> Result<(), Failure> {
-        self.on_server(server, SILENCE_MAX, async |conn| has_caught_up(conn)).await
+        self.on_server(server, SILENCE_MAX, async |conn| has_caught_up(conn)).await?;
+        self.expect_undisputed(server)
     }
 
     async fn layout(&self, server: usize) -> Result<Layout, Failure> {

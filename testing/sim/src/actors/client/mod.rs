@@ -77,6 +77,7 @@ impl Client {
             name: first.name().into(),
             id: first.id(),
             addresses: operator::pool_file(worlds),
+            added: Vec::new(),
             policy,
             cache: cache.clone(),
             runtime: first.clone(),
