@@ -11,8 +11,8 @@ For the second error, the adapter finds the unit and the zone of times by an out
 
 **The tests.** `test_ordered_categories_join_an_index_of_other_categories` and `test_unlike_categories_of_integers_join_beside_a_column_of_times`, in `test_dask_joins.py`, fail without the fix.
 
-**A third error.** A reviewer found the `TypeError` again with ordered categories that differ only in the width of their integers. pandas calls those dtypes equal. The adapter now compares the dtypes of the categories too, and the test is `test_ordered_categories_of_two_widths_join`.
+**A third error.** A reviewer found the `TypeError` again with ordered categories that differ only in the width of their integers. pandas calls those dtypes equal. The adapter now compares the dtypes of the categories too, and widens the categories in a join of two plain indexes as well. The test is `test_ordered_categories_of_two_widths_join`.
 
-**What is left.** An outer join of unlike categories of integers can still raise the error of pandas, as it does without the adapter. An outer join of two indexes of ordered categories of unlike widths can still raise the `TypeError`.
+**What is left.** An outer join of unlike categories of integers can still raise the error of pandas, as it does without the adapter.
 
 **The cost.** Such a key has lost its order after the join, as it has in most joins of pandas.

@@ -11,7 +11,7 @@ An independent reviewer tried to break the latest fixes of the handshake, of adm
 | A node always gives its age | By reading: slow relays, delayed messages, channels and reports. | It holds. A delay ages the connection as much as the node. A channel is not checked, but it names a session of the earlier run. Whoever held the port can get one report, which has counters and peers' addresses, but no session. |
 | [A refused channel shortens the quarantine](../bug-six-doubts.md) | By reading. | It holds. Only a client with the key can cause it, and no quarantine gets shorter than 3 s by it. |
 | [A second founding](../bug-founding-beside-a-healthy-server.md#another-machine-had-the-healthy-servers-number) | The case that was left open. | It is now fixed. |
-| [Dask's joins of unlike categories](../bug-dask-join-of-unlike-categories.md) | About 400 joins of eight kinds of key, against pandas. | No row was wrong. One more error was found and fixed. An outer join of two indexes of such categories can still raise it. |
+| [Dask's joins of unlike categories](../bug-dask-join-of-unlike-categories.md) | About 600 joins of eight kinds of key, against pandas. | No row was wrong. One more error was found and fixed. |
 | Planted bugs share one build | For each of the 559 bugs and rules that share a build, its choice was resolved in the shared source, and compared with the source that has that bug alone. | They are all the same, and so is the source without a bug. A run without a bug still comes first. So it is as strict as before. |
 
 ## The changed tests

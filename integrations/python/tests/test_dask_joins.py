@@ -196,6 +196,9 @@ def test_ordered_categories_of_two_widths_join(exchanges, how):
     left, right = ordered(LEFT, "int64"), ordered(RIGHT, "int32")
     joined = merge(exchanges["pool"], lazy(left), lazy(right), how=how, on="key")
     assert sorted(joined.compute().key) == sorted(left.merge(right, how, "key").key)
+    left, right = left.set_index("key"), right.set_index("key")
+    joined = merge(exchanges["pool"], lazy(left), lazy(right), how=how, **BY_INDEX)
+    assert sorted(joined.compute().index) == sorted(left.merge(right, how, **BY_INDEX).index)
 
 
 @pytest.mark.parametrize("how", ["inner", "left", "right"])

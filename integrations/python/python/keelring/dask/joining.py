@@ -99,11 +99,19 @@ class Join:
         for key in _key_columns(self.meta, self.options):
             values = _widened(joined[key], self.meta[key], self.common.get(key))
             joined[key] = values.set_axis(joined.index)
+
+        is_flat = joined.index.nlevels == 1
+
+        def common(level: Hashable, name: Hashable) -> Any:
+            if self.options["left_index"] and self.options["right_index"] and is_flat:
+                return self.common.get(level)
+            return None if name in self.meta.columns else self.common.get(name)
+
         levels = [
             _widened(
                 partitioning.key_values(joined, level),
                 partitioning.key_values(self.meta, level),
-                None if name in self.meta.columns else self.common.get(name),
+                common(level, name),
             )
             for level, name in zip(partitioning.levels(joined), joined.index.names, strict=True)
         ]
