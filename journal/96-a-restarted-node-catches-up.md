@@ -1,6 +1,7 @@
 # A restarted node catches up before it gives out a new seat
 
 **Status:** adopted, in `crates/protocol/src/client/driver/catch_up.rs`. It closes the defect that [decision 59](59-evicting-and-removing.md#after-a-removal) left open.
+One server's word later [proved to be too little](bug-one-server-vouched-alone.md), so a node now needs more than half of the other servers.
 
 ## The problem
 

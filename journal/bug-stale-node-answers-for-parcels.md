@@ -4,7 +4,7 @@
 
 **Cause.** Only a new seat waited for the node to [catch up](../docs/protocol.md#a-restarted-node-catches-up). Joins, lists and the lookups of a free need no seat, and used any session.
 
-**Fix.** All calls on groups and parcels take such a node for silent, unless the client resumes a seat there.
+**Fix.** All calls on groups and parcels take such a node for silent, unless the client resumes a seat there. Even such a client [does not believe that a parcel is gone](bug-one-server-vouched-alone.md).
 
 **Test.** `ask_a_node_that_has_not_caught_up` in the simulator's suite `foundings`, with the planted bug `parcels-believe-a-stale-node`.
 

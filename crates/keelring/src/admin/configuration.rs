@@ -152,7 +152,7 @@ pub fn remove_server(pool: &Pool, server: usize) -> Result<Configuration> {
 /// # Errors
 ///
 /// Fails as [`remove_server`] does, or with [`Invalid::Change`] if another server that lends pages
-/// cannot be told.
+/// cannot be told, or more than half of the other servers cannot.
 pub fn remove_lost_server(pool: &Pool, server: usize) -> Result<Configuration> {
     operate(pool, async |operator| operator.remove(server, true).await)
 }

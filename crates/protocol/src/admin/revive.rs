@@ -20,8 +20,8 @@ pub enum Revival {
     /// The region is not blank.
     #[error("its region is not blank")]
     NotBlank,
-    /// No other server can vouch for this one.
-    #[error("no server that has caught up lists it as a member, so it waits for `keelring format`")]
+    /// Too few other servers can vouch for this one.
+    #[error("too few servers that have caught up list it, so it waits for `keelring format`")]
     Unvouched,
     /// The node's machine or its region's path is not the one that was formatted.
     #[error("its node has another machine or another --region, so it waits for `keelring format`")]
@@ -52,7 +52,7 @@ impl Operator<'_> {
         let has_answered = |copy: &Result<Stored, _>| copy.as_ref().is_ok_and(|it| !it.is_corrupt);
         let is_proved = known.lists(server, address)
             && known.copies[&server].is_ok()
-            && (known.vouches_for(server, address) || known.copies.values().all(has_answered));
+            && (known.has_witnesses_for(server) || known.copies.values().all(has_answered));
         // The first session may have lapsed while a silent server was asked.
         let conn = node.open().await?;
         let run_of = |conn: &Connection| conn.session.server_hello().incarnation;
@@ -120,9 +120,11 @@ impl Operator<'_> {
 }
 
 impl PoolSettings {
-    /// Whether this server is a member, in the word of a server that can have missed no removal.
+    /// Whether this server is a member, in the word of servers that can have missed no removal.
     fn vouches_for(&self, server: usize, address: &str) -> bool {
-        self.lists(server, address) && self.witnesses.iter().any(|witness| *witness != server)
+        self.lists(server, address)
+            && self.knows_all_about(server)
+            && self.witnesses.iter().any(|witness| *witness != server)
     }
 
     fn lists(&self, server: usize, address: &str) -> bool {

@@ -234,6 +234,10 @@ impl Remote for Shipper {
         self.0[0].parcels.is_absent(server).await
     }
 
+    async fn expect_caught_up(&self, server: usize) -> Result<(), Failure> {
+        self.0[0].parcels.expect_caught_up(server).await
+    }
+
     async fn layout(&self, server: usize) -> Result<Layout, Failure> {
         self.0[server]
             .route

@@ -11,7 +11,7 @@ use futures_util::future::{join, join_all};
 use keelring_protocol::admin::{ChangeError, Format, Operator, PoolSettings};
 use keelring_protocol::client::parcels::end_group;
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, ServerState};
-use keelring_protocol::{Fault, Policy, Server, Unusable};
+use keelring_protocol::{Fault, Policy, Runtime, Server, Unusable};
 use keelring_verbs::{ConnectError, Fabric, Pending, Session};
 
 use crate::actors::client::Client;
@@ -41,8 +41,12 @@ const OUTDATED: Range<u64> = SMALLER.end..SMALLER.end + 12;
 /// The seeds after those, in which nodes lose their memory while several formats found the pool.
 const WIPES: Range<u64> = OUTDATED.end..OUTDATED.end + 400;
 
-/// The last seeds, in which a command hears only from servers that may have missed a change.
-pub(super) const MINORITIES: Range<u64> = WIPES.end..WIPES.end + 16;
+/// The seeds after those, in which a command hears only from servers that may have missed a change.
+const MINORITIES: Range<u64> = WIPES.end..WIPES.end + 16;
+
+/// The last seeds, in which servers that were only paused have missed a change. The second half of
+/// these scripts has four servers.
+pub(super) const ABSENCES: Range<u64> = MINORITIES.end..MINORITIES.end + 32;
 
 /// Ample for clients to find that a server can be used again.
 const PATIENCE: Duration = ms(8_000);
@@ -57,10 +61,14 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         checked: false,
         ..Scenario::calm(seed, 12, 1, 1, 16)
     };
-    if (REJOINS.start..OUTDATED.end).contains(&seed) {
+    if (REJOINS.start..OUTDATED.end).contains(&seed) || ABSENCES.contains(&seed) {
         scenario.geometry.parcel_slots = 24;
     }
-    let servers = if MINORITIES.contains(&seed) { 3 } else { rng.within(2..=3) };
+    let servers = match seed {
+        _ if MINORITIES.contains(&seed) => 3,
+        _ if ABSENCES.contains(&seed) => 3 + usize::from(seed % 8 >= 4),
+        _ => rng.within(2..=3),
+    };
     World::run_pool(vec![scenario; servers], traced, async move |pool| {
         power_cycle(pool);
         format_all(pool, false).await;
@@ -78,6 +86,16 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
                 1 => command_a_removed_node(pool).await,
                 2 => remove_beside_a_silent_lender(pool).await,
                 _ => limit_one_server(pool).await,
+            },
+            _ if ABSENCES.contains(&seed) => match seed % 8 {
+                0 => vouch_after_a_missed_drain(pool).await,
+                1 => vouch_after_a_missed_format(pool).await,
+                2 => revive_after_a_missed_drain(pool).await,
+                3 => free_with_an_old_lease(pool).await,
+                4 => remove_beside_a_paused_majority(pool).await,
+                5 => format_beside_a_paused_majority(pool).await,
+                6 => come_back_beside_a_paused_server(pool).await,
+                _ => remove_in_an_outage(pool).await,
             },
             0 => serve_a_region_of_a_trial(pool).await,
             1 => serve_an_abandoned_format(pool).await,
@@ -425,6 +443,118 @@ async fn remove_beside_a_silent_lender(pool: &[Rc<World>]) {
 async fn limit_one_server(pool: &[Rc<World>]) {
     pool[1..].iter().for_each(|world| silence(world));
     expect_failure(pool, async |it: &Operator| it.set_limit("*", None).await).await;
+}
+
+/// The node misses whatever happens in the next minute, and does not doubt itself afterwards.
+fn pause(world: &World) {
+    world.node.away.begin(world.now(), ms(60_000));
+}
+
+/// Only server 0 hears that server 1 is draining and server 2 is removed. It is then paused in turn.
+async fn remove_behind_a_paused_server(pool: &[Rc<World>]) {
+    pause(&pool[1]);
+    silence(&pool[2]);
+    until_done(pool, async |it: &Operator| it.drain(1).await).await;
+    remove(pool, 2).await;
+    pool[0].executor.sleep_until(pool[2].node.away.until()).await;
+    pause(&pool[0]);
+}
+
+async fn expect_no_seat(pool: &[Rc<World>], server: usize) {
+    let client = Client::start_on(pool, Policy::PLAIN);
+    pool[0].sleep(PATIENCE).await;
+    if client[server].opened_at.get().is_some() {
+        pool[0].fail("guessed", "a new client has a seat on a region that was given up".into());
+    }
+}
+
+async fn vouch_after_a_missed_drain(pool: &[Rc<World>]) {
+    remove_behind_a_paused_server(pool).await;
+    let address = address(&pool[2]);
+    let catch_up = async move |it: &Operator| it.catch_up(2, &address).await;
+    _ = operator::start(pool, catch_up).outcome().await;
+    expect_no_seat(pool, 2).await;
+}
+
+async fn vouch_after_a_missed_format(pool: &[Rc<World>]) {
+    let earlier = memory(&pool[2]);
+    pause(&pool[1]);
+    restart_blank(&pool[2], ms(0));
+    until_done(pool, format(&pool[2], false)).await;
+    pool[0].executor.sleep_until(pool[1].node.away.until()).await;
+    pause(&pool[0]);
+    serve(&pool[2], earlier, 2);
+    expect_no_seat(pool, 2).await;
+}
+
+/// Reboots a machine, and lets a warden look at it once the former holders have been told.
+async fn reboot_and_revive(pool: &[Rc<World>], server: usize) {
+    power_cycle(&pool[server..=server]);
+    pool[0].sleep(ms(20_000)).await;
+    let address = address(&pool[server]);
+    let revive = async move |it: &Operator| it.revive(server, &address).await;
+    _ = operator::start(pool, revive).outcome().await;
+}
+
+async fn revive_after_a_missed_drain(pool: &[Rc<World>]) {
+    remove_behind_a_paused_server(pool).await;
+    reboot_and_revive(pool, 2).await;
+    expect_no_seat(pool, 2).await;
+}
+
+/// The restarted node lacks a parcel. The client cannot tell whether another server has taken that
+/// node's number, and has the parcel.
+async fn free_with_an_old_lease(pool: &[Rc<World>]) {
+    let client = start_client(pool).await;
+    let (parcels, until) = (&client[0].parcels, || client[0].process.now() + PATIENCE);
+    let member = parcels.join("job", ms(60_000)).await.expect("there is room");
+    let parcel = parcels.seal(&member, b"", (&[], 0), until()).await.expect("there is room");
+    parcels.free(&[parcel], until()).await.expect("all servers answer");
+    let world = &pool[parcel.server()];
+    pool.iter().filter(|it| it.index != world.index).for_each(|it| pause(it));
+    world.node.restart(world.now(), ms(0));
+    world.sleep(ms(2_000)).await;
+    if parcels.free(&[parcel], until()).await.is_ok() {
+        world.fail("parcel_gone", "a free believes a node that has not caught up".into());
+    }
+}
+
+/// Servers 1 and 2 could later vouch for server 3.
+async fn remove_beside_a_paused_majority(pool: &[Rc<World>]) {
+    pool[1..].iter().for_each(|world| pause(world));
+    for server in 1..4 {
+        until_done(pool, async move |it: &Operator| it.drain(server).await).await;
+    }
+    expect_failure(pool, async |it: &Operator| it.remove(3, true).await).await;
+}
+
+async fn format_beside_a_paused_majority(pool: &[Rc<World>]) {
+    pool[1..3].iter().for_each(|world| pause(world));
+    restart_blank(&pool[3], ms(0));
+    expect_failure(pool, format(&pool[3], false)).await;
+    // A server that is a witness leaves no region behind, and stays a witness.
+    until_done(pool, format(&pool[0], true)).await;
+    expect_served(&Client::start_on(pool, Policy::PLAIN)[..1]).await;
+}
+
+/// One node restarts, and then another machine reboots. Neither has to wait for the paused server.
+async fn come_back_beside_a_paused_server(pool: &[Rc<World>]) {
+    pause(&pool[3]);
+    pool[1].node.restart(pool[1].now(), ms(0));
+    expect_served(&Client::start_on(pool, Policy::PLAIN)[..3]).await;
+    reboot_and_revive(pool, 2).await;
+    expect_served(&Client::start_on(pool, Policy::PLAIN)[..3]).await;
+}
+
+/// Without an answer, the command cannot know whether the server was drained.
+async fn remove_in_an_outage(pool: &[Rc<World>]) {
+    until_done(pool, async |it: &Operator| it.drain(2).await).await;
+    pool.iter().for_each(|world| silence(world));
+    let remove = async |it: &Operator| it.remove(2, false).await;
+    match operator::start(pool, remove).outcome().await {
+        Err(ChangeError::Refused(why)) if why.starts_with("no server can be used") => {}
+        other => pool[0].fail("guessed", format!("a removal ends with {:?}", other.map(drop))),
+    }
 }
 
 /// A client has heard of a removal. The pool is then founded anew, with that server.

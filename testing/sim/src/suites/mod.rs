@@ -154,7 +154,7 @@ impl Suite {
             Suite::Removals => 500,
             Suite::Operators => operators::SECOND_ADDS.end,
             Suite::Reboots => reboots::HELD_UP.end,
-            Suite::Foundings => foundings::MINORITIES.end,
+            Suite::Foundings => foundings::ABSENCES.end,
             Suite::Additions => 200 * additions::COUNT,
             Suite::Stores => 50 * stores::COUNT,
             Suite::LastPages => 200,

@@ -47,6 +47,14 @@ impl ChannelReader<'_> {
     }
 }
 
+/// Without an answer from the background thread, all that we know is that this server cannot be used.
+fn unanswered(server: usize, why: Failure) -> Failure {
+    match why {
+        Failure::Refused(Refusal::Closed) => why,
+        _ => Failure::Refused(Refusal::Unreachable(ServerSet::only(server))),
+    }
+}
+
 impl Remote for ChannelReader<'_> {
     type Error = StoreError<Error>;
 
@@ -58,12 +66,7 @@ impl Remote for ChannelReader<'_> {
             .shared
             .calls
             .run_until(self.until, async move |at| at.parcels.is_absent(server).await);
-        // Without an answer, all that we know is that this server cannot be used.
-        let answer = answer.map_err(|why| match why {
-            Failure::Refused(Refusal::Closed) => why,
-            _ => Failure::Refused(Refusal::Unreachable(ServerSet::only(server))),
-        });
-        match answer? {
+        match answer.map_err(|why| unanswered(server, why))? {
             // The silent servers are others, but a batch must know which of its reads to put off.
             Err(Failure::Refused(Refusal::Unreachable(mut silent))) => {
                 silent |= ServerSet::only(server);
@@ -71,6 +74,13 @@ impl Remote for ChannelReader<'_> {
             }
             answer => Ok(answer?),
         }
+    }
+
+    async fn expect_caught_up(&self, server: usize) -> Attempt<()> {
+        let calls = &self.shared.calls;
+        let answer =
+            calls.run_until(self.until, async move |at| at.parcels.expect_caught_up(server).await);
+        Ok(answer.map_err(|why| unanswered(server, why))??)
     }
 
     async fn layout(&self, server: usize) -> Attempt<Layout> {

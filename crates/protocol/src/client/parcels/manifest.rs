@@ -51,6 +51,10 @@ pub trait Remote {
     /// Whether no part is on a server, because the pool has no such server or has drained it.
     fn is_absent(&self, server: usize) -> impl Future<Output = Result<bool, Self::Error>>;
 
+    /// Fails unless a server's node has caught up. Until then, a part that it lacks may be on a server
+    /// or region that has taken its place.
+    fn expect_caught_up(&self, server: usize) -> impl Future<Output = Result<(), Self::Error>>;
+
     /// The layout that a server has now.
     fn layout(&self, server: usize) -> impl Future<Output = Result<Layout, Self::Error>>;
 
@@ -395,9 +399,9 @@ pub(super) async fn read_parts<R: Remote>(
     // The READs may have waited for a session with a later format, under which the parts do exist.
     let failed = wanted.iter().zip(&found).filter(|(_, found)| found.is_err());
     for server in BTreeSet::from_iter(failed.map(|(at, _)| usize::from(at.root.server))) {
-        if let Some(Some(used)) = layouts.get(&server)
-            && layout_of(remote, server).await?.is_none_or(|now| now.format_id != used.format_id)
-        {
+        let Some(Some(used)) = layouts.get(&server) else { continue };
+        remote.expect_caught_up(server).await?;
+        if layout_of(remote, server).await?.is_none_or(|now| now.format_id != used.format_id) {
             return Box::pin(read_parts(remote, wanted)).await;
         }
     }
@@ -471,6 +475,10 @@ mod tests {
 
         async fn is_absent(&self, _: usize) -> Result<bool, Failure> {
             Ok(false)
+        }
+
+        async fn expect_caught_up(&self, _: usize) -> Result<(), Failure> {
+            Ok(())
         }
 
         async fn layout(&self, _: usize) -> Result<Layout, Failure> {

@@ -147,6 +147,15 @@ impl Remote for Sessions {
         Ok(known.addresses(&[]).get(server).is_none_or(String::is_empty))
     }
 
+    async fn expect_caught_up(&self, server: usize) -> Result<(), Failure> {
+        let mut waited = self.silence();
+        let has_caught_up = || self.conn(server).is_some_and(|conn| conn.has_caught_up());
+        while self.known.has(server) && !has_caught_up() {
+            self.pause(server, &mut waited, SILENCE_MAX).await?;
+        }
+        Ok(())
+    }
+
     async fn layout(&self, server: usize) -> Result<Layout, Failure> {
         self.on_server(server, SILENCE_MAX, async |conn| Ok(conn.layout)).await
     }

@@ -1,0 +1,45 @@
+# One server vouched alone, although it had missed a change
+
+**How it showed.** The [independent check](runs/history-check-of-216e394.md) paused one server after another in a pool of three.
+
+1. Server 1 was paused and server 2 was down, so the operator drained both and removed server 2 by force. Then both came back, and server 0 was paused. Server 1 vouched for server 2, and a new client lost a page that it had written there.
+2. Server 2 was formatted on a new region while server 1 was paused. Server 1 later vouched for the earlier region, which lent pages and said that a live parcel was gone.
+3. A client that still had a seat on a removed node was told, after that node had restarted, that the parcels of its successor were gone.
+4. `server remove --wait-s` said that a drained server still lent pages, when no server answered at all.
+
+**The cause.** One lending server that had caught up could vouch for another. But a format needed no particular server, and a removal passed over a server that had been drained in its absence, which still believes that it lends.
+In the third case, a seat counted as proof for every answer of that node. In the fourth, the command took the pool file's list for the settings.
+
+**The fix.** The servers that store a change now overlap with every set that can vouch.
+
+- A restarted or rebooted server needs more than half of the other servers, each lending and caught up, or else all of them. Clients, wardens and formats apply that rule.
+- A removal, and a format of a server that cannot be used, are refused if more than half of the other servers are silent. A blank server does not count as silent, since it must catch up before it vouches.
+- No call says that a parcel is gone, and no free succeeds by finding nothing, until that node has caught up. A parcel that is found needs no such wait.
+- A removal that hears from no server says so.
+
+**The tests.** The eight scripts of `ABSENCES` in [`foundings.rs`](../testing/sim/src/suites/foundings.rs). Seven show a wrong answer without the fix, through six planted bugs. The eighth shows that a pool of four gets a restarted and a rebooted server back while one server is paused.
+
+**The cost.** The format and the wire are unchanged, and a pool of two waits no more often than before.
+
+- In a pool of three, a server that restarts, reboots or is formatted while another is silent gives no new lease until that one answers, is removed, or the operator runs `server confirm`.
+  No rule can avoid this. Two dead machines of three must be removable, so a removal can be on one server alone. A client that cannot reach that server sees the same bytes whether or not there was a removal.
+- A pool of four does without one server. A draining server, or a second restarted one, counts as missing too, unless all answer.
+- Three dead machines of four can be removed only after blank nodes were started at their addresses.
+- An answer of `Gone` asks the client's background thread, which costs no verb.
+
+## What no command can know
+
+Compare two runs in a pool of three, in which server 1 is paused and server 2 is down. In the first, the operator removes server 2, which only server 0 stores. In the second, the operator does nothing. In both, server 0 then loses its memory, and server 1 resumes.
+Every byte on every server is now the same in both runs. The second run must keep server 2, so the first does too.
+
+The operator's pool file does not settle the matter. After the removal of an added server it is the same as a file from before the addition, and a file may lack a server because of an earlier founding.
+Nor can a removal wait for a second copy, since the first run looks just like one in which both machines are gone for good. [The promises](../docs/promises.md#what-can-lose-data) list this as a limit.
+Server 0 lends nothing after its format until server 2 answers, is removed again, or the operator confirms server 0, so the loss does not go unnoticed while that node is stopped.
+
+## What is still open
+
+In the third case, the removed node may have been only paused. It then has no reason to doubt itself, and a client that reaches no other server believes it.
+
+One attempt read another server's settings before every answer of `Gone`. That cured this case, and 400 seeds each of the suites `parcels` and `handovers` passed.
+But it broke promise 5 under a single ordinary fault. With one of two servers down, a parcel that had been freed on the healthy server gave `Busy`, and a free of a batch with that parcel freed none of the others. It was not kept.
+A next attempt should put the format's id into each reference, so that only a reference of another format needs another server's word.
