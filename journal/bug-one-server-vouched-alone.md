@@ -14,18 +14,17 @@ In the third case, a seat counted as proof for every answer of that node. In the
 
 - A restarted or rebooted server needs more than half of the other servers, each lending and caught up, or else all of them. Clients, wardens and formats apply that rule.
 - A removal, and a format of a server that cannot be used, are refused if more than half of the other servers are silent. A blank server does not count as silent, since it must catch up before it vouches.
-- No call says that a parcel is gone, and no free succeeds by finding nothing, until that node has caught up. A parcel that is found needs no such wait.
+- The third case has [a fix of its own](bug-stale-node-answers-for-parcels.md).
 - A removal that hears from no server says so.
 
-**The tests.** The eight scripts of `ABSENCES` in [`foundings.rs`](../testing/sim/src/suites/foundings.rs). Seven show a wrong answer without the fix, through six planted bugs. The eighth shows that a pool of four gets a restarted and a rebooted server back while one server is paused.
+**The tests.** The eight scripts of `ABSENCES` in [`foundings.rs`](../testing/sim/src/suites/foundings.rs). Six show a wrong answer without the fix, through five planted bugs, and one repeats the third case. The eighth shows that a pool of four gets a restarted and a rebooted server back while one server is paused.
 
 **The cost.** The format and the wire are unchanged, and a pool of two waits no more often than before.
 
-- In a pool of three, a server that restarts, reboots or is formatted while another is silent gives no new lease until that one answers, is removed, or the operator runs `server confirm`.
+- In a pool of three, a server that restarts, reboots or is formatted while another is silent gives no new lease, and counts as silent for joins and lists, until that one answers, is removed, or the operator runs `server confirm`.
   No rule can avoid this. Two dead machines of three must be removable, so a removal can be on one server alone. A client that cannot reach that server sees the same bytes whether or not there was a removal.
 - A pool of four does without one server. A draining server, or a second restarted one, counts as missing too, unless all answer.
 - Three dead machines of four can be removed only after blank nodes were started at their addresses.
-- An answer of `Gone` asks the client's background thread, which costs no verb.
 
 ## What no command can know
 

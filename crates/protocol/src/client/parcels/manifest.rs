@@ -51,9 +51,10 @@ pub trait Remote {
     /// Whether no part is on a server, because the pool has no such server or has drained it.
     fn is_absent(&self, server: usize) -> impl Future<Output = Result<bool, Self::Error>>;
 
-    /// Fails unless a server's node has caught up. Until then, a part that it lacks may be on a server
-    /// or region that has taken its place.
-    fn expect_caught_up(&self, server: usize) -> impl Future<Output = Result<(), Self::Error>>;
+    /// Fails unless a server's node may say that a part is gone. One that has restarted must catch up first.
+    fn expect_caught_up(&self, _server: usize) -> impl Future<Output = Result<(), Self::Error>> {
+        async { Ok(()) }
+    }
 
     /// The layout that a server has now.
     fn layout(&self, server: usize) -> impl Future<Output = Result<Layout, Self::Error>>;
@@ -475,10 +476,6 @@ mod tests {
 
         async fn is_absent(&self, _: usize) -> Result<bool, Failure> {
             Ok(false)
-        }
-
-        async fn expect_caught_up(&self, _: usize) -> Result<(), Failure> {
-            Ok(())
         }
 
         async fn layout(&self, _: usize) -> Result<Layout, Failure> {
