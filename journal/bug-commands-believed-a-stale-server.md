@@ -21,3 +21,8 @@ Two older tests expected the old behaviour. `set_limits_together` still demands 
 `settings_outlive_a_killed_writer…` now expects the refusal by a lone restarted node, and confirms that node before it goes on as before.
 
 **The cost.** These commands are refused in more outages than before. Clients' calls are unchanged.
+
+## What is still open
+
+Half of a pool of two is one server, so the fourth case remains there. A drain or an eviction is confirmed by one server in any pool, because two dead machines of three must be removable.
+A fix would report such a change as in force but not yet safe. It was not built.
