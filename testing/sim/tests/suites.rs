@@ -150,6 +150,11 @@ fn foundings_are_told_apart_and_commands_mean_one_machine() {
 }
 
 #[test]
+fn restores_are_refused_and_no_other_server_is() {
+    passes("restores");
+}
+
+#[test]
 fn additions_never_give_two_machines_one_number() {
     passes("additions");
 }

@@ -136,7 +136,7 @@ branches! {
     CaughtUp,
     /// A seat's quarantine ended.
     QuarantineEnded,
-    /// A client saw its seat's sequence number go back in time.
+    /// A client or a warden saw a seat's sequence number go back in time.
     Poisoned,
     /// A client found that its seat had gone on without it for long, or under its own generation.
     OutOfDate,

@@ -16,10 +16,8 @@ use keelring_verbs::{Replies, WorkList};
 use crate::base::timing::{
     PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, WRITE_AGE_MAX,
 };
-use crate::layout::{
-    FORMAT_WORD, FormatWord, HolderWord, LeaseWord, OwnerTag, SeatState, SequenceWord,
-};
-use crate::{Branch, Connection, Fault, Instant, Unusable};
+use crate::layout::{AgeMark, HolderWord, LeaseWord, OwnerTag, SeatState, SequenceWord};
+use crate::{Branch, Connection, Fault, Instant};
 
 /// After this many CASes by others, a lease word may have wrapped round to a value that we know.
 const WRAPS_AFTER: i64 = LeaseWord::HEARTBEATS as i64;
@@ -41,6 +39,8 @@ pub(super) struct Lease {
     proposals: Vec<LeaseWord>,
     /// The sequence number that our last answered FAA left.
     sequence: Option<SequenceWord>,
+    /// Whether the last CAS that won did more than renew the lease.
+    was_news: bool,
     /// When the last CAS that won was *posted*. The lease runs from then.
     pub renewed_at: Instant,
     /// When the reply to that CAS came.
@@ -75,6 +75,7 @@ impl Lease {
             word,
             proposals: Vec::new(),
             sequence: None,
+            was_news: false,
             renewed_at: conn.now(),
             confirmed_at: conn.now(),
         }
@@ -184,6 +185,9 @@ impl Lease {
             return Ok((replies, Err(loss)));
         }
 
+        let is_news = (to.log_tail, to.state) != (self.word.log_tail, self.word.state);
+        // A commit's moves are finished behind it, so the next CAS gets a mark too.
+        let is_marked = std::mem::replace(&mut self.was_news, is_news) || is_news;
         self.confirm(conn, to);
         self.sequence = Some(sequence.plus(addend));
         let (newer_token, now) = (conn.session.token(), conn.now());
@@ -192,6 +196,10 @@ impl Lease {
             // The token is at most a prompt reply newer than this renewal, so the session dies
             // before the lease does.
             conn.session.ack(if now - posted_at <= PROMPT_REPLY { newer_token } else { token });
+            if let Some(on_mark) = conn.on_mark.get().filter(|_| is_marked) {
+                let (server, format_id, seat) = (conn.server, self.format_id, self.seat);
+                on_mark(AgeMark { server, format_id, seat, sequence: sequence.plus(addend) });
+            }
         }
         Ok((replies, Ok(())))
     }
@@ -273,11 +281,6 @@ impl Lease {
             conn.took(if loss == Loss::OutOfDate { Branch::OutOfDate } else { Branch::Fenced });
             return Ok(Fault::Fenced);
         }
-        conn.took(Branch::Poisoned);
-        conn.call_off_format().await?;
-        let mut work = WorkList::labelled("condemn");
-        work.cas(FORMAT_WORD, self.format_id, FormatWord::POISONED.0);
-        conn.post(work).await?;
-        Ok(Unusable::Poisoned.into())
+        conn.poison().await
     }
 }

@@ -21,6 +21,9 @@ impl Checker {
             return Ok(());
         }
         let word = FormatWord(env.node.word(FORMAT_WORD));
+        if word == FormatWord::POISONED && !self.rolled_back && !self.corruptible {
+            return Err(("evicted", "a format that never went back in time is poisoned".into()));
+        }
         if word.is_claim() && self.is_formatted() && env.orders.is_format_forced.get() {
             self.replaced(env.now(), false)?;
         }
@@ -64,6 +67,12 @@ impl Checker {
         self.remote_state = at_once(Direct(env.clone()).server().open()).ok();
         if let (Some(_), Ok(header)) = (&self.remote_state, env.node.header()) {
             self.format_revisions = (header.revision, header.revision.max(self.format_revisions.1));
+            if self.formats.insert(header.format_id) && std::mem::take(&mut self.rolled_back) {
+                // The clients of the old format have been refused since the formatter's claim.
+                self.amnesia_at = Some(env.now());
+                self.renewed_after_rollback_at = self.amnesia_at;
+                self.renewals.clear();
+            }
         }
         self.pages.resize_with(env.scenario.geometry.pages as usize, Page::default);
         for page in &mut self.pages {

@@ -22,6 +22,7 @@ mod pools;
 mod reboots;
 mod recoveries;
 mod removals;
+mod restores;
 mod shortages;
 mod stores;
 mod storms;
@@ -89,6 +90,8 @@ pub enum Suite {
     Reboots,
     /// Nodes on stray regions, pools that are founded anew, and commands that outlast their server.
     Foundings,
+    /// Machines that are restored with their RAM, and what the other servers remember of them.
+    Restores,
     /// Operators who add two machines, and know nothing of each other.
     Additions,
     /// The store behind parcels and streams: outages, full pools, limits and lost leases.
@@ -99,7 +102,7 @@ pub enum Suite {
 
 impl Suite {
     /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 29] = [
+    pub const ALL: [(&str, Suite); 30] = [
         ("storms", Suite::Storms),
         ("crash-points", Suite::CrashPoints),
         ("coincidences", Suite::Coincidences),
@@ -126,6 +129,7 @@ impl Suite {
         ("operators", Suite::Operators),
         ("reboots", Suite::Reboots),
         ("foundings", Suite::Foundings),
+        ("restores", Suite::Restores),
         ("additions", Suite::Additions),
         ("stores", Suite::Stores),
         ("last-pages", Suite::LastPages),
@@ -155,6 +159,7 @@ impl Suite {
             Suite::Operators => operators::SECOND_ADDS.end,
             Suite::Reboots => reboots::HELD_UP.end,
             Suite::Foundings => foundings::SMALLER.end,
+            Suite::Restores => 20 * restores::COUNT,
             Suite::Additions => 200 * additions::COUNT,
             Suite::Stores => 50 * stores::COUNT,
             Suite::LastPages => 200,
@@ -191,6 +196,7 @@ impl Suite {
             Suite::Operators => operators::run(seed, traced),
             Suite::Reboots => reboots::run(seed, traced),
             Suite::Foundings => foundings::run(seed, traced),
+            Suite::Restores => restores::run(seed, traced),
             Suite::Additions => additions::run(seed, traced),
             Suite::Links => links::run(seed, traced),
             Suite::Stores => stores::run(seed, traced),

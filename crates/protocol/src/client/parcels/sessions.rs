@@ -34,9 +34,9 @@ impl Sessions {
         self.known.settings.borrow()
     }
 
-    /// The session of a server's driver, while it has one.
+    /// The session of a server's driver, while it has one that may be believed.
     pub fn conn(&self, server: usize) -> Option<Rc<Connection>> {
-        self.known.session(server)
+        self.known.session(server).filter(|conn| conn.is_age_checked.get())
     }
 
     /// The numbers of the pool's servers.

@@ -1,0 +1,221 @@
+//! A server whose memory has gone back in time is refused before it answers anybody.
+//!
+//! A machine that is restored with its RAM looks as if it had paused, so the evidence must be
+//! elsewhere. After each commit, a client copies its seat's sequence number to two other servers, the
+//! *witnesses*. That copy is an *age mark*. A new session reads the marks first and the sequence numbers
+//! second. Those numbers only rise, so a mark that is ahead proves a rollback.
+//!
+//! A mark that is lost, late, torn or overwritten can only hide a rollback. So no commit waits for its
+//! mark, and a session waits only briefly for a server that may have some.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures_util::FutureExt;
+use futures_util::future::{join_all, select, try_join, try_join_all};
+use keelring_verbs::WorkList;
+
+use crate::base::notify::Notify;
+use crate::base::timing::{LEASE, SILENT_AFTER, TICK};
+use crate::client::parcels::Role;
+use crate::client::servers::KnownPool;
+use crate::layout::{AgeMark, Layout, SequenceWord};
+use crate::{Connection, Fault, SERVERS_MAX};
+
+/// How many servers get each mark. One of them may be silent when the mark is needed.
+const WITNESSES: usize = 2;
+
+/// The numbers of the other servers, beginning with the next.
+fn others(server: usize) -> impl Iterator<Item = usize> {
+    (1..SERVERS_MAX).map(move |step| (server + step) % SERVERS_MAX)
+}
+
+/// Hands a mark to the sessions with its witnesses. A server that is passed over for want of a session
+/// gets the mark when it has one.
+fn record(pool: &KnownPool, mark: AgeMark) {
+    let mut lacking = WITNESSES;
+    for other in others(mark.server).filter(|&other| pool.has(other)) {
+        let witness = &pool.servers[other];
+        witness.unsent_marks.borrow_mut().insert(mark.server, mark);
+        witness.marks_added.notify();
+        lacking -= usize::from(witness.session.borrow().is_some());
+        if lacking == 0 {
+            return;
+        }
+    }
+}
+
+/// Writes the other servers' marks to this one, until the session fails. With only one list in flight,
+/// a busy server's marks cannot hold up the renewals on a slow link.
+async fn deliver(conn: &Connection, pool: &KnownPool) -> Result<Infallible, Fault> {
+    let witness = &pool.servers[conn.server];
+    loop {
+        let marks = witness.unsent_marks.borrow().clone();
+        if marks.is_empty() {
+            witness.marks_added.notified().await;
+            continue;
+        }
+        let mut work = WorkList::labelled("age.mark");
+        for mark in marks.values() {
+            work.write(Layout::age_mark(mark.server, mark.seat), &mark.encode());
+        }
+        conn.post(work).await?;
+        witness.unsent_marks.borrow_mut().retain(|server, mark| marks.get(server) != Some(mark));
+    }
+}
+
+/// The marks that a witness has of this server's format, unless its session fails.
+async fn read_marks(conn: &Connection, witness: &Connection) -> Option<Vec<AgeMark>> {
+    let mut work = WorkList::labelled("age.ask");
+    let read = work.read(Layout::age_mark(conn.server, 0), AgeMark::PLACES * AgeMark::LEN);
+    let replies = witness.post(work).await.ok()?;
+    let places = replies.bytes(read).as_chunks().0.iter();
+    let marks = places.filter_map(|at| AgeMark::decode(*at, conn.server, conn.layout.format_id));
+    Some(marks.filter(|mark| u32::from(mark.seat) < conn.layout.geometry.seats).collect())
+}
+
+/// Poisons the server if it is behind one of these marks, which were read before this call.
+async fn compare(conn: &Connection, marks: &[AgeMark]) -> Result<(), Fault> {
+    if marks.is_empty() {
+        return Ok(());
+    }
+    let mut work = WorkList::labelled("age.compare");
+    let reads = marks.iter().map(|mark| work.read_word(conn.layout.sequence(mark.seat)));
+    let reads: Vec<_> = reads.collect();
+    // A new format writes the sequence numbers afresh, and must not be taken for a rollback.
+    work.fence();
+    let replies = conn.post_and_read_counters(work).await?;
+    let mut pairs = marks.iter().zip(reads);
+    match pairs.any(|(mark, read)| SequenceWord(replies.word(read)).since(mark.sequence) < 0) {
+        true => Err(conn.poison().await?),
+        false => Ok(()),
+    }
+}
+
+/// A client's check of one session's server.
+pub(super) struct AgeCheck<'a> {
+    conn: &'a Connection,
+    pool: &'a KnownPool,
+    passed: Notify,
+}
+
+impl<'a> AgeCheck<'a> {
+    /// Also has the session's commits marked from now on.
+    pub fn new(conn: &'a Connection, pool: &'a Rc<KnownPool>) -> Self {
+        let known = Rc::downgrade(pool);
+        let on_mark = move |mark| known.upgrade().iter().for_each(|pool| record(pool, mark));
+        conn.on_mark.get_or_init(|| Box::new(on_mark));
+        AgeCheck { conn, pool, passed: Notify::default() }
+    }
+
+    /// Waits until the session may be used.
+    pub async fn passed(&self) -> Result<(), Fault> {
+        while !self.conn.is_age_checked.get() {
+            self.passed.notified().await;
+        }
+        Ok(())
+    }
+
+    /// Lets the session be used, unless a server that answers in time knows of a later state. Gives the
+    /// servers that have not answered.
+    pub async fn admit(&self) -> Result<Vec<usize>, Fault> {
+        let conn = self.conn;
+        let until = conn.now() + SILENT_AFTER + conn.round_trips.get().usual();
+        let ask = async |other| {
+            let marks = pin!(self.ask(other, false));
+            select(marks, conn.runtime.sleep_until(until).map(|()| None)).await.factor_first().0
+        };
+        let (asked, mut silent, mut marks) = (self.peers(), Vec::new(), Vec::new());
+        for (other, answer) in asked.iter().zip(join_all(asked.iter().copied().map(ask)).await) {
+            silent.extend(answer.is_none().then_some(other));
+            marks.extend(answer.into_iter().flatten());
+        }
+        compare(conn, &marks).await?;
+        conn.is_age_checked.set(true);
+        self.passed.notify();
+        Ok(silent)
+    }
+
+    /// Delivers marks, and hears each of the `silent` servers when it answers at last. Without those,
+    /// this begins with [`admit`](Self::admit).
+    pub async fn run(&self, silent: Option<Vec<usize>>) -> Result<Infallible, Fault> {
+        let hear = async |other| {
+            let marks = self.ask(other, true).await;
+            compare(self.conn, &marks.unwrap_or_default()).await
+        };
+        let checking = async {
+            let mut unheard = match silent {
+                Some(silent) => silent,
+                None => self.admit().await?,
+            };
+            loop {
+                until_next_lapse(self.conn, unheard.into_iter().map(hear)).await?;
+                unheard = self.peers();
+            }
+        };
+        try_join(deliver(self.conn, self.pool), checking).await.map(|(_, never)| never)
+    }
+
+    /// The other servers that this client drives.
+    fn peers(&self) -> Vec<usize> {
+        let is_driven = |&at: &usize| self.pool.has(at) && !self.pool.servers[at].is_declined.get();
+        others(self.conn.server).filter(is_driven).collect()
+    }
+
+    /// Reads another server's marks. Unless we are patient, a failed attempt to reach it is enough.
+    async fn ask(&self, other: usize, is_patient: bool) -> Option<Vec<AgeMark>> {
+        let record = &self.pool.servers[other];
+        loop {
+            match self.pool.session(other) {
+                Some(witness) => {
+                    if let Some(marks) = read_marks(self.conn, &witness).await {
+                        return Some(marks);
+                    }
+                }
+                None if record.is_down.get() && !is_patient => return None,
+                None => {}
+            }
+            record.attempted[self.conn.server].notified().await;
+        }
+    }
+}
+
+/// Runs checks until the session comes out of a lapse. A session that carried nothing between a
+/// snapshot and its restore can survive that, so the checks must then begin again.
+async fn until_next_lapse(
+    conn: &Connection,
+    checks: impl Iterator<Item = impl Future<Output = Result<(), Fault>>>,
+) -> Result<(), Fault> {
+    let checks = pin!(async {
+        try_join_all(checks).await?;
+        pending().await
+    });
+    select(checks, conn.lapsed.notified().map(Ok)).await.factor_first().0
+}
+
+/// A warden's check, which runs until the session fails. Its reclaims raise the sequence numbers of dead
+/// clients, and so would wipe the evidence out before any client came.
+pub(super) async fn check_as_warden(
+    conn: &Connection,
+    role: Role<'_>,
+) -> Result<Infallible, Fault> {
+    let hear = async |other| {
+        let mut pause = SILENT_AFTER;
+        loop {
+            if let Some(witness) = role.reach(other).await {
+                let marks = read_marks(conn, &witness).await;
+                role.release(&witness);
+                if let Some(marks) = marks {
+                    return compare(conn, &marks).await;
+                }
+            }
+            conn.runtime.sleep_until(conn.runtime.next_tick(conn.now() + pause, TICK)).await;
+            pause = (2 * pause).min(LEASE / 2);
+        }
+    };
+    loop {
+        until_next_lapse(conn, others(conn.server).filter(|&at| role.knows(at)).map(hear)).await?;
+    }
+}

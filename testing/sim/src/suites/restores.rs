@@ -1,0 +1,353 @@
+//! A server's machine is restored with its RAM, so that its node notices nothing, while whoever used the
+//! lost time is away. The other servers must keep everybody from it, and must do that to no other server.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_protocol::admin::{Format, Operator};
+use keelring_protocol::base::timing::LEASE;
+use keelring_protocol::client::cache::Handle;
+use keelring_protocol::client::parcels::{Member, ParcelRef};
+use keelring_protocol::layout::{FORMAT_WORD, FormatWord, PAGE_SIZE};
+use keelring_protocol::{Policy, Runtime};
+
+use super::operations;
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::{fleet, operator};
+use crate::base::executor::{ms, us};
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
+use crate::checker::REFUSAL_LIMIT;
+use crate::run::faults::{restore, slow_link};
+use crate::run::lifecycle;
+use crate::world::World;
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
+
+/// The number of scripts that take turns.
+pub(super) const COUNT: u64 = 12;
+
+/// The server that is restored.
+const OLD: usize = 1;
+
+const PAGES: usize = 16;
+const HOUR: Duration = Duration::from_secs(3_600);
+
+/// A client, as each of its servers sees it.
+type Facets = Vec<Rc<Client>>;
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let (rng, script, is_odd) = (Rng::new(seed), seed % COUNT, seed / COUNT % 2 == 1);
+    let mut scenario = Scenario {
+        keep_alive: rng.percent(70),
+        rdma: rng.percent(50),
+        disorder: rng.pick(&[0, 20]),
+        drift: true,
+        // The checker's rounds know of no operator who formats by force.
+        checked: script != 10,
+        ..Scenario::calm(seed, PAGES as u32, 2, 1, rng.pick(&[4, 16, 40]))
+    };
+    scenario.geometry.parcel_slots = 24;
+    let servers = if script == 2 { rng.within(3..=5) } else { rng.within(2..=4) };
+    let mut scenarios = vec![scenario; servers];
+    if script == 0 {
+        scenarios[OLD].geometry.seats = 1;
+    }
+    World::run_pool(scenarios, traced, async move |pool| {
+        pool[0].sleep(ms(1_000)).await;
+        match script {
+            0 => lend_held_pages(pool, is_odd).await,
+            1 => list_old_parcels(pool).await,
+            2 => lose_a_witness(pool, is_odd).await,
+            3 => resume_after_the_lost_time(pool, is_odd).await,
+            4 => sleep_through_the_lost_time(pool).await,
+            5 => leave_it_to_a_warden(pool, is_odd).await,
+            6 => silence_all_witnesses(pool, is_odd).await,
+            7 => mark_late(pool).await,
+            8 => undo_only_a_finish(pool).await,
+            9 => commit_beside_slow_witnesses(pool).await,
+            10 => outlive_the_marks(pool, is_odd).await,
+            _ => check_beside_commits(pool).await,
+        }
+    })
+}
+
+fn suffer(client: &Client, kind: Kind, span: Duration) {
+    client.world().inject(Injection { kind, span }, &client.process);
+}
+
+fn witnesses<T>(all: &[T]) -> impl Iterator<Item = &T> {
+    all[..OLD].iter().chain(&all[OLD + 1..])
+}
+
+fn save(pool: &[Rc<World>]) -> Vec<u8> {
+    pool[OLD].node.memory.borrow().clone()
+}
+
+fn is_poisoned(world: &World) -> bool {
+    FormatWord(world.node.word(FORMAT_WORD)) == FormatWord::POISONED
+}
+
+async fn start(pool: &[Rc<World>]) -> Facets {
+    let client = Client::start_on(pool, Policy::PLAIN);
+    pool[0].sleep(ms(1_000)).await;
+    client
+}
+
+/// Grabs until the client has so many pages of the server that is restored.
+async fn grab(client: &Facets, count: usize) -> Vec<Handle> {
+    let mut pages = Vec::new();
+    while pages.len() < count {
+        match client[0].grab_anywhere(1..=1, REFUSAL_LIMIT).await {
+            Ok(got) => pages.extend(got.into_iter().filter(|page| page.server().get() == OLD)),
+            Err(_) => client[0].world().sleep(ms(10)).await,
+        }
+    }
+    pages
+}
+
+async fn seal(client: &Facets, member: &Member, pages: &[Handle]) -> ParcelRef {
+    pages.iter().for_each(|page| client[OLD].offer(*page));
+    let (len, until) = ((pages.len() * PAGE_SIZE) as u64, client[0].process.now() + HOUR);
+    client[0].parcels.seal(member, &[], (pages, len), until).await.expect("nothing is in its way")
+}
+
+/// A client takes every page of the server, and dies. The server then goes back to before that.
+async fn forget_a_holder(pool: &[Rc<World>]) {
+    let holder = start(pool).await;
+    let copy = save(pool);
+    grab(&holder, PAGES).await;
+    suffer(&holder[0], Kind::Crash, ms(0));
+    pool[0].sleep(ms(1)).await;
+    restore(&pool[OLD], copy);
+}
+
+/// Demands that the server is poisoned within a second, and that it has not served this client meanwhile.
+async fn expect_refusal(client: &Facets) {
+    let (client, world) = (&client[OLD], client[OLD].world());
+    let (opened_at, until) = (client.opened_at.get(), world.now() + ms(1_000));
+    while world.now() < until {
+        if client.opened_at.get() > opened_at {
+            world.fail("double_hold", format!("{} uses a restored server", client.process));
+        }
+        world.sleep(us(20)).await;
+    }
+    expect_poison(world, ms(0)).await;
+}
+
+async fn expect_poison(world: &World, limit: Duration) {
+    lifecycle::expect(world, "the server is poisoned", limit, || is_poisoned(world)).await;
+}
+
+/// The newcomer would get the very seat of the paused holder, and its join could raise that seat's number
+/// past the mark. The witnesses may be much further from it than the restored server is.
+async fn lend_held_pages(pool: &[Rc<World>], are_witnesses_far: bool) {
+    let (copy, holder) = (save(pool), start(pool).await);
+    grab(&holder, PAGES).await;
+    suffer(&holder[0], Kind::Pause, ms(2_000));
+    pool[0].sleep(ms(1)).await;
+    restore(&pool[OLD], copy);
+    let newcomer = Client::start_on(pool, Policy::PLAIN);
+    let far = witnesses(&newcomer).filter(|_| are_witnesses_far);
+    far.for_each(|facet| slow_link(&facet.process, ms(20), HOUR));
+    expect_refusal(&newcomer).await;
+    if witnesses(&newcomer).any(|facet| !facet.is_served.get()) {
+        pool[0].fail("stuck", "a restored server keeps a client from the others".into());
+    }
+}
+
+/// A job frees one parcel, seals another and exits. Its next run must not get the list from before that.
+async fn list_old_parcels(pool: &[Rc<World>]) {
+    let job = start(pool).await;
+    let member = job[0].parcels.join("job", HOUR).await.expect("there is room");
+    let pages = grab(&job, 2).await;
+    let freed = seal(&job, &member, &pages[..1]).await;
+    pool[0].sleep(ms(1_000)).await;
+    let copy = save(pool);
+    seal(&job, &member, &pages[1..]).await;
+    job[0].parcels.free(&[freed], job[0].process.now() + HOUR).await.expect("it is there");
+    job[0].close();
+    pool[0].sleep(ms(100)).await;
+    restore(&pool[OLD], copy);
+    expect_no_list(&Client::start_on(pool, Policy::PLAIN)).await;
+}
+
+async fn expect_no_list(client: &Facets) {
+    if let Ok(member) = client[0].parcels.join("job", HOUR).await {
+        expect_list_to_fail(client, &member).await;
+    }
+    expect_poison(client[OLD].world(), ms(0)).await;
+}
+
+async fn expect_list_to_fail(client: &Facets, member: &Member) {
+    if let Ok(listing) = client[0].parcels.list(member).await {
+        client[0].world().fail("parcel_gone", format!("a restored server gives {listing:?}"));
+    }
+}
+
+/// The next server is silent, either for the holder or for the newcomer. The one after it knows too.
+async fn lose_a_witness(pool: &[Rc<World>], is_silent_at_first: bool) {
+    if is_silent_at_first {
+        pool[OLD + 1].node.restart(pool[0].now(), HOUR);
+    }
+    forget_a_holder(pool).await;
+    let newcomer = Client::start_on(pool, Policy::PLAIN);
+    suffer(&newcomer[OLD + 1], Kind::CutBoth, HOUR);
+    expect_refusal(&newcomer).await;
+}
+
+/// A client was paused for all the time that is lost, so its own seat is just as it left it.
+async fn resume_after_the_lost_time(pool: &[Rc<World>], asks: bool) {
+    let (sleeper, writer) = (start(pool).await, start(pool).await);
+    let member = sleeper[0].parcels.join("job", HOUR).await.expect("there is room");
+    let writing = writer[0].parcels.join("job", HOUR).await.expect("there is room");
+    pool[0].sleep(ms(1_000)).await;
+    let wakes_at = pool[0].now() + ms(1_500);
+    suffer(&sleeper[0], Kind::Pause, ms(1_500));
+    pool[0].sleep(ms(10)).await;
+    let copy = save(pool);
+    let parcel = seal(&writer, &writing, &grab(&writer, 1).await).await;
+    suffer(&writer[0], Kind::Crash, ms(0));
+    suffer(&sleeper[OLD], Kind::Reset, ms(0));
+    pool[0].executor.sleep_until(wakes_at - ms(1)).await;
+    restore(&pool[OLD], copy);
+    witnesses(&sleeper).for_each(|facet| slow_link(&facet.process, ms(200), HOUR));
+    if !asks {
+        return expect_refusal(&sleeper).await;
+    }
+    // Only the restored server is asked whether the parcel exists.
+    if sleeper[0].parcels.free(&[parcel], sleeper[0].process.now() + HOUR).await.is_ok() {
+        pool[0].fail("parcel_gone", "a restored server says that a parcel is gone".into());
+    }
+    expect_list_to_fail(&sleeper, &member).await;
+}
+
+/// The same, but the sleeper's session has carried nothing meanwhile, and so goes on.
+async fn sleep_through_the_lost_time(pool: &[Rc<World>]) {
+    let (sleeper, holder) = (start(pool).await, start(pool).await);
+    let wakes_at = pool[0].now() + ms(1_500);
+    suffer(&sleeper[0], Kind::Pause, ms(1_500));
+    pool[0].sleep(ms(10)).await;
+    let copy = save(pool);
+    grab(&holder, 1).await;
+    suffer(&holder[0], Kind::Crash, ms(0));
+    pool[0].sleep(ms(1)).await;
+    restore(&pool[OLD], copy);
+    pool[0].executor.sleep_until(wakes_at + ms(1)).await;
+    expect_poison(&pool[OLD], ms(0)).await;
+}
+
+/// No client comes until a warden could have reclaimed the dead holder's seat, and so raised its number.
+async fn leave_it_to_a_warden(pool: &[Rc<World>], are_witnesses_late: bool) {
+    forget_a_holder(pool).await;
+    let late = witnesses(pool).filter(|_| are_witnesses_late);
+    late.for_each(|world| world.node.restart(world.now(), ms(1_500)));
+    fleet::start_warden(&pool[OLD]);
+    expect_poison(&pool[OLD], LEASE - ms(100)).await;
+}
+
+/// Nobody can tell the restore from a pause, so the server must lend within a second. It is refused as soon
+/// as a witness answers. A witness that is known to be down costs no wait at all.
+async fn silence_all_witnesses(pool: &[Rc<World>], is_restored: bool) {
+    if is_restored {
+        forget_a_holder(pool).await;
+    }
+    witnesses(pool).for_each(|world| world.node.away.begin(world.now(), ms(3_000)));
+    let newcomer = Client::start_on(pool, Policy::PLAIN);
+    let is_served = || newcomer[OLD].is_served.get();
+    lifecycle::expect(&pool[OLD], "the server lends", ms(300), is_served).await;
+    if is_restored {
+        return expect_poison(&pool[OLD], ms(4_000)).await;
+    }
+    pool[0].sleep(ms(2_000)).await;
+    suffer(&newcomer[OLD], Kind::Reset, ms(0));
+    while is_served() {
+        pool[0].sleep(ms(1)).await;
+    }
+    lifecycle::expect(&pool[OLD], "the client has resumed", ms(50), is_served).await;
+}
+
+/// The holder reaches no witness until long after its last commit.
+async fn mark_late(pool: &[Rc<World>]) {
+    let holder = start(pool).await;
+    witnesses(pool).for_each(|world| world.node.restart(world.now(), ms(5_000)));
+    pool[0].sleep(ms(pool[0].rng.pick(&[0, 2_000]))).await;
+    let copy = save(pool);
+    grab(&holder, 1).await;
+    pool[0].sleep(ms(8_000)).await;
+    suffer(&holder[0], Kind::Crash, ms(0));
+    restore(&pool[OLD], copy);
+    expect_refusal(&Client::start_on(pool, Policy::PLAIN)).await;
+}
+
+/// The snapshot has a seal's commit, but its slot is not FULL yet, so a list would lack the parcel.
+async fn undo_only_a_finish(pool: &[Rc<World>]) {
+    let (job, world) = (start(pool).await, &pool[OLD]);
+    let member = job[0].parcels.join("job", HOUR).await.expect("there is room");
+    let (pages, sealer) = (grab(&job, 1).await, job.clone());
+    world.sleep(ms(2_000)).await;
+    job[0].process.spawn(async move { _ = seal(&sealer, &member, &pages).await });
+    let pause = Injection { kind: Kind::Pause, span: ms(10) };
+    world.failpoints.spring(Failpoint::at_step("seal.finish", 0, pause)).await;
+    let copy = save(pool);
+    world.sleep(ms(500)).await;
+    suffer(&job[0], Kind::Crash, ms(0));
+    restore(world, copy);
+    expect_no_list(&Client::start_on(pool, Policy::PLAIN)).await;
+}
+
+/// Neither a take nor a confirmed return waits for its mark.
+async fn commit_beside_slow_witnesses(pool: &[Rc<World>]) {
+    let (client, world) = (start(pool).await, &pool[OLD]);
+    let pages = grab(&client, PAGES).await;
+    witnesses(&client).for_each(|facet| slow_link(&facet.process, ms(300), HOUR));
+    let began = world.now();
+    for page in pages {
+        client[0].give_back_anywhere(&[page]);
+        client[OLD].flush().await;
+    }
+    if world.now() > began + ms(100) {
+        world.fail("late_return", format!("{PAGES} returns took {:?}", world.now() - began));
+    }
+}
+
+/// A server is formatted again, or replaced, and its numbers start afresh below the marks that are left.
+async fn outlive_the_marks(pool: &[Rc<World>], is_replaced: bool) {
+    let (holder, world) = (start(pool).await, &pool[OLD]);
+    grab(&holder, PAGES).await;
+    holder[0].close();
+    world.sleep(ms(1_000)).await;
+    fleet::start_warden(world);
+    if is_replaced {
+        operator::insist(pool, async move |it: &Operator| it.drain(OLD).await).await;
+        operator::insist(pool, async move |it: &Operator| it.remove(OLD, false).await).await;
+        operations::switch_off(world);
+        operations::add(pool, world).await;
+    } else {
+        let shape = Format { force: true, ..lifecycle::shape(world) };
+        let format = async move |it: &Operator| it.format(OLD, &shape, &[].into()).await;
+        operator::until_done(pool, format).await;
+    }
+    world.sleep(ms(1_000)).await;
+    if !start(pool).await[OLD].is_served.get() || is_poisoned(world) {
+        world.fail("evicted", "the marks of an earlier format condemn a server".into());
+    }
+}
+
+/// Distant clients keep opening sessions while a near one commits, so the marks that they read are newer
+/// than anything that they have read of the server before. The checker objects to any poisoning.
+async fn check_beside_commits(pool: &[Rc<World>]) {
+    let (busy, distant, world) = (start(pool).await, start(pool).await, &pool[OLD]);
+    witnesses(&distant).for_each(|facet| slow_link(&facet.process, ms(30), HOUR));
+    let mut pages = grab(&busy, 1).await;
+    for round in 0..200 {
+        if round % 20 == 0 {
+            suffer(&distant[OLD], Kind::Reset, ms(0));
+        }
+        busy[0].give_back_anywhere(&pages);
+        busy[OLD].flush().await;
+        pages = grab(&busy, 1).await;
+        world.sleep(ms(10)).await;
+    }
+}
