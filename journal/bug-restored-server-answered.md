@@ -13,10 +13,38 @@ A machine has 4,096 segments, and a killed node cannot remove its own. So each s
 
 **Cost.** A node must restart as the same user and in the same IPC namespace. Over TCP each request has three more loads, and each change one more atomic. That was not measured.
 
+## A machine that is restored with its RAM
+
+That takes the segment back too. On RDMA, a copy from after the node's last count also passes for current. Only a returning holder noticed, and only if it had renewed in the lost time. Nothing on the machine can tell such a restore from a pause, so the evidence has to be elsewhere.
+
+**The attempt that failed.** Each commit copied its seat's sequence number to another server, and waited for that. Sixteen simulated seeds failed against two without it, mostly with late returns.
+
+**Fix.** That wait had to give up on a silent server anyway, so it bought almost nothing. The copy, an age mark, is now posted behind the commit, and nothing waits for it. Only a new session waits, for 250 ms at most, while it reads the marks.
+Writes between two renewals change no sequence number. So a list of page WRITEs ends with a serial, which a holder checks when it has been away. [The protocol](../docs/protocol.md#a-restored-machine-is-refused) has the steps.
+
+**What that guarantees.** A new or resumed session uses no server that has lost a commit, if a server with that commit's mark answers within 250 ms. A server that answers later has the restored one refused then.
+A holder that resumes, or whose validity window had ended, reads nothing from a server that has lost its last completed write. That needs the keep-alive, and no other server.
+
+A mark can be missing. Its client may have stopped within a round trip of the commit, or may never have reached another server. Or another seat that shares its place may have written a mark there that is not ahead.
+
+**Tests.** The simulator's suite `restores`, with the planted bugs `age-*` and `serial*`, and the last two tests in `crates/cli/tests/commands/restored.rs`.
+The simulator's checker used to stop judging parcels on all servers after one rollback or overdue WRITE, and holds, contents and deadlines on that server, for good. It now excuses only that server and the parcels that depend on it. The excuse for a rollback ends with the server's next format.
+
+**Cost.** None of this was measured.
+
+| Path | What it got |
+|---|---|
+| A commit, and the renewal after it | A WRITE of 16 bytes on the sessions with two other servers, which nobody waits for. An idle client posts none. |
+| A list of page WRITEs | A WRITE of 8 bytes in the same list. A write whose last list was full needs one more list. |
+| A new session | A READ on each other server, and then one on its own. A join comes two round trips later. A resume runs beside them. |
+| A new session, while another server has just fallen silent | A wait of up to 250 ms. |
+| A warden's new session | A brief session with each other server. |
+| The format | Version 6, with 256 bytes more for each seat. |
+
 ## What is still open
 
-A machine that is restored with its RAM takes the segment back too. On RDMA, a copy from after the node's last count passes for current. In both cases only a returning holder notices.
+A session can survive a restore, if it carried nothing in the lost time. The checks begin again only after a validity window of 700 ms. So a client that is served again sooner than that can read old contents, or take pages that a stopped client holds.
+After a longer gap, the check of the marks runs beside the client's work, and can lose that race if the other servers are much further away. To close this, every take and every read would have to wait for another server.
+The test in `testing/known-issues/restored_machines.py` winds the memory back under a running node. A real restore would have to be nearly as quick.
 
-Nothing on the machine can tell the first case from a pause, so the evidence has to be elsewhere. One attempt copied each seat's sequence number to another server before a commit was confirmed, and had each new session compare those marks with the numbers.
-That stopped a double hold and an old list. But it waited inside the commit and after each resume, and 16 simulated seeds failed against 2 without it, mostly with late returns. It was not kept.
-A next attempt should hold back only the confirmation. Old contents need more: each list of WRITEs would end with its channel's serial number, which a resuming holder checks.
+While everybody who knows of the lost time is silent, no check can help. The server must lend within a second, since it may only have paused.

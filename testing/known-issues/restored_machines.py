@@ -5,10 +5,9 @@ process is stopped, all three are wound back, and the process goes on."""
 import ctypes, os, signal
 from ctypes import c_size_t
 from pathlib import Path
-from time import monotonic, sleep
+from time import sleep
 
-from harness import (Client, Group, Page, Pool, call, expected_to_fail, must, once_ready, patiently,
-                     require)
+from harness import PRECIOUS, Client, Pool, call, expected_to_fail, must, patiently, require, write
 
 def expect_running(pool, server):
     """A real restore also takes the node's registers back. So a node that has ended, because it was
@@ -54,38 +53,17 @@ def small_pool(servers):
     """Its regions can be copied or searched in a moment."""
     return Pool("--pages", 1024, "--seats", 16, servers=servers, size="16MiB")
 
-@expected_to_fail(r"a newcomer gets \d+ of the holder's pages")
-def restored_machine_lends_held_pages():
-    """A client takes every page of two servers, and is paused for 2 s. One server's machine is then
-    restored to before that. No newcomer may get a page during the pause."""
+@expected_to_fail(r"the holder wrote .* and reads")
+def instant_restore_gives_old_contents():
+    """A holder overwrites its page, and the machine is restored to before that. This takes far less than
+    a validity window, and breaks no connection. The holder may get an error, but not the old bytes."""
     pool = small_pool(2)
     sleep(1.5)
+    page = Client().hold_on(1)
     saved = save_machine(pool, 1)
-    stop(once_ready(lambda: Client().hold(2048)))
-    paused = monotonic()
+    must(patiently(write, page))
     restore_machine(pool, 1, saved)
-    newcomer, pages, got = Client(), (Page * 1024)(), 0
-    while not got and monotonic() < paused + 1.9:
-        got = newcomer.grab_up_to(pages, 0.05)
-    require(not got, f"a newcomer gets {got} of the holder's pages")
-    expect_running(pool, 1)
-
-def free(client, reference):
-    return patiently(call, "free_parcels", client.pointer, reference, c_size_t(1))
-
-@expected_to_fail(r"the list is OK, and has .*freed")
-def restored_machine_lists_old_parcels():
-    """A job frees one parcel, seals another and exits. One of two servers' machines is then restored
-    to before that. The job's next run may get an error, but no list of the old state."""
-    pool = small_pool(2)
-    group = Group(client := Client(), "job", keep_s=600)
-    old = group.put_on(1, key=b"freed")
-    saved = save_machine(pool, 1)
-    group.put_on(1, key=b"sealed")
-    must(free(client, old))
-    client.close()
-    restore_machine(pool, 1, saved)
-    if (group := Group(Client(), "job", may_fail=True)).status == "OK":
-        status, keys = group.list()
-        require(status != "OK" or keys == [b"sealed"], f"the list is OK, and has {keys}")
+    into = ctypes.create_string_buffer(len(PRECIOUS))
+    status = call("read", page, c_size_t(0), into, c_size_t(len(into)))
+    require(status != "OK" or into.raw == PRECIOUS, f"the holder wrote {PRECIOUS} and reads {into.raw}")
     expect_running(pool, 1)

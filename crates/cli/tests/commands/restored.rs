@@ -1,15 +1,19 @@
-//! How a node knows its region's age.
+//! How a node knows its region's age, and how clients know it when the node cannot.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
+use std::time::Duration;
 
-use keelring::Pool;
+use keelring::{Client, Error, Options, PAGE_SIZE, Pool};
 use keelring_conformance::{load, run};
 use keelring_node::local::{Scratch, free_address};
+use keelring_protocol::layout::{FORMAT_WORD, FormatWord, Layout};
 use tempfile::TempDir;
 
-use crate::fixture::{KEELRING, command, eventually, start, tamper};
+use crate::fixture::{
+    Holder, KEELRING, PAGES, TIMEOUT, cluster, command, eventually, spec, start, tamper,
+};
 
 /// Runs a script with System V segments of its own, and gives its output. `node FLAGS` starts a node
 /// there, prints its first line, and kills it. Gives nothing where namespaces are not allowed.
@@ -83,4 +87,53 @@ fn a_node_whose_files_are_restored_under_it_serves_nothing_from_them() {
     eventually(|| node.child().try_wait().unwrap());
     let _node = start(command(&file, &line));
     assert_eq!(read(), Some(0));
+}
+
+fn is_poisoned(pool: &Pool, server: usize) -> bool {
+    tamper(pool, server, |work| work.read_word(FORMAT_WORD)) == FormatWord::POISONED.0.to_le_bytes()
+}
+
+/// WRITEs put the old state back, so the node notices as little as when its machine is restored.
+#[test]
+fn a_server_that_has_forgotten_a_frozen_holder_is_refused_for_what_another_remembers() {
+    const PIECE: usize = 256 << 10;
+    let cluster = cluster(&spec(2));
+    let (pool, layout) = (cluster.pool(), Layout::new(spec(2).geometry(), 0));
+    let mut holder = Holder::new(pool, "holder", 1);
+    let save = |at| (at, tamper(pool, 1, |work| work.read(at, PIECE)));
+    let saved = Vec::from_iter((0..layout.page(0)).step_by(PIECE).map(save));
+    holder.client.grab_exact(2 * PAGES as usize - 1, TIMEOUT, &mut holder.pages).unwrap();
+    holder.freeze();
+    std::thread::sleep(Duration::from_millis(100));
+    saved.iter().for_each(|(at, bytes)| drop(tamper(pool, 1, |work| work.write(*at, bytes))));
+    let _newcomer = Client::connect(pool, Options::default()).unwrap();
+    eventually(|| is_poisoned(pool, 1).then_some(()));
+}
+
+/// Only the serials go back here, since a renewal between a snapshot and its restore would show that too.
+#[test]
+fn a_holder_that_has_been_away_notices_that_its_last_write_is_undone() {
+    let cluster = cluster(&spec(1));
+    let (pool, layout) = (cluster.pool(), Layout::new(spec(1).geometry(), 0));
+    let (mut holder, written) = (Holder::new(pool, "holder", 256), vec![7; 256 * PAGE_SIZE]);
+    let be_away = |holder: &Holder| {
+        holder.freeze();
+        std::thread::sleep(Duration::from_millis(1_000));
+        holder.thaw();
+    };
+    let (first, end) = (layout.write_serials(0), layout.write_serials(16));
+    let saved = tamper(pool, 0, |work| work.read(first, (end - first) as usize));
+    eventually(|| holder.client.write_pages(&mut holder.pages, &written).ok());
+    be_away(&holder);
+    let mut read = vec![0; written.len()];
+    eventually(|| holder.client.read_pages(&holder.pages, &mut read).ok());
+    assert!(read == written && !is_poisoned(pool, 0));
+
+    tamper(pool, 0, |work| work.write(first, &saved));
+    eventually(|| {
+        be_away(&holder);
+        is_poisoned(pool, 0).then_some(())
+    });
+    let is_lost = |error| matches!(error, Error::LeaseLost(_)).then_some(());
+    eventually(|| is_lost(holder.client.read_pages(&holder.pages, &mut read).unwrap_err()));
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
 use keelring_protocol::client::cache::Cache;
-use keelring_protocol::client::transfer::{DataPath, TransferHost, Wire};
+use keelring_protocol::client::transfer::{DataPath, TransferHost, Wire, WriteSerial};
 use keelring_protocol::{Instant, ServerId};
 use keelring_verbs::channel::{Channel, ChannelError, Class, Direction, Extent, Progress};
 
@@ -52,7 +52,7 @@ impl TransferHost for Route {
     fn open(&self, path: &DataPath, class: Class) -> Result<RealWire, ChannelError> {
         let opener = path.channels().ok_or_else(|| ChannelError::Broken("no channels".into()))?;
         let channel = opener.open(class).inspect_err(log_failure)?;
-        Ok(RealWire { channel, probed: vec![0] })
+        Ok(RealWire { channel, probed: vec![0], numbered: Vec::new() })
     }
 }
 
@@ -60,6 +60,8 @@ pub(super) struct RealWire {
     pub channel: Box<dyn Channel>,
     /// Where probes put their word. It is dropped after the channel.
     probed: Vec<u64>,
+    /// Where a list is put together with its serial.
+    numbered: Vec<Extent>,
 }
 
 impl Wire for RealWire {
@@ -67,6 +69,16 @@ impl Wire for RealWire {
         // SAFETY: whoever pushed a job answers for its memory until the job is finished. A pipeline
         // finishes no job before the channel has let go of that memory.
         unsafe { self.channel.post(direction, list) }
+    }
+
+    fn post_numbered(&mut self, list: &[Extent], serial: &WriteSerial) {
+        let (address, local) = (serial.address(), serial.word().as_ptr().cast());
+        self.numbered.clear();
+        self.numbered.extend_from_slice(list);
+        self.numbered.push(Extent { address, local, len: WriteSerial::LEN });
+        // SAFETY: as for `post`. The pipeline keeps the serial until the channel has let go of its word,
+        // and nothing stores to that word meanwhile.
+        unsafe { self.channel.post(Direction::Write, &self.numbered) }
     }
 
     fn probe(&mut self, address: u64) {

@@ -7,6 +7,7 @@
 //! | module        | idea |
 //! |---------------|------|
 //! | `word`        | the `Lease`: changing a lease word by CAS, and telling why a CAS lost |
+//! | `serials`     | the `WriteSerials`: telling that page WRITEs have been undone |
 //! | `quarantine`  | the `Quarantine`: memory that a WRITE in doubt may still hit |
 //! | `transaction` | the `Transaction`: the moves that are claimed, committed or being finished |
 //! | `flight`      | the `Flight`: how many pages one transaction may move |
@@ -27,9 +28,12 @@ mod reclaim;
 mod release;
 mod resume;
 mod seat;
+mod serials;
 mod transaction;
 mod word;
 
 pub(crate) use detector::{Evidence, FailureDetector, Jobs, Scan, ServiceHistory, alongside};
 pub use reclaim::free_stray_claims;
 pub(crate) use seat::Seat;
+pub use serials::WriteSerial;
+pub(crate) use serials::WriteSerials;

@@ -1,11 +1,13 @@
 //! A seat, as its holder sees it: a lease, a ledger, and the transaction between the two.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use keelring_verbs::{Replies, WorkList};
 
 use super::flight::Flight;
 use super::quarantine::Quarantine;
+use super::serials::WriteSerials;
 use super::transaction::Transaction;
 use super::word::{Lease, Loss};
 use crate::layout::{ClientInfo, LeaseWord, SeatState};
@@ -84,6 +86,15 @@ impl Seat {
     /// The length of a client's lease under that format.
     pub fn lease_len(&self) -> Duration {
         self.lease.len
+    }
+
+    /// The serials for this session's page WRITEs. Without the keep-alive there are none, since one could
+    /// land at any later time, and replace a newer one.
+    pub fn write_serials(&mut self, conn: &Connection) -> Option<Arc<WriteSerials>> {
+        let address = conn.layout.write_serials(self.index());
+        let start = self.introduction.id.0 ^ u64::from(self.lease.word().generation) << 40;
+        let serials = self.lease.serials.get_or_insert_with(|| WriteSerials::new(address, start));
+        conn.session.server_hello().keep_alive.then(|| serials.clone())
     }
 
     /// The number of pages in the seat's ledger.

@@ -8,15 +8,17 @@
 //! resumes also checks that the seat's holder word is still its own.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use keelring_verbs::{Replies, WorkList};
 
+use super::serials::WriteSerials;
 use crate::base::timing::{
-    PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, WRITE_AGE_MAX,
+    PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, VALIDITY_WINDOW, WRITE_AGE_MAX,
 };
-use crate::layout::{AgeMark, HolderWord, LeaseWord, OwnerTag, SeatState, SequenceWord};
+use crate::layout::{AgeMark, HolderWord, Layout, LeaseWord, OwnerTag, SeatState, SequenceWord};
 use crate::{Branch, Connection, Fault, Instant};
 
 /// After this many CASes by others, a lease word may have wrapped round to a value that we know.
@@ -39,6 +41,8 @@ pub(super) struct Lease {
     proposals: Vec<LeaseWord>,
     /// The sequence number that our last answered FAA left.
     sequence: Option<SequenceWord>,
+    /// The serials of the page WRITEs under this lease, once workers have been let in.
+    pub serials: Option<Arc<WriteSerials>>,
     /// Whether the last CAS that won did more than renew the lease.
     was_news: bool,
     /// When the last CAS that won was *posted*. The lease runs from then.
@@ -75,6 +79,7 @@ impl Lease {
             word,
             proposals: Vec::new(),
             sequence: None,
+            serials: None,
             was_news: false,
             renewed_at: conn.now(),
             confirmed_at: conn.now(),
@@ -156,6 +161,14 @@ impl Lease {
             work.fence();
             read
         });
+        // So may an old session that has carried nothing for a while.
+        let was_away = holder.is_some() || posted_at > self.renewed_at + VALIDITY_WINDOW;
+        let serials = self.serials.clone().filter(|_| was_away).and_then(|serials| {
+            let expected = serials.expect()?;
+            let read = work.read(conn.layout.write_serials(self.seat), 8 * Layout::WRITE_SERIALS);
+            work.fence();
+            Some(move |replies: &Replies| serials.is_any_undone(expected, replies.bytes(read)))
+        });
         let found = work.cas(conn.layout.lease_word(self.seat), self.word.word(), to.word());
         // The detectors learn from this how long we need to come back after an outage. While an
         // earlier FAA is in doubt, we do not know what to correct.
@@ -172,8 +185,10 @@ impl Lease {
         self.sequence = self.sequence.map(|ours| ours.plus(addend - 1));
         // This CAS has been answered, so it is no longer among those that may have won unseen.
         self.proposals.pop();
-        // Another client had joined, and yet the seat is in a state that only we brought about.
-        if holder.is_some_and(|read| Some(HolderWord(replies.word(read))) != self.holder)
+        // Another client had joined, or WRITEs of ours are undone, and yet the seat is in a state that
+        // only we brought about.
+        if (holder.is_some_and(|read| Some(HolderWord(replies.word(read))) != self.holder)
+            || serials.is_some_and(|is_any_undone| is_any_undone(&replies)))
             && matches!(
                 self.explain(found, sequence),
                 None | Some(Loss::Suspected | Loss::OwnProposal(_))

@@ -4,9 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keelring_protocol::client::transfer::Wire;
+use keelring_protocol::client::transfer::{Wire, WriteSerial};
 use keelring_verbs::channel::{ChannelError, Direction, Extent, Progress};
 use keelring_verbs::{Bytes, InDoubt, Replies, WorkList};
 
@@ -170,8 +171,8 @@ impl State {
     }
 }
 
-impl Wire for Channel {
-    fn post(&mut self, direction: Direction, list: &[Extent]) {
+impl Channel {
+    fn post_list(&mut self, direction: Direction, list: &[Extent], serial: Option<&WriteSerial>) {
         let (state, mut work) = (self.state.clone(), WorkList::new());
         let (world, process) = (&state.world, &state.process);
         let mut extents: Vec<_> = list.iter().map(|&extent| (extent, None)).collect();
@@ -192,6 +193,11 @@ impl Wire for Channel {
                 }
             });
         }
+        if let Some(serial) = serial {
+            let (address, local, len) = (serial.address(), std::ptr::null_mut(), WriteSerial::LEN);
+            work.write(address, &serial.word().load(Relaxed).to_ne_bytes());
+            extents.push((Extent { address, local, len }, None));
+        }
 
         // The worker may stall just before its post and just after it, and the network in between.
         let strikes =
@@ -203,6 +209,16 @@ impl Wire for Channel {
             self.stalled_until = self.stalled_until.max(world.now() + before + after);
         }
         self.send(List { direction, extents, replies: Rc::default() }, work, before, delay);
+    }
+}
+
+impl Wire for Channel {
+    fn post(&mut self, direction: Direction, list: &[Extent]) {
+        self.post_list(direction, list, None);
+    }
+
+    fn post_numbered(&mut self, list: &[Extent], serial: &WriteSerial) {
+        self.post_list(Direction::Write, list, Some(serial));
     }
 
     fn probe(&mut self, address: u64) {

@@ -26,7 +26,7 @@ use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
 
 /// The number of scripts that take turns.
-pub(super) const COUNT: u64 = 12;
+pub(super) const COUNT: u64 = 14;
 
 /// The server that is restored.
 const OLD: usize = 1;
@@ -40,7 +40,7 @@ type Facets = Vec<Rc<Client>>;
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let (rng, script, is_odd) = (Rng::new(seed), seed % COUNT, seed / COUNT % 2 == 1);
     let mut scenario = Scenario {
-        keep_alive: rng.percent(70),
+        keep_alive: script == 11 || rng.percent(70),
         rdma: rng.percent(50),
         disorder: rng.pick(&[0, 20]),
         drift: true,
@@ -68,6 +68,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             8 => undo_only_a_finish(pool).await,
             9 => commit_beside_slow_witnesses(pool).await,
             10 => outlive_the_marks(pool, is_odd).await,
+            11 => undo_a_write(pool, is_odd).await,
+            12 => land_a_write_late(pool).await,
             _ => check_beside_commits(pool).await,
         }
     })
@@ -333,6 +335,62 @@ async fn outlive_the_marks(pool: &[Rc<World>], is_replaced: bool) {
     if !start(pool).await[OLD].is_served.get() || is_poisoned(world) {
         world.fail("evicted", "the marks of an earlier format condemn a server".into());
     }
+}
+
+/// A holder overwrites its page between two renewals, and only that is undone. Its session may survive.
+async fn undo_a_write(pool: &[Rc<World>], is_restarted: bool) {
+    let (holder, world) = (start(pool).await, &pool[OLD]);
+    let page = grab(&holder, 1).await[0];
+    let touch = async |value| {
+        holder[OLD].route.touch((page.lease(), page.index()), value, LEASE, true).await
+    };
+    for value in 0..world.rng.within(1..=80) {
+        touch(Some(value as u64)).await.expect("the server answers");
+    }
+    world.sleep(ms(2_000)).await;
+    let renewed_at = holder[OLD].renewed_at.get();
+    while holder[OLD].renewed_at.get() == renewed_at {
+        world.sleep(ms(1)).await;
+    }
+    world.sleep(ms(10)).await;
+    let copy = save(pool);
+    touch(Some(u64::MAX)).await.expect("the server answers");
+    match is_restarted {
+        true => world.node.restart(world.now(), ms(10)),
+        false => suffer(&holder[0], Kind::Pause, ms(1_000)),
+    }
+    restore(world, copy);
+    world.sleep(ms(1_100)).await;
+    if let Ok(found) = touch(None).await {
+        world.fail("corrupt", format!("a holder reads {found}, which it has overwritten"));
+    }
+    expect_poison(world, ms(100)).await;
+}
+
+/// A WRITE is held up in the network while its session breaks, and its holder writes on. Whether or not it
+/// lands in the end, the checker objects to any poisoning.
+async fn land_a_write_late(pool: &[Rc<World>]) {
+    let (holder, world) = (start(pool).await, &pool[OLD]);
+    let page = grab(&holder, 1).await[0];
+    let write = async || {
+        _ = holder[OLD].route.touch((page.lease(), page.index()), Some(0), ms(500), true).await
+    };
+    for _ in 0..40 {
+        write().await;
+    }
+    let reset = Injection { kind: Kind::Reset, span: ms(2_000) };
+    world.failpoints.arm(Failpoint::at_step("page.write", 0, reset));
+    for _ in 0..80 {
+        write().await;
+    }
+    world.sleep(ms(3_000)).await;
+    suffer(&holder[OLD], Kind::Reset, ms(0));
+    world.sleep(ms(1_000)).await;
+    // The holder gives this one up, and so repeats no serial.
+    suffer(&holder[OLD], Kind::StallData, ms(1_000));
+    write().await;
+    suffer(&holder[OLD], Kind::Reset, ms(0));
+    world.sleep(ms(1_000)).await;
 }
 
 /// Distant clients keep opening sessions while a near one commits, so the marks that they read are newer

@@ -44,7 +44,7 @@ impl<'a> Service<'a> {
             refiller: &driver.refiller,
             parcel_queue: driver.membership.parcels.queue(driver.number()),
             server: driver.number(),
-            path: DataPath::new(conn),
+            path: DataPath::new(conn, seat.write_serials(conn)),
             search: Search::default(),
             give_backoff: Backoff::default(),
             collected: usize::MAX,

@@ -7,6 +7,7 @@ use keelring_verbs::channel::{ChannelError, Class, Direction, Extent, Progress};
 
 use super::path::DataPath;
 use super::slots::WaitQueue;
+use crate::lease::WriteSerial;
 use crate::{Instant, LeaseId};
 
 /// One server, as a client's workers see it.
@@ -41,6 +42,8 @@ pub trait TransferHost {
 #[expect(missing_docs, clippy::missing_errors_doc, reason = "`Channel` documents each method")]
 pub trait Wire {
     fn post(&mut self, direction: Direction, list: &[Extent]);
+    /// Posts a list of WRITEs, with one more behind them for the serial.
+    fn post_numbered(&mut self, list: &[Extent], serial: &WriteSerial);
     /// Posts a list that reads one word, and throws it away.
     fn probe(&mut self, address: u64);
     fn poll(&mut self) -> Result<Progress, ChannelError>;

@@ -20,6 +20,7 @@ use keelring_verbs::channel::{ChannelOpener, Direction};
 
 use crate::base::timing::{LEASE, PROBE_AFTER, SILENT_ROUND_TRIPS, VALIDITY_WINDOW};
 use crate::layout::{Layout, PAGE_SIZE};
+use crate::lease::WriteSerials;
 use crate::{Connection, Instant};
 
 /// What the session and its channels together know of their server. Whoever hears from the server
@@ -42,6 +43,8 @@ pub struct DataPath {
     pub(super) opened_at: Instant,
     /// Whether the node ended all our earlier sessions before it began this one.
     pub(super) fences_earlier: bool,
+    /// Numbers the lists of WRITEs, so that the driver can tell if they are undone.
+    pub(super) serials: Option<Arc<WriteSerials>>,
     /// When the validity window ends. It is zero before the first renewal.
     valid_until: AtomicU64,
     liveness: AtomicU8,
@@ -55,20 +58,27 @@ pub struct DataPath {
 
 /// The driver's calls.
 impl DataPath {
-    pub(crate) fn new(conn: &Connection) -> Arc<DataPath> {
+    pub(crate) fn new(conn: &Connection, serials: Option<Arc<WriteSerials>>) -> Arc<DataPath> {
         let (channels, opened_at) = (conn.session.channels(), conn.opened_at);
         let fences_earlier = conn.session.server_hello().keep_alive;
-        Arc::new(DataPath { channels, opened_at, fences_earlier, ..DataPath::bare(conn.layout) })
+        Arc::new(DataPath {
+            channels,
+            opened_at,
+            fences_earlier,
+            serials,
+            ..DataPath::bare(conn.layout)
+        })
     }
 
     fn bare(layout: Layout) -> DataPath {
-        let (channels, opened_at, fences_earlier) = Default::default();
+        let (channels, opened_at, fences_earlier, serials) = Default::default();
         let (valid_until, liveness, doubts, round_trips, ended, writes) = Default::default();
         DataPath {
             channels,
             layout,
             opened_at,
             fences_earlier,
+            serials,
             valid_until,
             liveness,
             doubts,

@@ -6,6 +6,7 @@
 //! shared the channel can safely post their lists again.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,7 +25,8 @@ use crate::Instant;
 use crate::base::timing::{
     CHANNEL_STUCK, HANDSHAKE_STUCK, QUEUE_DELAY_MAX, RECONNECT, TRANSFER_LOOK,
 };
-use crate::layout::FORMAT_WORD;
+use crate::layout::{FORMAT_WORD, PAGE_SIZE};
+use crate::lease::WriteSerial;
 
 /// A job fails when this many channels have broken under it in a row, while their session lasted.
 /// A channel that was idle may have been reset long ago, so the first says nothing.
@@ -340,7 +342,13 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
         let Some(Borrowed { open, .. }) = &mut self.borrowed else { return false };
         match open {
             Some(open) => {
-                open.lists.push_back(Posted { permit: None, extents: 0, bytes: 8, at: now });
+                open.lists.push_back(Posted {
+                    permit: None,
+                    serial: None,
+                    extents: 0,
+                    bytes: 8,
+                    at: now,
+                });
                 open.silence.reset(now);
                 open.wire.probe(FORMAT_WORD);
             }
@@ -417,13 +425,19 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             (self.moved_at, self.looked_at) = (now, None);
         }
         self.turn_bytes += bytes;
+        let fits = self.list.len() < LIST_EXTENTS_MAX && bytes + WriteSerial::LEN <= LIST_BYTES_MAX;
+        let serials = path.serials.as_ref().filter(|_| fits && direction == Direction::Write);
         open.lists.push_back(Posted {
             permit: Some(permit),
+            serial: serials.and_then(|serials| serials.draw()),
             extents: self.list.len(),
             bytes,
             at: now,
         });
-        open.wire.post(direction, &self.list);
+        match open.lists.back().and_then(|list| list.serial.as_ref()) {
+            Some(serial) => open.wire.post_numbered(&self.list, serial),
+            None => open.wire.post(direction, &self.list),
+        }
         true
     }
 
@@ -457,7 +471,9 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
                 self.drop_channel();
                 break;
             }
-            let Posted { extents: mut left, bytes, at, .. } = open.lists.pop_front().unwrap();
+            let Posted { extents: mut left, bytes, at, serial, .. } =
+                open.lists.pop_front().unwrap();
+            serial.into_iter().for_each(WriteSerial::complete);
             if left > 0 {
                 open.window.completed(bytes, at, now, open.path.least_round_trip());
             }
@@ -544,7 +560,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
                 Some(failure) => {
                     let is_free = bytes.is_empty()
                         || queued.job.direction == Direction::Read
-                            && open.as_mut().is_some_and(|open| open.wire.release(bytes));
+                            && open.as_mut().is_some_and(|open| open.release(bytes));
                     if !is_free && failure == JobError::TimedOut {
                         self.pool.begin_shedding(queued.job.direction, self.host.now());
                     }
@@ -583,18 +599,31 @@ impl<W> Open<W> {
     }
 }
 
+impl<W: Wire> Open<W> {
+    /// Lets go of some READs' memory. Unlike `bytes`, the channel counts the serials that come before them.
+    fn release(&mut self, bytes: Range<usize>) -> bool {
+        let (mut end, mut shift) = (0, 0);
+        for list in &self.lists {
+            end += list.bytes;
+            shift += if list.serial.is_some() && end <= bytes.start { WriteSerial::LEN } else { 0 };
+        }
+        self.wire.release(bytes.start + shift..bytes.end + shift)
+    }
+}
+
 /// Fills `list` with up to `room` bytes of the jobs from `first` on, so that small jobs that are
 /// queued together leave together. It gives the bytes, or `None` if the first job has a bad address.
 fn gather<T>(
     queue: &mut VecDeque<Queued<T>>,
     first: usize,
-    room: usize,
+    mut room: usize,
     path: &DataPath,
     list: &mut Vec<Extent>,
 ) -> Option<usize> {
     let (mut bytes, kind) = (0, (queue[first].job.direction, queue[first].job.lease));
     // A job that was displaced is followed only by jobs that cannot expire before it does.
     let mut not_before = Instant::default();
+    let mut extents_max = LIST_EXTENTS_MAX;
     list.clear();
     let is_alone = queue[first].goes_alone;
     for (place, queued) in queue.iter_mut().enumerate() {
@@ -609,7 +638,14 @@ fn gather<T>(
         }
         while let Some(&Extent { address, len, .. }) = job.extents.get(*posted) {
             let is_fenced = job.fence == Some(*posted);
-            let must_wait = is_fenced || list.len() == LIST_EXTENTS_MAX || bytes + len > room;
+            // A job's last list must have room for a serial.
+            if *posted + 1 == job.extents.len()
+                && kind.0 == Direction::Write
+                && path.serials.is_some()
+            {
+                (room, extents_max) = (room.min(LIST_BYTES_MAX - PAGE_SIZE), LIST_EXTENTS_MAX - 1);
+            }
+            let must_wait = is_fenced || list.len() >= extents_max || bytes + len > room;
             if must_wait && !list.is_empty() {
                 return Some(bytes);
             } else if len > room {

@@ -18,6 +18,7 @@ use super::path::{DataPath, Permit};
 use super::slots::Slots;
 use super::window::SendWindow;
 use crate::Instant;
+use crate::lease::WriteSerial;
 
 /// How long a slot is left out after its channel could not be opened.
 const SUSPENSION: Duration = Duration::from_secs(1);
@@ -42,6 +43,8 @@ pub(super) struct Open<W> {
 pub(super) struct Posted {
     /// A probe needs none, because it touches no page.
     pub permit: Option<Permit>,
+    /// It follows the extents, and counts neither among them nor among the bytes.
+    pub serial: Option<WriteSerial>,
     /// The list has the next so many extents of its pipeline's queue, or none if it only drains.
     pub extents: usize,
     pub bytes: usize,

@@ -1,0 +1,138 @@
+//! Whether the pages' contents are as new as the WRITEs that their holder has seen complete.
+//!
+//! A seat's sequence number shows a rollback only as far as the last renewal, and workers write without
+//! renewing. So a list of WRITEs ends with one more, which puts a *write serial* in one of the seat's
+//! words. A holder that has been away reads those words before it touches its pages again.
+//!
+//! A word has one list at a time, and counts only while its newest list is known to have completed. So
+//! no serial that is torn, or that lands out of turn, can pass for a rollback.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+
+use crate::layout::Layout;
+
+const PLACES: usize = Layout::WRITE_SERIALS;
+
+/// The low bits of a serial say how far its list has got. They are zero if it failed, or if there was none.
+const OUTSTANDING: u64 = 1;
+const COMPLETED: u64 = 2;
+const STEP: u64 = 4;
+
+/// The serials of one lease. Any thread may draw one.
+pub(crate) struct WriteSerials {
+    address: u64,
+    next: AtomicUsize,
+    serials: [AtomicU64; PLACES],
+}
+
+impl WriteSerials {
+    /// The words still have what their earlier holders wrote, so the serials start far from those.
+    pub fn new(address: u64, start: u64) -> Arc<WriteSerials> {
+        let serials = std::array::from_fn(|_| AtomicU64::new(start.wrapping_mul(STEP)));
+        Arc::new(WriteSerials { address, next: AtomicUsize::new(0), serials })
+    }
+
+    /// A serial for a list that is about to be posted, unless every word has an outstanding list. The
+    /// words take turns, so that a list which fails leaves the evidence of those before it.
+    pub fn draw(self: &Arc<Self>) -> Option<WriteSerial> {
+        let advance = |last: u64| {
+            (last & OUTSTANDING == 0).then(|| (last & !COMPLETED).wrapping_add(STEP + OUTSTANDING))
+        };
+        let mut places = (0..PLACES).map(|_| self.next.fetch_add(1, Relaxed) % PLACES);
+        let place =
+            places.find(|&at| self.serials[at].fetch_update(SeqCst, SeqCst, advance).is_ok())?;
+        Some(WriteSerial { serials: self.clone(), place, outcome: 0 })
+    }
+
+    /// What to expect of a READ of the words that is posted after this call, if anything.
+    pub(super) fn expect(&self) -> Option<[u64; PLACES]> {
+        let serials = self.serials.each_ref().map(|serial| serial.load(SeqCst));
+        serials.iter().any(|serial| serial & COMPLETED != 0).then_some(serials)
+    }
+
+    /// Whether such a READ has found a word without the serial of a list that had completed.
+    pub(super) fn is_any_undone(&self, expected: [u64; PLACES], found: &[u8]) -> bool {
+        let found = found.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word));
+        (self.serials.iter().zip(expected).zip(found)).any(|((serial, expected), found)| {
+            let is_settled = expected & COMPLETED != 0 && serial.load(SeqCst) == expected;
+            // A later serial shows that it is this process which was restored, and not the server.
+            let lead = found.wrapping_sub(expected - COMPLETED + OUTSTANDING);
+            is_settled && lead > u32::MAX.into()
+        })
+    }
+}
+
+/// The serial of one list. Keep it until the list has completed, or its channel has been dropped.
+pub struct WriteSerial {
+    serials: Arc<WriteSerials>,
+    place: usize,
+    outcome: u64,
+}
+
+impl WriteSerial {
+    /// The bytes that a serial adds to its list.
+    pub const LEN: usize = 8;
+
+    /// Where in the region the list writes the serial.
+    pub fn address(&self) -> u64 {
+        self.serials.address + (Self::LEN * self.place) as u64
+    }
+
+    /// What it writes there. The word does not change while the serial exists.
+    pub fn word(&self) -> &AtomicU64 {
+        &self.serials.serials[self.place]
+    }
+
+    pub(crate) fn complete(mut self) {
+        self.outcome = COMPLETED;
+    }
+}
+
+impl Drop for WriteSerial {
+    fn drop(&mut self) {
+        self.word().store(self.word().load(Relaxed) - OUTSTANDING + self.outcome, SeqCst);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn land(serial: &WriteSerial, words: &mut [u8]) {
+        let bytes = serial.word().load(SeqCst).to_ne_bytes();
+        words[serial.address() as usize..][..8].copy_from_slice(&bytes);
+    }
+
+    #[test]
+    fn only_a_list_that_had_completed_can_be_missed() {
+        let (serials, mut words) = (WriteSerials::new(0, u64::MAX), [0; 8 * PLACES]);
+        let (stalled, failed) = (serials.draw().unwrap(), serials.draw().unwrap());
+        drop(failed);
+        assert!(serials.expect().is_none());
+        for _ in 0..3 * PLACES {
+            let (old, serial) = (words, serials.draw().unwrap());
+            assert_ne!(serial.address(), stalled.address());
+            land(&serial, &mut words);
+            serial.complete();
+            let expected = serials.expect().unwrap();
+            assert!(serials.is_any_undone(expected, &old));
+            assert!(!serials.is_any_undone(expected, &words));
+        }
+
+        // An earlier state of this process finds later serials.
+        let copy = WriteSerials::new(0, u64::MAX);
+        drop(copy.draw());
+        copy.draw().unwrap().complete();
+        assert!(!copy.is_any_undone(copy.expect().unwrap(), &words));
+
+        // Later lists land before the READ runs.
+        let expected = serials.expect().unwrap();
+        let later = Vec::from_iter(std::iter::from_fn(|| serials.draw()));
+        assert_eq!(later.len(), PLACES - 1);
+        later.iter().for_each(|serial| land(serial, &mut words));
+        later.into_iter().step_by(2).for_each(WriteSerial::complete);
+        assert!(!serials.is_any_undone(expected, &words));
+    }
+}
