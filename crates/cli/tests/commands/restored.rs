@@ -134,6 +134,6 @@ fn a_holder_that_has_been_away_notices_that_its_last_write_is_undone() {
         be_away(&holder);
         is_poisoned(pool, 0).then_some(())
     });
-    let is_lost = |error| matches!(error, Error::LeaseLost(_)).then_some(());
+    let is_lost = |error| matches!(error, Error::LeaseLost { .. }).then_some(());
     eventually(|| is_lost(holder.client.read_pages(&holder.pages, &mut read).unwrap_err()));
 }

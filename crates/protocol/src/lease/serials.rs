@@ -58,7 +58,7 @@ impl WriteSerials {
         (self.serials.iter().zip(expected).zip(found)).any(|((serial, expected), found)| {
             let is_settled = expected & COMPLETED != 0 && serial.load(SeqCst) == expected;
             // A later serial shows that it is this process which was restored, and not the server.
-            let lead = found.wrapping_sub(expected - COMPLETED + OUTSTANDING);
+            let lead = found.wrapping_sub(expected & !COMPLETED | OUTSTANDING);
             is_settled && lead > u32::MAX.into()
         })
     }
