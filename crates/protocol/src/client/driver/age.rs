@@ -134,6 +134,7 @@ impl<'a> AgeCheck<'a> {
         }
         compare(conn, &marks).await?;
         conn.is_age_checked.set(true);
+        conn.age_checked.notify();
         self.passed.notify();
         Ok(silent)
     }
