@@ -30,7 +30,7 @@ A mark can be missing. Its client may have stopped within a round trip of the co
 **Tests.** The simulator's suite `restores`, with the planted bugs `age-*` and `serial*`, and the last two tests in `crates/cli/tests/commands/restored.rs`.
 The simulator's checker used to stop judging parcels on all servers after one rollback or overdue WRITE, and holds, contents and deadlines on that server, for good. It now excuses only that server and the parcels that depend on it. The excuse for a rollback ends with the server's next format.
 
-**Cost.** None of this was measured.
+**Cost.** In the simulator's model of Tidewell, a busy client makes 67 round trips a second instead of 48. The rest was not measured.
 
 | Path | What it got |
 |---|---|
