@@ -28,7 +28,7 @@ A holder that resumes, or whose validity window had ended, reads nothing from a 
 A mark can be missing. Its client may have stopped within a round trip of the commit, or may never have reached another server. Or another seat that shares its place may have written a mark there that is not ahead.
 
 **Tests.** The simulator's suite `restores`, with the planted bugs `age-*` and `serial*`, and the last two tests in `crates/cli/tests/commands/restored.rs`.
-The simulator's checker used to stop judging parcels on all servers after one rollback or overdue WRITE, and holds, contents and deadlines on that server, for good. It now excuses only that server and the parcels that depend on it. The excuse for a rollback ends with the server's next format.
+The simulator's checker used to stop judging parcels on all servers after one rollback, and holds, contents and deadlines on that server, for good. It now excuses only that server and the parcels that depend on it. The excuse for a rollback ends with the server's next format.
 
 **Cost.** In the simulator's model of Tidewell, a busy client makes 67 round trips a second instead of 48. The rest was not measured.
 

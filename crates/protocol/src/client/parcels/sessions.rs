@@ -115,6 +115,12 @@ impl Sessions {
     }
 }
 
+/// Fails while a node has not caught up. Even our own seat does not show that its server is still in the pool.
+pub(super) fn has_caught_up(conn: &Connection) -> Result<(), Fault> {
+    let behind = || Fault::Unreachable("its node has not caught up".into());
+    conn.has_caught_up().then_some(()).ok_or_else(behind)
+}
+
 impl Remote for Sessions {
     type Error = Failure;
 
@@ -146,6 +152,10 @@ impl Remote for Sessions {
             return Err(Failure::unreachable(server));
         }
         Ok(known.addresses(&[]).get(server).is_none_or(String::is_empty))
+    }
+
+    async fn expect_caught_up(&self, server: usize) -> Result<(), Failure> {
+        self.on_server(server, SILENCE_MAX, async |conn| has_caught_up(conn)).await
     }
 
     async fn layout(&self, server: usize) -> Result<Layout, Failure> {
