@@ -7,6 +7,7 @@
 //! | module        | idea |
 //! |---------------|------|
 //! | `word`        | the `Lease`: changing a lease word by CAS, and telling why a CAS lost |
+//! | `serials`     | the `WriteSerials`: telling that page WRITEs have been undone |
 //! | `quarantine`  | the `Quarantine`: memory that a WRITE in doubt may still hit |
 //! | `transaction` | the `Transaction`: the moves that are claimed, committed or being finished |
 //! | `flight`      | the `Flight`: how many pages one transaction may move |
@@ -27,6 +28,7 @@ mod reclaim;
 mod release;
 mod resume;
 mod seat;
+mod serials;
 mod transaction;
 mod word;
 
@@ -35,3 +37,5 @@ pub(crate) use detector::{
 };
 pub use reclaim::free_stray_claims;
 pub(crate) use seat::Seat;
+pub use serials::WriteSerial;
+pub(crate) use serials::WriteSerials;

@@ -8,18 +8,18 @@
 //! resumes also checks that the seat's holder word is still its own.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use keelring_verbs::{Replies, WorkList};
 
+use super::serials::WriteSerials;
 use crate::base::timing::{
-    PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, WRITE_AGE_MAX,
+    PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, VALIDITY_WINDOW, WRITE_AGE_MAX,
 };
-use crate::layout::{
-    FORMAT_WORD, FormatWord, HolderWord, LeaseWord, OwnerTag, SeatState, SequenceWord,
-};
-use crate::{Branch, Connection, Fault, Instant, Unusable};
+use crate::layout::{AgeMark, HolderWord, Layout, LeaseWord, OwnerTag, SeatState, SequenceWord};
+use crate::{Branch, Connection, Fault, Instant};
 
 /// After this many CASes by others, a lease word may have wrapped round to a value that we know.
 const WRAPS_AFTER: i64 = LeaseWord::HEARTBEATS as i64;
@@ -41,6 +41,10 @@ pub(super) struct Lease {
     proposals: Vec<LeaseWord>,
     /// The sequence number that our last answered FAA left.
     sequence: Option<SequenceWord>,
+    /// The serials of the page WRITEs under this lease, once workers have been let in.
+    pub serials: Option<Arc<WriteSerials>>,
+    /// Whether the last CAS that won did more than renew the lease.
+    was_news: bool,
     /// When the last CAS that won was *posted*. The lease runs from then.
     pub renewed_at: Instant,
     /// When the reply to that CAS came.
@@ -75,6 +79,8 @@ impl Lease {
             word,
             proposals: Vec::new(),
             sequence: None,
+            serials: None,
+            was_news: false,
             renewed_at: conn.now(),
             confirmed_at: conn.now(),
         }
@@ -155,6 +161,14 @@ impl Lease {
             work.fence();
             read
         });
+        // So may an old session that has carried nothing for a while.
+        let was_away = holder.is_some() || posted_at > self.renewed_at + VALIDITY_WINDOW;
+        let serials = self.serials.clone().filter(|_| was_away).and_then(|serials| {
+            let expected = serials.expect()?;
+            let read = work.read(conn.layout.write_serials(self.seat), 8 * Layout::WRITE_SERIALS);
+            work.fence();
+            Some(move |replies: &Replies| serials.is_any_undone(expected, replies.bytes(read)))
+        });
         let found = work.cas(conn.layout.lease_word(self.seat), self.word.word(), to.word());
         // The detectors learn from this how long we need to come back after an outage. While an
         // earlier FAA is in doubt, we do not know what to correct.
@@ -171,8 +185,10 @@ impl Lease {
         self.sequence = self.sequence.map(|ours| ours.plus(addend - 1));
         // This CAS has been answered, so it is no longer among those that may have won unseen.
         self.proposals.pop();
-        // Another client had joined, and yet the seat is in a state that only we brought about.
-        if holder.is_some_and(|read| Some(HolderWord(replies.word(read))) != self.holder)
+        // Another client had joined, or WRITEs of ours are undone, and yet the seat is in a state that
+        // only we brought about.
+        if (holder.is_some_and(|read| Some(HolderWord(replies.word(read))) != self.holder)
+            || serials.is_some_and(|is_any_undone| is_any_undone(&replies)))
             && matches!(
                 self.explain(found, sequence),
                 None | Some(Loss::Suspected | Loss::OwnProposal(_))
@@ -184,6 +200,9 @@ impl Lease {
             return Ok((replies, Err(loss)));
         }
 
+        let is_news = (to.log_tail, to.state) != (self.word.log_tail, self.word.state);
+        // A commit's moves are finished behind it, so the next CAS gets a mark too.
+        let is_marked = std::mem::replace(&mut self.was_news, is_news) || is_news;
         self.confirm(conn, to);
         self.sequence = Some(sequence.plus(addend));
         let (newer_token, now) = (conn.session.token(), conn.now());
@@ -192,6 +211,10 @@ impl Lease {
             // The token is at most a prompt reply newer than this renewal, so the session dies
             // before the lease does.
             conn.session.ack(if now - posted_at <= PROMPT_REPLY { newer_token } else { token });
+            if let Some(on_mark) = conn.on_mark.get().filter(|_| is_marked) {
+                let (server, format_id, seat) = (conn.server, self.format_id, self.seat);
+                on_mark(AgeMark { server, format_id, seat, sequence: sequence.plus(addend) });
+            }
         }
         Ok((replies, Ok(())))
     }
@@ -273,11 +296,6 @@ impl Lease {
             conn.took(if loss == Loss::OutOfDate { Branch::OutOfDate } else { Branch::Fenced });
             return Ok(Fault::Fenced);
         }
-        conn.took(Branch::Poisoned);
-        conn.call_off_format().await?;
-        let mut work = WorkList::labelled("condemn");
-        work.cas(FORMAT_WORD, self.format_id, FormatWord::POISONED.0);
-        conn.post(work).await?;
-        Ok(Unusable::Poisoned.into())
+        conn.poison().await
     }
 }

@@ -35,11 +35,12 @@ impl Sessions {
     }
 
     /// The session of a server's driver, while it has one. A restarted node may have been removed or
-    /// replaced, so only a client that has a seat there believes it before it has caught up.
+    /// replaced, so only a client that has a seat there believes it before it has caught up. Nobody
+    /// believes a server before its age is checked.
     pub fn conn(&self, server: usize) -> Option<Rc<Connection>> {
         let is_member =
             |conn: &Rc<Connection>| conn.has_caught_up() || conn.own_seat.get().is_some();
-        self.known.session(server).filter(is_member)
+        self.known.session(server).filter(is_member).filter(|conn| conn.is_age_checked.get())
     }
 
     /// The numbers of the pool's servers.
