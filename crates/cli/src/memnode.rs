@@ -23,6 +23,9 @@ pub struct Args {
     /// Which of the pool file's servers this is, counted from 0
     #[arg(long, value_name = "N", required_unless_present = "listen")]
     server: Option<usize>,
+    // This lets clients in through a relay or NAT. It is no gain in speed, and nothing was measured. It
+    // is off by default, because a stranger's relay looks just like the operator's. Turn it on only for
+    // a node that clients cannot dial directly. See journal/bug-relayed-handshake.md.
     /// Clients reach this node through a relay or NAT, so admit them whatever address they dialled
     #[arg(long, requires = "server")]
     relayed: bool,
@@ -32,6 +35,10 @@ pub struct Args {
     /// How much memory to offer, such as 256GiB. TCP uses what is touched; RDMA pins it all
     #[arg(long, value_name = "BYTES")]
     size: ByteSize,
+    // This keeps a region's data when the kernel's count of its changes is missing. It is no gain in
+    // speed, and nothing was measured. It is off by default, because an old copy would give pages two
+    // holders. Turn it on for one start, if you know that the region is the latest, as after a move to
+    // another user or IPC namespace. See journal/bug-restored-server-answered.md.
     /// Serve a region whose age the node cannot tell. If it was restored, pages get two holders
     #[arg(long)]
     assume_current: bool,
@@ -44,6 +51,10 @@ pub struct Args {
     /// How many atomics the emulated NIC executes in a second, or 0 for no cap [default: 2000000]
     #[arg(long, value_name = "N")]
     atomics_per_s: Option<u64>,
+    // On RDMA, this lets a pool work with no server CPU at all: pages kept moving while both nodes of a
+    // test were stopped for 12.5 s. No gain in speed was measured. It is off by default, because a late
+    // write can then corrupt a page. Turn it on only if you need the first and accept the second. See
+    // journal/03-the-node-ends-silent-sessions.md.
     /// Never end a silent session. A frozen client's late write can then reach another's page
     #[arg(long)]
     no_keep_alive: bool,

@@ -28,6 +28,9 @@ pub struct Shape {
     /// [default: one for each MiB of the server, and up to 32768 more]
     #[arg(long, value_name = "N")]
     parcel_slots: Option<u32>,
+    // This gives a baseline to compare with, and no gain was measured. It is off by default, because with
+    // the plain policy it carried 40 thousand pages a second against 13 million. Turn it on only to
+    // measure or to study the ring. See journal/12-batches-and-a-reserve.md.
     /// The textbook ring: one lane, and one page id a slot
     #[arg(long, conflicts_with_all = ["batch", "lanes"])]
     plain: bool,

@@ -16,6 +16,9 @@ use crate::signals::{serve_until, stop_signals};
 pub struct Args {
     #[command(flatten)]
     pool: PoolFile,
+    // This lets Prometheus watch the pool. It is no gain in speed, and nothing was measured. It is off by
+    // default, because the port asks for no key. Turn it on at an address that only your monitoring can
+    // reach. See journal/57-strangers-at-the-ports.md.
     /// Serve Prometheus metrics here, such as 127.0.0.1:7410
     #[arg(long, value_name = "ADDR")]
     metrics: Option<SocketAddr>,

@@ -125,6 +125,10 @@ pub unsafe extern "C" fn keelring_connect(
 
 /// A C program cannot install a Rust logger, so the library logs to standard error by itself if
 /// `KEELRING_LOG` names a level.
+///
+/// The log says why a server is refused or a lease is lost. It is no gain in speed, and nothing was
+/// measured. It is off by default, because standard error belongs to the program. Turn it on to find
+/// the cause of an error. `journal/95-a-node-that-is-behind-says-so.md` has an example.
 fn start_logging() {
     if let Ok(filter) = std::env::var("KEELRING_LOG") {
         // This fails if the process has a logger already, and that logger then stays.

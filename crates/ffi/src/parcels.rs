@@ -60,6 +60,9 @@ pub struct StoreOptions {
     /// transfer deadline.
     pub deadline_us: u64,
     /// Unless this is zero, the whole parcel goes to one server. keelring_parcel_server() names it.
+    // It is off by default, since that server can be full while others have room. Turn it on so that the
+    // loss of another server spares the bytes, a gain that was not measured. `StoreOptions::one_server`
+    // and journal/147-one-server-and-no-wait.md say more.
     pub one_server: u64,
 }
 

@@ -43,6 +43,10 @@ pub struct Config {
     pub region_len: u64,
     /// Whether to serve a region although nothing shows that it is no old copy. See
     /// [`Error::AgeUnknown`].
+    ///
+    /// That keeps the region's data, and is no gain in speed, so nothing was measured. It is off by
+    /// default, because an old copy would give pages two holders. Turn it on for one start, if you know
+    /// that the region is the latest. See `journal/bug-restored-server-answered.md`.
     pub assume_current: bool,
     /// Clients must prove one of these keys. A session ends when its key is taken off the ring.
     pub keyring: Keyring,

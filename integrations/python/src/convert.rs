@@ -17,6 +17,9 @@ pub fn seconds(name: &str, value: f64) -> PyResult<Duration> {
 
 /// Converts the arguments that say how to get pages.
 pub fn store_options(full_wait: f64, one_server: bool) -> PyResult<keelring::StoreOptions> {
+    // `one_server` is off by default, since that server can be full while others have room. Turn it on
+    // so that the loss of another server spares the bytes, a gain that was not measured.
+    // `StoreOptions::one_server` and journal/147-one-server-and-no-wait.md say more.
     let options = keelring::StoreOptions::default().with_one_server(one_server);
     Ok(options.with_full_wait(seconds("full_wait", full_wait)?))
 }

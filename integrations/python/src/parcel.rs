@@ -131,6 +131,9 @@ impl Group {
     }
 
     /// Lists the key and the reference of each parcel.
+    // With `surviving`, a group that has had a loss still gives a list. That is no gain in speed, and
+    // nothing was measured. It is off by default, because a short list must not pass for a whole one.
+    // Turn it on if the caller makes missing parcels again. See journal/110-a-group-is-its-record.md.
     #[pyo3(signature = (*, surviving = false))]
     fn parcels(&self, py: Python<'_>, surviving: bool) -> PyResult<Vec<(Vec<u8>, ParcelRef)>> {
         let list = if surviving { keelring::Group::list_surviving } else { keelring::Group::list };

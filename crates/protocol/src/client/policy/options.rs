@@ -16,11 +16,21 @@ pub struct Policy {
     /// Whether returned pages refill the reserve whenever they can, without going through the ring.
     /// Otherwise they do so only where the ring could not keep up: in a pool that is nearly full,
     /// or in a very large fleet.
+    ///
+    /// Under steady load, reuse saved three fifths of the atomics and a quarter to a third of the
+    /// background threads' CPU. It gained no latency, and in bursts it cost a tenth more CPU. It is off
+    /// by default, because a returned page is then no longer sure to reach the ring, where any client
+    /// can have it. Turn it on for a client that churns pages steadily, and whose CPU or network matters
+    /// more than that. See `journal/18-returns-go-through-the-ring.md`.
     pub reuse: bool,
 }
 
 impl Policy {
     /// No reserve and no linger: every grab and return goes to the ring at once.
+    ///
+    /// It keeps no free page from other clients, a gain that was not measured by itself. It is not the
+    /// default, because every grab waits for the ring: with the plain geometry, the p99 was 2.5 ms against
+    /// 0.7 us. Use it as a baseline. See `journal/12-batches-and-a-reserve.md`.
     pub const PLAIN: Policy =
         Policy { reserve: Duration::ZERO, linger: Duration::ZERO, reuse: false };
 

@@ -20,6 +20,11 @@ pub struct StoreOptions {
     ///
     /// The server is chosen at random among those that answer and have room. Once bytes are stored
     /// there, later bytes must follow, and they wait if that server is full or silent.
+    ///
+    /// Without it, losing one server of four destroyed 24 of 60 parcels of 8 MiB. The loss with it was
+    /// not measured. It is off by default, because a call can then wait or fail while other servers have
+    /// room. Turn it on for data that is made again server by server, as Spark's map outputs are. See
+    /// `journal/147-one-server-and-no-wait.md`.
     pub one_server: bool,
 }
 
