@@ -229,44 +229,62 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 The bugs that are still open, in whole or in part, are the README's [known issues](../README.md#known-issues).
 
+- [`audit --repair` could wait for ever in silence](bug-repair-waits-for-ever.md)
+- [`evict` said that the pages were back although a server did not answer](bug-evict-beside-a-silent-server.md)
+- [`keelring up` wrote its key into another user's file](bug-planted-pool-file.md)
 - [A batch of reads took two deadlines](bug-batch-took-two-deadlines.md)
+- [A broken session left a group's count too low](bug-broken-session-miscounts-a-group.md)
 - [A C++ page that was destroyed during a submitted transfer was never returned](bug-cpp-page-destroyed-in-a-transfer.md)
+- [A client kept a page for a store that it had refused](bug-refused-store-kept-a-page.md)
 - [A close missed a new entry](bug-close-misses-a-new-entry.md)
 - [A command removed the successor of its server](bug-command-struck-the-next-machine.md)
 - [A confirmed return threw a refill back](bug-flush-threw-a-refill-back.md)
+- [A crowd read the whole ring as it ran dry](bug-crowd-read-the-whole-ring.md)
 - [A Dask outer join with a column of categories raised](bug-dask-unknown-categories.md)
 - [A distant creator lost claim after claim](bug-distant-creator-loses.md)
+- [A distant warden gave a large ledger back late](bug-distant-warden-reclaims-late.md)
 - [A failed seal in Python said to try again, although its bytes were gone](bug-python-seal-says-to-try-again.md)
 - [A forked child hung on a handle whose client was closing](bug-handle-in-a-forked-child-hangs.md)
 - [A format founded the pool beside a healthy server](bug-founding-beside-a-healthy-server.md)
 - [A full tmpfs stopped grabs, returns and reads](bug-full-tmpfs-stops-the-allocator.md)
+- [A grab waited for a far server although a near one had pages](bug-grab-waited-for-the-far-server.md)
 - [A group did not end while every seat was held](bug-group-ends-without-a-seat.md)
 - [A group ended late behind an unwatched mark](bug-late-behind-an-unwatched-mark.md)
+- [A group ends late while another server is silent](bug-end-waits-for-a-silent-server.md)
 - [A group's identity](bug-group-identity.md)
 - [A group's renewal waited behind paced lookups](bug-renewal-behind-paced-lookups.md)
+- [A join took over an old entry, and did not renew it](bug-inherited-entry-was-not-renewed.md)
 - [A late close ended the next run](bug-late-close-ends-the-next-run.md)
 - [A list ended a live group](bug-list-ends-a-live-group.md)
+- [A long lease cannot be timed to within 5 s](bug-drift-of-a-long-lease.md)
+- [A long queue at the node cost its last clients their leases](bug-slow-admission-evicts.md)
 - [A longer keep time was lost](bug-longer-keep-time-is-lost.md)
+- [A mark was lost with its server](bug-mark-lost-with-its-server.md)
 - [A mistaken command shut all clients out of a node behind a tunnel](bug-direct-client-renames-a-node.md)
+- [A new group counted on a closed group's entry](bug-new-group-took-a-closed-groups-entry.md)
 - [A new group seemed to have ended](bug-new-group-has-ended.md)
 - [A node served a region that others could read](bug-region-that-others-could-read.md)
 - [A node that kept restarting evicted a distant client](bug-restarts-evict-a-distant-client.md)
 - [A node that knew its number admitted a handshake for any address](bug-number-admits-any-address.md)
 - [A node with stuck threads evicted idle clients](bug-stuck-listener-evicts-clients.md)
 - [A paced read ignored its first pieces until its last was answered](bug-paced-pieces-left-unpolled.md)
+- [A paused client looked like a caller that asks seldom](bug-pause-looked-like-a-seldom-caller.md)
 - [A quoted key, terminal escapes, and a lock that anybody could hold](bug-three-small-leaks.md)
 - [A reboot split a job into two groups](bug-reboot-splits-a-job.md)
-- [A removal can discard a mark, or the proof of a loss](bug-removal-forgets-what-it-knew.md)
+- [A removal discarded a mark, or the proof of a loss](bug-removal-forgets-what-it-knew.md)
 - [A removal hid lost parcels](bug-removal-hides-lost-parcels.md)
 - [A removal took the last entry of a group that had lost parcels](bug-removal-took-the-last-entry.md)
 - [A removal took the only witness of a loss](bug-removal-took-the-only-witness.md)
 - [A repair hid lost parcels](bug-repair-hides-lost-parcels.md)
 - [A replaced server made parcels seem gone](bug-replaced-server-says-gone.md)
 - [A replaced server was shown as up](bug-replaced-server-was-shown-as-up.md)
+- [A restarted node answered for parcels before it had caught up](bug-stale-node-answers-for-parcels.md)
 - [A restored server answered from its old state](bug-restored-server-answered.md)
 - [A retired key opened a session, and kept a channel](bug-retired-key-opened-a-session.md)
 - [A retired key's session lived on under another client's name](bug-borrowed-keyring-name.md)
+- [A seal took a close for a loss](bug-seal-took-a-close-for-a-loss.md)
 - [A searcher could free a live part whose stamp had come round](bug-searcher-trusts-an-old-stamp.md)
+- [A searcher waited for a free seat, or rested for too long](bug-searchers-waited.md)
 - [A slow server ended groups](bug-slow-server-ends-groups.md)
 - [A slower server with all the free pages was not kept in reserve](bug-slower-server-not-in-reserve.md)
 - [A Spark driver whose group had ended did not join again](bug-spark-driver-does-not-rejoin.md)
@@ -274,33 +292,41 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A stray region spoke for its server](bug-stray-region-spoke-for-its-server.md)
 - [A stray unfinished format ended leases, and a slow clock spoiled a format](bug-stray-format-ended-leases.md)
 - [A test of the Dask adapter sometimes waited for the loss of a lease that did not exist](bug-dask-test-had-no-lease-to-lose.md)
+- [A tombstone went before anybody had heard of it](bug-tombstone-went-untold.md)
 - [A watcher ended an entry beside a silent server that it had never heard of](bug-mark-on-an-unknown-server.md)
 - [A watcher overlooked the mark on an entry that replaced a lost one](bug-mark-on-an-unnamed-entry.md)
+- [A wipe split a founding in two](bug-wipe-splits-a-founding.md)
 - [A write to a page that had memory got `NoSpace`](bug-no-space-for-a-written-page.md)
 - [An empty put failed during a node's restart](bug-empty-put-in-a-restart.md)
+- [An entry that was a little behind ended early](bug-entry-a-little-behind.md)
 - [An evicted client was told to try again](bug-evicted-client-joins.md)
 - [An idle client kept the last page](bug-idle-client-keeps-the-last-page.md)
-- [`audit --repair` could wait for ever in silence](bug-repair-waits-for-ever.md)
-- [Brief watchers do not reclaim a distant client](bug-brief-watchers-and-a-distant-holder.md)
+- [Below 1 Mbit/s, a client's own work cost its lease](bug-very-narrow-links.md)
+- [Brief watchers did not reclaim a distant client](bug-brief-watchers-and-a-distant-holder.md)
 - [Callers starved that asked seldom, or from far away](bug-seldom-and-distant-callers-starve.md)
 - [Calls on parcels overran their deadline by up to a second](bug-parcel-calls-overrun-their-deadline.md)
+- [Closed groups filled the table](bug-closed-groups-filled-the-table.md)
+- [Commands believed a server that had missed a change](bug-commands-believed-a-stale-server.md)
 - [Connections from port 0 took a node down](bug-connections-from-port-zero.md)
+- [Copies of a client's first message kept a node busy](bug-replayed-hello-stalls-a-node.md)
 - [Crashes of busy clients used up the ledger space](bug-crashes-fill-the-ledger-space.md)
+- [Dask joins of unlike categories raised errors that pandas does not](bug-dask-join-of-unlike-categories.md)
 - [Dask's fallback left the pool full of useless rows](bug-dask-fallback-keeps-its-rows.md)
 - [Entries that another member had added expired under a running member](bug-unnamed-entries-expired.md)
-- [`evict` said that the pages were back although a server did not answer](bug-evict-beside-a-silent-server.md)
 - [First messages from before a restart kept clients out of a busy node](bug-old-first-messages-fill-a-node.md)
 - [Flushes starved a waiting grab](bug-flushes-starve-a-waiting-grab.md)
 - [Groups that were joined in an outage expired](bug-groups-joined-in-an-outage.md)
-- [`keelring up` wrote its key into another user's file](bug-planted-pool-file.md)
+- [Idle clients kept a part of each flood of pages](bug-idle-clients-kept-a-flood.md)
 - [Later steps gave wrong rows after a Dask join of a column with an index](bug-dask-index-of-a-join.md)
 - [Many calls at once cost their client its lease](bug-calls-hold-renewals-back.md)
+- [Many small parcels came back late](bug-small-parcels-came-back-late.md)
 - [Old settings came back after a power cycle](bug-settings-that-outlived-a-power-cycle.md)
 - [On a full btrfs, written pages read as zeros](bug-full-btrfs-reads-as-zeros.md)
 - [On a narrow link, a reclaim cost its reclaimer's lease](bug-reclaims-on-a-narrow-link.md)
 - [One cut link split a job](bug-cut-link-splits-a-job.md)
 - [One panic of the application's logger cost a client its pages, and nobody told it](bug-logger-panic-ends-a-driver.md)
 - [One read failed a whole batch](bug-one-read-failed-a-batch.md)
+- [One server vouched alone, although it had missed a change](bug-one-server-vouched-alone.md)
 - [One wrong region destroyed a whole pool](bug-region-of-a-namesake-pool.md)
 - [Pages that were returned singly came one by one](bug-single-returns-come-one-by-one.md)
 - [Parts outlived the server of their root](bug-parts-outlive-their-root.md)
@@ -308,8 +334,11 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Recovery took 30 s when many reclaimers died once](bug-reclaims-wait-behind-resting-ones.md)
 - [Returns waited behind takes and frees](bug-returns-behind-other-pages.md)
 - [Seals went into a closed group](bug-seals-into-a-closed-group.md)
+- [Six faults that were seen once, or only read](bug-six-doubts.md)
 - [Spark aborted a wide join after all four servers were lost](bug-spark-wide-join-after-pool-loss.md)
 - [Strangers made a nearly full node end its sessions](bug-strangers-filled-a-busy-node.md)
+- [The checkers excused more than the promises do](bug-checks-that-excused-too-much.md)
+- [The date of a mark could end a group too early](bug-dated-marks-ended-groups.md)
 - [The list of surviving parcels named lost parcels](bug-surviving-list-named-lost-parcels.md)
 - [The pages of a dead sealer or freer stayed until the group ended](bug-dead-sealers-and-freers.md)
 - [The simulator took a client's word that it had poisoned a server](bug-poisoning-was-not-checked.md)
@@ -317,7 +346,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Three kinds of Dask join broke with the fix of a join's index](bug-dask-key-level-and-its-namesake-column.md)
 - [Two additions gave two machines one number](bug-two-machines-got-one-number.md)
 - [Waiters that had stopped held returned pages back](bug-stopped-waiters-hold-pages.md)
-- [Watchers that live for 1.5 s reclaim nothing](bug-short-lived-watchers-reclaim-nothing.md)
+- [Watchers that lived for 1.5 s reclaimed nothing](bug-short-lived-watchers-reclaim-nothing.md)
 - [With `--batch 4096`, a commit could exceed a work list](bug-largest-batches-break-the-session.md)
 - [Without the keep-alive, some RDMA transfers needed the node's process](bug-rdma-transfers-need-the-node.md)
 
@@ -363,3 +392,5 @@ These are records of runs, and the throwaway programs that made some of them.
 | [review-of-pool-identity.md](runs/review-of-pool-identity.md) | Review of pool identity and settings |
 | [review-of-late-parcels.md](runs/review-of-late-parcels.md) | A review of the fixes for late pages of parcels |
 | [second-review.md](runs/second-review.md) | A second review of groups, and of some late changes |
+| [later-review-of-commands.md](runs/later-review-of-commands.md) | A later review of the commands and of foundings |
+| [later-review-of-the-handshake.md](runs/later-review-of-the-handshake.md) | A later review of the handshake |
