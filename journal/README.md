@@ -235,6 +235,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A batch of reads took two deadlines](bug-batch-took-two-deadlines.md)
 - [A broken session left a group's count too low](bug-broken-session-miscounts-a-group.md)
 - [A C++ page that was destroyed during a submitted transfer was never returned](bug-cpp-page-destroyed-in-a-transfer.md)
+- [A change that only one server had stored was confirmed](bug-one-copy-was-confirmed.md)
 - [A client kept a page for a store that it had refused](bug-refused-store-kept-a-page.md)
 - [A close missed a new entry](bug-close-misses-a-new-entry.md)
 - [A command removed the successor of its server](bug-command-struck-the-next-machine.md)
@@ -254,6 +255,8 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A group's identity](bug-group-identity.md)
 - [A group's renewal waited behind paced lookups](bug-renewal-behind-paced-lookups.md)
 - [A join took over an old entry, and did not renew it](bug-inherited-entry-was-not-renewed.md)
+- [A key was retired while a client that needed it was away](bug-key-retired-while-a-client-was-away.md)
+- [A killed removal struck after the drain had been called off](bug-undrain-beside-a-hidden-removal.md)
 - [A late close ended the next run](bug-late-close-ends-the-next-run.md)
 - [A list ended a live group](bug-list-ends-a-live-group.md)
 - [A long lease cannot be timed to within 5 s](bug-drift-of-a-long-lease.md)
@@ -275,6 +278,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A removal hid lost parcels](bug-removal-hides-lost-parcels.md)
 - [A removal took the last entry of a group that had lost parcels](bug-removal-took-the-last-entry.md)
 - [A removal took the only witness of a loss](bug-removal-took-the-only-witness.md)
+- [A removed node that was only paused said that its successor's parcels were gone](bug-paused-node-denied-its-successors-parcels.md)
 - [A repair hid lost parcels](bug-repair-hides-lost-parcels.md)
 - [A replaced server made parcels seem gone](bug-replaced-server-says-gone.md)
 - [A replaced server was shown as up](bug-replaced-server-was-shown-as-up.md)
@@ -297,6 +301,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A watcher overlooked the mark on an entry that replaced a lost one](bug-mark-on-an-unnamed-entry.md)
 - [A wipe split a founding in two](bug-wipe-splits-a-founding.md)
 - [A write to a page that had memory got `NoSpace`](bug-no-space-for-a-written-page.md)
+- [An addition gave a healthy server's number away](bug-addition-took-a-healthy-servers-number.md)
 - [An empty put failed during a node's restart](bug-empty-put-in-a-restart.md)
 - [An entry that was a little behind ended early](bug-entry-a-little-behind.md)
 - [An evicted client was told to try again](bug-evicted-client-joins.md)
@@ -334,10 +339,12 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Recovery took 30 s when many reclaimers died once](bug-reclaims-wait-behind-resting-ones.md)
 - [Returns waited behind takes and frees](bug-returns-behind-other-pages.md)
 - [Seals went into a closed group](bug-seals-into-a-closed-group.md)
+- [Servers that had heard half of a command vouched for a region that was given up](bug-half-a-command-was-enough-to-vouch.md)
 - [Six faults that were seen once, or only read](bug-six-doubts.md)
 - [Spark aborted a wide join after all four servers were lost](bug-spark-wide-join-after-pool-loss.md)
 - [Strangers made a nearly full node end its sessions](bug-strangers-filled-a-busy-node.md)
 - [The checkers excused more than the promises do](bug-checks-that-excused-too-much.md)
+- [The commands believed a restored server](bug-commands-believed-a-restored-server.md)
 - [The date of a mark could end a group too early](bug-dated-marks-ended-groups.md)
 - [The list of surviving parcels named lost parcels](bug-surviving-list-named-lost-parcels.md)
 - [The pages of a dead sealer or freer stayed until the group ended](bug-dead-sealers-and-freers.md)

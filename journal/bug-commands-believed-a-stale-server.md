@@ -22,7 +22,4 @@ Two older tests expected the old behaviour. `set_limits_together` still demands 
 
 **The cost.** These commands are refused in more outages than before. Clients' calls are unchanged.
 
-## What is still open
-
-Half of a pool of two is one server, so the fourth case remains there. A drain or an eviction is confirmed by one server in any pool, because two dead machines of three must be removable.
-A fix would report such a change as in force but not yet safe. It was not built.
+Half of a pool of two is one server, so the fourth case remained there. That has [a fix of its own](bug-one-copy-was-confirmed.md).

@@ -35,10 +35,4 @@ The operator's pool file does not settle the matter. After the removal of an add
 Nor can a removal wait for a second copy, since the first run looks just like one in which both machines are gone for good. [The promises](../docs/promises.md#what-can-lose-data) list this as a limit.
 Server 0 lends nothing after its format until server 2 answers, is removed again, or the operator confirms server 0, so the loss does not go unnoticed while that node is stopped.
 
-## What is still open
-
-In the third case, the removed node may have been only paused. It then has no reason to doubt itself, and a client that reaches no other server believes it.
-
-One attempt read another server's settings before every answer of `Gone`. That cured this case, and 400 seeds each of the suites `parcels` and `handovers` passed.
-But it broke promise 5 under a single ordinary fault. With one of two servers down, a parcel that had been freed on the healthy server gave `Busy`, and a free of a batch with that parcel freed none of the others. It was not kept.
-A next attempt should put the format's id into each reference, so that only a reference of another format needs another server's word.
+In the third case, the removed node may also have been only paused. That has [a fix of its own](bug-paused-node-denied-its-successors-parcels.md).

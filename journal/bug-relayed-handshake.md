@@ -36,8 +36,15 @@ A client that dials within a round trip of a node's start dials twice, now throu
 
 A proof is now good for one server only. Whoever listens at an address that a client has for that very server, and passes the handshake on to a `--relayed` node or into its tunnel, is a relay in every respect. It is on the path, against which only signed traffic would help.
 
-## What is still open
+## A stranger in front of the operator's tunnel
 
-A new node on loopback that has no `--server` does not know which server it is. If the operator has put a tunnel in front of it, a stranger on a dead server's port can pass a handshake into that tunnel, and so name the node. The node has no pages yet, and the operator's `server add` through the tunnel is then refused.
+**How it showed.** An independent reviewer of the handshake started a new node on loopback without `--server`, behind the operator's tunnel. A stranger on a dead server's port passed a handshake into that tunnel, got a session, and gave the node its name.
 
-The node gets the same bytes from the same process as when the operator's tunnel is the dead server's new route, so no check can tell the two apart. The only fix is to demand `--server` of every tunnelled node. Fault tests that treat the node as a black box start it without that flag.
+**The cause.** The node asked the kernel only about the last hop, which is the operator's tunnel in either case.
+
+**The fix.** The client's first message now names the client's own socket, by its port and its inode, and both proofs cover that. Before a node takes a name from a tunnel, it looks that connection up.
+Both ends must be on the node's machine, and belong to root or to the node's user. So no stranger was the first hop. Demanding `--server` of every tunnelled node would have been simpler, but would have broken set-ups that are safe.
+
+**The tests.** `a_stranger_in_front_of_our_own_tunnel_gets_no_session_and_names_no_node` in `impostors.rs`, and a test in `owners.rs` for a client on another machine.
+
+**The cost.** The first message has six more bytes. A new node needs `--server N` if its first client comes through a tunnel from another machine, or belongs to another user.

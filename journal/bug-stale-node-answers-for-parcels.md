@@ -12,6 +12,6 @@
 
 ## A client with an old lease
 
-A client that resumed its seat on such a node was still told that a live parcel was gone, and its free succeeded. It can still read and seal there. But its surveys now count the node as silent, and it calls no part gone until the node has caught up. A node that was only paused does not know of its removal, and [must be stopped](../docs/promises.md#what-can-lose-data).
+A client that resumed its seat on such a node was still told that a live parcel was gone, and its free succeeded. It can still read and seal there. But its surveys now count the node as silent, and it calls no part gone until the node has caught up. A node that was only paused does not know of its removal, and needed [another fix](bug-paused-node-denied-its-successors-parcels.md).
 
 The test is `ask_a_node_that_is_behind` in the suite `groups`, which failed before this fix. The cost is that no job can be joined through a restarted node while all other servers are silent. A read that finds its parcel gone also asks the client's background thread.

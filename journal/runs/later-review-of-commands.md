@@ -20,3 +20,5 @@ An independent reviewer read four fixes, reran the cases that had shown their bu
 
 - A format that is killed after it has written the region, and before it has told anybody, leaves its record on that server alone until a warden spreads it. The command has not reported success then.
 - The overlap of majorities assumes that the vouching servers know the pool's size. Two servers of four that fall silent in the middle of an addition, and are then drained in their absence, would not. No run has shown this.
+
+Scripts have since confirmed both, and [both are fixed](../bug-half-a-command-was-enough-to-vouch.md).

@@ -9,7 +9,7 @@ use keelring::admin::{self, ClientId, Observer, SeatState};
 use keelring::{Options, Pool, Warden};
 
 use crate::flags::PoolFile;
-use crate::output::{pages_text, say, table, warn_of_missed};
+use crate::output::{in_force, pages_text, say, table};
 use crate::parallel::at_once;
 
 /// How often the command looks whether the pages are back.
@@ -83,18 +83,24 @@ pub fn run(args: Args) -> Result<()> {
         "nothing was evicted; add --yes to go on without a question"
     );
 
+    let mut saved = Ok(());
     for &victim in victims.keys() {
-        warn_of_missed(&admin::evict(&pool, victim)?);
+        saved = saved.and(in_force(admin::evict(&pool, victim))?);
     }
     say(format!("Evicted. The pages come back after a lease of {longest_lease:?}."));
-    if args.no_wait {
-        return Ok(());
+    if !args.no_wait {
+        reclaim(&pool, &Vec::from_iter(victims.into_keys()), longest_lease)?;
     }
-    let _warden = Warden::start(&pool, Options::default())?;
+    Ok(saved?)
+}
+
+/// Runs a warden until the victims' pages are back on the servers that answer.
+fn reclaim(pool: &Pool, victims: &[ClientId], longest_lease: Duration) -> Result<()> {
+    let _warden = Warden::start(pool, Options::default())?;
     let started = Instant::now();
     loop {
-        let Seated { processes, problems, .. } = Seated::read(&pool);
-        if !processes.keys().any(|id| victims.contains_key(id)) {
+        let Seated { processes, problems, .. } = Seated::read(pool);
+        if !processes.keys().any(|id| victims.contains(id)) {
             let Some(problem) = problems.first() else { break };
             // The eviction is in force, and a script that repeated it would find nobody to evict.
             say(format!(

@@ -1,10 +1,11 @@
 //! `keelring key` changes the pool's key while the pool runs.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use keelring::admin::{self, NodeReport};
-use keelring::{Key, Pool};
+use keelring::admin::{self, NodeReport, Observer, SeatSnapshot, SeatState};
+use keelring::{Error, Key, Pool};
 
 use crate::flags::PoolFile;
 use crate::output::{problem, say};
@@ -12,6 +13,10 @@ use crate::parallel::at_once;
 
 /// How long running processes get to read their files and prove a key, before we ask the nodes.
 const RELOAD_TIME: Duration = Duration::from_millis(1_200);
+
+/// How long clients get to renew their leases after we have asked their node, and how often we look.
+const RENEWAL_TIME: Duration = Duration::from_millis(1_500);
+const POLL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(after_help = "To change the key, run `add`, copy the pool file to every machine, run \
@@ -108,8 +113,16 @@ fn examine(pool: &Pool) -> Result<(String, bool)> {
     let mut newest_only = now.clone();
     newest_only.old_key = None;
     let findings = at_once(now.numbers(), |server| {
+        let seated = seats(&now, server);
         let (finding, is_ready) = match admin::node_report(&newest_only, server) {
-            Ok(report) => describe(&report),
+            Ok(report) => match describe(&report) {
+                (finding, true) if report.has_old_key => match absentees(&now, server, seated) {
+                    Ok(absent) if absent.is_empty() => (finding, true),
+                    Ok(absent) => (describe_absence(&absent), false),
+                    Err(error) => (problem(&error), false),
+                },
+                verdict => verdict,
+            },
             Err(_) if admin::node_report(&now, server).is_ok() => {
                 ("its node has only the old key".into(), false)
             }
@@ -119,6 +132,51 @@ fn examine(pool: &Pool) -> Result<(String, bool)> {
     });
     let (lines, ready): (Vec<_>, Vec<_>) = findings.into_iter().unzip();
     Ok((lines.join("\n"), !ready.contains(&false)))
+}
+
+/// The seats that clients have on a server. A server that nobody can use has none.
+fn seats(pool: &Pool, server: usize) -> keelring::Result<Vec<SeatSnapshot>> {
+    let is_clients = |at: &SeatSnapshot| matches!(at.state, SeatState::Live | SeatState::Resuming);
+    match Observer::connect(pool, server).and_then(|mut observer| observer.snapshot()) {
+        Ok(snapshot) => Ok(snapshot.seats.into_iter().filter(is_clients).collect()),
+        Err(Error::Unusable { .. }) => Ok(Vec::new()),
+        Err(error) => Err(error),
+    }
+}
+
+/// The clients that a node's report may lack, of those that were `seated` before it. A node knows only
+/// its open sessions. A seat's generation changes with its session, so a later renewal in the same
+/// generation shows that the session was open.
+fn absentees(
+    pool: &Pool,
+    server: usize,
+    seated: keelring::Result<Vec<SeatSnapshot>>,
+) -> keelring::Result<Vec<SeatSnapshot>> {
+    fn find<'a>(all: &'a [SeatSnapshot], one: &SeatSnapshot) -> Option<&'a SeatSnapshot> {
+        all.iter().find(|it| (it.seat, it.id) == (one.seat, one.id))
+    }
+    let (mut absent, after, started) = (seated?, seats(pool, server)?, Instant::now());
+    while !absent.is_empty() && started.elapsed() < RENEWAL_TIME {
+        std::thread::sleep(POLL);
+        let now = seats(pool, server)?;
+        absent.retain(|before| {
+            let seen = find(&after, before).zip(find(&now, before));
+            seen.is_some_and(|(after, now)| {
+                now.generation != before.generation || now.heartbeat == after.heartbeat
+            })
+        });
+    }
+    Ok(absent)
+}
+
+fn describe_absence(absent: &[SeatSnapshot]) -> String {
+    let names = BTreeSet::from_iter(absent.iter().map(|seat| &*seat.name));
+    format!(
+        "accepts both keys, and {} processes that have a lease were away and may need the old one: \
+         {}. If they are dead, a warden ends their leases",
+        absent.len(),
+        Vec::from_iter(names).join(", ")
+    )
 }
 
 fn describe(report: &NodeReport) -> (String, bool) {

@@ -8,7 +8,7 @@ use keelring::admin::{self, Limit, Settings};
 use keelring::{PAGE_SIZE, Pool};
 
 use crate::flags::PoolFile;
-use crate::output::{pages_text, say, table, warn_of_missed};
+use crate::output::{in_force, pages_text, say, table};
 
 #[derive(clap::Args)]
 #[command(after_help = "Running clients obey a new limit within about a second. A client that is \
@@ -62,16 +62,13 @@ pub fn run(args: Args) -> Result<()> {
     let pattern = args.client.as_deref().unwrap_or(Settings::EVERY_CLIENT);
     let is_change = args.amount.is_some() || args.unset;
     ensure!(is_change || args.client.is_none(), "give --client an amount, or --unset");
+    let mut saved = Ok(());
     for (pattern, &limit) in pool.limits.iter().filter(|_| args.restore) {
-        warn_of_missed(&admin::set_limit(&pool, pattern, Some(limit))?);
+        saved = saved.and(in_force(admin::set_limit(&pool, pattern, Some(limit)))?);
     }
     let limit = args.amount.map(|amount| amount.0);
-    let mut now = match is_change {
-        true => admin::set_limit(&pool, pattern, limit)?,
-        false => admin::configuration(&pool)?,
-    };
     if is_change {
-        warn_of_missed(&now);
+        saved = in_force(admin::set_limit(&pool, pattern, limit))?;
         // Only this limit is recorded, because the file may have others that the pool has lost.
         let record = |pool: &mut Pool| match limit {
             Some(limit) => _ = pool.limits.insert(pattern.into(), limit),
@@ -82,7 +79,9 @@ pub fn run(args: Args) -> Result<()> {
                 "warning: the change is in force, but would not outlast a power cycle: {error:#}"
             );
         }
-    } else if now.missed.len() == now.pool.numbers().count() {
+    }
+    let mut now = admin::configuration(&pool)?;
+    if now.missed.len() == now.pool.numbers().count() {
         return now.missed.pop().map_or(Ok(()), |error| Err(error.into()));
     }
     if args.save {
@@ -104,6 +103,11 @@ pub fn run(args: Args) -> Result<()> {
             .chain(exceptions)
             .map(|(name, pages)| vec![name.into(), pages.map_or("unlimited".into(), pages_text)]);
         say(table(&["CLIENT", "LIMIT"], 1, rows));
+    }
+    match saved {
+        // Scripts lift limits in an outage, and rely on the exit code that this has always had.
+        Err(error) if args.unset => eprintln!("warning: {error}"),
+        saved => saved?,
     }
     Ok(())
 }

@@ -17,6 +17,8 @@ use crate::fixture::{
     succeeds, tamper,
 };
 
+const NOT_SAVED: &str = "in force but not saved";
+
 fn connect(file: &Path, name: &str) -> Client {
     Client::connect(&Pool::load(file).unwrap(), Options::default().with_name(name)).unwrap()
 }
@@ -119,14 +121,15 @@ fn settings_outlive_a_killed_writer_a_corrupt_copy_and_the_loss_of_each_server()
     tamper(cluster.pool(), 0, |work| work.cas(SETTINGS_WORD, unclaimed.word(), claimed));
     assert!(word(&cluster, 0).is_claimed());
     cluster.kill(1);
-    succeeds(&file, "limit 7");
+    fails(&file, "limit 7", NOT_SAVED);
+    assert_eq!(default(), Some(7));
 
     // The later change wins, although its author never saw the earlier one.
     cluster.kill(0);
     cluster.restart(1).unwrap();
     fails(&file, "limit 8", "keelring server confirm 1");
     succeeds(&file, "server confirm 1");
-    succeeds(&file, "limit 8");
+    fails(&file, "limit 8", NOT_SAVED);
     cluster.restart(0).unwrap();
     assert_eq!(default(), Some(8));
     assert!(succeeds(&file, "doctor").contains("servers [0] have missed a change"));
@@ -196,11 +199,33 @@ fn evict_finishes_the_job_itself_and_a_victim_that_slept_through_it_stays_out() 
     assert_eq!(json(&file, "audit")["servers"][0]["free"], PAGES);
 }
 
+/// The loss of server 0 would undo these changes. They are in force all the same, and the dead
+/// machines can be removed.
+#[test]
+fn a_change_that_only_one_server_has_stored_is_not_confirmed() {
+    let mut cluster = cluster(&spec(3));
+    let file = cluster.pool_file();
+    let holder = Holder::new(cluster.pool(), "sleeper", 2 * PAGES as usize + 1);
+    cluster.kill(2);
+    succeeds(&file, "limit 1GiB");
+    succeeds(&file, "server drain 2");
+    cluster.kill(1);
+    holder.freeze();
+    fails(&file, "evict sleeper --yes", NOT_SAVED);
+    assert_eq!(json(&file, "status")["servers"][0]["held"], 0);
+    fails(&file, "server drain 1", NOT_SAVED);
+    succeeds(&file, "server remove 2 --force");
+    fails(&file, "limit 55", NOT_SAVED);
+    assert_eq!(json(&file, "limit")["default"], 55);
+    succeeds(&file, "server remove 1 --force");
+    succeeds(&file, "limit 56");
+}
+
 #[test]
 fn evict_does_not_say_that_the_pages_of_a_silent_server_are_back() {
-    let mut cluster = cluster(&spec(2));
+    let mut cluster = cluster(&spec(3));
     let file = cluster.pool_file();
-    let holder = Holder::new(cluster.pool(), "sleeper", PAGES as usize + 1);
+    let holder = Holder::new(cluster.pool(), "sleeper", 2 * PAGES as usize + 1);
     cluster.kill(1);
     holder.freeze();
     let said = succeeds(&file, "evict sleeper --yes");
@@ -368,7 +393,7 @@ fn a_drain_can_be_called_off_and_a_dead_server_given_up() {
     fails(&file, &format!("server add [::ffff:{host}]:{port} --force"), "are one memory node");
 
     cluster.kill(0);
-    succeeds(&file, &format!("server drain {address}"));
+    fails(&file, &format!("server drain {address}"), NOT_SAVED);
     fails(&file, "server remove 0", "add --force");
     assert!(pages.iter().all(Page::is_held));
     assert!(succeeds(&file, "server remove 0 --force").contains("paused or cut off, stop it"));
@@ -442,6 +467,21 @@ fn the_key_changes_without_breaking_a_session_and_the_old_one_stops_working() {
 
     let key = *Pool::load(&operator).unwrap().key.as_bytes();
     assert!(!fs::read(cluster.region(0)).unwrap().windows(32).any(|bytes| bytes == key));
+}
+
+#[test]
+fn a_key_is_not_retired_while_a_client_that_has_a_lease_is_away() {
+    let cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    let holder = Holder::new(&Pool::load(&copy_of(&file, "forgotten")).unwrap(), "sleeper", 1);
+    succeeds(&file, "key add");
+    let status =
+        || String::from_utf8(command(&file, "key status").output().unwrap().stdout).unwrap();
+    eventually(|| status().contains("need the old one, at").then_some(()));
+    holder.freeze();
+    // The keep-alive ends the client's session.
+    eventually(|| (!status().contains("need the old one, at")).then_some(()));
+    fails(&file, "key retire --wait-s 0", "may need the old one: sleeper");
 }
 
 #[test]

@@ -14,6 +14,8 @@ use crate::{Error, Invalid, Pool, Result, Unusable};
 ///
 /// A change has taken effect when its call returns, even if some servers [`missed`](Self::missed)
 /// it. A warden gives those servers the change when they are back, and so does any later change.
+/// A limit, a drain or an eviction that only one of several servers has stored is in force too, but its
+/// call gives [`Invalid::NotSaved`].
 /// Each call here may be interrupted at any point, and repeated.
 #[derive(Debug)]
 #[non_exhaustive]
@@ -92,7 +94,7 @@ pub fn check_format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
 ///
 /// Fails with the [errors of all these calls](super#errors). A bad pattern is [`Invalid::Change`].
 pub fn set_limit(pool: &Pool, pattern: &str, limit: Option<Limit>) -> Result<Configuration> {
-    operate(pool, async |operator| operator.set_limit(pattern, limit).await)
+    save(pool, async |operator| operator.set_limit(pattern, limit).await)
 }
 
 /// Ends a client's leases on every server, for good. A [`Snapshot`](super::Snapshot) has its id.
@@ -100,7 +102,7 @@ pub fn set_limit(pool: &Pool, pattern: &str, limit: Option<Limit>) -> Result<Con
 /// The client may still be writing, so its pages stay where they are for a whole lease. Then any
 /// warden or client takes them back.
 pub fn evict(pool: &Pool, client: ClientId) -> Result<Configuration> {
-    operate(pool, async |operator| operator.evict(client).await)
+    save(pool, async |operator| operator.evict(client).await)
 }
 
 /// Asks every client and warden to read the keys in its pool file again, and to prove the newest.
@@ -115,7 +117,8 @@ pub fn request_key_reload(pool: &Pool) -> Result<Configuration> {
 /// # Errors
 ///
 /// Fails as [`format()`] does, or with [`Invalid::Change`] if the pool is full, or if the node is
-/// new and any server of the pool cannot be used.
+/// new and any server of the pool cannot be used. Unless forced, a drain is not called off while a
+/// server is silent, because that server may alone know of an interrupted removal.
 pub fn add_server(pool: &Pool, address: &str, format: &Format) -> Result<Configuration> {
     format.geometry.check().map_err(Invalid::Geometry)?;
     pool.with_servers(vec![address.into()]).check()?;
@@ -132,7 +135,7 @@ pub fn add_server(pool: &Pool, address: &str, format: &Format) -> Result<Configu
 /// Fails with the [errors of all these calls](super#errors), or with [`Invalid::Change`] if no
 /// other server lends pages, or if `pool` has an earlier machine's address for this number.
 pub fn drain_server(pool: &Pool, server: usize) -> Result<Configuration> {
-    operate(pool, async |operator| operator.drain(server).await)
+    save(pool, async |operator| operator.drain(server).await)
 }
 
 /// Removes a draining server that no client uses any more.
@@ -194,11 +197,27 @@ fn run<T: Send>(
     })
 }
 
+/// Makes a change, and confirms it only if it outlasts the loss of any one server's memory.
+fn save(
+    pool: &Pool,
+    task: impl AsyncFnOnce(&Operator) -> Result<PoolSettings, ChangeError> + Send,
+) -> Result<Configuration> {
+    let now = run(pool, task)?;
+    match now.sole_keeper() {
+        Some(server) => Err(Invalid::NotSaved { server }.into()),
+        None => Ok(describe(pool, now)),
+    }
+}
+
 fn operate(
     pool: &Pool,
     task: impl AsyncFnOnce(&Operator) -> Result<PoolSettings, ChangeError> + Send,
 ) -> Result<Configuration> {
-    let PoolSettings { settings, addresses, copies, is_founded, .. } = run(pool, task)?;
+    run(pool, task).map(|now| describe(pool, now))
+}
+
+fn describe(pool: &Pool, now: PoolSettings) -> Configuration {
+    let PoolSettings { settings, addresses, copies, is_founded, .. } = now;
     let (pool, mut missed, mut behind) = (pool.with_servers(addresses), Vec::new(), Vec::new());
     for (server, copy) in copies {
         match copy {
@@ -209,5 +228,5 @@ fn operate(
             }
         }
     }
-    Ok(Configuration { pool, settings, missed, behind, is_founded })
+    Configuration { pool, settings, missed, behind, is_founded }
 }

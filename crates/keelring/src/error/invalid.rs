@@ -38,6 +38,16 @@ pub enum Invalid {
     /// A change to the pool's settings would be wrong.
     #[error("{0}")]
     Change(String),
+    /// A change to the pool's settings is in force, but one loss would undo it.
+    #[error(
+        "the change is in force but not saved: only server {server} has it, and it is undone if that \
+         server loses its memory. Bring another server back and run a warden, or remove the \
+         servers that are gone"
+    )]
+    NotSaved {
+        /// The one server that has stored the change.
+        server: usize,
+    },
     /// A server cannot be removed yet.
     #[error(
         "{clients} clients still use the server; wait for them to return its pages, or evict \

@@ -399,11 +399,11 @@ impl Handshakes {
             let opening = Opening::receive(&mut stream, &self.keyring);
             let opening = timeout(MESSAGE_TIME_MAX, opening).await??;
             let local = stream.local_addr()?;
-            let dialled = opening.server().address;
+            let (dialled, client) = (opening.server().address, opening.socket());
             let may_be_tunnel = dialled.ip().is_loopback() && dialled != local;
             let must_prove_first = may_be_tunnel && !self.may_ask_about(&opening);
             let is_ours = may_be_tunnel && !must_prove_first && self.owners.is_ours(peer, local);
-            let mut arrival = Arrival { local, is_ours };
+            let mut arrival = Arrival { local, is_ours, began_with_ours: false };
             if self.is_credible(&opening, arrival) {
                 let task = self.anonymous.borrow_mut().remove(source, serial);
                 self.enter(
@@ -420,6 +420,9 @@ impl Handshakes {
             let age = self.since.elapsed();
             let proof = timeout(MESSAGE_TIME_MAX, opening.verify(&mut stream, age)).await??;
             arrival.is_ours |= must_prove_first && self.owners.is_ours(peer, local);
+            arrival.began_with_ours = arrival.is_ours
+                && self.naming.borrow().is_nameless()
+                && self.owners.has_accepted(dialled, client);
             io::Result::Ok((arrival, proof))
         };
         match proof.await {
@@ -489,7 +492,7 @@ mod tests {
             let address = listener.local_addr().unwrap();
             let dialer = Dialer::new(tap.local_addr().unwrap().to_string(), key.clone());
             spawn_local(async move { while dialer.report().await.is_err() {} });
-            let mut message = [0; 153];
+            let mut message = [0; 159];
             tap.accept().await.unwrap().0.read_exact(&mut message).await.unwrap();
 
             let (handshakes, _proven) =

@@ -12,7 +12,8 @@
 //! name may have an address on which the node does not listen.
 //!
 //! A node on loopback that was told no number may be behind a tunnel that it knows nothing of. It
-//! takes its name from its first client, and keeps that in its region's label. A client that reaches
+//! takes its name from its first client, and keeps that in its region's label. A stranger can pass a
+//! handshake into that tunnel, so the kernel must show that no stranger was the first hop. A client that reaches
 //! the node directly corrects the name, which ends the connections that rested on the wrong one. But
 //! once the region is in use through a tunnel, a direct client that gives another number is refused.
 
@@ -33,6 +34,8 @@ pub(crate) struct Arrival {
     pub(crate) local: SocketAddr,
     /// Whether its other end is a process of the node's own user, or of root.
     pub(crate) is_ours: bool,
+    /// Whether the client itself has connected to such a process. Only a node without a name finds out.
+    pub(crate) began_with_ours: bool,
 }
 
 /// A node's place in the pool file, which can change while the node runs. Clones share it.
@@ -96,6 +99,11 @@ impl Naming {
         Self { number, may_learn: listen.ip().to_canonical().is_loopback(), learned: None }
     }
 
+    /// Whether the next client may give the node its name.
+    pub(crate) fn is_nameless(&self) -> bool {
+        self.may_learn && self.learned.is_none() && self.number.get().is_none()
+    }
+
     /// Takes up the name that an earlier node on the same region has learned.
     pub(crate) fn recall(&mut self, name: Option<Learned>) {
         if self.may_learn && self.learned.is_none() {
@@ -120,7 +128,7 @@ impl Naming {
         }
         let is_news = self.may_learn
             && match &self.learned {
-                None => is_direct || self.may_guess(name, arrival),
+                None => is_direct || self.may_guess(name, arrival) && arrival.began_with_ours,
                 Some(learned) => {
                     is_direct
                         && name.number.is_some()
@@ -178,7 +186,7 @@ fn means(name: ServerName, (number, machine): Place) -> bool {
 
 /// Whether a client has dialled a relay of ours on its own machine, and not merely the other address
 /// of `localhost`.
-fn is_tunnel(dialled: SocketAddr, Arrival { local, is_ours }: Arrival) -> bool {
+fn is_tunnel(dialled: SocketAddr, Arrival { local, is_ours, .. }: Arrival) -> bool {
     let (ip, ours) = (dialled.ip().to_canonical(), local.ip().to_canonical());
     is_ours
         && ip.is_loopback()
@@ -198,7 +206,7 @@ mod tests {
         let name =
             |number, at: &str| ServerName { number, machine: 0, address: at.parse().unwrap() };
         let (number, local) = (ServerNumber::new(true), "[::ffff:10.0.0.1]:7400".parse().unwrap());
-        let local = Arrival { local, is_ours: false };
+        let local = Arrival { local, is_ours: false, began_with_ours: false };
         let mut naming = Naming::new("[::]:7400".parse().unwrap(), number.clone());
         let mut admit = |name| {
             naming.learn(name, local, || true);
@@ -221,7 +229,7 @@ mod tests {
     fn a_new_node_on_loopback_takes_no_name_from_another_machine_or_from_its_own_other_address() {
         let local = "127.0.0.1:7400".parse().unwrap();
         let mut naming = Naming::new(local, ServerNumber::default());
-        let local = Arrival { local, is_ours: true };
+        let local = Arrival { local, is_ours: true, began_with_ours: true };
         for (at, is_tunnel) in [("10.0.0.2:7400", false), ("[::1]:7400", false), ("[::1]:7", true)]
         {
             let name = ServerName { number: Some(1), machine: 0, address: at.parse().unwrap() };

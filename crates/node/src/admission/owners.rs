@@ -3,9 +3,10 @@
 //! A stranger's relay sends the same bytes as the operator's, but the kernel knows whose socket it
 //! is. Root and the node's own user can read the region's file, so they are no strangers.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::fd::OwnedFd;
 
+use keelring_verbs::handshake::ClientSocket;
 use rustix::net::{
     AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink, recv, send, socket_with,
 };
@@ -36,6 +37,22 @@ impl Owners {
 
     /// Whether the connection from `peer` to `local` is open in a process of root or of our own user.
     pub fn is_ours(&self, peer: SocketAddr, local: SocketAddr) -> bool {
+        self.our_socket(peer, local).is_some()
+    }
+
+    /// Whether a client is on this machine, and a process of ours has accepted the connection that
+    /// the client has made to an address on loopback.
+    pub fn has_accepted(&self, dialled: SocketAddr, client: ClientSocket) -> bool {
+        let ip = match dialled.ip().to_canonical() {
+            IpAddr::V4(_) => Ipv4Addr::LOCALHOST.into(),
+            ip => ip,
+        };
+        let source = SocketAddr::new(ip, client.port);
+        self.our_socket(source, dialled).is_some_and(|it| it.inode == u64::from(client.inode))
+            && self.is_ours(dialled, source)
+    }
+
+    fn our_socket(&self, peer: SocketAddr, local: SocketAddr) -> Option<Socket> {
         #[cfg(test)]
         QUESTIONS.set(QUESTIONS.get() + 1);
         let (peer, local) = (canonical(peer), canonical(local));
@@ -47,7 +64,7 @@ impl Owners {
             }
         };
         // A socket that its process has closed has no inode, and may be shown as root's.
-        found.is_some_and(|Socket { state, user, inode }| {
+        found.filter(|&Socket { state, user, inode }| {
             state != TCP_LISTEN && inode != 0 && [0, geteuid().as_raw()].contains(&user)
         })
     }
@@ -135,6 +152,20 @@ mod tests {
                 (listener.local_addr().unwrap(), listener.accept().unwrap());
             assert!(Owners::new(local).is_ours(peer, local), "{dial}");
             assert!(Owners(None).is_ours(peer, local), "{dial}");
+        }
+    }
+
+    #[test]
+    fn a_socket_of_another_machine_does_not_pass_for_ours_with_the_same_port() {
+        let listener = TcpListener::bind("127.0.0.7:0").unwrap();
+        let local = listener.local_addr().unwrap();
+        let stream = TcpStream::connect(local).unwrap();
+        let (_accepted, peer) = listener.accept().unwrap();
+        let (port, inode) = (peer.port(), rustix::fs::fstat(&stream).unwrap().st_ino as u32);
+        for owners in [Owners::new(local), Owners(None)] {
+            assert!(owners.has_accepted(local, ClientSocket { port, inode }));
+            assert!(!owners.has_accepted(local, ClientSocket { port, inode: inode + 1 }));
+            assert!(!owners.has_accepted(local, ClientSocket::default()));
         }
     }
 

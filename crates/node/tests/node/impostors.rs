@@ -23,7 +23,7 @@ use crate::TcpFixture;
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The lengths of a handshake's four messages.
-const LENS: [usize; 4] = [153, 66, 96, 64];
+const LENS: [usize; 4] = [159, 66, 96, 64];
 
 async fn receive(stream: &mut TcpStream, len: usize) -> Option<Vec<u8>> {
     let mut bytes = vec![0; len];
@@ -63,6 +63,16 @@ async fn relay(
     user: Option<u32>,
     node: SocketAddr,
 ) -> Option<TcpStream> {
+    relay_by(number, machine, [None, user], node).await
+}
+
+/// The same with a user for each end. Two users stand for a relay that leads into another's tunnel.
+async fn relay_by(
+    number: usize,
+    machine: u32,
+    [first_user, user]: [Option<u32>; 2],
+    node: SocketAddr,
+) -> Option<TcpStream> {
     let address = (std::net::Ipv4Addr::new(127, 1, fastrand::u8(..), fastrand::u8(1..255)), 0);
     let listener = TcpListener::bind(address).await.unwrap();
     let fabric = TcpFabric::new(listener.local_addr().unwrap().to_string(), KEY).for_server(number);
@@ -72,6 +82,7 @@ async fn relay(
         loop {
             let mut client = timeout(TIMEOUT, listener.accept()).await.unwrap().unwrap().0;
             let mut node = TcpStream::connect(node).await.unwrap();
+            fchown(&client, first_user, None).unwrap();
             fchown(&node, user, None).unwrap();
             let messages = pass_on(&mut client, &mut node).await;
             if messages.len() != 2 {
@@ -135,6 +146,16 @@ fn another_users_relay_gets_no_session_and_names_no_node() {
         }
         assert!(run(relay_as(0, node)).is_some());
     }
+}
+
+#[test]
+fn a_stranger_in_front_of_our_own_tunnel_gets_no_session_and_names_no_node() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can give a socket to another user");
+    }
+    let fixture = TcpFixture::start(false);
+    assert!(run(relay_by(1, 0, [Some(12_345), None], fixture.config.listen)).is_none());
+    assert!(run(relay_as(0, fixture.config.listen)).is_some());
 }
 
 #[test]
@@ -258,7 +279,8 @@ fn sign(parts: &[&[u8]]) -> Vec<u8> {
 impl Thief {
     async fn connect(node: SocketAddr, purpose: Purpose, session: &[u8], keyring: &[u8]) -> Self {
         let server = ServerName { number: None, machine: 0, address: node }.encode();
-        let opening = [&[purpose as u8], session, keyring, &random::<16>(), &server].concat();
+        let opening =
+            [&[purpose as u8], session, keyring, &random::<16>(), &server, &[0; 6]].concat();
         Self { stream: TcpStream::connect(node).await.unwrap(), opening }
     }
 

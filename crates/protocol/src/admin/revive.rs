@@ -48,7 +48,11 @@ impl Operator<'_> {
         if first.has_caught_up() {
             return Ok(true);
         }
-        let known = self.read().await;
+        let mut known = self.read().await;
+        let misses_format = |copy: &Stored| copy.settings.lacks_format_of(server, &known.settings);
+        if known.copies.values().flatten().any(misses_format) {
+            known = self.spread(known.settings).await;
+        }
         let has_answered = |copy: &Result<Stored, _>| copy.as_ref().is_ok_and(|it| !it.is_corrupt);
         let is_proved = known.lists(server, address)
             && known.copies[&server].is_ok()

@@ -277,7 +277,16 @@ mod tests {
     fn the_outcome_of_a_piece_is_seen_without_waiting_for_later_replies() {
         let (pool, pool_id, founding, server, format_id, revision) = Default::default();
         let geometry = Geometry::new(1024);
-        let header = Header { pool, pool_id, founding, server, format_id, revision, geometry };
+        let header = Header {
+            pool,
+            pool_id,
+            founding,
+            server,
+            format_id,
+            revision,
+            geometry,
+            earlier_formats: Default::default(),
+        };
         let dying = Rc::new(Dying::default());
         let conn = Connection::new(dying.clone(), dying, &header).unwrap();
         let mut work = WorkList::labelled("adopt.read");

@@ -19,7 +19,7 @@ use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::handshake::kept_socket::{KeptSocket, Spare};
-use crate::handshake::{self, Greeting, Hello, Purpose, ServerName, SessionId};
+use crate::handshake::{self, ClientSocket, Greeting, Hello, Purpose, ServerName, SessionId};
 use crate::{ConnectError, KeepAliveToken, Keyring, NodeReport, SILENCE_MAX, ServerHello, Silence};
 
 /// The kernel repeats a lost SYN only after a second, which is all the time that a server gets to
@@ -184,7 +184,8 @@ impl Dialer {
             let began = Instant::now();
             let mut stream = self.connect().await?;
             let hello = Hello { purpose, session, server: self.server_name(&stream)? };
-            let greeting = Some(Greeting::send(&mut *stream, &self.keyring, hello).await?);
+            let socket = ClientSocket::of(&stream)?;
+            let greeting = Some(Greeting::send(&mut *stream, &self.keyring, hello, socket).await?);
             let handshake = Handshake { stream, session, began, greeting };
             patiently(newer.insert(handshake).answered()).await
         };
@@ -217,8 +218,10 @@ impl Dialer {
         let mut stream = self.connect().await?;
         let server = self.server_name(&stream)?;
         let hello = Hello { purpose: Purpose::Report, session: self.newest.get(), server };
+        let socket = ClientSocket::of(&stream)?;
         patiently(async {
-            handshake::prove(&mut *stream, &self.keyring, hello).await?;
+            let greeting = Greeting::send(&mut *stream, &self.keyring, hello, socket).await?;
+            greeting.challenge(&mut *stream).await?.prove(&mut *stream).await?;
             Ok(NodeReport::receive(&mut *stream).await?)
         })
         .await?

@@ -34,6 +34,7 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use hmac::{Hmac, Mac};
+use rustix::fs::fstat;
 use sha2::Sha256;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -44,8 +45,9 @@ pub use mark::{Mark, MarkSecret};
 const MAGIC: [u8; 8] = *b"KEELWIRE";
 const VERSION: u8 = 5;
 
-/// The purpose, the session's name, the keyring's name, the client's nonce and the server's name.
-const OPENING_LEN: usize = 1 + 24 + 16 + 16 + ServerName::LEN;
+/// The purpose, the session's name, the keyring's name, the client's nonce, the server's name and
+/// the client's socket.
+const OPENING_LEN: usize = 1 + 24 + 16 + 16 + ServerName::LEN + 2 + 4;
 
 /// The node's nonce and its age.
 const CHALLENGE_LEN: usize = 16 + 8;
@@ -118,6 +120,27 @@ impl ServerName {
     }
 }
 
+/// The client's end of its connection. A node on the same machine can look that up, and so learn who
+/// has accepted the connection. The default is a socket that nobody has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClientSocket {
+    /// Its port.
+    pub port: u16,
+    /// The number of its inode, which tells it from a socket with that port on another machine.
+    pub inode: u32,
+}
+
+impl ClientSocket {
+    /// The socket of a stream. Only one on loopback is of any use to a node.
+    pub(crate) fn of(stream: &tokio::net::TcpStream) -> io::Result<ClientSocket> {
+        let local = stream.local_addr()?;
+        Ok(match local.ip().to_canonical().is_loopback() {
+            true => ClientSocket { port: local.port(), inode: fstat(stream)?.st_ino as u32 },
+            false => ClientSocket::default(),
+        })
+    }
+}
+
 /// A node's answer to a client that has proved the key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -170,6 +193,7 @@ impl Greeting {
         stream: &mut (impl AsyncWrite + Unpin),
         keyring: &Keyring,
         hello: Hello,
+        socket: ClientSocket,
     ) -> io::Result<Greeting> {
         let opening = [
             &[hello.purpose as u8][..],
@@ -178,6 +202,8 @@ impl Greeting {
             &keyring.id().0.to_le_bytes(),
             &dated_nonce().to_le_bytes(),
             &hello.server.encode(),
+            &socket.port.to_le_bytes(),
+            &socket.inode.to_le_bytes(),
         ]
         .concat();
         let (keys, former) = keyring.keys_and_former();
@@ -238,7 +264,7 @@ pub async fn prove(
     keyring: &Keyring,
     hello: Hello,
 ) -> Result<Key, ConnectError> {
-    Greeting::send(stream, keyring, hello)
+    Greeting::send(stream, keyring, hello, ClientSocket::default())
         .await?
         .challenge(stream)
         .await?
@@ -298,6 +324,7 @@ pub(crate) async fn receive_verdict(
 pub struct Opening {
     bytes: [u8; OPENING_LEN],
     hello: Hello,
+    socket: ClientSocket,
     keyring: KeyringId,
     nonce: u128,
     key: Key,
@@ -366,12 +393,19 @@ impl Opening {
         let nonce = fields.read_u128_le().await?;
         let server = ServerName::decode(receive(&mut fields).await?);
         let hello = Hello { purpose, session: SessionId { fabric, attempt }, server };
-        Ok(Opening { bytes, hello, keyring, nonce, key, choice })
+        let socket =
+            ClientSocket { port: fields.read_u16_le().await?, inode: fields.read_u32_le().await? };
+        Ok(Opening { bytes, hello, socket, keyring, nonce, key, choice })
     }
 
     /// The server that the message is for.
     pub fn server(&self) -> ServerName {
         self.hello.server
+    }
+
+    /// The socket from which the client has sent the message.
+    pub fn socket(&self) -> ClientSocket {
+        self.socket
     }
 
     /// The client's nonce, which only a recording repeats.

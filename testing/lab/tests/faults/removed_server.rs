@@ -15,10 +15,14 @@ fn remove_by_force(cluster: &mut Cluster, servers: &[usize]) {
     let operators = cluster.pool_file().with_extension("operator");
     fs::copy(cluster.pool_file(), &operators).unwrap();
     servers.iter().for_each(|&server| cluster.kill(server));
-    for action in ["drain", "remove --force"] {
-        for server in servers {
-            succeeds(&operators, &format!("server {action} {server}"));
+    for server in servers {
+        match cluster.pool().servers.len() - servers.len() {
+            1 => _ = fails(&operators, &format!("server drain {server}"), "in force but not saved"),
+            _ => _ = succeeds(&operators, &format!("server drain {server}")),
         }
+    }
+    for server in servers {
+        succeeds(&operators, &format!("server remove {server} --force"));
     }
 }
 
@@ -74,7 +78,7 @@ fn a_forced_removal_waits_for_every_server_that_lends() {
     for server in [1, 2] {
         cluster.kill(server);
     }
-    succeeds(&file, "server drain 1");
+    fails(&file, "server drain 1", "in force but not saved");
     fails(&file, "server remove 1 --force", "server 2 cannot be used");
     cluster.restart(2).unwrap();
     succeeds(&file, "server remove 1 --force");

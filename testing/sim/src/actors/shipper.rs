@@ -6,7 +6,7 @@ use std::time::Duration;
 use keelring_protocol::Runtime;
 use keelring_protocol::client::cache::Handle;
 use keelring_protocol::client::parcels::{
-    Failure, Listing, Manifest, Member, ParcelError, Remote, Span,
+    Denial, Failure, Listing, Manifest, Member, ParcelError, Remote, Span,
 };
 use keelring_protocol::layout::{Layout, PAGE_SIZE};
 use keelring_verbs::channel::Direction;
@@ -234,8 +234,8 @@ impl Remote for Shipper {
         self.0[0].parcels.is_absent(server).await
     }
 
-    async fn expect_caught_up(&self, server: usize) -> Result<(), Failure> {
-        self.0[0].parcels.expect_caught_up(server).await
+    async fn expect_current(&self, denial: &Denial) -> Result<(), Failure> {
+        self.0[0].parcels.expect_current(denial).await
     }
 
     async fn layout(&self, server: usize) -> Result<Layout, Failure> {

@@ -1,6 +1,9 @@
 //! Which pool a region belongs to, and which machine a command means. Nodes are started on stray
 //! regions, pools are founded anew under running clients, and commands are held up for long.
 
+mod halfway;
+mod successors;
+
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -44,9 +47,15 @@ const WIPES: Range<u64> = OUTDATED.end..OUTDATED.end + 400;
 /// The seeds after those, in which a command hears only from servers that may have missed a change.
 const MINORITIES: Range<u64> = WIPES.end..WIPES.end + 16;
 
-/// The last seeds, in which servers that were only paused have missed a change. The second half of
+/// The seeds after those, in which servers that were only paused have missed a change. The second half of
 /// these scripts has four servers.
-pub(super) const ABSENCES: Range<u64> = MINORITIES.end..MINORITIES.end + 32;
+const ABSENCES: Range<u64> = MINORITIES.end..MINORITIES.end + 32;
+
+/// The seeds after those, in which a node is asked for parcels of another format.
+const SUCCESSORS: Range<u64> = ABSENCES.end..ABSENCES.end + 16;
+
+/// The last seeds, in which some servers have missed a change, or a part of one.
+pub(super) const HALFWAY: Range<u64> = SUCCESSORS.end..SUCCESSORS.end + 32;
 
 /// Ample for clients to find that a server can be used again.
 const PATIENCE: Duration = ms(8_000);
@@ -61,11 +70,20 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         checked: false,
         ..Scenario::calm(seed, 12, 1, 1, 16)
     };
-    if (REJOINS.start..OUTDATED.end).contains(&seed) || ABSENCES.contains(&seed) {
+    if (REJOINS.start..OUTDATED.end).contains(&seed)
+        || (ABSENCES.start..HALFWAY.end).contains(&seed)
+    {
         scenario.geometry.parcel_slots = 24;
     }
     let servers = match seed {
-        _ if MINORITIES.contains(&seed) => 3,
+        _ if MINORITIES.contains(&seed) || SUCCESSORS.contains(&seed) => 3,
+        _ if HALFWAY.contains(&seed) => {
+            if !matches!(seed % 8, 2 | 3) {
+                3
+            } else {
+                5
+            }
+        }
         _ if ABSENCES.contains(&seed) => 3 + usize::from(seed % 8 >= 4),
         _ => rng.within(2..=3),
     };
@@ -97,6 +115,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
                 6 => come_back_beside_a_paused_server(pool).await,
                 _ => remove_in_an_outage(pool).await,
             },
+            _ if SUCCESSORS.contains(&seed) => successors::run(pool, seed % 4).await,
+            _ if HALFWAY.contains(&seed) => halfway::run(pool, seed % 8).await,
             0 => serve_a_region_of_a_trial(pool).await,
             1 => serve_an_abandoned_format(pool).await,
             2 => outlive_a_removal(pool).await,

@@ -1,7 +1,7 @@
 //! Runs the protocol's reads of parcels on the calling thread.
 
 use keelring_protocol::client::cache::Refusal;
-use keelring_protocol::client::parcels::{Failure, Reads, Remote, Span};
+use keelring_protocol::client::parcels::{Denial, Failure, Reads, Remote, Span};
 use keelring_protocol::client::store::StoreError;
 use keelring_protocol::layout::Layout;
 use keelring_protocol::{Instant, SERVERS_MAX, ServerId, ServerSet};
@@ -73,11 +73,12 @@ impl Remote for ChannelReader<'_> {
         }
     }
 
-    async fn expect_caught_up(&self, server: usize) -> Attempt<()> {
+    async fn expect_current(&self, denial: &Denial) -> Attempt<()> {
+        let (server, denial) = (denial.server, denial.clone());
         let answer = self
             .shared
             .calls
-            .run_until(self.until, async move |at| at.parcels.expect_caught_up(server).await);
+            .run_until(self.until, async move |at| at.parcels.expect_current(&denial).await);
         let answer = answer.map_err(|why| match why {
             Failure::Refused(Refusal::Closed) => why,
             _ => Failure::Refused(Refusal::Unreachable(ServerSet::only(server))),

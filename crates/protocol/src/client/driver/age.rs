@@ -77,7 +77,7 @@ async fn read_marks(conn: &Connection, witness: &Connection) -> Option<Vec<AgeMa
 }
 
 /// Poisons the server if it is behind one of these marks, which were read before this call.
-async fn compare(conn: &Connection, marks: &[AgeMark]) -> Result<(), Fault> {
+pub(crate) async fn compare(conn: &Connection, marks: &[AgeMark]) -> Result<(), Fault> {
     if marks.is_empty() {
         return Ok(());
     }

@@ -16,7 +16,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::{Failure, ParcelError, ParcelRef};
+use super::{Failure, ParcelError, ParcelRef, Source};
 use crate::layout::{Layout, Link, PAGE_SIZE, Part, Slot, SlotState};
 use crate::{SERVERS_MAX, ServerSet};
 
@@ -43,6 +43,16 @@ pub type RangeRead<'a> = (&'a Manifest, u64, &'a mut [u8]);
 /// How a call has ended for each of its parcels. The outer error is that of a failed READ.
 pub type Outcomes<T, R> = Result<Vec<Result<T, Failure>>, <R as Remote>::Error>;
 
+/// A server's answer that it lacks some parts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Denial {
+    /// The server.
+    pub server: usize,
+    /// The format under which the parts were read, or `None` if the server [is absent](Remote::is_absent).
+    pub(super) format_id: Option<u64>,
+    pub(super) sources: BTreeSet<Source>,
+}
+
 /// A way to READ from all servers.
 pub trait Remote {
     /// Why a READ fails.
@@ -51,8 +61,9 @@ pub trait Remote {
     /// Whether no part is on a server, because the pool has no such server or has drained it.
     fn is_absent(&self, server: usize) -> impl Future<Output = Result<bool, Self::Error>>;
 
-    /// Fails unless a server's node may say that a part is gone. One that has restarted must catch up first.
-    fn expect_caught_up(&self, _server: usize) -> impl Future<Output = Result<(), Self::Error>> {
+    /// Fails unless a server's node may say that parts are gone. One that has restarted must catch up
+    /// first, and one that was only paused may have a successor of which it knows nothing.
+    fn expect_current(&self, _denial: &Denial) -> impl Future<Output = Result<(), Self::Error>> {
         async { Ok(()) }
     }
 
@@ -116,7 +127,8 @@ impl FoundPart {
     /// The parts that this part links to. A part is looked for under the same kind of name as a parcel.
     pub fn linked(&self) -> impl Iterator<Item = ParcelRef> {
         let Part { nonce, len, ref links, .. } = self.part;
-        links.iter().map(move |&root| ParcelRef { root, nonce, len })
+        let source = Source::LinkOn(self.link.server);
+        links.iter().map(move |&root| ParcelRef { root, nonce, len, source })
     }
 }
 
@@ -397,14 +409,20 @@ pub(super) async fn read_parts<R: Remote>(
             None => {}
         }
     }
-    // The READs may have waited for a session with a later format, under which the parts do exist.
-    let failed = wanted.iter().zip(&found).filter(|(_, found)| found.is_err());
-    for server in BTreeSet::from_iter(failed.map(|(at, _)| usize::from(at.root.server))) {
-        let Some(Some(used)) = layouts.get(&server) else { continue };
-        remote.expect_caught_up(server).await?;
-        if layout_of(remote, server).await?.is_none_or(|now| now.format_id != used.format_id) {
+    for (&server, used) in &layouts {
+        let failed = wanted.iter().zip(&found).filter(|(_, found)| found.is_err());
+        let here = failed.filter(|(at, _)| usize::from(at.root.server) == server);
+        let sources = BTreeSet::from_iter(here.map(|(at, _)| at.source));
+        if sources.is_empty() {
+            continue;
+        }
+        let format_id = used.map(|it| it.format_id);
+        let verdict = remote.expect_current(&Denial { server, format_id, sources }).await;
+        // The READs may have waited for a session with a later format, under which the parts do exist.
+        if layout_of(remote, server).await?.map(|now| now.format_id) != format_id {
             return Box::pin(read_parts(remote, wanted)).await;
         }
+        verdict?;
     }
     Ok(found)
 }
@@ -452,6 +470,10 @@ mod tests {
         Layout::new(Geometry::new(4096), 7)
     }
 
+    fn reference(root: Link, nonce: u64) -> ParcelRef {
+        ParcelRef { root, nonce, len: LEN, source: Source::format(layout().format_id) }
+    }
+
     impl Servers {
         fn seal(&self, server: u8, part: &Part) -> Link {
             let link = Link { server, slot: layout().table().start, stamp: 0 };
@@ -467,7 +489,7 @@ mod tests {
         }
 
         fn load(&self, root: Link, nonce: u64) -> Result<Manifest, Failure> {
-            Manifest::load(self, ParcelRef { root, nonce, len: LEN }).now_or_never().unwrap()
+            Manifest::load(self, reference(root, nonce)).now_or_never().unwrap()
         }
     }
 
@@ -575,13 +597,13 @@ mod tests {
     #[test]
     fn many_parcels_share_their_round_trips_and_fail_one_by_one() {
         let servers = Servers::default();
-        let across = ParcelRef { root: seal_across(&servers, 99), nonce: 99, len: LEN };
+        let across = reference(seal_across(&servers, 99), 99);
         let small = (2..30).map(|server| {
             let mut part = Part::new(server.into(), LEN, &[]);
             (part.key, _) = (Some(Vec::new()), part.push(0, 5));
             let root = servers.seal(server, &part);
             servers.store(root, layout().page(5) + 9, &[server; 4]);
-            ParcelRef { root, nonce: server.into(), len: LEN }
+            reference(root, server.into())
         });
         let references: Vec<_> =
             [across, ParcelRef { nonce: 1, ..across }].into_iter().chain(small).collect();

@@ -4,10 +4,13 @@ use std::fmt;
 use std::str::FromStr;
 
 use crate::SERVERS_MAX;
-use crate::layout::{ByteReader, Link, checksum};
+use crate::layout::{ByteReader, Link, checksum, short_format};
 
 /// The first bytes of a reference, which include the version of this encoding.
-const MAGIC: [u8; 3] = *b"kp1";
+const MAGIC: [u8; 3] = *b"kp2";
+
+/// A reference has so many bytes for the length. A parcel has at most 2³² pages, so that is ample.
+const LEN_BYTES: usize = 6;
 
 /// The name of a parcel. It is plain data that owns nothing, so copy it and send it by any means.
 ///
@@ -18,6 +21,24 @@ pub struct ParcelRef {
     /// A server, a slot and a stamp can recur. Together with this random number they do not.
     pub(super) nonce: u64,
     pub(super) len: u64,
+    pub(super) source: Source,
+}
+
+/// What shows that the node which lacks a part is not an earlier holder of its server's number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Source {
+    /// The part was sealed under a format with this hash. Every reference that a caller has is of this kind.
+    Format(u16),
+    /// A part on this server links to the part, and was sealed after it.
+    LinkOn(u8),
+    /// This client has sealed the part, and so refuses every earlier format.
+    Own,
+}
+
+impl Source {
+    pub(super) fn format(format_id: u64) -> Source {
+        Source::Format(short_format(format_id))
+    }
 }
 
 /// Bytes or text that are not a [`ParcelRef`].
@@ -50,7 +71,9 @@ impl ParcelRef {
     pub fn to_bytes(&self) -> [u8; ParcelRef::LEN] {
         let mut out = MAGIC.to_vec();
         self.root.encode(&mut out);
-        out.extend([self.nonce, self.len].map(u64::to_le_bytes).as_flattened());
+        out.extend(self.nonce.to_le_bytes());
+        out.extend(&self.len.to_le_bytes()[..LEN_BYTES]);
+        out.extend(if let Source::Format(hash) = self.source { hash } else { 0 }.to_le_bytes());
         out.extend(checksum([], &out).to_le_bytes());
         out.try_into().expect("the fields add up to `LEN`")
     }
@@ -65,7 +88,10 @@ impl ParcelRef {
             let mut reader = ByteReader(bytes.get(MAGIC.len()..)?);
             let root =
                 Link::decode(&mut reader).filter(|at| usize::from(at.server) < SERVERS_MAX)?;
-            Some(ParcelRef { root, nonce: reader.u64()?, len: reader.u64()? })
+            let (nonce, mut len) = (reader.u64()?, [0; 8]);
+            len[..LEN_BYTES].copy_from_slice(reader.bytes(LEN_BYTES)?);
+            let source = Source::Format(reader.u16()?);
+            Some(ParcelRef { root, nonce, len: u64::from_le_bytes(len), source })
         };
         decode().filter(|reference| reference.to_bytes() == bytes).ok_or(BadReference)
     }
@@ -101,7 +127,8 @@ mod tests {
     #[test]
     fn a_reference_survives_bytes_and_text_but_no_damage() {
         let root = Link { server: 31, slot: u32::MAX, stamp: 9 };
-        let reference = ParcelRef { root, nonce: u64::MAX, len: 5 };
+        let reference =
+            ParcelRef { root, nonce: u64::MAX, len: 1 << 44, source: Source::format(7) };
         assert_eq!(ParcelRef::from_bytes(&reference.to_bytes()), Ok(reference));
         assert_eq!(reference.to_string().parse(), Ok(reference));
         for bit in 0..8 * ParcelRef::LEN {

@@ -13,7 +13,7 @@ use futures_util::future::try_join;
 use super::manifest::read_parts;
 use super::queue::{PartRequest, Placed};
 use super::sessions::{READS_MAX, SILENCE_MAX};
-use super::{Failure, ParcelError, ParcelRef, Parcels};
+use super::{Failure, ParcelError, ParcelRef, Parcels, Source};
 use crate::base::notify::Notify;
 use crate::base::timing::TICK;
 use crate::layout::Link;
@@ -42,7 +42,7 @@ impl Parcels {
     pub(super) fn free_later(&self, parts: &[Placed], (nonce, len): (u64, u64)) {
         for &(_, root) in parts {
             let left = &self.leftovers[usize::from(root.server)];
-            left.parts.borrow_mut().push(ParcelRef { root, nonce, len });
+            left.parts.borrow_mut().push(ParcelRef { root, nonce, len, source: Source::Own });
             left.work.notify();
         }
     }
@@ -100,7 +100,8 @@ impl Parcels {
             self.free_later(&[placed], doubt.parcel);
             return Ok(true);
         };
-        let found = read_parts(&*self.sessions, &[ParcelRef { root, nonce, len }]).await;
+        let root = ParcelRef { root, nonce, len, source: Source::Own };
+        let found = read_parts(&*self.sessions, &[root]).await;
         if let Ok([Err(ParcelError::Gone)]) = found.as_deref() {
             self.free_later(below, doubt.parcel);
         }

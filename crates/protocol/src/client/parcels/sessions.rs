@@ -4,15 +4,17 @@ use std::cell::Ref;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use keelring_verbs::{Silence, WorkList};
 
-use super::Failure;
-use super::manifest::{Remote, Span};
+use super::manifest::{Denial, Remote, Span};
+use super::{Failure, Source};
 use crate::base::timing::{PAUSE, RECONNECT};
 use crate::client::cache::{Refiller, Refusal};
 use crate::client::servers::KnownPool;
-use crate::layout::{Layout, ServerState};
+use crate::layout::{Layout, ServerState, short_format};
 use crate::settings::{self, Settings};
 use crate::{Connection, Fault, Instant, Runtime, SERVERS_MAX};
 
@@ -102,6 +104,36 @@ impl Sessions {
         is_draining && self.on_server(server, 8 * RECONNECT, look).await.unwrap_or(false)
     }
 
+    /// Asks another server about the format of `conn`, and says whether that server is a witness. Gives
+    /// `None` if it is silent, and fails if it knows that the format is no longer the pool's.
+    async fn ask_about(&self, conn: &Connection, other: usize) -> Result<Option<bool>, Failure> {
+        let read = async |peer: &Rc<Connection>| settings::load_testimony(peer).await;
+        let Ok((copy, is_witness)) = self.on_server(other, SILENCE_MAX, read).await else {
+            return Ok(None);
+        };
+        let mut known = self.settings().clone();
+        known.merge(&copy.settings);
+        match known.admit(conn).is_ok() && known.server_state(conn.server) != ServerState::Removed {
+            true => Ok((!copy.is_corrupt).then_some(is_witness)),
+            false => Err(self.refusal(conn.server)),
+        }
+    }
+
+    /// Fails unless the format of `conn` has no successor. The proof is the one that a restarted node
+    /// needs: more than half of the other servers as witnesses, or else all of them.
+    async fn expect_no_successor(&self, conn: &Connection) -> Result<(), Failure> {
+        let others = self.pool().filter(|other| *other != conn.server);
+        let mut answers = FuturesUnordered::from_iter(others.map(|at| self.ask_about(conn, at)));
+        let (asked, mut answered, mut witnesses) = (answers.len(), 0, 0);
+        let reserved = self.settings().reservations();
+        while 2 * witnesses <= asked + reserved && answered < asked {
+            let answer = answers.next().await.ok_or_else(|| self.refusal(conn.server))??;
+            answered += usize::from(answer.is_some());
+            witnesses += usize::from(answer == Some(true));
+        }
+        Ok(())
+    }
+
     /// The failure of a call that has no session with a server. An evicted client never has one again.
     pub fn refusal(&self, server: usize) -> Failure {
         match self.refiller.cache().is_evicted() {
@@ -169,8 +201,33 @@ impl Remote for Sessions {
         Ok(known.addresses(&[]).get(server).is_none_or(String::is_empty))
     }
 
-    async fn expect_caught_up(&self, server: usize) -> Result<(), Failure> {
-        self.on_server(server, SILENCE_MAX, async |conn| has_caught_up(conn)).await?;
+    /// A node speaks alone for its own format and for those that it has replaced, so an outage of
+    /// another server hinders nothing there.
+    async fn expect_current(&self, denial: &Denial) -> Result<(), Failure> {
+        let &Denial { server, format_id, ref sources } = denial;
+        if format_id.is_none() && !self.known.has(server) {
+            // Every server was asked.
+            return Ok(());
+        }
+        let caught_up = async |conn: &Rc<Connection>| has_caught_up(conn).map(|()| conn.clone());
+        let conn = self.on_server(server, SILENCE_MAX, caught_up).await?;
+        if format_id.is_some_and(|used| used != conn.layout.format_id) {
+            return Err(self.refusal(server));
+        }
+        let own = short_format(conn.layout.format_id);
+        for &source in sources {
+            match source {
+                Source::Format(hash) if hash != own && !conn.earlier_formats.contains(&hash) => {
+                    self.expect_no_successor(&conn).await?;
+                }
+                // Every member stores an addition before the new server lends a page.
+                Source::LinkOn(other) if usize::from(other) != server => {
+                    let answer = self.ask_about(&conn, other.into()).await?;
+                    answer.ok_or_else(|| self.refusal(other.into()))?;
+                }
+                _ => {}
+            }
+        }
         self.expect_undisputed(server)
     }
 

@@ -1,0 +1,11 @@
+# A key was retired while a client that needed it was away
+
+**How it showed.** An independent tester of the operator's tools left one client with only the old key, and cut its link for 1.6 s during `key retire`. The command succeeded, and the client was then locked out and lost its pages.
+
+**The cause.** The command asked the nodes, which know only their open sessions.
+
+**The fix.** The command reads the seats before it asks a node. Each of those clients must afterwards leave, or renew its lease in the same session. The node's answer has then included that client.
+
+**The test.** `a_key_is_not_retired_while_a_client_that_has_a_lease_is_away` in [`changing.rs`](../crates/cli/tests/commands/changing.rs).
+
+**The cost.** The check takes up to 1.5 s longer. A dead client holds a retirement up until its lease has been ended, which needs a warden or another client.

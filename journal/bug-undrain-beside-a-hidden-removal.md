@@ -1,0 +1,11 @@
+# A killed removal struck after the drain had been called off
+
+**How it showed.** An independent tester of the operator's tools killed `remove --force` when one server had stored the removal, and paused that server. `server add` then called the drain off, and clients wrote pages and parcels. All of those were lost when the paused server came back.
+
+**The cause.** A removal beats every later undrain, and the undrain asked only the servers that answered.
+
+**The fix.** A drain is called off only if no server is silent, both before and after the change. `server add --force` overrides that. Otherwise a pool whose only lending server is dead could never lend again.
+
+**The test.** `undrain_beside_a_hidden_removal` in [`halfway.rs`](../testing/sim/src/suites/foundings/halfway.rs), with the planted bug `undrain-beside-a-silent-server`.
+
+**The cost.** Calling a drain off in an outage needs `--force`.

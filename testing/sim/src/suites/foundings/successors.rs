@@ -1,0 +1,139 @@
+//! A node lacks a parcel of another format. That format may be an earlier one, or its successor's.
+
+use std::rc::Rc;
+
+use keelring_protocol::Runtime;
+use keelring_protocol::admin::Operator;
+use keelring_protocol::client::cache::Handle;
+use keelring_protocol::client::parcels::{Failure, Manifest, ParcelError, ParcelRef};
+use keelring_protocol::layout::{PAGE_SIZE, SETTINGS_WORD, SettingsWord};
+
+use super::{
+    Client, NOTICE, PATIENCE, Policy, World, address, format, lifecycle, memory, ms, pause, remove,
+    restart_blank, serve, silence, start_client, until_done,
+};
+use crate::actors::shipper::Shipper;
+use crate::checker::REFUSAL_LIMIT;
+
+const GONE: Option<Failure> = Some(Failure::Parcel(ParcelError::Gone));
+
+pub(super) async fn run(pool: &[Rc<World>], script: u64) {
+    match script {
+        0 | 1 => ask_a_paused_predecessor(pool, script == 1).await,
+        2 => follow_a_link_to_a_predecessor(pool).await,
+        _ => ask_for_earlier_formats(pool).await,
+    }
+}
+
+/// A new client seals a parcel with one page on each of these servers. The first has the root.
+pub(super) async fn seal_on(pool: &[Rc<World>], servers: &[usize]) -> ParcelRef {
+    let facets = start_client(pool).await;
+    let (client, mut held) = (&facets[0], Vec::new());
+    let member = client.parcels.join("job", ms(600_000)).await.expect("there is room");
+    let mut pages = Vec::new();
+    for &server in servers {
+        while !held.iter().any(|page: &Handle| page.server().get() == server) {
+            held.extend(client.grab_anywhere(1..=1, REFUSAL_LIMIT).await.unwrap_or_default());
+            pool[0].sleep(ms(10)).await;
+        }
+        let at = held.iter().position(|page| page.server().get() == server);
+        pages.push(held.swap_remove(at.expect("it was just grabbed")));
+    }
+    client.give_back_anywhere(&held);
+    pages.iter().for_each(|page| facets[page.server()].offer(*page));
+    let (len, until) = ((pages.len() * PAGE_SIZE) as u64, client.process.now() + PATIENCE);
+    let parcel = client.parcels.seal(&member, b"", (&pages, len), until).await;
+    client.close();
+    pool[0].sleep(NOTICE).await;
+    parcel.expect("there is room")
+}
+
+/// Removes server 2 by force, and gives its number to a blank node.
+async fn replace(pool: &[Rc<World>]) {
+    let world = &pool[2];
+    silence(world);
+    remove(pool, 2).await;
+    world.executor.sleep_until(world.node.away.until()).await;
+    restart_blank(world, ms(0));
+    let (address, format) = (address(world), lifecycle::shape(world));
+    until_done(pool, async move |it: &Operator| it.add(&address, &format).await).await;
+}
+
+/// Brings back the earlier node of server 2 as if it had only been paused, so that it has no doubts.
+async fn resume(pool: &[Rc<World>], earlier: Vec<u8>) {
+    serve(&pool[2], earlier, 2);
+    until_done(pool, async |it: &Operator| it.confirm(2).await).await;
+}
+
+async fn start_reader(pool: &[Rc<World>]) -> Shipper {
+    let reader = Shipper(Client::start_on(pool, Policy::PLAIN));
+    pool[0].sleep(PATIENCE).await;
+    reader
+}
+
+/// Says whether a read, and whether a free, finds the parcel gone.
+async fn finds_gone(reader: &Shipper, parcel: ParcelRef) -> [bool; 2] {
+    let client = &reader.0[0];
+    let read = Manifest::load(reader, parcel).await;
+    let free = client.parcels.free(&[parcel], client.process.now() + PATIENCE).await;
+    [read.err() == GONE, free.is_ok()]
+}
+
+async fn ask_a_paused_predecessor(pool: &[Rc<World>], is_drained: bool) {
+    if is_drained {
+        until_done(pool, async |it: &Operator| it.drain(2).await).await;
+    }
+    let earlier = memory(&pool[2]);
+    replace(pool).await;
+    let parcel = seal_on(pool, &[2]).await;
+    pool[..2].iter().for_each(|world| pause(world));
+    resume(pool, earlier).await;
+    if finds_gone(&start_reader(pool).await, parcel).await.contains(&true) {
+        pool[2].fail("parcel_gone", "a removed node speaks for its successor's parcel".into());
+    }
+}
+
+/// Gives a server the settings that it has in this copy of its memory.
+fn restore_settings(world: &World, copy: &[u8]) {
+    let layout = world.node.layout;
+    let buffers = layout.settings(0) as usize..layout.settings(SettingsWord::BUFFERS - 1) as usize;
+    let word = SETTINGS_WORD as usize;
+    for bytes in [word..word + 8, buffers.start..buffers.end + SettingsWord::BUFFER_LEN] {
+        world.node.memory.borrow_mut()[bytes.clone()].copy_from_slice(&copy[bytes]);
+    }
+}
+
+/// The reader finds the root on server 0 before it has read that server's new settings. The script
+/// arranges that by hiding those settings until the read begins.
+async fn follow_a_link_to_a_predecessor(pool: &[Rc<World>]) {
+    let (earlier, before) = (memory(&pool[2]), memory(&pool[0]));
+    replace(pool).await;
+    let parcel = seal_on(pool, &[0, 2]).await;
+    let after = memory(&pool[0]);
+    restore_settings(&pool[0], &before);
+    pause(&pool[1]);
+    resume(pool, earlier).await;
+    let reader = start_reader(pool).await;
+    restore_settings(&pool[0], &after);
+    if Manifest::load(&reader, parcel).await.err() == GONE {
+        pool[2].fail("parcel_gone", "a removed node speaks for its successor's part".into());
+    }
+}
+
+/// Server 2 loses its memory twice. It then needs no other server to say which parcels are gone.
+async fn ask_for_earlier_formats(pool: &[Rc<World>]) {
+    let mut parcels = Vec::new();
+    for _ in 0..2 {
+        parcels.push(seal_on(pool, &[2]).await);
+        restart_blank(&pool[2], ms(0));
+        until_done(pool, format(&pool[2], false)).await;
+    }
+    let (freed, reader) = (seal_on(pool, &[2]).await, start_reader(pool).await);
+    finds_gone(&reader, freed).await;
+    pool[..2].iter().for_each(|world| pause(world));
+    for parcel in parcels.into_iter().chain([freed]) {
+        if finds_gone(&reader, parcel).await.contains(&false) {
+            pool[2].fail("stuck", "an outage elsewhere hides that a parcel is gone".into());
+        }
+    }
+}
