@@ -6,7 +6,7 @@
 
 **The fix.** If the pool has several servers and only one has stored the change, the call gives `Invalid::NotSaved`. The change is in force all the same. The command does the rest of its work, says so, and exits with 1. So `remove --force` can follow such a drain.
 
-**The test.** `a_change_that_only_one_server_has_stored_is_not_confirmed` in [`changing.rs`](../crates/cli/tests/commands/changing.rs). Five older tests expected success from such a command. Four now demand this error, and go on as before. The fifth, which is about what `evict` says beside a silent server, now has three servers.
+**The test.** `a_change_that_only_one_server_has_stored_is_not_confirmed` in [`changing.rs`](../crates/cli/tests/commands/changing.rs). Six older tests expected success from such a command. Five now demand this error, and go on as before. The sixth, which is about what `evict` says beside a silent server, now has three servers.
 
 **The cost.** A script that drains the dead server of a pool of two must go on after that exit code.
 
