@@ -38,6 +38,8 @@ const MEASUREMENT_AGE_MAX: Duration = Duration::from_secs(3);
 pub(super) fn rank(work: &WorkList, is_narrow: bool) -> Option<u8> {
     let rank = match work.labels() {
         ["adopt.read" | "clean"] => 0,
+        // The scans take half of a narrow link, and a searcher that went first could take the rest.
+        ["orphans"] if is_narrow => 2,
         ["group.read" | "orphans"] => 1,
         ["parcel.read"] => 2,
         ["watch"] if is_narrow => 1,

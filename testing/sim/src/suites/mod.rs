@@ -166,7 +166,7 @@ impl Suite {
             Suite::Operators => operators::SECOND_ADDS.end,
             Suite::Reboots => reboots::HELD_UP.end,
             Suite::Foundings => foundings::ABSENCES.end,
-            Suite::Restores => 20 * restores::COUNT,
+            Suite::Restores => restores::DISTANT.end,
             Suite::Additions => 200 * additions::COUNT,
             Suite::Stores => 50 * stores::COUNT,
             Suite::LastPages => 200,

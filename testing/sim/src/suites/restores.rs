@@ -1,6 +1,7 @@
 //! A server's machine is restored with its RAM, so that its node notices nothing, while whoever used the
 //! lost time is away. The other servers must keep everybody from it, and must do that to no other server.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use keelring_protocol::client::cache::Handle;
 use keelring_protocol::client::parcels::{Member, ParcelRef};
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, PAGE_SIZE};
 use keelring_protocol::{Policy, Runtime};
+use keelring_verbs::SILENCE_MAX;
 
 use super::operations;
 use crate::Outcome;
@@ -27,6 +29,9 @@ use crate::world::injection::{Injection, Kind};
 
 /// The number of scripts that take turns.
 pub(super) const COUNT: u64 = 14;
+
+/// After twenty turns of those scripts, these seeds have distant witnesses.
+pub(super) const DISTANT: Range<u64> = 20 * COUNT..20 * COUNT + 24;
 
 /// The server that is restored.
 const OLD: usize = 1;
@@ -51,12 +56,13 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     scenario.geometry.parcel_slots = 24;
     let servers = if script == 2 { rng.within(3..=5) } else { rng.within(2..=4) };
     let mut scenarios = vec![scenario; servers];
-    if script == 0 {
+    if script == 0 && !DISTANT.contains(&seed) {
         scenarios[OLD].geometry.seats = 1;
     }
     World::run_pool(scenarios, traced, async move |pool| {
         pool[0].sleep(ms(1_000)).await;
         match script {
+            _ if DISTANT.contains(&seed) => hear_distant_witnesses(pool, seed % 2 == 1).await,
             0 => lend_held_pages(pool, is_odd).await,
             1 => list_old_parcels(pool).await,
             2 => lose_a_witness(pool, is_odd).await,
@@ -159,6 +165,29 @@ async fn lend_held_pages(pool: &[Rc<World>], are_witnesses_far: bool) {
     }
 }
 
+/// The witnesses answer, but more slowly than a nearby server may. The client may have reached them already.
+async fn hear_distant_witnesses(pool: &[Rc<World>], is_connected: bool) {
+    let (world, distance) = (&pool[OLD], ms(pool[OLD].rng.pick(&[300, 500])));
+    let connect = || {
+        let client = Client::start_on(pool, Policy::PLAIN);
+        witnesses(&client).for_each(|facet| slow_link(&facet.process, distance, HOUR));
+        client
+    };
+    let (copy, holder) = (save(pool), start(pool).await);
+    grab(&holder, PAGES).await;
+    let early = is_connected.then(connect);
+    early.iter().for_each(|client| suffer(&client[OLD], Kind::CutBoth, ms(6_100)));
+    world.sleep(ms(6_000)).await;
+    suffer(&holder[0], Kind::Crash, ms(0));
+    restore(world, copy);
+    let client = early.unwrap_or_else(connect);
+    let is_decided = || is_poisoned(world) || client[OLD].is_served.get();
+    lifecycle::expect(world, "the client has decided", ms(5_000), is_decided).await;
+    if client[OLD].is_served.get() {
+        world.fail("double_hold", format!("{} uses a restored server", client[OLD].process));
+    }
+}
+
 /// A job frees one parcel, seals another and exits. Its next run must not get the list from before that.
 async fn list_old_parcels(pool: &[Rc<World>]) {
     let job = start(pool).await;
@@ -249,8 +278,9 @@ async fn leave_it_to_a_warden(pool: &[Rc<World>], are_witnesses_late: bool) {
     expect_poison(&pool[OLD], LEASE - ms(100)).await;
 }
 
-/// Nobody can tell the restore from a pause, so the server must lend within a second. It is refused as soon
-/// as a witness answers. A witness that is known to be down costs no wait at all.
+/// Nobody can tell the restore from a pause, so the server must lend as soon as the newcomer has found the
+/// witnesses silent. It is refused as soon as a witness answers. A witness that is known to be down costs no
+/// wait at all, and one that has just fallen silent only a short one.
 async fn silence_all_witnesses(pool: &[Rc<World>], is_restored: bool) {
     if is_restored {
         forget_a_holder(pool).await;
@@ -258,16 +288,23 @@ async fn silence_all_witnesses(pool: &[Rc<World>], is_restored: bool) {
     witnesses(pool).for_each(|world| world.node.away.begin(world.now(), ms(3_000)));
     let newcomer = Client::start_on(pool, Policy::PLAIN);
     let is_served = || newcomer[OLD].is_served.get();
-    lifecycle::expect(&pool[OLD], "the server lends", ms(300), is_served).await;
+    pool[0].sleep(SILENCE_MAX).await;
+    lifecycle::expect(&pool[OLD], "the server lends", ms(50), is_served).await;
     if is_restored {
-        return expect_poison(&pool[OLD], ms(4_000)).await;
+        return expect_poison(&pool[OLD], ms(4_000) - SILENCE_MAX).await;
     }
-    pool[0].sleep(ms(2_000)).await;
-    suffer(&newcomer[OLD], Kind::Reset, ms(0));
-    while is_served() {
-        pool[0].sleep(ms(1)).await;
-    }
-    lifecycle::expect(&pool[OLD], "the client has resumed", ms(50), is_served).await;
+    let resume_within = async |limit| {
+        suffer(&newcomer[OLD], Kind::Reset, ms(0));
+        while is_served() {
+            pool[0].sleep(ms(1)).await;
+        }
+        lifecycle::expect(&pool[OLD], "the client has resumed", limit, is_served).await;
+    };
+    pool[0].sleep(ms(1_000)).await;
+    resume_within(ms(50)).await;
+    pool[0].sleep(ms(4_000)).await;
+    witnesses(pool).for_each(|world| world.node.away.begin(world.now(), ms(3_000)));
+    resume_within(ms(300)).await;
 }
 
 /// The holder reaches no witness until long after its last commit.

@@ -9,9 +9,10 @@
 //! mark, and a session waits only briefly for a server that may have some.
 
 use std::convert::Infallible;
-use std::future::pending;
+use std::future::{pending, ready};
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{join_all, select, try_join, try_join_all};
@@ -26,6 +27,13 @@ use crate::{Connection, Fault, SERVERS_MAX};
 
 /// How many servers get each mark. One of them may be silent when the mark is needed.
 const WITNESSES: usize = 2;
+
+/// Opening a session with a witness and reading its marks takes fewer round trips than this.
+const ROUND_TRIPS_TO_ASK: u32 = 6;
+
+/// The most that a witness's distance adds to the wait for it. That witness may be silent, and a server's
+/// pages are due within a second of its return.
+const SLACK_MAX: Duration = Duration::from_millis(600);
 
 /// The numbers of the other servers, beginning with the next.
 fn others(server: usize) -> impl Iterator<Item = usize> {
@@ -119,16 +127,19 @@ impl<'a> AgeCheck<'a> {
     }
 
     /// Lets the session be used, unless a server that answers in time knows of a later state. Gives the
-    /// servers that have not answered.
-    pub async fn admit(&self) -> Result<Vec<usize>, Fault> {
-        let conn = self.conn;
-        let until = conn.now() + SILENT_AFTER + conn.round_trips.get().usual();
-        let ask = async |other| {
-            let marks = pin!(self.ask(other, false));
-            select(marks, conn.runtime.sleep_until(until).map(|()| None)).await.factor_first().0
-        };
-        let (asked, mut silent, mut marks) = (self.peers(), Vec::new(), Vec::new());
-        for (other, answer) in asked.iter().zip(join_all(asked.iter().copied().map(ask)).await) {
+    /// servers that have not answered. The first questions run beside `learning`, which may add servers.
+    pub async fn admit(
+        &self,
+        learning: impl Future<Output = Result<(), Fault>>,
+    ) -> Result<Vec<usize>, Fault> {
+        let (conn, known) = (self.conn, self.peers());
+        let ask = async |other| (other, self.ask_in_time(other).await);
+        let early = join_all(known.iter().copied().map(ask)).map(Ok);
+        let ((), mut answers) = try_join(learning, early).await?;
+        let added = self.peers().into_iter().filter(|other| !known.contains(other));
+        answers.extend(join_all(added.map(ask)).await);
+        let (mut silent, mut marks) = (Vec::new(), Vec::new());
+        for (other, answer) in answers {
             silent.extend(answer.is_none().then_some(other));
             marks.extend(answer.into_iter().flatten());
         }
@@ -149,7 +160,7 @@ impl<'a> AgeCheck<'a> {
         let checking = async {
             let mut unheard = match silent {
                 Some(silent) => silent,
-                None => self.admit().await?,
+                None => self.admit(ready(Ok(()))).await?,
             };
             loop {
                 until_next_lapse(self.conn, unheard.into_iter().map(hear)).await?;
@@ -163,6 +174,25 @@ impl<'a> AgeCheck<'a> {
     fn peers(&self) -> Vec<usize> {
         let is_driven = |&at: &usize| self.pool.has(at) && !self.pool.servers[at].is_declined.get();
         others(self.conn.server).filter(is_driven).collect()
+    }
+
+    /// Reads another server's marks, unless it is silent. A distant server must not pass for a silent one,
+    /// so we first let our first attempt to reach it end, which tells us its distance.
+    async fn ask_in_time(&self, other: usize) -> Option<Vec<AgeMark>> {
+        let (conn, record) = (self.conn, &self.pool.servers[other]);
+        let measured = pin!(async {
+            while record.round_trip.get().is_none() {
+                record.attempted[conn.server].notified().await;
+            }
+        });
+        select(measured, pin!(conn.sleep(LEASE))).await;
+        let needed = match self.pool.session(other) {
+            Some(witness) => witness.round_trips.get().shortest(),
+            None => ROUND_TRIPS_TO_ASK * record.round_trip.get().unwrap_or_default(),
+        };
+        let slack = conn.round_trips.get().usual() + needed.min(SLACK_MAX);
+        let time_out = conn.runtime.sleep_until(conn.now() + SILENT_AFTER + slack).map(|()| None);
+        select(pin!(self.ask(other, false)), time_out).await.factor_first().0
     }
 
     /// Reads another server's marks. Unless we are patient, a failed attempt to reach it is enough.
