@@ -4,8 +4,8 @@
 
 **The cause.** The command asked the nodes, which know only their open sessions.
 
-**The fix.** The command reads the seats before it asks a node. Each of those clients must afterwards leave, or renew its lease in the same session. The node's answer has then included that client.
+**The fix.** The command reads the seats, and asks the node until each of those clients has left or has been in an answer. A client was in an answer if it renews its lease afterwards, in the session that it had before.
 
 **The test.** `a_key_is_not_retired_while_a_client_that_has_a_lease_is_away` in [`changing.rs`](../crates/cli/tests/commands/changing.rs).
 
-**The cost.** The check takes up to 1.5 s longer. A dead client holds a retirement up until its lease has been ended, which needs a warden or another client.
+**The cost.** The check takes 0.6 s longer, or about 6 s if a client is away. A dead client holds a retirement up until its lease has been ended, which needs a warden or another client.

@@ -14,9 +14,11 @@ use crate::parallel::at_once;
 /// How long running processes get to read their files and prove a key, before we ask the nodes.
 const RELOAD_TIME: Duration = Duration::from_millis(1_200);
 
-/// How long clients get to renew their leases after we have asked their node, and how often we look.
-const RENEWAL_TIME: Duration = Duration::from_millis(1_500);
-const POLL: Duration = Duration::from_millis(100);
+/// How long clients get to renew their leases after we have asked their node.
+const RENEWAL_TIME: Duration = Duration::from_millis(600);
+
+/// How long we wait for a client that is away. By then a warden has ended a dead client's usual lease.
+const ABSENCE_TIME: Duration = Duration::from_secs(6);
 
 #[derive(clap::Args)]
 #[command(after_help = "To change the key, run `add`, copy the pool file to every machine, run \
@@ -113,14 +115,10 @@ fn examine(pool: &Pool) -> Result<(String, bool)> {
     let mut newest_only = now.clone();
     newest_only.old_key = None;
     let findings = at_once(now.numbers(), |server| {
-        let seated = seats(&now, server);
         let (finding, is_ready) = match admin::node_report(&newest_only, server) {
             Ok(report) => match describe(&report) {
-                (finding, true) if report.has_old_key => match absentees(&now, server, seated) {
-                    Ok(absent) if absent.is_empty() => (finding, true),
-                    Ok(absent) => (describe_absence(&absent), false),
-                    Err(error) => (problem(&error), false),
-                },
+                (_, true) if report.has_old_key => examine_seats(&newest_only, server)
+                    .unwrap_or_else(|error| (problem(&error), false)),
                 verdict => verdict,
             },
             Err(_) if admin::node_report(&now, server).is_ok() => {
@@ -144,29 +142,31 @@ fn seats(pool: &Pool, server: usize) -> keelring::Result<Vec<SeatSnapshot>> {
     }
 }
 
-/// The clients that a node's report may lack, of those that were `seated` before it. A node knows only
-/// its open sessions. A seat's generation changes with its session, so a later renewal in the same
-/// generation shows that the session was open.
-fn absentees(
-    pool: &Pool,
-    server: usize,
-    seated: keelring::Result<Vec<SeatSnapshot>>,
-) -> keelring::Result<Vec<SeatSnapshot>> {
-    fn find<'a>(all: &'a [SeatSnapshot], one: &SeatSnapshot) -> Option<&'a SeatSnapshot> {
-        all.iter().find(|it| (it.seat, it.id) == (one.seat, one.id))
-    }
-    let (mut absent, after, started) = (seated?, seats(pool, server)?, Instant::now());
-    while !absent.is_empty() && started.elapsed() < RENEWAL_TIME {
-        std::thread::sleep(POLL);
-        let now = seats(pool, server)?;
-        absent.retain(|before| {
-            let seen = find(&after, before).zip(find(&now, before));
-            seen.is_some_and(|(after, now)| {
-                now.generation != before.generation || now.heartbeat == after.heartbeat
+/// A node knows only its open sessions. So we ask it until each client that has a seat now has been
+/// in one of its reports, or has lost that seat.
+fn examine_seats(pool: &Pool, server: usize) -> keelring::Result<(String, bool)> {
+    let (mut absent, started) = (seats(pool, server)?, Instant::now());
+    loop {
+        let verdict = describe(&admin::node_report(pool, server)?);
+        if !verdict.1 || absent.is_empty() {
+            return Ok(verdict);
+        } else if started.elapsed() > ABSENCE_TIME {
+            return Ok((describe_absence(&absent), false));
+        }
+        let after = seats(pool, server)?;
+        std::thread::sleep(RENEWAL_TIME);
+        // A seat's generation changes with its session. So a later renewal in the same generation shows
+        // that the session was open when the node answered.
+        let is_absent = |now: &SeatSnapshot| {
+            let is_same = |other: &&SeatSnapshot| (other.seat, other.id) == (now.seat, now.id);
+            absent.iter().find(is_same).is_some_and(|before| {
+                let has_renewed =
+                    after.iter().find(is_same).is_some_and(|it| it.heartbeat != now.heartbeat);
+                !has_renewed || now.generation != before.generation
             })
-        });
+        };
+        absent = seats(pool, server)?.into_iter().filter(is_absent).collect();
     }
-    Ok(absent)
 }
 
 fn describe_absence(absent: &[SeatSnapshot]) -> String {
