@@ -4,9 +4,12 @@
 //! the right memory still holds clients' pages. A warden therefore formats a server only if the
 //! memory of its latest format is certainly gone, and the server is certainly still in the pool.
 
+use futures_util::future::join_all;
+
 use super::format::{Format, RegionSurvey};
 use super::operator::{Operator, PoolSettings};
 use crate::base::timing::{MISPLACED_LEASES, with_drift};
+use crate::client::parcels::has_partial_group;
 use crate::layout::Header;
 use crate::settings::{self, Stored};
 use crate::{Connection, Fault, Unusable};
@@ -99,8 +102,10 @@ impl Operator<'_> {
             return Ok(Revival::TooEarly);
         }
 
+        let may_hide_groups = self.may_hide_groups(&known, server).await;
         // The first session may have lapsed while a silent server was asked.
-        let survey = RegionSurvey::of(&node).await?;
+        let mut survey = RegionSurvey::of(&node).await?;
+        survey.may_hide_groups = may_hide_groups;
         if survey.hello().incarnation != hello.incarnation || !is_blank(&survey) {
             return Err(Unusable::Contested.into());
         }
@@ -120,6 +125,22 @@ impl Operator<'_> {
         }
         self.spread(known.settings).await;
         Ok(Revival::Formatted)
+    }
+
+    /// Whether a server that is about to be formatted may have had a group that another server lacks.
+    /// Those two could then make a majority that knows nothing of that group.
+    pub(super) async fn may_hide_groups(&self, known: &PoolSettings, server: usize) -> bool {
+        let members = Vec::from_iter(known.copies.keys().copied());
+        let has_one = async |&other: &usize| match &known.copies[&other] {
+            Ok(_) => {
+                let conn = (self.dial)(other, &known.addresses[other]).open().await?;
+                has_partial_group(&conn, server, &members).await
+            }
+            Err(Fault::Unusable(Unusable::Blank | Unusable::Unfinished)) => Ok(false),
+            Err(fault) => Err(fault.clone()),
+        };
+        let others = members.iter().filter(|&&other| other != server);
+        join_all(others.map(has_one)).await.iter().any(|answer| *answer != Ok(false))
     }
 }
 

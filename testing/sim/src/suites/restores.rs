@@ -33,6 +33,9 @@ pub(super) const COUNT: u64 = 14;
 /// After twenty turns of those scripts, these seeds have distant witnesses.
 pub(super) const DISTANT: Range<u64> = 20 * COUNT..20 * COUNT + 24;
 
+/// This seed shows a known issue.
+const OPEN: u64 = 2_000_000_000;
+
 /// The server that is restored.
 const OLD: usize = 1;
 
@@ -62,7 +65,10 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     World::run_pool(scenarios, traced, async move |pool| {
         pool[0].sleep(ms(1_000)).await;
         match script {
-            _ if DISTANT.contains(&seed) => hear_distant_witnesses(pool, seed % 2 == 1).await,
+            _ if seed == OPEN => hear_distant_witnesses(pool, true, true).await,
+            _ if DISTANT.contains(&seed) => {
+                hear_distant_witnesses(pool, seed % 2 == 1, false).await
+            }
             0 => lend_held_pages(pool, is_odd).await,
             1 => list_old_parcels(pool).await,
             2 => lose_a_witness(pool, is_odd).await,
@@ -165,8 +171,9 @@ async fn lend_held_pages(pool: &[Rc<World>], are_witnesses_far: bool) {
     }
 }
 
-/// The witnesses answer, but more slowly than a nearby server may. The client may have reached them already.
-async fn hear_distant_witnesses(pool: &[Rc<World>], is_connected: bool) {
+/// The witnesses answer, but more slowly than a nearby server may. The client may have reached them already,
+/// and those sessions may break just as it needs them.
+async fn hear_distant_witnesses(pool: &[Rc<World>], is_connected: bool, is_reset: bool) {
     let (world, distance) = (&pool[OLD], ms(pool[OLD].rng.pick(&[300, 500])));
     let connect = || {
         let client = Client::start_on(pool, Policy::PLAIN);
@@ -181,6 +188,9 @@ async fn hear_distant_witnesses(pool: &[Rc<World>], is_connected: bool) {
     suffer(&holder[0], Kind::Crash, ms(0));
     restore(world, copy);
     let client = early.unwrap_or_else(connect);
+    if is_reset {
+        witnesses(&client).for_each(|facet| suffer(facet, Kind::Reset, ms(0)));
+    }
     let is_decided = || is_poisoned(world) || client[OLD].is_served.get();
     lifecycle::expect(world, "the client has decided", ms(5_000), is_decided).await;
     if client[OLD].is_served.get() {

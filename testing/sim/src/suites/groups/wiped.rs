@@ -1,0 +1,44 @@
+//! A server that has lost its memory must not help to say that a group does not exist.
+
+use std::rc::Rc;
+
+use super::identity::{take_down, wipe};
+use super::{HOUR, Runner, leftovers};
+use crate::Outcome;
+use crate::base::executor::ms;
+use crate::base::scenario::Scenario;
+use crate::world::World;
+
+/// These seeds have pools of three, four and five servers in turn.
+pub(super) const SEEDS: std::ops::Range<u64> = leftovers::SEEDS.end..leftovers::SEEDS.end + 6;
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
+    scenario.geometry.parcel_slots = 24;
+    World::run_pool(vec![scenario; 3 + seed as usize % 3], traced, restart_beside_a_wiped_server)
+}
+
+/// A group has the smallest majority, and one of those servers is wiped. The job starts again while it
+/// reaches only that server and the smallest majority around it.
+async fn restart_beside_a_wiped_server(pool: &[Rc<World>]) {
+    let (world, spare) = (&pool[0], (pool.len() - 1) / 2);
+    let (first, wiped) = (Runner::start(pool, ms(0)).await, pool.len() - spare - 1);
+    for absent in &pool[wiped + 1..] {
+        take_down(absent, ms(5_000)).await;
+    }
+    let parcel = first.seal(&*first.join("job", HOUR).await, 0, 1).await;
+    first.client().close();
+    world.sleep(ms(6_000)).await;
+    wipe(pool, wiped).await;
+    let second = Runner::start(pool, ms(0)).await;
+    for absent in &pool[..spare] {
+        take_down(absent, ms(8_000)).await;
+    }
+    // Any two majorities of an even pool share two servers, so it can still start a job.
+    match pool.len() % 2 {
+        0 => drop(second.join("another job", HOUR).await),
+        _ => second.expect_refusal("job", HOUR).await,
+    }
+    world.sleep(ms(9_000)).await;
+    second.expect_loss(&*second.join("job", HOUR).await, &[parcel]).await;
+}
