@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
 use keelring_protocol::client::cache::Cache;
-use keelring_protocol::client::transfer::{DataPath, TransferHost, Wire, WriteSerial};
+use keelring_protocol::client::transfer::{DataPath, SerialCheck, TransferHost, Wire, WriteSerial};
 use keelring_protocol::{Instant, ServerId};
-use keelring_verbs::channel::{Channel, ChannelError, Class, Direction, Extent, Progress};
+use keelring_verbs::channel::{
+    Channel, ChannelError, Class, Direction, Extent, LISTS_MAX, Progress,
+};
 
 use super::futex_queue::FutexQueue;
 use crate::LeaseId;
@@ -52,7 +54,8 @@ impl TransferHost for Route {
     fn open(&self, path: &DataPath, class: Class) -> Result<RealWire, ChannelError> {
         let opener = path.channels().ok_or_else(|| ChannelError::Broken("no channels".into()))?;
         let channel = opener.open(class).inspect_err(log_failure)?;
-        Ok(RealWire { channel, probed: vec![0], numbered: Vec::new() })
+        let found = vec![[0; SerialCheck::LEN]; LISTS_MAX];
+        Ok(RealWire { channel, probed: vec![0], numbered: Vec::new(), found, checks: 0..0 })
     }
 }
 
@@ -60,8 +63,12 @@ pub(super) struct RealWire {
     pub channel: Box<dyn Channel>,
     /// Where probes put their word. It is dropped after the channel.
     probed: Vec<u64>,
-    /// Where a list is put together with its serial.
+    /// Where a list is put together with its serial or its check.
     numbered: Vec<Extent>,
+    /// Where checks put their bytes, in turn. It is dropped after the channel.
+    found: Vec<[u8; SerialCheck::LEN]>,
+    /// The numbers of the checks that have been posted and not collected.
+    checks: Range<usize>,
 }
 
 impl Wire for RealWire {
@@ -79,6 +86,22 @@ impl Wire for RealWire {
         // SAFETY: as for `post`. The pipeline keeps the serial until the channel has let go of its word,
         // and nothing stores to that word meanwhile.
         unsafe { self.channel.post(Direction::Write, &self.numbered) }
+    }
+
+    fn post_checked(&mut self, list: &[Extent], check: &SerialCheck) {
+        let local = self.found.as_mut_ptr().wrapping_add(self.checks.end % LISTS_MAX).cast();
+        self.checks.end += 1;
+        self.numbered.clear();
+        self.numbered.extend_from_slice(list);
+        self.numbered.push(Extent { address: check.address(), local, len: SerialCheck::LEN });
+        // SAFETY: as for `post`. The check's bytes outlive the channel, and each outstanding list has its own.
+        unsafe { self.channel.post(Direction::Read, &self.numbered) }
+    }
+
+    fn checked(&mut self) -> [u8; SerialCheck::LEN] {
+        let number = self.checks.next().expect("a check was posted");
+        // SAFETY: the place is in bounds, and its list has completed. No reference covers the other places.
+        unsafe { self.found.as_ptr().add(number % LISTS_MAX).read() }
     }
 
     fn probe(&mut self, address: u64) {

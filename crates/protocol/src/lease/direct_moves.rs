@@ -55,14 +55,14 @@ impl Seat {
         self.commit_behind(conn, work, commit).await
     }
 
-    /// Step 4, behind the verbs in `work`.
+    /// Step 4, behind the verbs in `work`. A renewal goes along, so that an age mark covers the step.
     pub async fn finish_behind(
         &mut self,
         conn: &Connection,
         mut work: WorkList,
     ) -> Result<(), Fault> {
         self.transaction.due.iter().for_each(|cas_op| cas_op.add_to(&mut work));
-        conn.post(work).await?;
+        self.cas_lease_word(conn, work, self.lease.word().renewed()).await?;
         self.transaction.due.clear();
         Ok(())
     }

@@ -37,5 +37,5 @@ pub(crate) use detector::{
 };
 pub use reclaim::free_stray_claims;
 pub(crate) use seat::Seat;
-pub use serials::WriteSerial;
 pub(crate) use serials::WriteSerials;
+pub use serials::{SerialCheck, WriteSerial};

@@ -19,6 +19,7 @@ use std::time::Duration;
 use keelring_verbs::WorkList;
 
 use super::seat::Seat;
+use crate::base::tuning::CRUMBS_PER_BATCH;
 use crate::layout::{ClientInfo, Layout, LeaseWord, MOVES_MAX, SeatState};
 use crate::ledger::{Draft, Ledger};
 use crate::ring::{Claims, SlotRef, WantedSlots};
@@ -76,10 +77,13 @@ impl Seat {
             self.finish(conn).await?;
         }
         let gives = batch_lens(self.leaving.len(), geometry.batch as usize);
-        let most = self.flight.pages_max(conn.now()).div_ceil(geometry.batch as usize);
-        let most = most.min(self.pages_allowed(conn).div_ceil(geometry.batch as usize));
+        let most = self.batches_allowed(conn);
         let gives_max = conn.layout.gives_max().min(self.quarantine.gives_max());
         let gives = gives.take(gives_max.min(most)).count();
+        let waiting = self.wait_list.view(conn);
+        let splits = (2..=geometry.batch as usize).contains(&self.leaving.len())
+            && gives_max.min(most) > 1
+            && waiting.wants_crumb(conn);
         let draws_ahead =
             self.is_emptying && DRAWS_AHEAD.contains(&conn.round_trips.get().shortest());
         let left = (self.held() / geometry.batch as usize).saturating_sub(gives);
@@ -87,14 +91,20 @@ impl Seat {
             next_gives: if draws_ahead { left.min(gives_max).min(2 * gives) } else { 0 },
             takes: takes.min(most),
             is_called_off,
-            waiting: self.wait_list.view(conn),
+            waiting,
             skipped_batches,
-            gives,
-            short: short(&self.leaving),
+            gives: gives + usize::from(splits),
+            short: short(&self.leaving) || splits,
             ..WantedSlots::default()
         };
         self.claim_by_ticket(conn, request).await?;
         Ok(self.transaction.has_claims() && self.commit(conn, &[]).await? || has_merged)
+    }
+
+    /// The most batches that a transaction may move now, each way.
+    pub fn batches_allowed(&self, conn: &Connection) -> usize {
+        let pages = self.flight.pages_max(conn.now()).min(self.pages_allowed(conn));
+        pages.div_ceil(conn.layout.geometry.batch as usize)
     }
 
     /// The most pages that the link and the ledger space allow in a transaction, each way.
@@ -157,8 +167,9 @@ impl Seat {
         let (layout, mut work) = (&conn.layout, WorkList::new());
         let (claims, merged) = (&self.transaction.claims, self.transaction.claims.merged());
         let filling = &claims.filling;
-        let lens = batch_lens(merged.len() + self.leaving.len(), layout.geometry.batch as usize);
-        let lens = lens.take(filling.len());
+        let (count, batch) = (merged.len() + self.leaving.len(), layout.geometry.batch as usize);
+        let crumb = (count <= batch && filling.len() > 1).then(|| count.div_ceil(CRUMBS_PER_BATCH));
+        let lens = batch_lens(count - crumb.unwrap_or(0), batch).chain(crumb).take(filling.len());
         let gave = &self.leaving[..lens.clone().sum::<usize>() - merged.len()];
         let commit = Commit::new(layout, &mut self.ledger, claims, found, gave);
         let pages =

@@ -2,18 +2,22 @@
 //!
 //! A seat's sequence number shows a rollback only as far as the last renewal, and workers write without
 //! renewing. So a list of WRITEs ends with one more, which puts a *write serial* in one of the seat's
-//! words. A holder that has been away reads those words before it touches its pages again.
+//! words. The holder reads those words with each list of page READs, with the next CAS of its lease
+//! word, and after every few lists of WRITEs, which would otherwise overwrite the evidence.
 //!
 //! A word has one list at a time, and counts only while its newest list is known to have completed. So
 //! no serial that is torn, or that lands out of turn, can pass for a rollback.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use crate::layout::Layout;
 
 const PLACES: usize = Layout::WRITE_SERIALS;
+
+/// After so many lists of WRITEs without a check, the next list is posted behind one.
+const UNCHECKED_MAX: usize = PLACES / 4;
 
 /// The low bits of a serial say how far its list has got. They are zero if it failed, or if there was none.
 const OUTSTANDING: u64 = 1;
@@ -24,6 +28,10 @@ const STEP: u64 = 4;
 pub(crate) struct WriteSerials {
     address: u64,
     next: AtomicUsize,
+    /// What `next` was when a worker last began a check.
+    checked: AtomicUsize,
+    /// Whether a worker's check has found a WRITE undone.
+    was_undone: AtomicBool,
     serials: [AtomicU64; PLACES],
 }
 
@@ -31,7 +39,8 @@ impl WriteSerials {
     /// The words still have what their earlier holders wrote, so the serials start far from those.
     pub fn new(address: u64, start: u64) -> Arc<WriteSerials> {
         let serials = std::array::from_fn(|_| AtomicU64::new(start.wrapping_mul(STEP)));
-        Arc::new(WriteSerials { address, next: AtomicUsize::new(0), serials })
+        let (next, checked, was_undone) = Default::default();
+        Arc::new(WriteSerials { address, next, checked, was_undone, serials })
     }
 
     /// A serial for a list that is about to be posted, unless every word has an outstanding list. The
@@ -44,6 +53,33 @@ impl WriteSerials {
         let place =
             places.find(|&at| self.serials[at].fetch_update(SeqCst, SeqCst, advance).is_ok())?;
         Some(WriteSerial { serials: self.clone(), place, outcome: 0 })
+    }
+
+    /// Whether so many serials have been drawn since the last check that it is time for another.
+    pub fn is_check_due(&self) -> bool {
+        self.next.load(Relaxed).wrapping_sub(self.checked.load(Relaxed)) >= UNCHECKED_MAX
+    }
+
+    /// A check for a list that is about to be posted, unless no completed WRITE could be missed.
+    pub fn begin_check(&self) -> Option<SerialCheck> {
+        if self.checked.load(Relaxed) != self.next.load(Relaxed) {
+            self.checked.store(self.next.load(Relaxed), Relaxed);
+        }
+        Some(SerialCheck { address: self.address, expected: self.expect()? })
+    }
+
+    /// Says whether the words that a check has read show a rollback, and notes that for the driver.
+    pub fn fails(&self, check: &SerialCheck, found: &[u8]) -> bool {
+        let is_undone = self.is_any_undone(check.expected, found);
+        if is_undone {
+            self.was_undone.store(true, SeqCst);
+        }
+        is_undone
+    }
+
+    /// Whether a check has ever failed.
+    pub(super) fn was_undone(&self) -> bool {
+        self.was_undone.load(SeqCst)
     }
 
     /// What to expect of a READ of the words that is posted after this call, if anything.
@@ -61,6 +97,22 @@ impl WriteSerials {
             let lead = found.wrapping_sub(expected & !COMPLETED | OUTSTANDING);
             is_settled && lead > u32::MAX.into()
         })
+    }
+}
+
+/// A READ of all the serials, which goes with a list of READs.
+pub struct SerialCheck {
+    address: u64,
+    expected: [u64; PLACES],
+}
+
+impl SerialCheck {
+    /// The bytes that a check adds to its list.
+    pub const LEN: usize = WriteSerial::LEN * PLACES;
+
+    /// Where in the region those bytes are.
+    pub fn address(&self) -> u64 {
+        self.address
     }
 }
 

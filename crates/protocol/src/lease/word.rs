@@ -16,7 +16,7 @@ use keelring_verbs::{Replies, WorkList};
 
 use super::serials::WriteSerials;
 use crate::base::timing::{
-    PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, VALIDITY_WINDOW, WRITE_AGE_MAX,
+    PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, WRITE_AGE_MAX,
 };
 use crate::layout::{AgeMark, HolderWord, Layout, LeaseWord, OwnerTag, SeatState, SequenceWord};
 use crate::{Branch, Connection, Fault, Instant};
@@ -43,6 +43,8 @@ pub(super) struct Lease {
     sequence: Option<SequenceWord>,
     /// The serials of the page WRITEs under this lease, once workers have been let in.
     pub serials: Option<Arc<WriteSerials>>,
+    /// Those serials as a CAS that won has last found them. The sequence number covers their WRITEs.
+    covered: Option<[u64; Layout::WRITE_SERIALS]>,
     /// Whether the last CAS that won did more than renew the lease.
     was_news: bool,
     /// When the last CAS that won was *posted*. The lease runs from then.
@@ -80,6 +82,7 @@ impl Lease {
             proposals: Vec::new(),
             sequence: None,
             serials: None,
+            covered: None,
             was_news: false,
             renewed_at: conn.now(),
             confirmed_at: conn.now(),
@@ -161,13 +164,12 @@ impl Lease {
             work.fence();
             read
         });
-        // So may an old session that has carried nothing for a while.
-        let was_away = holder.is_some() || posted_at > self.renewed_at + VALIDITY_WINDOW;
-        let serials = self.serials.clone().filter(|_| was_away).and_then(|serials| {
-            let expected = serials.expect()?;
+        // So may an old session, and the sequence number shows nothing of the WRITEs since the last CAS.
+        let expected = self.serials.as_ref().and_then(|serials| serials.expect());
+        let serials = expected.filter(|_| expected != self.covered).map(|expected| {
             let read = work.read(conn.layout.write_serials(self.seat), 8 * Layout::WRITE_SERIALS);
             work.fence();
-            Some(move |replies: &Replies| serials.is_any_undone(expected, replies.bytes(read)))
+            (expected, read)
         });
         let found = work.cas(conn.layout.lease_word(self.seat), self.word.word(), to.word());
         // The detectors learn from this how long we need to come back after an outage. While an
@@ -187,8 +189,12 @@ impl Lease {
         self.proposals.pop();
         // Another client had joined, or WRITEs of ours are undone, and yet the seat is in a state that
         // only we brought about.
+        let is_undone = |ours: &Arc<WriteSerials>| {
+            let misses = |(expected, read)| ours.is_any_undone(expected, replies.bytes(read));
+            ours.was_undone() || serials.is_some_and(misses)
+        };
         if (holder.is_some_and(|read| Some(HolderWord(replies.word(read))) != self.holder)
-            || serials.is_some_and(|is_any_undone| is_any_undone(&replies)))
+            || self.serials.as_ref().is_some_and(is_undone))
             && matches!(
                 self.explain(found, sequence),
                 None | Some(Loss::Suspected | Loss::OwnProposal(_))
@@ -204,6 +210,7 @@ impl Lease {
         // A commit's moves are finished behind it, so the next CAS gets a mark too.
         let is_marked = std::mem::replace(&mut self.was_news, is_news) || is_news;
         self.confirm(conn, to);
+        self.covered = expected;
         self.sequence = Some(sequence.plus(addend));
         let (newer_token, now) = (conn.session.token(), conn.now());
         (self.renewed_at, self.confirmed_at) = (posted_at, now);
@@ -211,6 +218,8 @@ impl Lease {
             // The token is at most a prompt reply newer than this renewal, so the session dies
             // before the lease does.
             conn.session.ack(if now - posted_at <= PROMPT_REPLY { newer_token } else { token });
+            conn.renewed_at.set(posted_at);
+            conn.renewed.notify();
             if let Some(on_mark) = conn.on_mark.get().filter(|_| is_marked) {
                 let (server, format_id, seat) = (conn.server, self.format_id, self.seat);
                 on_mark(AgeMark { server, format_id, seat, sequence: sequence.plus(addend) });

@@ -188,7 +188,8 @@ impl Shipper {
                 if let Some(ParcelError::PartlyLost { server }) = loss {
                     log.partly_lost(pool, attendance, server)?;
                 }
-                log.listed(pool, attendance, began, &parcels)
+                let is_damaged = matches!(loss, Some(ParcelError::Corrupt { .. }));
+                log.listed(pool, attendance, began, &parcels, is_damaged)
             }),
             Err(failure) => self.note(attendance, failure),
         }

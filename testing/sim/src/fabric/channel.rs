@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keelring_protocol::client::transfer::{Wire, WriteSerial};
+use keelring_protocol::client::transfer::{SerialCheck, Wire, WriteSerial};
 use keelring_verbs::channel::{ChannelError, Direction, Extent, Progress};
 use keelring_verbs::{Bytes, InDoubt, Replies, WorkList};
 
@@ -38,6 +38,8 @@ pub(crate) struct Channel {
     state: Rc<State>,
     memory: Rc<Memory>,
     lists: VecDeque<List>,
+    /// What the checks of completed lists have read.
+    checked: VecDeque<[u8; SerialCheck::LEN]>,
     posted: usize,
     is_connected: bool,
     /// The worker that posted last does not run until then.
@@ -63,6 +65,8 @@ struct List {
     direction: Direction,
     /// Each extent, and where the replies have its bytes unless it is written or was released.
     extents: Vec<(Extent, Option<Bytes>)>,
+    /// Where the replies have the bytes of the list's check.
+    check: Option<Bytes>,
     replies: Rc<RefCell<Option<Result<Replies, InDoubt>>>>,
 }
 
@@ -87,8 +91,16 @@ impl Channel {
             revoked,
         });
         state.process.spawn(state.clone().shake_hands());
-        let (lists, posted, is_connected, stalled_until) = Default::default();
-        Channel { state, memory: memory.clone(), lists, posted, is_connected, stalled_until }
+        let (lists, checked, posted, is_connected, stalled_until) = Default::default();
+        Channel {
+            state,
+            memory: memory.clone(),
+            lists,
+            checked,
+            posted,
+            is_connected,
+            stalled_until,
+        }
     }
 
     /// Waits until a poll may find something.
@@ -172,7 +184,13 @@ impl State {
 }
 
 impl Channel {
-    fn post_list(&mut self, direction: Direction, list: &[Extent], serial: Option<&WriteSerial>) {
+    fn post_list(
+        &mut self,
+        direction: Direction,
+        list: &[Extent],
+        serial: Option<&WriteSerial>,
+        check: Option<&SerialCheck>,
+    ) {
         let (state, mut work) = (self.state.clone(), WorkList::new());
         let (world, process) = (&state.world, &state.process);
         let mut extents: Vec<_> = list.iter().map(|&extent| (extent, None)).collect();
@@ -198,6 +216,11 @@ impl Channel {
             work.write(address, &serial.word().load(Relaxed).to_ne_bytes());
             extents.push((Extent { address, local, len }, None));
         }
+        let check = check.map(|check| {
+            let (address, local, len) = (check.address(), std::ptr::null_mut(), SerialCheck::LEN);
+            extents.push((Extent { address, local, len }, None));
+            work.read(address, len)
+        });
 
         // The worker may stall just before its post and just after it, and the network in between.
         let strikes =
@@ -208,24 +231,33 @@ impl Channel {
             world.count_fault("worker_stall");
             self.stalled_until = self.stalled_until.max(world.now() + before + after);
         }
-        self.send(List { direction, extents, replies: Rc::default() }, work, before, delay);
+        self.send(List { direction, extents, check, replies: Rc::default() }, work, before, delay);
     }
 }
 
 impl Wire for Channel {
     fn post(&mut self, direction: Direction, list: &[Extent]) {
-        self.post_list(direction, list, None);
+        self.post_list(direction, list, None, None);
     }
 
     fn post_numbered(&mut self, list: &[Extent], serial: &WriteSerial) {
-        self.post_list(Direction::Write, list, Some(serial));
+        self.post_list(Direction::Write, list, Some(serial), None);
+    }
+
+    fn post_checked(&mut self, list: &[Extent], check: &SerialCheck) {
+        self.post_list(Direction::Read, list, None, Some(check));
+    }
+
+    fn checked(&mut self) -> [u8; SerialCheck::LEN] {
+        self.checked.pop_front().expect("a check has completed")
     }
 
     fn probe(&mut self, address: u64) {
         let mut work = WorkList::labelled("probe");
         work.read_word(address);
         let extents = vec![(Extent { address, local: std::ptr::null_mut(), len: 8 }, None)];
-        let list = List { direction: Direction::Read, extents, replies: Rc::default() };
+        let list =
+            List { direction: Direction::Read, extents, check: None, replies: Rc::default() };
         self.send(list, work, Duration::ZERO, Duration::ZERO);
     }
 
@@ -238,7 +270,9 @@ impl Wire for Channel {
         let mut progress = Progress { completed: 0, moved: self.is_connected != was_connected };
         while let Some(replies) = self.lists.front().and_then(|list| list.replies.take()) {
             let replies = replies.map_err(|_| ChannelError::SessionEnded)?;
-            for (extent, fetched) in self.lists.pop_front().expect("it was just seen").extents {
+            let List { extents, check, .. } = self.lists.pop_front().expect("it was just seen");
+            self.checked.extend(check.and_then(|check| replies.bytes(check).first_chunk()));
+            for (extent, fetched) in extents {
                 let Some(bytes) = fetched.map(|fetched| replies.bytes(fetched)) else { continue };
                 self.access(&extent, |buffer, at| {
                     buffer.bytes[at..][..bytes.len()].copy_from_slice(bytes)

@@ -26,7 +26,7 @@ use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
 
 /// The number of scripts that take turns.
-pub(super) const COUNT: u64 = 14;
+pub(super) const COUNT: u64 = 16;
 
 /// The server that is restored.
 const OLD: usize = 1;
@@ -40,7 +40,7 @@ type Facets = Vec<Rc<Client>>;
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let (rng, script, is_odd) = (Rng::new(seed), seed % COUNT, seed / COUNT % 2 == 1);
     let mut scenario = Scenario {
-        keep_alive: script == 11 || rng.percent(70),
+        keep_alive: script == 11 || script == 14 || rng.percent(70),
         rdma: rng.percent(50),
         disorder: rng.pick(&[0, 20]),
         drift: true,
@@ -65,12 +65,14 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             5 => leave_it_to_a_warden(pool, is_odd).await,
             6 => silence_all_witnesses(pool, is_odd).await,
             7 => mark_late(pool).await,
-            8 => undo_only_a_finish(pool).await,
+            8 => undo_only_a_finish(pool, ms(if is_odd { 20 } else { 500 })).await,
             9 => commit_beside_slow_witnesses(pool).await,
             10 => outlive_the_marks(pool, is_odd).await,
             11 => undo_a_write(pool, is_odd).await,
             12 => land_a_write_late(pool).await,
-            _ => check_beside_commits(pool).await,
+            13 => check_beside_commits(pool).await,
+            14 => undo_a_write_at_once(pool, seed / COUNT % 3).await,
+            _ => wake_far_from_the_witnesses(pool, is_odd).await,
         }
     })
 }
@@ -240,6 +242,39 @@ async fn sleep_through_the_lost_time(pool: &[Rc<World>]) {
     expect_poison(&pool[OLD], ms(0)).await;
 }
 
+/// The same, but the witnesses are far from the sleeper, which grabs or lists as soon as it wakes.
+async fn wake_far_from_the_witnesses(pool: &[Rc<World>], lists: bool) {
+    let (sleeper, holder) = (start(pool).await, start(pool).await);
+    let member = sleeper[0].parcels.join("job", HOUR).await.expect("there is room");
+    let writing = holder[0].parcels.join("job", HOUR).await.expect("there is room");
+    pool[0].sleep(ms(1_000)).await;
+    let wakes_at = pool[0].now() + ms(1_500);
+    suffer(&sleeper[0], Kind::Pause, ms(1_500));
+    pool[0].sleep(ms(10)).await;
+    let copy = save(pool);
+    let parcel = seal(&holder, &writing, &grab(&holder, PAGES).await[..1]).await;
+    pool[0].sleep(ms(1)).await;
+    suffer(&holder[0], Kind::Crash, ms(0));
+    pool[0].executor.sleep_until(wakes_at - ms(1)).await;
+    restore(&pool[OLD], copy);
+    witnesses(&sleeper).for_each(|facet| slow_link(&facet.process, ms(100), HOUR));
+    pool[0].executor.sleep_until(wakes_at).await;
+    if lists {
+        if sleeper[0].parcels.free(&[parcel], sleeper[0].process.now() + HOUR).await.is_ok() {
+            pool[0].fail("parcel_gone", "a restored server says that a parcel is gone".into());
+        }
+        return expect_list_to_fail(&sleeper, &member).await;
+    }
+    let cache = &sleeper[0].cache;
+    while pool[0].now() < wakes_at + ms(500) {
+        if cache.is_valid(pool[OLD].id(), sleeper[0].process.now()) {
+            pool[0].fail("double_hold", format!("{} uses a restored server", sleeper[0].process));
+        }
+        pool[0].sleep(us(200)).await;
+    }
+    expect_poison(&pool[OLD], ms(0)).await;
+}
+
 /// No client comes until a warden could have reclaimed the dead holder's seat, and so raised its number.
 async fn leave_it_to_a_warden(pool: &[Rc<World>], are_witnesses_late: bool) {
     forget_a_holder(pool).await;
@@ -284,7 +319,7 @@ async fn mark_late(pool: &[Rc<World>]) {
 }
 
 /// The snapshot has a seal's commit, but its slot is not FULL yet, so a list would lack the parcel.
-async fn undo_only_a_finish(pool: &[Rc<World>]) {
+async fn undo_only_a_finish(pool: &[Rc<World>], lives_on: Duration) {
     let (job, world) = (start(pool).await, &pool[OLD]);
     let member = job[0].parcels.join("job", HOUR).await.expect("there is room");
     let (pages, sealer) = (grab(&job, 1).await, job.clone());
@@ -293,7 +328,7 @@ async fn undo_only_a_finish(pool: &[Rc<World>]) {
     let pause = Injection { kind: Kind::Pause, span: ms(10) };
     world.failpoints.spring(Failpoint::at_step("seal.finish", 0, pause)).await;
     let copy = save(pool);
-    world.sleep(ms(500)).await;
+    world.sleep(lives_on).await;
     suffer(&job[0], Kind::Crash, ms(0));
     restore(world, copy);
     expect_no_list(&Client::start_on(pool, Policy::PLAIN)).await;
@@ -365,6 +400,42 @@ async fn undo_a_write(pool: &[Rc<World>], is_restarted: bool) {
         world.fail("corrupt", format!("a holder reads {found}, which it has overwritten"));
     }
     expect_poison(world, ms(100)).await;
+}
+
+/// A write is undone in no time, and no connection breaks. Its holder then reads the page, at once or after
+/// it has written enough to another page to overwrite every serial, or it seals the page.
+async fn undo_a_write_at_once(pool: &[Rc<World>], variant: u64) {
+    let (holder, world) = (start(pool).await, &pool[OLD]);
+    let member = holder[0].parcels.join("job", HOUR).await.expect("there is room");
+    let pages = grab(&holder, 2).await;
+    let touch = async |page: Handle, value| {
+        holder[OLD].route.touch((page.lease(), page.index()), value, LEASE, true).await
+    };
+    for value in 0..world.rng.within(1..=80) {
+        touch(pages[0], Some(value as u64)).await.expect("the server answers");
+    }
+    world.sleep(ms(2_000)).await;
+    let renewed_at = holder[OLD].renewed_at.get();
+    while holder[OLD].renewed_at.get() == renewed_at {
+        world.sleep(ms(1)).await;
+    }
+    world.sleep(ms(10)).await;
+    let copy = save(pool);
+    touch(pages[0], Some(u64::MAX)).await.expect("the server answers");
+    restore(world, copy);
+    for value in 0..if variant == 1 { 80 } else { 0 } {
+        _ = touch(pages[1], Some(value)).await;
+    }
+    if variant == 2 {
+        holder[OLD].offer(pages[0]);
+        let (contents, until) = ((&pages[..1], PAGE_SIZE as u64), holder[0].process.now() + LEASE);
+        if holder[0].parcels.seal(&member, &[], contents, until).await.is_ok() {
+            world.fail("corrupt", "a parcel has contents that its writer has overwritten".into());
+        }
+    } else if let Ok(found) = touch(pages[0], None).await {
+        world.fail("corrupt", format!("a holder reads {found}, which it has overwritten"));
+    }
+    expect_poison(world, ms(500)).await;
 }
 
 /// A WRITE is held up in the network while its session breaks, and its holder writes on. Whether or not it

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all, select};
-use keelring_protocol::{Instant, Policy};
+use keelring_protocol::{Instant, Policy, Runtime};
 
 use super::operations::set_limit;
 use super::ordeals::{grab_all, ordeal};
@@ -28,7 +28,7 @@ use crate::world::injection::{Injection, Kind};
 const ROUNDS: u64 = 8;
 
 /// The runs of all scripts together.
-pub(super) const COUNT: u64 = 18 * ROUNDS;
+pub(super) const COUNT: u64 = 20 * ROUNDS;
 
 /// Makes one of those runs.
 pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
@@ -66,9 +66,12 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
         }),
         9 => ordeal(pool(64, 8, 16), traced, caller_that_stays_away),
         10 => ordeal(pool(64, 8, 16), traced, old_batch_behind_a_distant_waiter),
-        12 => {
+        script @ (12 | 18) => {
             let seats = [32, 256, 1_024, 4_096][round / 2];
-            World::run(unchecked(pool(256, 256, seats)), traced, far_callers_that_keep_asking)
+            let (pages, callers) = if script == 12 { (256, 3) } else { (1 << 16, 8) };
+            World::run(unchecked(pool(pages, 256, seats)), traced, async move |world| {
+                far_callers_that_keep_asking(world, callers).await;
+            })
         }
         13 => World::run(unchecked(pool(4_096, 16, 64)), traced, flood_past_idle_clients),
         14 => World::run(unchecked(pool(4_096, 16, 64)), traced, flood_behind_stopped_waiters),
@@ -78,11 +81,24 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
             World::run_pool(scenarios.into(), traced, near_page_beside_a_slow_link)
         }
         17 => World::run(unchecked(pool(64, 8, 16)), traced, batch_drawn_from_too_far),
+        19 => {
+            let scenarios = [1 << 17, 1 << 10].map(|pages| unchecked(pool(pages, 1_024, 16)));
+            World::run_pool(scenarios.into(), traced, async move |pool| {
+                backlog_for_a_slow_server(pool, round >= 4).await;
+            })
+        }
         _ => {
             let scenario = far(ms([1, 2, 5, 20][round / 2]), pool(4_096, 64, 16));
             World::run(scenario, traced, flush_behind_a_claim)
         }
     }
+}
+
+/// A known issue: there are more distant callers than a lane has slots.
+pub(super) fn crowd_at_a_tiny_ring(seed: u64, traced: bool) -> Outcome {
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 256, 256, 8, 32) };
+    (scenario.clients, scenario.geometry.segment_len) = (0, 8_192);
+    World::run(scenario, traced, async |world| far_callers_that_keep_asking(world, 16).await)
 }
 
 /// Fails unless a flush ends within a second.
@@ -302,9 +318,9 @@ async fn far_caller(world: &Rc<World>, round_trip: Duration) {
     ask(&client, ms(5_000)).await;
 }
 
-/// Three distant callers ask for one page after another, while five near clients keep grabbing and
+/// Some distant callers ask for one page after another, while five near clients keep grabbing and
 /// returning the pool's last 200 pages.
-async fn far_callers_that_keep_asking(world: &Rc<World>) {
+async fn far_callers_that_keep_asking(world: &Rc<World>, count: usize) {
     let holder = Client::start(world, Policy::PLAIN);
     holder.give_back(&grab_all(&holder).await[..200]);
     let near = [(); 5].map(|()| Client::start(world, Policy::default()));
@@ -334,7 +350,7 @@ async fn far_callers_that_keep_asking(world: &Rc<World>) {
             world.sleep(ms(100)).await;
         }
     };
-    let callers = join_all([(); 3].map(|()| keep_asking()));
+    let callers = join_all((0..count).map(|_| keep_asking()));
     select(join_all(near.iter().flat_map(|client| [client; 4]).map(churn)), callers).await;
 }
 
@@ -408,6 +424,49 @@ async fn near_page_beside_a_slow_link(pool: &[Rc<World>]) {
     if let Err(refusal) = facets[0].grab_anywhere(1..=1, ms(100)).await {
         world.fail("late_return", format!("{refusal:?}, although the near ring has batches"));
     }
+}
+
+/// A client has returned all the free pages while their server was away, and that server is slow when it
+/// comes back. Grabs must get those pages, although the server cannot move them so fast, and although a
+/// flush may be waiting for them. That flush must end, and not before the rest of the pages have gone.
+async fn backlog_for_a_slow_server(pool: &[Rc<World>], flushes: bool) {
+    let (world, facets) = (&pool[0], Client::start_on(pool, Policy::default()));
+    let (client, all) = (&facets[0], (1 << 17) + (1 << 10));
+    world.sleep(ms(1_000)).await;
+    let mut pages = client.grab_anywhere(all..=all, ms(10_000)).await.expect("the pool is free");
+    pages.retain(|page| page.server() == world.id());
+    world.node.away.begin(world.now(), ms(2_000));
+    world.node.slow.begin(world.now(), ms(200), ms(60_000));
+    world.sleep(ms(1_000)).await;
+    client.give_back_anywhere(&pages[..48_000]);
+    let flush = async {
+        if flushes {
+            client.flush().await;
+            let levels = client.cache.levels(world.id());
+            if levels.outbox > 0 {
+                world.fail("late_return", "a flush has ended before its pages had gone".into());
+            }
+        }
+    };
+    let grabs = async {
+        while !client.cache.is_valid(world.id(), client.process.now()) {
+            world.sleep(ms(1)).await;
+        }
+        world.sleep(ms(300)).await;
+        let mut refused = 0;
+        for _ in 0..100 {
+            refused += usize::from(client.grab_anywhere(256..=256, ms(5)).await.is_err());
+            world.sleep(ms(10)).await;
+        }
+        if refused > 10 {
+            world.fail("late_return", format!("{refused} of 100 grabs were refused"));
+        }
+    };
+    let too_late = async {
+        world.sleep(ms(20_000)).await;
+        world.fail("hung", "a flush does not end".into());
+    };
+    select(pin!(join(flush, grabs)), pin!(too_late)).await;
 }
 
 /// A waiter that is too far away to be waited for has drawn the ticket of the only batch. A near client

@@ -38,6 +38,9 @@ const LATECOMERS: std::ops::Range<u64> = PASSERS_BY.end..PASSERS_BY.end + 4;
 pub(super) const SHORTAGES: std::ops::Range<u64> =
     LATECOMERS.end..LATECOMERS.end + shortages::COUNT;
 
+/// This seed is expected to fail.
+const KNOWN_ISSUE: u64 = 2_000_000_000;
+
 /// A new client takes no batch for overdue within this time. So a script with this limit tries the
 /// quicker rules, which that last resort would hide.
 pub(super) const BEFORE_OVERDUE: Duration = ms(400);
@@ -50,6 +53,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         ..Scenario::calm(seed, pages, batch, rng.pick(&[1, 2]), 16)
     };
     match seed % COUNT {
+        _ if seed == KNOWN_ISSUE => shortages::crowd_at_a_tiny_ring(seed, traced),
         _ if SHORTAGES.contains(&seed) => shortages::run(seed - SHORTAGES.start, seed, traced),
         _ if LATECOMERS.contains(&seed) => ordeal(pool(64, 8), traced, behind_running_waiters),
         _ if PASSERS_BY.contains(&seed) => ordeal(pool(64, 8), traced, behind_stopped_waiters),

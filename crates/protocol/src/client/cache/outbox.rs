@@ -70,6 +70,13 @@ impl Outbox {
         }
     }
 
+    /// Has the flushes in progress cover all the pages that the outbox has now.
+    pub fn extend_flushes(&mut self) {
+        let end = self.collected + self.pages.len() as u64;
+        self.oldest_flush.iter_mut().for_each(|oldest| oldest.end = end);
+        self.newest_flush.end = end;
+    }
+
     /// Moves up to `count` of the oldest pages to `out`.
     pub fn collect(&mut self, count: usize, out: &mut Vec<u32>) {
         let count = count.min(self.pages.len());
@@ -81,8 +88,11 @@ impl Outbox {
         self.drop_empty_runs();
     }
 
-    /// Removes the `count` oldest pages, which will not be given after all. No flush waits for them.
+    /// Removes the `count` oldest pages, which will not be given after all. No flush waits for them here.
     pub fn withdraw(&mut self, count: usize) -> Vec<u32> {
+        for FlushMark { end, .. } in self.oldest_flush.iter_mut().chain([&mut self.newest_flush]) {
+            *end = end.saturating_sub(count as u64).max(self.collected.min(*end));
+        }
         // The later pages move up, and their runs with them.
         for (start, _) in &mut self.runs {
             *start = start.saturating_sub(count as u64).max(self.collected);

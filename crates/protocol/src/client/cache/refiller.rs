@@ -80,6 +80,8 @@ struct ServerSide {
     /// Whether reused pages may have been trimmed, and not have reached the ring yet. No flush ends
     /// before they have.
     has_trimmed_reused: Cell<bool>,
+    /// Nor does a flush end before so many pages have left the reserve, since it has let those be reused.
+    reused_in_flush: Cell<u64>,
     /// Whether the pages that arrive next may have been claimed in the pause after a confirmed return.
     has_claimed_in_pause: Cell<bool>,
     /// When the server becomes suspect, unless its driver hears from it before then.
@@ -304,7 +306,8 @@ impl Refiller {
         }
     }
 
-    /// Moves the oldest pages of an outbox to the reserve. No flush is waiting for them.
+    /// Moves the oldest pages of an outbox to the reserve. If a flush is waiting for them, they are
+    /// overdue, so those that no worker grabs leave with the next transaction.
     /// Gives a time that none of the remaining pages was returned before.
     fn reuse(&self, server: ServerId, count: usize) -> Instant {
         let mut outbox = self.servers[server].outbox.borrow_mut();
@@ -315,6 +318,9 @@ impl Refiller {
             .reused
             .borrow_mut()
             .push(self.cache.servers[server].reserve.pushed(), since);
+        if outbox.is_flushing() {
+            self.servers[server].reused_in_flush.set(self.cache.servers[server].reserve.pushed());
+        }
         self.cache.counters.reused.add(count);
         outbox.since(0)
     }
@@ -325,6 +331,7 @@ impl Refiller {
         let popped = self.cache.servers[server].reserve.popped();
         let count = self.servers[server].reused.borrow().end().saturating_sub(popped);
         let before = outbox.pages.len();
+        let are_awaited = popped < self.servers[server].reused_in_flush.get();
         self.pop(server, count as usize, |pages| {
             self.listener.unreserved(server, pages);
             outbox.pages.extend(pages);
@@ -332,6 +339,9 @@ impl Refiller {
         let count = outbox.pages.len() - before;
         outbox.date(count, since);
         self.cache.counters.unreserved.add(count);
+        if are_awaited {
+            outbox.extend_flushes();
+        }
     }
 
     fn push(&self, server: ServerId, pages: &[u32]) {
@@ -356,6 +366,7 @@ impl Refiller {
             (&self.cache.servers[server], self.servers[server].outbox.borrow_mut());
         entry.outbox.set(outbox.undelivered());
         if !self.servers[server].has_trimmed_reused.get()
+            && entry.reserve.popped() >= self.servers[server].reused_in_flush.get()
             && let Some(flush) = outbox.take_finished_flush()
         {
             entry.flushes.finish(flush);
@@ -442,6 +453,11 @@ impl Refiller {
             self.listener.giving(server, leaving, true);
         }
         self.trim(server, trim, leaving);
+        if trim > 0 && source.backlog(now) > 0 {
+            // The backlog must replace those pages at once.
+            self.review_at.set(now);
+            self.timer.notify();
+        }
         let leaves = std::mem::take(&mut source.work.leaves);
         let source @ Source { work, stock, .. } = *source;
         let plan = Plan {
@@ -531,6 +547,12 @@ impl Refiller {
             let (reserved, allowance) = self.reserved_and_allowed(server);
             self.trim(server, reserved.saturating_sub(allowance), leaving);
         }
+    }
+
+    /// Whether the client's limit has room for the server's reserve, so that its validity window may open.
+    pub(crate) fn is_within_limit(&self, server: ServerId) -> bool {
+        let (reserved, allowance) = self.reserved_and_allowed(server);
+        reserved <= allowance
     }
 
     /// The reserved pages that workers can grab once this server's validity window is open, and how

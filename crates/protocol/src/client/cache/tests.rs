@@ -97,6 +97,40 @@ fn a_flush_waits_for_a_reused_page_that_is_being_trimmed() {
 }
 
 #[test]
+fn a_flush_waits_for_the_pages_of_a_backlog_that_no_worker_has_grabbed() {
+    for flushes_again in [false, true] {
+        let (cache, refiller) = with_reserve(Vec::from_iter(0..100));
+        let ring = crate::RingView::new(crate::layout::Geometry::new(1_024), 0);
+        let ring = crate::RingView { gives_max: 1, ..ring };
+        let mut pages = Vec::new();
+        _ = Grab::new(&*cache, 100, 100, Duration::ZERO).poll(&mut pages);
+        pages.drain(..).for_each(|page| cache.give_back(page));
+        let flush = super::Flush::new(&*cache, cache.lease(SERVER), Instant::NEVER);
+        let mut leaving = Vec::new();
+        refiller.plan(SERVER, ring, &mut leaving);
+        wait(&cache, 900);
+        refiller.renewed(SERVER, cache.platform().now());
+        _ = Grab::new(&*cache, 96, 96, Duration::ZERO).poll(&mut pages);
+        refiller.review();
+        assert_eq!(cache.counters().reused.get(), 92);
+
+        if flushes_again {
+            super::Flush::new(&*cache, cache.lease(SERVER), Instant::NEVER);
+            refiller.review();
+        }
+        let mut given = 0;
+        for _ in 0..30 {
+            given += std::mem::take(&mut leaving).len();
+            refiller.delivered(SERVER, 0);
+            assert_eq!(flush.poll() == Step::Done(Ok(())), given == 100, "{given} are given");
+            wait(&cache, 500);
+            refiller.plan(SERVER, ring, &mut leaving);
+        }
+        assert_eq!(given, 100);
+    }
+}
+
+#[test]
 fn a_refusal_from_before_a_flush_does_not_fetch_the_flushed_pages_back() {
     for flushes in [false, true] {
         let cache = Arc::new(Cache::new(Still, Arc::default()));

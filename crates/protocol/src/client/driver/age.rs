@@ -153,7 +153,8 @@ impl<'a> AgeCheck<'a> {
             };
             loop {
                 until_next_lapse(self.conn, unheard.into_iter().map(hear)).await?;
-                unheard = self.peers();
+                let is_in_use = self.conn.is_age_checked.get();
+                unheard = if is_in_use { self.peers() } else { self.admit().await? };
             }
         };
         try_join(deliver(self.conn, self.pool), checking).await.map(|(_, never)| never)

@@ -1,11 +1,15 @@
 //! The loop that serves a client's workers from its seat: it carries out the refiller's plans, and
 //! keeps the lease in between.
 
+use std::cell::Cell;
+use std::pin::pin;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use futures_util::future::select;
 
 use super::Driver;
+use super::age::AgeCheck;
 use super::search::{Search, Takes};
 use crate::base::timing::TICK;
 use crate::client::cache::{Availability, Plan, Refiller};
@@ -25,6 +29,7 @@ pub(super) struct Service<'a> {
     conn: &'a Connection,
     seat: &'a mut Seat,
     path: Arc<DataPath>,
+    announcer: Rc<Announcer<'a>>,
     search: Search,
     /// Paces the attempts to give while the ring or the ledgers have no room.
     give_backoff: Backoff,
@@ -34,24 +39,57 @@ pub(super) struct Service<'a> {
     /// plan found others behind those: the rest of a take, or freed pages.
     planned: usize,
     has_unplanned: bool,
-    /// The renewal that workers were last told of, and the one after which we last compacted.
-    announced: Instant,
+    /// The renewal after which we last compacted.
     compacted: Instant,
+}
+
+/// Tells workers of the seat's renewals, which open their validity window.
+struct Announcer<'a> {
+    driver: &'a Driver,
+    conn: &'a Connection,
+    path: Arc<DataPath>,
+    /// The renewal that workers were last told of.
+    announced: Cell<Instant>,
+}
+
+impl Announcer<'_> {
+    fn announce(&self, renewed_at: Instant) {
+        self.announced.set(renewed_at);
+        self.path.renewed(renewed_at);
+        self.path.answered(self.conn);
+        self.driver.refiller.renewed(self.driver.number(), renewed_at);
+        self.driver.listener.renewed(renewed_at);
+    }
+
+    /// Announces the renewals that are made in the middle of other work. With a slow server, one
+    /// transaction lasts for longer than a validity window.
+    async fn run(&self) -> Result<(), Fault> {
+        loop {
+            self.conn.renewed.notified().await;
+            let renewed_at = self.conn.renewed_at.get();
+            let is_safe = self.driver.refiller.is_within_limit(self.driver.number());
+            if renewed_at > self.announced.get() && self.conn.is_age_checked.get() && is_safe {
+                self.announce(renewed_at);
+            }
+        }
+    }
 }
 
 impl<'a> Service<'a> {
     pub fn new(driver: &'a Driver, conn: &'a Connection, seat: &'a mut Seat) -> Self {
+        let path = DataPath::new(conn, seat.write_serials(conn));
+        let announcer = Announcer { driver, conn, path: path.clone(), announced: Cell::default() };
         Service {
             refiller: &driver.refiller,
             parcel_queue: driver.membership.parcels.queue(driver.number()),
             server: driver.number(),
-            path: DataPath::new(conn, seat.write_serials(conn)),
+            path,
+            announcer: Rc::new(announcer),
             search: Search::default(),
             give_backoff: Backoff::default(),
             collected: usize::MAX,
             planned: 0,
             has_unplanned: false,
-            announced: Instant::default(),
             compacted: Instant::default(),
             driver,
             conn,
@@ -60,21 +98,13 @@ impl<'a> Service<'a> {
     }
 
     /// Serves until the client closes, or has nothing left on a draining server.
-    pub async fn run(mut self) -> Result<(), Fault> {
+    pub async fn run(mut self, age_check: &AgeCheck<'_>) -> Result<(), Fault> {
         let conn = self.conn;
         self.seat.renew(conn).await?;
         self.driver.prober.path.replace(Some(self.path.clone()));
         self.driver.listener.opened(self.path.clone());
-        loop {
-            if !self.parcel_queue.is_idle() && !self.must_give_first() {
-                self.move_parts().await?;
-            }
-            self.hand_over();
-            if self.refiller.cache().is_closing() || self.is_drained() {
-                break;
-            }
-            self.step().await?;
-        }
+        let announcer = self.announcer.clone();
+        select(pin!(self.serve(age_check)), pin!(announcer.run())).await.factor_first().0?;
 
         self.seat.wait_list.leave(conn).await?;
         // A write that is still on its way must land before its page changes hands.
@@ -86,6 +116,24 @@ impl<'a> Service<'a> {
             self.seat.renew_or_yield(conn).await?;
         }
         Ok(())
+    }
+
+    async fn serve(&mut self, age_check: &AgeCheck<'_>) -> Result<(), Fault> {
+        let conn = self.conn;
+        loop {
+            if !self.parcel_queue.is_idle() && !self.must_give_first() {
+                self.move_parts().await?;
+            }
+            if !conn.is_age_checked.get() {
+                // The session has lapsed, and may have slept through a restore.
+                self.seat.keep_during(conn, age_check.passed()).await?;
+            }
+            self.hand_over();
+            if self.refiller.cache().is_closing() || self.is_drained() {
+                return Ok(());
+            }
+            self.step().await?;
+        }
     }
 
     /// Whether the server lends nothing more, and every page that we had of it is back in its ring.
@@ -171,6 +219,7 @@ impl<'a> Service<'a> {
             has_overdue: conn.now() >= waiting.overdue_at(),
             is_outrun: is_outrun(conn),
             has_shallow_lane: conn.has_shallow_lane(),
+            gives_max: self.seat.batches_allowed(conn),
             clients: conn.clients.get(),
             taken: conn.taken(),
             waiting,
@@ -258,7 +307,9 @@ impl<'a> Service<'a> {
             );
         }
         // The commit has won, so workers need not wait for the last round trip.
-        self.hand_over();
+        if conn.is_age_checked.get() {
+            self.hand_over();
+        }
         if is_outrun(conn) {
             // A renewal would be due after the finish, and keep waiting grabs for one more round trip.
             self.seat.finish_later(conn).await?;
@@ -270,12 +321,9 @@ impl<'a> Service<'a> {
     /// Passes on to the workers what the seat has achieved: its lease, its takes and its gives.
     fn hand_over(&mut self) {
         let (renewed_at, seat) = (self.seat.renewed_at(), &mut *self.seat);
-        if std::mem::replace(&mut self.announced, renewed_at) != renewed_at {
-            self.path.renewed(renewed_at);
-            self.path.answered(self.conn);
+        if self.announcer.announced.get() != renewed_at {
             self.refiller.trim_to_limit(self.server, &mut seat.leaving);
-            self.refiller.renewed(self.server, renewed_at);
-            self.driver.listener.renewed(renewed_at);
+            self.announcer.announce(renewed_at);
         }
         self.refiller.expect_reply(self.server, self.conn.now());
         if seat.leaving.is_empty() {

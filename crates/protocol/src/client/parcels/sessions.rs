@@ -73,6 +73,7 @@ impl Sessions {
         loop {
             if let Some(conn) = self.conn(server)
                 && let Ok(outcome) = work(&conn).await
+                && conn.is_age_checked.get()
             {
                 return Ok(outcome);
             }

@@ -7,7 +7,7 @@ use keelring_verbs::channel::{ChannelError, Class, Direction, Extent, Progress};
 
 use super::path::DataPath;
 use super::slots::WaitQueue;
-use crate::lease::WriteSerial;
+use crate::lease::{SerialCheck, WriteSerial};
 use crate::{Instant, LeaseId};
 
 /// One server, as a client's workers see it.
@@ -44,6 +44,10 @@ pub trait Wire {
     fn post(&mut self, direction: Direction, list: &[Extent]);
     /// Posts a list of WRITEs, with one more behind them for the serial.
     fn post_numbered(&mut self, list: &[Extent], serial: &WriteSerial);
+    /// Posts a list of READs, which may be empty, with one more behind them for the check.
+    fn post_checked(&mut self, list: &[Extent], check: &SerialCheck);
+    /// What the oldest such check has read. Call this once for each, when its list has completed.
+    fn checked(&mut self) -> [u8; SerialCheck::LEN];
     /// Posts a list that reads one word, and throws it away.
     fn probe(&mut self, address: u64);
     fn poll(&mut self) -> Result<Progress, ChannelError>;

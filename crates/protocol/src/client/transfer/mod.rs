@@ -21,7 +21,7 @@ mod pool;
 mod slots;
 mod window;
 
-pub use crate::lease::WriteSerial;
+pub use crate::lease::{SerialCheck, WriteSerial};
 pub use host::{TransferHost, Wire};
 pub use job::{Job, JobError};
 pub use path::DataPath;

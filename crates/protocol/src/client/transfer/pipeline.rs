@@ -26,7 +26,7 @@ use crate::base::timing::{
     CHANNEL_STUCK, HANDSHAKE_STUCK, QUEUE_DELAY_MAX, RECONNECT, TRANSFER_LOOK,
 };
 use crate::layout::{FORMAT_WORD, PAGE_SIZE};
-use crate::lease::WriteSerial;
+use crate::lease::{SerialCheck, WriteSerial, WriteSerials};
 
 /// A job fails when this many channels have broken under it in a row, while their session lasted.
 /// A channel that was idle may have been reset long ago, so the first says nothing.
@@ -345,6 +345,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
                 open.lists.push_back(Posted {
                     permit: None,
                     serial: None,
+                    check: None,
                     extents: 0,
                     bytes: 8,
                     at: now,
@@ -410,6 +411,26 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
         if is_full || !open.wire.is_connected() || could_overtake && !open.wire.is_ordered() {
             return false;
         }
+        // Later serials must not overwrite one that a restore has undone, before anybody has missed it.
+        let is_due = |at: &&Arc<WriteSerials>| direction == Direction::Write && at.is_check_due();
+        if let Some(check) = path.serials.as_ref().filter(is_due).and_then(|at| at.begin_check()) {
+            let Some(permit) = path.admit(Direction::Read, now) else { return true };
+            if open.lists.is_empty() {
+                open.silence.reset(now);
+                (self.moved_at, self.looked_at) = (now, None);
+            }
+            open.wire.post_checked(&[], &check);
+            let (permit, check) = (Some(permit), Some(check));
+            open.lists.push_back(Posted {
+                permit,
+                serial: None,
+                check,
+                extents: 0,
+                bytes: 0,
+                at: now,
+            });
+            return true;
+        }
         let Some(permit) = path.admit(direction, now) else { return true };
 
         let room = open.window.list_bytes(now);
@@ -425,18 +446,22 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             (self.moved_at, self.looked_at) = (now, None);
         }
         self.turn_bytes += bytes;
-        let fits = self.list.len() < LIST_EXTENTS_MAX && bytes + WriteSerial::LEN <= LIST_BYTES_MAX;
-        let serials = path.serials.as_ref().filter(|_| fits && direction == Direction::Write);
-        open.lists.push_back(Posted {
-            permit: Some(permit),
-            serial: serials.and_then(|serials| serials.draw()),
-            extents: self.list.len(),
-            bytes,
-            at: now,
-        });
-        match open.lists.back().and_then(|list| list.serial.as_ref()) {
-            Some(serial) => open.wire.post_numbered(&self.list, serial),
-            None => open.wire.post(direction, &self.list),
+        let fits = self.list.len() < LIST_EXTENTS_MAX && bytes + SerialCheck::LEN <= LIST_BYTES_MAX;
+        let serials = path.serials.as_ref().filter(|_| fits);
+        // A word of the allocator's is read atomically only in a list that has nothing else.
+        let reads_pages = || self.list.iter().any(|at| at.address >= path.layout().page(0));
+        let (serial, check) = match direction {
+            Direction::Write => (serials.and_then(|serials| serials.draw()), None),
+            Direction::Read => {
+                (None, serials.filter(|_| reads_pages()).and_then(|serials| serials.begin_check()))
+            }
+        };
+        let (permit, extents) = (Some(permit), self.list.len());
+        open.lists.push_back(Posted { permit, serial, check, extents, bytes, at: now });
+        match open.lists.back().expect("it was just pushed") {
+            Posted { serial: Some(serial), .. } => open.wire.post_numbered(&self.list, serial),
+            Posted { check: Some(check), .. } => open.wire.post_checked(&self.list, check),
+            _ => open.wire.post(direction, &self.list),
         }
         true
     }
@@ -468,6 +493,14 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
         for _ in 0..progress.completed {
             if open.lists[0].permit.as_ref().is_some_and(|permit| !permit.is_still_leased(now)) {
                 // The list does not count. It is posted again if the lease turns out to have held.
+                self.drop_channel();
+                break;
+            }
+            if let (Some(check), Some(serials)) = (&open.lists[0].check, &open.path.serials)
+                && serials.fails(check, &open.wire.checked())
+            {
+                // The server has gone back in time. The driver gives the lease up at its next renewal.
+                open.path.end();
                 self.drop_channel();
                 break;
             }
@@ -600,14 +633,17 @@ impl<W> Open<W> {
 }
 
 impl<W: Wire> Open<W> {
-    /// Lets go of some READs' memory. Unlike `bytes`, the channel counts the serials that come before them.
+    /// Lets go of some READs' memory. Unlike `bytes`, the channel counts the serials and checks before them.
     fn release(&mut self, bytes: Range<usize>) -> bool {
-        let (mut end, mut shift) = (0, 0);
+        let (mut end, mut shift, mut is_released) = (0, 0, true);
         for list in &self.lists {
             end += list.bytes;
-            shift += if list.serial.is_some() && end <= bytes.start { WriteSerial::LEN } else { 0 };
+            let (start, stop) = (bytes.start.max(end - list.bytes), bytes.end.min(end));
+            is_released &= start >= stop || self.wire.release(start + shift..stop + shift);
+            shift += if list.serial.is_some() { WriteSerial::LEN } else { 0 };
+            shift += if list.check.is_some() { SerialCheck::LEN } else { 0 };
         }
-        self.wire.release(bytes.start + shift..bytes.end + shift)
+        is_released
     }
 }
 
@@ -638,11 +674,8 @@ fn gather<T>(
         }
         while let Some(&Extent { address, len, .. }) = job.extents.get(*posted) {
             let is_fenced = job.fence == Some(*posted);
-            // A job's last list must have room for a serial.
-            if *posted + 1 == job.extents.len()
-                && kind.0 == Direction::Write
-                && path.serials.is_some()
-            {
+            // A job's last list must have room for a serial or a check.
+            if *posted + 1 == job.extents.len() && path.serials.is_some() {
                 (room, extents_max) = (room.min(LIST_BYTES_MAX - PAGE_SIZE), LIST_EXTENTS_MAX - 1);
             }
             let must_wait = is_fenced || list.len() >= extents_max || bytes + len > room;

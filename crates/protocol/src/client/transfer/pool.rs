@@ -18,7 +18,7 @@ use super::path::{DataPath, Permit};
 use super::slots::Slots;
 use super::window::SendWindow;
 use crate::Instant;
-use crate::lease::WriteSerial;
+use crate::lease::{SerialCheck, WriteSerial};
 
 /// How long a slot is left out after its channel could not be opened.
 const SUSPENSION: Duration = Duration::from_secs(1);
@@ -45,6 +45,8 @@ pub(super) struct Posted {
     pub permit: Option<Permit>,
     /// It follows the extents, and counts neither among them nor among the bytes.
     pub serial: Option<WriteSerial>,
+    /// The same holds for this.
+    pub check: Option<SerialCheck>,
     /// The list has the next so many extents of its pipeline's queue, or none if it only drains.
     pub extents: usize,
     pub bytes: usize,

@@ -48,7 +48,9 @@ impl Source {
         let trim = std::mem::take(&mut work.trim).min(most);
         // An outbox that fills a batch shares the round trips of a take.
         let gives = work.gives || trim > 0 || work.quota > 0 && stock.outbox >= batch;
-        let returns = if gives { stock.outbox.min(most) } else { 0 };
+        // Returns that would have to wait for a later transaction stay where they can be reused.
+        let room = (ring.gives_max * batch).saturating_sub(trim).max(batch);
+        let returns = if gives { stock.outbox.min(most).min(room) } else { 0 };
         work.gives &= returns < stock.outbox;
         // The reserve tops a short batch up.
         let least = if returns + trim > 0 { ring.least_give() } else { 0 };

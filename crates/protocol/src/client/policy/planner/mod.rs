@@ -1,5 +1,6 @@
 //! The planner: one review decides what every server's driver takes and gives.
 
+mod backlog;
 mod gives;
 mod retry;
 mod reuse;
@@ -193,7 +194,7 @@ impl Planner {
         &mut self,
         now: Instant,
         demand: Demand,
-        reuse: impl FnMut(usize, usize) -> Instant,
+        mut reuse: impl FnMut(usize, usize) -> Instant,
     ) -> Outlook {
         self.demand.observe(now, demand.asked);
         if demand.largest >= self.largest.pages || now >= self.largest.until {
@@ -229,7 +230,8 @@ impl Planner {
         let mut review = Review { now, is_tick, window, wanted: self.wanted(now, demand), demand };
         self.stop_hoarding(&mut review, &mut outlook);
         self.plan_trims(&review, &mut outlook);
-        self.reuse(&review, &mut outlook, reuse);
+        self.reuse(&review, &mut outlook, &mut reuse);
+        self.reuse_backlogs(&review, &mut outlook, reuse);
         self.plan_gives(&review, &mut outlook);
         self.plan_takes(&review, &mut outlook);
         // A caller that may never come back gets no more of a dry ring than its retry needs.
