@@ -38,6 +38,8 @@ const MEASUREMENT_AGE_MAX: Duration = Duration::from_secs(3);
 pub(super) fn rank(work: &WorkList, is_narrow: bool) -> Option<u8> {
     let rank = match work.labels() {
         ["adopt.read" | "clean"] => 0,
+        // The scans take half of a narrow link, and a searcher that went first could take the rest.
+        ["orphans"] if is_narrow => 2,
         ["group.read" | "orphans"] => 1,
         ["parcel.read"] => 2,
         ["watch"] if is_narrow => 1,
@@ -277,7 +279,16 @@ mod tests {
     fn the_outcome_of_a_piece_is_seen_without_waiting_for_later_replies() {
         let (pool, pool_id, founding, server, format_id, revision) = Default::default();
         let geometry = Geometry::new(1024);
-        let header = Header { pool, pool_id, founding, server, format_id, revision, geometry };
+        let header = Header {
+            pool,
+            pool_id,
+            founding,
+            server,
+            format_id,
+            revision,
+            geometry,
+            earlier_formats: Default::default(),
+        };
         let dying = Rc::new(Dying::default());
         let conn = Connection::new(dying.clone(), dying, &header).unwrap();
         let mut work = WorkList::labelled("adopt.read");
