@@ -244,6 +244,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A Dask outer join with a column of categories raised](bug-dask-unknown-categories.md)
 - [A distant creator lost claim after claim](bug-distant-creator-loses.md)
 - [A distant warden gave a large ledger back late](bug-distant-warden-reclaims-late.md)
+- [A distant witness passed for a silent one](bug-distant-witness-passed-for-silent.md)
 - [A failed seal in Python said to try again, although its bytes were gone](bug-python-seal-says-to-try-again.md)
 - [A forked child hung on a handle whose client was closing](bug-handle-in-a-forked-child-hangs.md)
 - [A format founded the pool beside a healthy server](bug-founding-beside-a-healthy-server.md)
@@ -300,6 +301,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A watcher ended an entry beside a silent server that it had never heard of](bug-mark-on-an-unknown-server.md)
 - [A watcher overlooked the mark on an entry that replaced a lost one](bug-mark-on-an-unnamed-entry.md)
 - [A wipe split a founding in two](bug-wipe-splits-a-founding.md)
+- [A wiped server voted for a new group](bug-wiped-server-voted-for-a-new-group.md)
 - [A write to a page that had memory got `NoSpace`](bug-no-space-for-a-written-page.md)
 - [An addition gave a healthy server's number away](bug-addition-took-a-healthy-servers-number.md)
 - [An empty put failed during a node's restart](bug-empty-put-in-a-restart.md)
@@ -328,6 +330,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Old settings came back after a power cycle](bug-settings-that-outlived-a-power-cycle.md)
 - [On a full btrfs, written pages read as zeros](bug-full-btrfs-reads-as-zeros.md)
 - [On a narrow link, a reclaim cost its reclaimer's lease](bug-reclaims-on-a-narrow-link.md)
+- [On a narrow link, a searcher starved the client's calls](bug-searcher-starved-the-calls.md)
 - [One cut link split a job](bug-cut-link-splits-a-job.md)
 - [One panic of the application's logger cost a client its pages, and nobody told it](bug-logger-panic-ends-a-driver.md)
 - [One read failed a whole batch](bug-one-read-failed-a-batch.md)

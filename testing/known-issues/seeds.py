@@ -25,3 +25,9 @@ def dead_freer_of_a_damaged_parcel():
     """A repair has discarded a parcel's first leaf, and a client dies while it frees the rest. Those pages
     must come back. This seed runs the script `die_in_the_free_of_a_damaged_parcel`."""
     require_seed("groups", 2000000001)
+
+@expected_to_fail(r"double_hold: .* uses a restored server")
+def distant_witnesses_are_cut_off():
+    """A client meets a restored server just as its sessions with the distant other servers break. It must not
+    use that server. This seed runs the script `hear_distant_witnesses`."""
+    require_seed("restores", 2000000000)
