@@ -209,6 +209,27 @@ def test_unlike_categories_of_integers_join_beside_a_column_of_times(exchanges, 
     assert_same(joined.compute(), left.merge(right, how, "key"), has_index=False)
 
 
+@pytest.mark.parametrize("how", HOWS)
+def test_unknown_categories_of_an_index_keep_their_labels(exchanges, how):
+    def summed(side, name, is_ordered):
+        side = side[["key", name]].astype({"key": "category"})
+        side["key"] = side.key.cat.as_ordered() if is_ordered else side.key
+        return side.groupby("key", observed=True).sum()
+
+    sides = [summed(lazy(LEFT), "l", True), summed(lazy(RIGHT), "r", False)]
+    joined = merge(exchanges["pool"], *sides, how=how, **BY_INDEX).compute()
+    wanted = LEFT.drop_duplicates("key").merge(RIGHT.drop_duplicates("key"), how, "key")
+    assert sorted(joined.index) == sorted(wanted.key)
+
+
+def test_large_ids_in_an_index_of_categories_are_not_rounded(exchanges):
+    ids = [7, *(2**60 + 1_000_003 * at for at in range(1, 4))]
+    left = pd.DataFrame({"l": range(4)}, pd.CategoricalIndex(ids, name="key"))
+    right = pd.DataFrame({"r": range(4)}, pd.Index(ids, "uint64", name="key"))
+    joined = merge(exchanges["pool"], lazy(left), lazy(right), how="left", **BY_INDEX)
+    assert sorted(joined.compute().index.tolist()) == ids
+
+
 def as_times(unit, zone):
     return lambda keys: (
         pd.to_datetime(keys, unit="D", utc=True).dt.as_unit(unit).dt.tz_convert(zone)

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from typing import Any, Self
 
 import pandas as pd
-from dask.dataframe.utils import clear_known_categories, meta_nonempty
+from dask.dataframe.utils import UNKNOWN_CATEGORIES, clear_known_categories, meta_nonempty
 
 from keelring.dask import partitioning
 
@@ -45,7 +45,7 @@ class Join:
             meta = clear_known_categories(meta, columns)
         has_categories = any(isinstance(dtype, pd.CategoricalDtype) for dtype in ours)
         common = {
-            key: pd.concat([_no_values(our), _no_values(their)]).dtype
+            key: _common(our, their)
             for _, keys in sides
             for key, our, their in zip(keys, ours, theirs, strict=True)
             if not _are_alike(our, their)
@@ -186,6 +186,15 @@ def _with_levels(frame: Any, levels: list[Any]) -> Any:
 def _are_alike(one: Any, other: Any) -> bool:
     """pandas calls ordered categories equal even if their values have different widths."""
     return bool(one == other and _no_values(one).dtype == _no_values(other).dtype)
+
+
+def _common(one: Any, other: Any) -> Any:
+    """A dtype that holds the values of both exactly."""
+    dtypes = [_no_values(one).dtype, _no_values(other).dtype]
+    common = pd.concat(map(_no_values, dtypes)).dtype
+    is_unknown = any(UNKNOWN_CATEGORIES in getattr(it, "categories", ()) for it in (one, other))
+    may_round = common.kind == "f" and any(it.kind in "iu" and it.itemsize == 8 for it in dtypes)
+    return object if is_unknown or may_round else common
 
 
 def _no_values(dtype: Any) -> Any:
